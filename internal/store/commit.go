@@ -50,7 +50,7 @@ func (w *Write) commitAll(ctx context.Context, ops []catalog.Op, bytes commitlog
 			return nil, err
 		}
 		fence.Wanted = position
-		fence.Origin = new(w.currentOrigin())
+		fence.Origin = w.currentOrigin()
 		if try == 0 {
 			fence.Began = position
 			dated = w.store.now() // after the position was read. Every try has this date, so that salvage sees one version

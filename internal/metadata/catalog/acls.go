@@ -16,30 +16,15 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// notesACLMark stands in a command that has NotesACL, and no kind may be given its number.
-const notesACLMark = 124
-
-// mayChangeACL reports whether op can leave a key with the same content and another ACL.
-func mayChangeACL(op Op) bool {
-	switch o := op.(type) {
-	case SetObject:
-		return o.Settings.ACL != nil
-	case Copy:
-		return true
-	}
-	return false
-}
-
-func aclPlace(bucket, key string, content stripe.ContentID) place {
-	return placeOf(aclKeys, 0, string(content[:])+versionKey(bucket, key))
+func aclPlace(versionKey string, content stripe.ContentID) place {
+	return placeOf(aclKeys, 0, string(content[:])+versionKey)
 }
 
 // aclSlotsOf lists the records that noteACL may read, once the commands' versions are known.
-func (s *state) aclSlotsOf(commands []Command) (keys []string) {
-	for _, c := range commands {
-		bucket, key := target(c.Op)
-		if record := s.stored[versionKey(bucket.Name, key)]; c.NotesACL && record != nil {
-			keys = append(keys, aclPlace(bucket.Name, key, contentOf(record)).slot)
+func (s *state) aclSlotsOf(commands []hearing) (keys []string) {
+	for _, h := range commands {
+		if record := s.stored[h.regrants]; record != nil {
+			keys = append(keys, aclPlace(h.regrants, contentOf(record)).slot)
 		}
 	}
 	return keys
@@ -47,8 +32,8 @@ func (s *state) aclSlotsOf(commands []Command) (keys []string) {
 
 // noteACL is told that a key's version keeps its content, and gets the ACL next. A private one had no guests.
 func (s *state) noteACL(bucket, key string, old object.Version, next string) {
-	if s.notesACL && old.ACL != "" && old.ACL != next {
-		s.raiseRank(aclPlace(bucket, key, old.Content), s.head.Number+1)
+	if old.ACL != "" && old.ACL != next {
+		s.raiseRank(aclPlace(versionKey(bucket, key), old.Content), s.head.Number+1)
 	}
 }
 
@@ -63,7 +48,7 @@ type Grants struct {
 
 // Grants works even if the key or its bucket is gone.
 func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe.ContentID) (Grants, error) {
-	p := aclPlace(bucket, key, content)
+	p := aclPlace(versionKey(bucket, key), content)
 	snapshot, records, err := c.read(ctx, versionKey(bucket, key), p.slot)
 	if err != nil {
 		return Grants{}, err

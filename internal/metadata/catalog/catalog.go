@@ -1,11 +1,11 @@
-// Package catalog is the index of the commit log: what each key holds now.
+// Package catalog says what each key holds now, and what each command does to that.
 //
-// Its contents are a deterministic function of the log, so it can be thrown
-// away and rebuilt. It guarantees that
+// A Judge turns commands into an entry of the log (judge.go), Apply publishes entries (apply.go), and
+// the rest reads. The records are the sum of the log's entries, so they can be thrown away and rebuilt.
+// The package guarantees that
 //
-//   - entries are applied once and in order, by anyone, under a
-//     compare-and-swap on the head;
-//   - a command takes effect at most once, however often the log repeats it;
+//   - entries are applied once, whole and in order, by anyone, under a compare-and-swap on the head;
+//   - a command takes effect at most once, however often it is sent;
 //   - conditions are judged on the state just before their command;
 //   - a write that its client gave up does nothing once a later one has been judged (fence.go);
 //   - every read is linearizable, and fails with object.ErrUnavailable unless
@@ -35,18 +35,19 @@ type Head struct {
 	Loading string  // the checkpoint that is being loaded, if one is
 	Store   uint64  // tells this store's catalogs from those of other stores
 	Opening Opening // set when it becomes ready
-	Parts   int64   // of open uploads; counted when it becomes ready, since no checkpoint says
 	Position
 }
 
 // Position is the part of the head that follows from the log.
 type Position struct {
-	Number  uint64 // of the last entry applied in full
+	Number  uint64 // of the last entry applied
 	Hash    Hash   // of the last entry that was not void
 	Stamp   uint64 // commands judged so far
 	Horizon uint64 // writes that began before this entry are refused
 	Objects int64
-	Bytes   int64 // of all objects, copies included
+	Bytes   int64  // of all objects, copies included
+	Parts   int64  // of open uploads
+	Level   uint64 // see level.go
 }
 
 func (h Head) record() []byte { return encode(h, codeHead) }
@@ -176,15 +177,6 @@ func (c *Catalog) Move(ctx context.Context, from, to Head) error {
 	return c.kv.Write(ctx, Batch{If: from.guard(), Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
 }
 
-// CountParts counts the records of parts, in a catalog that need not be ready. Only a Move shows that its head stood still meanwhile.
-func (c *Catalog) CountParts(ctx context.Context) (count int64, _ error) {
-	s := newState(ctx, c.kv)
-	for range s.ascending(under(partKeys), scanPage) {
-		count++
-	}
-	return count, s.err
-}
-
 // SetObstacle says why a rebuild cannot get beyond the head at. The next Move or Reset forgets it.
 func (c *Catalog) SetObstacle(ctx context.Context, at Head, reason string) error {
 	return c.kv.Write(ctx, Batch{If: at.guard(), Writes: []Pair{{obstacleKey, []byte(reason)}}})
@@ -210,9 +202,8 @@ func (c *Catalog) Load(ctx context.Context, at Head, records []Pair) error {
 	}
 	for len(records) > 0 {
 		n := 0
-		size := 0
-		for ; n < len(records) && n < flushWrites && size < flushBytes; n++ {
-			size += len(records[n].Key) + len(records[n].Value)
+		for size := (bulk{}); n < len(records) && !size.full(); n++ {
+			size.add(records[n])
 		}
 		if err := c.kv.Write(ctx, Batch{If: at.guard(), Writes: records[:n]}); err != nil {
 			return err

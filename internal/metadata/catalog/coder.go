@@ -12,23 +12,14 @@ import (
 	"time"
 )
 
+// The first byte of whatever is encoded names its layout. A program refuses one that it does not know.
 const (
-	// format is the first byte of every log entry and record but those below.
-	format = 1
-	// unconfirmedPartFormat is the first byte of an unconfirmed part's record.
-	unconfirmedPartFormat = 2
-	// fencedEntryFormat is the first byte of an entry in which some command has a Fence.
-	fencedEntryFormat = 2
-	// thirdFormat is the first byte of whatever holds something that format 2 lacked.
-	thirdFormat = 3
-	// fourthFormat is the first byte of whatever holds something that format 3 lacked.
-	fourthFormat = 4
-	// fifthFormat is the first byte of an entry with a kind that format 4 lacked.
-	fifthFormat = 5
-	// headFormat is the first byte of the head. It rises with identity.StoreFormat.
-	headFormat = 7
-	// seventhFormat is the first byte of whatever holds something that format 6 lacked.
-	seventhFormat = 7
+	// firstLayout is that of every record. A later level may give a record another (level.go).
+	firstLayout = 1
+	// headLayout is identity.StoreFormat, so that no gateway of another format gets an answer.
+	headLayout     = 7
+	entryLayout    = 'e'
+	commandsLayout = 'c'
 )
 
 var errMalformed = errors.New("malformed record")
@@ -40,16 +31,12 @@ type coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
-	// third is set within a command that has a fence of format 3, where a part has one more field.
-	third bool
-	// copiedRange is set within a command whose part has one.
-	copiedRange bool
-	// When reading, found is the record's format, and known the one that it is being read as.
-	found, known byte
+	// When reading, known is the layout that the bytes are being read as.
+	known byte
 }
 
 func encode[T any](v T, code func(*coder, *T)) []byte {
-	c := coder{buf: append(make([]byte, 0, 128), format)}
+	c := coder{buf: append(make([]byte, 0, 128), firstLayout)}
 	code(&c, &v)
 	return c.buf
 }
@@ -59,10 +46,10 @@ func decode[T any](data []byte, code func(*coder, *T)) (T, error) {
 	if len(data) == 0 {
 		return zero, errMalformed
 	}
-	c := coder{buf: data[1:], reading: true, found: data[0], known: format}
+	c := coder{buf: data[1:], reading: true, known: firstLayout}
 	code(&c, &v)
-	if c.found != c.known {
-		return zero, fmt.Errorf("record has format %d, and this version of Mayfly reads format %d", c.found, c.known)
+	if data[0] != c.known {
+		return zero, fmt.Errorf("record has format %d, and this version of Mayfly reads format %d", data[0], c.known)
 	}
 	if c.failed || len(c.buf) > 0 {
 		return zero, errMalformed
@@ -70,34 +57,12 @@ func decode[T any](data []byte, code func(*coder, *T)) (T, error) {
 	return v, nil
 }
 
-// otherFormat codes a flag in the first byte of a record, which is other if the flag is set.
-func (c *coder) otherFormat(other byte, flag *bool) {
-	switch {
-	case c.reading && c.found == other:
-		c.known = other
-		*flag = true
-	case !c.reading && *flag:
-		c.buf[0] = other
-	}
-}
-
-// mark writes a byte if wanted is set, or takes it if it comes next. It reports whether the byte is there.
-func (c *coder) mark(mark byte, wanted bool) bool {
+// layout replaces firstLayout.
+func (c *coder) layout(first byte) {
 	if c.reading {
-		wanted = len(c.buf) > 0 && c.buf[0] == mark
-	}
-	if wanted {
-		c.value(uint64(mark))
-	}
-	return wanted
-}
-
-// onlyFormat is for a record that has no other format.
-func (c *coder) onlyFormat(only byte) {
-	if c.reading {
-		c.known = only
+		c.known = first
 	} else {
-		c.buf[0] = only
+		c.buf[0] = first
 	}
 }
 
@@ -171,6 +136,15 @@ func (c *coder) bytes(p *[]byte) {
 		c.buf = append(c.buf, *p...)
 	} else if n > 0 {
 		*p = c.take(n)
+	}
+}
+
+// key is text that is binary.
+func (c *coder) key(p *string) {
+	if n := c.value(uint64(len(*p))); c.reading {
+		*p = string(c.take(n))
+	} else {
+		c.buf = append(c.buf, *p...)
 	}
 }
 

@@ -22,7 +22,6 @@ import (
 // So dates are never more than one second beyond the fastest clock's, however often a
 // key is written. object.Version.SharesSecond reads the mark. No condition by date accepts such a
 // version for its own second, since the client may hold the other. Redate ends that.
-// Before format 3 no date was moved on, and only If-Modified-Since heeded the mark.
 //
 // A deleted key has no record, so its date is kept in one of a fixed number of slots,
 // chosen by a hash of the key. A slot holds the latest date of all its keys. That can
@@ -41,26 +40,19 @@ const (
 	namesPerSlot = 4
 )
 
-// datedAfterFollows stands before a command's DatedAfter, and no kind may be given its number.
-const datedAfterFollows = 123
+// datable is an op that makes a version.
+type datable interface {
+	// dated returns the op with a proposal for that version's date.
+	dated(now time.Time) Op
+}
 
 // Date proposes now as the date of the version that the command makes, if it makes one.
 // The sender must have seen the given entry applied before it read the clock.
 func (c *Command) Date(applied uint64, now time.Time) {
-	switch o := c.Op.(type) {
-	case Put:
-		o.Version.Modified = now
-		c.Op = o
-	case Complete:
-		o.Version.Modified = now
-		c.Op = o
-	case Copy:
-		o.Time = now
-		c.Op = o
-	default:
-		return
+	if op, makesVersion := c.Op.(datable); makesVersion {
+		c.Op = op.dated(now)
+		c.DatedAfter = applied
 	}
-	c.DatedAfter = applied
 }
 
 // deletedKey names the slot that remembers a key's deletions.
@@ -86,15 +78,11 @@ func deletedName(bucket, key string) [8]byte {
 }
 
 func codeDeletions(c *coder, d *deletions) {
-	named := len(d.recent) > 0
-	c.otherFormat(seventhFormat, &named)
 	c.time(&d.latest)
-	if named {
-		list(c, &d.recent, func(c *coder, d *deletion) {
-			c.fixed(d.name[:])
-			number(c, &d.entry)
-		})
-	}
+	list(c, &d.recent, func(c *coder, d *deletion) {
+		c.fixed(d.name[:])
+		number(c, &d.entry)
+	})
 }
 
 // mayInclude reports whether a key is among those named, or may have been deleted after an entry and been forgotten since.
@@ -105,20 +93,16 @@ func (d deletions) mayInclude(name [8]byte, after uint64) bool {
 
 // date settles the date of next, which replaces old, or remembers old's if next is nil.
 func (s *state) date(bucket, key string, old, next *object.Version) {
-	after := object.DateAfter
-	if s.third {
-		after = object.DistinctDateAfter
-	}
 	switch {
 	case next == nil:
 		s.noteDeletion(bucket, key, old.Modified)
 		return
 	case old == nil:
 		deleted := s.deletions(bucket, key)
-		next.Modified = after(deleted.latest, next.Modified)
+		next.Modified = object.DistinctDateAfter(deleted.latest, next.Modified)
 		next.First = s.datedAfter != 0 && !deleted.mayInclude(deletedName(bucket, key), s.datedAfter)
 	default:
-		next.Modified = after(old.Modified, next.Modified)
+		next.Modified = object.DistinctDateAfter(old.Modified, next.Modified)
 		next.First = false // a copy has its source's
 	}
 	s.dated = next.Modified
@@ -156,23 +140,6 @@ func (s *state) dateReplaced(o Put) {
 	}
 }
 
-// holds judges a command's condition. Before format 3 a version passed for any other of its second.
-func (s *state) holds(c object.Condition, v *object.Version) error {
-	if v == nil {
-		return c.Check(nil)
-	}
-	if s.third {
-		return c.Check(v)
-	}
-	if v.DatedAt(c.UnmodifiedSince) {
-		c.UnmodifiedSince = time.Time{}
-	}
-	if v.DatedAt(c.ModifiedAt) {
-		c.ModifiedAt = time.Time{}
-	}
-	return c.Check(v)
-}
-
 // Redate moves a version that shares its second on to the next, by a millisecond, so that a client
 // can name it by its date. It does nothing unless the key's version still has the given date.
 type Redate struct {
@@ -188,7 +155,7 @@ func (o Redate) code(c *coder) Op {
 	return o
 }
 
-func (o Redate) touches() []string { return objectKeys(o.Bucket, o.Key) }
+func (o Redate) scope() scope { return scope{reads: objectKeys(o.Bucket, o.Key)} }
 
 func (o Redate) apply(s *state) error {
 	v, err := s.existing(o.Bucket, o.Key)

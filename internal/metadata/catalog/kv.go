@@ -40,8 +40,8 @@ type Query struct {
 
 // A batch stays within these, so that one request to etcd can carry it.
 const (
-	MaxBatchWrites = 64 * 64
-	MaxBatchBytes  = 1400 << 10
+	MaxBatchWrites = 8192
+	MaxBatchBytes  = 1700 << 10
 )
 
 // ErrOtherHead is the failure of a scan that has not found Query.Head.
@@ -65,7 +65,7 @@ func (r Range) Contains(key string) bool { return r.From <= key && key < r.To }
 // HeadKey is the key of the head, which is the condition of every batch.
 const HeadKey = headKey
 
-// Batch is a conditional write. No key of Writes is repeated or lies in Clears.
+// Batch is a conditional write. Its Clears come first, and then its Writes, in order.
 type Batch struct {
 	If     Pair
 	Clears []Range

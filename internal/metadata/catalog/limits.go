@@ -1,19 +1,15 @@
 package catalog
 
 import (
+	"slices"
+
 	"mayfly/internal/object"
 )
 
-// An entry in the log can never be taken back, and nothing after it can be applied until
-// it has been. So one command that the KV refuses would stop all writes for good. Two
-// things rule that out:
-//
-//   - A command enters the log only within the limits below (Command.AsLogged). Those bound
-//     what it can write, and the applier leaves that much room in a batch before each command.
-//   - Applying does not depend on how much a group of commands reads, so that entries from
-//     before these limits replay as well: see state.prefetch and KV.Get.
-//
-// journal/unappliable-entries.md has the history.
+// An entry in the log can never be taken back, and nothing after it can be applied until it has been.
+// So one entry that the KV refuses would stop all writes for good. Therefore a command is sent only within
+// the limits below (Command.AsSent), which bound what it can write, and the judge adds a command to
+// an entry only while a batch has that much room left. See journal/unappliable-entries.md.
 const (
 	// MaxCommand is the size of the largest encoded command, and of the largest record.
 	MaxCommand = 700 << 10
@@ -24,39 +20,29 @@ const (
 	// maxRelease is the record of object.MaxParts blobs that have nothing in common.
 	maxRelease = 28*object.MaxParts + 64
 
-	// Pending writes are sent once they pass these. The room that is left in a batch is enough
-	// for a page of writes, or for a record, a release, and the small records beside them.
-	flushWrites = MaxBatchWrites - 2*object.MaxPage
-	flushBytes  = MaxBatchBytes - MaxCommand - maxRelease - 16*maxKey
+	// One command makes a page of small writes at most. Or else it writes one record, the small ones beside
+	// it, and two releases: a Complete has one for the parts that it leaves out, and one for the old version.
+	mostWrites = 2 * object.MaxPage
+	mostBytes  = MaxCommand + 2*maxRelease + 16*maxKey
 )
 
-// mayPrecede is the most bytes of pending writes that leave room for op in their batch.
-func mayPrecede(op Op) int {
-	switch op.(type) {
-	case Complete, undated[Complete]:
-		return flushBytes - maxRelease // it releases twice: the parts left out, and the old version
-	}
-	return flushBytes
+// bulk measures the writes of a batch.
+type bulk struct{ writes, bytes int }
+
+func (b *bulk) add(p Pair) {
+	b.writes++
+	b.bytes += len(p.Key) + len(p.Value)
 }
 
-// withinLimits reports whether the records that op writes are as small as the limits assume.
-func withinLimits(op Op) bool {
-	for _, key := range op.touches() {
-		if len(key) > maxKey {
-			return false
-		}
-	}
-	switch op := op.(type) {
-	case CreateUpload:
-		return len(uploadKey(op.Bucket.Name, op.Upload.Key, op.Upload.ID)) <= maxKey
-	case PutPart:
-		return op.Part.Number >= 1 && op.Part.Number <= object.MaxParts // or a release could not hold them all
-	case AnnouncePart:
-		return withinLimits(PutPart(op))
-	case Put:
-		return len(encode(op.Version.Digest, codeDigest)) <= maxDigest
-	case Complete:
-		return len(encode(op.Version.Digest, codeDigest)) <= maxDigest
-	}
-	return true
+// full reports whether one more command might not fit.
+func (b bulk) full() bool {
+	return b.writes > MaxBatchWrites-mostWrites || b.bytes > MaxBatchBytes-mostBytes
+}
+
+func (sc scope) withinLimits() bool {
+	return !sc.oversize && !slices.ContainsFunc(sc.reads, func(key string) bool { return len(key) > maxKey })
+}
+
+func oversize(d object.Digest) bool {
+	return len(d.ETag)+len(d.Checksum.Algorithm)+len(d.Checksum.Type)+len(d.Checksum.Value) > maxDigest
 }

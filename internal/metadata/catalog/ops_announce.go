@@ -18,7 +18,11 @@ type AnnouncePart PutPart
 
 func (o AnnouncePart) code(c *coder) Op { return AnnouncePart(PutPart(o).code(c).(PutPart)) }
 
-func (o AnnouncePart) touches() []string { return PutPart(o).touches() }
+func (o AnnouncePart) scope() scope {
+	sc := PutPart(o).scope()
+	sc.brings = nil
+	return sc
+}
 
 func (o AnnouncePart) apply(s *state) error {
 	content, err := s.openUpload(o.Bucket, o.Key, o.ID)
@@ -59,7 +63,7 @@ func (o ConfirmPart) code(c *coder) Op {
 	return o
 }
 
-func (o ConfirmPart) touches() []string { return []string{partKey(o.Content, o.Number)} }
+func (o ConfirmPart) scope() scope { return scope{reads: []string{partKey(o.Content, o.Number)}} }
 
 func (o ConfirmPart) apply(s *state) error {
 	key := partKey(o.Content, o.Number)

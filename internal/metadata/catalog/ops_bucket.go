@@ -2,20 +2,29 @@ package catalog
 
 import "mayfly/internal/object"
 
+// bucketScope is that of an op that changes a bucket's own record.
+func bucketScope(name string) scope {
+	key := bucketKey(name)
+	return scope{bucket: name, reads: []string{key}, undoes: []string{key}, makes: []string{key}}
+}
+
 // CreateBucket makes a bucket. The catalog chooses its incarnation.
 type CreateBucket struct{ Bucket object.Bucket }
 
 func (o CreateBucket) code(c *coder) Op { codeBucket(c, &o.Bucket); return o }
 
-func (o CreateBucket) touches() []string {
-	return []string{bucketKey(o.Bucket.Name), linkKey(o.Bucket.Name)}
+func (o CreateBucket) scope() scope {
+	sc := bucketScope(o.Bucket.Name)
+	sc.reads = append(sc.reads, linkKey(o.Bucket.Name))
+	sc.grows = true
+	return sc
 }
 
 func (o CreateBucket) nameIsFree(s *state) error {
 	switch old := load(s, bucketKey(o.Bucket.Name), codeBucket); {
 	case old != nil && old.Owner == o.Bucket.Owner:
 		return object.ErrBucketOwned
-	case old != nil, s.get(linkKey(o.Bucket.Name)) != nil: // no name was reserved before format 3
+	case old != nil, s.get(linkKey(o.Bucket.Name)) != nil:
 		return object.ErrBucketExists
 	}
 	return nil
@@ -45,12 +54,27 @@ func (o SetBucket) code(c *coder) Op {
 	return o
 }
 
-func (o SetBucket) touches() []string { return []string{bucketKey(o.Bucket.Name)} }
+func (o SetBucket) scope() scope {
+	sc := bucketScope(o.Bucket.Name)
+	sc.grows = addsAnything(o.Settings)
+	return sc
+}
+
+// addsAnything is false of settings that only remove tags or rules, or make something private.
+func addsAnything(s object.Settings) bool {
+	acl := s.ACL != nil && *s.ACL != ""
+	tags := s.Tags != nil && len(*s.Tags) > 0
+	rules := s.Lifecycle != nil && len(*s.Lifecycle) > 0
+	return acl || tags || rules
+}
 
 func (o SetBucket) apply(s *state) error {
 	b := load(s, bucketKey(o.Bucket.Name), codeBucket)
 	if err := checkBucket(b, o.Bucket); err != nil {
 		return err
+	}
+	if o.Settings.ACL != nil {
+		s.overtakeGuests(b.Name)
 	}
 	change(&b.ACL, o.Settings.ACL)
 	change(&b.Tags, o.Settings.Tags)
@@ -72,8 +96,14 @@ func change[T any](field, to *T) {
 // Until then the name cannot be taken again, or the new bucket would inherit them.
 type DeleteBucket struct{ Bucket object.BucketRef }
 
-func (o DeleteBucket) code(c *coder) Op  { codeRef(c, &o.Bucket); return o }
-func (o DeleteBucket) touches() []string { return []string{bucketKey(o.Bucket.Name)} }
+func (o DeleteBucket) code(c *coder) Op { codeRef(c, &o.Bucket); return o }
+
+func (o DeleteBucket) scope() scope {
+	sc := bucketScope(o.Bucket.Name)
+	// A late one must not end an upload that was used since, nor take a bucket that was emptied since.
+	sc.undoes = append(sc.undoes, uploadsOf(o.Bucket.Name), deletesIn(o.Bucket.Name))
+	return sc
+}
 
 func (o DeleteBucket) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {

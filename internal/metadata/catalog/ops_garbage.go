@@ -15,8 +15,8 @@ type Release struct {
 // Collected takes up to object.MaxPage releases off the queue, once their segments are gone.
 type Collected struct{ IDs []uint64 }
 
-func (o Collected) code(c *coder) Op  { list(c, &o.IDs, number); return o }
-func (o Collected) touches() []string { return nil }
+func (o Collected) code(c *coder) Op { list(c, &o.IDs, number); return o }
+func (o Collected) scope() scope     { return scope{} }
 
 func (o Collected) apply(s *state) error {
 	if len(o.IDs) > object.MaxPage {
@@ -44,8 +44,8 @@ func codeAttempt(c *coder, a *Attempt) {
 // garbage only if a snapshot taken afterwards does not name it.
 type Condemn struct{ Attempts []Attempt }
 
-func (o Condemn) code(c *coder) Op  { list(c, &o.Attempts, codeAttempt); return o }
-func (o Condemn) touches() []string { return nil }
+func (o Condemn) code(c *coder) Op { list(c, &o.Attempts, codeAttempt); return o }
+func (o Condemn) scope() scope     { return scope{} }
 
 func (o Condemn) apply(s *state) error {
 	if len(o.Attempts) > object.MaxPage {
@@ -72,12 +72,12 @@ func (o Horizon) code(c *coder) Op {
 	return o
 }
 
-func (o Horizon) touches() []string {
+func (o Horizon) scope() scope {
 	keys := make([]string, len(o.Tombstones))
 	for i, a := range o.Tombstones {
 		keys[i] = tombstoneKey(a.Content, a.Attempt)
 	}
-	return keys
+	return scope{reads: keys}
 }
 
 func (o Horizon) apply(s *state) error {
@@ -85,7 +85,7 @@ func (o Horizon) apply(s *state) error {
 		return object.ErrTooLarge
 	}
 	s.raiseHorizon(o.Number)
-	for _, key := range o.touches() {
+	for _, key := range o.scope().reads {
 		if condemned := load(s, key, number[uint64]); condemned != nil && *condemned < s.head.Horizon {
 			s.put(key, nil)
 		}

@@ -14,8 +14,8 @@ import (
 // LinkName reserves a name for a linked bucket, unless a bucket has it.
 type LinkName struct{ Name string }
 
-func (o LinkName) code(c *coder) Op  { c.text(&o.Name); return o }
-func (o LinkName) touches() []string { return []string{bucketKey(o.Name)} }
+func (o LinkName) code(c *coder) Op { c.text(&o.Name); return o }
+func (o LinkName) scope() scope     { return scope{reads: []string{bucketKey(o.Name)}} }
 
 func (o LinkName) apply(s *state) error {
 	if s.get(bucketKey(o.Name)) != nil {
@@ -37,7 +37,7 @@ func (o UnlinkName) code(c *coder) Op {
 	return o
 }
 
-func (o UnlinkName) touches() []string { return []string{linkKey(o.Name)} }
+func (o UnlinkName) scope() scope { return scope{reads: []string{linkKey(o.Name)}} }
 
 func (o UnlinkName) apply(s *state) error {
 	stamp := load(s, linkKey(o.Name), codeLinkStamp)
@@ -53,8 +53,11 @@ func (o UnlinkName) apply(s *state) error {
 type ChangeLinked struct{ Name string }
 
 func (o ChangeLinked) code(c *coder) Op { c.text(&o.Name); return o }
-func (ChangeLinked) touches() []string  { return nil }
 func (ChangeLinked) apply(*state) error { return nil }
+
+func (o ChangeLinked) scope() scope {
+	return scope{undoes: []string{linkKey(o.Name)}, makes: []string{linkKey(o.Name)}}
+}
 
 // SetLinkedSource notes that a part of an upload in a linked bucket is copied from the upload's own key, which
 // had that ETag. It is refused if another part came from another version. An empty ETag removes the note.
@@ -70,7 +73,10 @@ func (o SetLinkedSource) code(c *coder) Op {
 	return o
 }
 
-func (o SetLinkedSource) touches() []string { return []string{sourceKey(o.Upload)} }
+func (o SetLinkedSource) scope() scope {
+	grows := o.ETag != "" && !strings.HasPrefix(o.Upload, PrefixesNote) // a link has one, and stays closed without it
+	return scope{reads: []string{sourceKey(o.Upload)}, grows: grows}
+}
 
 func (o SetLinkedSource) apply(s *state) error {
 	noted := load(s, sourceKey(o.Upload), codeSource)
@@ -96,7 +102,9 @@ func (o ReplaceNote) code(c *coder) Op {
 	return o
 }
 
-func (o ReplaceNote) touches() []string { return []string{sourceKey(o.Name)} }
+func (o ReplaceNote) scope() scope {
+	return scope{reads: []string{sourceKey(o.Name)}, grows: o.Old == "" && o.New != ""}
+}
 
 func (o ReplaceNote) apply(s *state) error {
 	var text string
@@ -119,10 +127,7 @@ func sourceKey(upload string) string {
 	return sourceKeys + string(sum[:16])
 }
 
-func codeSource(c *coder, etag *string) {
-	c.onlyFormat(thirdFormat)
-	c.text(etag)
-}
+func codeSource(c *coder, etag *string) { c.text(etag) }
 
 // LinkedSource returns what SetLinkedSource has noted, or "".
 func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, error) {
@@ -135,10 +140,7 @@ func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, erro
 
 func linkKey(name string) string { return linkKeys + name }
 
-func codeLinkStamp(c *coder, stamp *uint64) {
-	c.onlyFormat(thirdFormat)
-	number(c, stamp)
-}
+func codeLinkStamp(c *coder, stamp *uint64) { number(c, stamp) }
 
 // IsLinked reports whether a name is reserved.
 func (c *Catalog) IsLinked(ctx context.Context, name string) (bool, error) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -28,32 +29,30 @@ func (s *state) parts(content stripe.ContentID) []object.Part {
 	return parts
 }
 
-// partsRead returns the range of parts that an op will read, if it ends an upload.
-func partsRead(op Op) []Range {
-	var id string
-	switch op := op.(type) {
-	case Complete:
-		id = op.ID
-	case undated[Complete]:
-		id = op.Op.ID
-	case Abort:
-		id = op.ID
-	case ExpireUpload:
-		id = op.ID
-	case DropUpload:
-		id = op.ID
-	}
+// closingScope is that of an op that ends an upload.
+func closingScope(bucket, key, id string) scope {
+	sc := scope{bucket: bucket, reads: []string{bucketKey(bucket), uploadKey(bucket, key, id)}, undoes: []string{anyPartOf(id)}}
 	if content, ok := object.UploadContent(id); ok {
-		return []Range{under(partsOf(content))}
+		sc.scans = []Range{under(partsOf(content))}
 	}
-	return nil
+	return sc
 }
+
+// fewParts are deleted one by one, since every later read of the entry is compared with each range
+// that it clears. It is a round number that was not measured.
+const fewParts = 100
 
 // closeUpload is given all of the upload's parts.
 func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID, parts []object.Part) {
 	s.head.Parts -= int64(len(parts))
 	s.put(uploadKey(bucket, key, id), nil)
-	s.clear(under(partsOf(content)))
+	if len(parts) > fewParts {
+		s.clear(under(partsOf(content)))
+		return
+	}
+	for _, p := range parts {
+		s.put(partKey(content, p.Number), nil)
+	}
 }
 
 // BlobsOf returns the blobs of those parts that have one.
@@ -75,19 +74,23 @@ type CreateUpload struct {
 
 func (o CreateUpload) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	codeUpload(c, &o.Upload)
+	codeUploadRecord(c, &o.Upload)
 	return o
 }
 
-func (o CreateUpload) touches() []string { return []string{bucketKey(o.Bucket.Name)} }
+func (o CreateUpload) scope() scope {
+	name := o.Bucket.Name
+	return scope{
+		bucket: name, reads: []string{bucketKey(name)}, makes: []string{uploadsOf(name)},
+		grows: true, oversize: len(uploadKey(name, o.Upload.Key, o.Upload.ID)) > maxKey,
+	}
+}
 
 func (o CreateUpload) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
 	}
-	if s.third {
-		o.Upload.Stamp = s.head.Stamp
-	}
+	o.Upload.Stamp = s.head.Stamp
 	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), encode(o.Upload, codeUploadRecord))
 	return nil
 }
@@ -105,35 +108,23 @@ func (o PutPart) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
 	c.text(&o.Key)
 	c.hash(&o.ID)
-	codePart(c, &o.Part)
-	if c.third {
-		number(c, &o.Part.SourceStamp)
-	}
-	if c.copiedRange {
-		codeCopiedRange(c, &o.Part.Copied)
-	}
+	codePartRecord(c, &o.Part)
 	number(c, &o.Began)
 	return o
 }
 
-// copiedRangeMark stands first in a command whose part has a copied range, and no kind may be given its number.
-const copiedRangeMark = 122
-
-func hasCopiedRange(op Op) bool {
-	switch o := op.(type) {
-	case PutPart:
-		return o.Part.Copied != object.CopiedRange{}
-	case AnnouncePart:
-		return hasCopiedRange(PutPart(o))
-	}
-	return false
-}
-
-func (o PutPart) touches() []string {
+func (o PutPart) scope() scope {
 	content, _ := object.UploadContent(o.ID)
-	return []string{
-		bucketKey(o.Bucket.Name), uploadKey(o.Bucket.Name, o.Key, o.ID),
-		partKey(content, o.Part.Number), tombstoneKey(content, o.Part.Blob.Attempt),
+	name := o.Bucket.Name
+	part := partOf(o.ID, o.Part.Number)
+	return scope{
+		bucket:   name,
+		reads:    []string{bucketKey(name), uploadKey(name, o.Key, o.ID), partKey(content, o.Part.Number), tombstoneKey(content, o.Part.Blob.Attempt)},
+		undoes:   []string{part},
+		makes:    []string{part, anyPartOf(o.ID), uploadsOf(name)},
+		brings:   BlobsOf(o.Part),
+		grows:    true,
+		oversize: o.Part.Number < 1 || o.Part.Number > object.MaxParts, // a release could not hold them all
 	}
 }
 
@@ -170,13 +161,24 @@ func (o Complete) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
 	c.hash(&o.ID)
 	c.text(&o.Version.Key)
-	codeWritten(c, &o.Version)
+	codeVersion(c, &o.Version)
 	codeCondition(c, &o.If)
 	return o
 }
 
-func (o Complete) touches() []string {
-	return append(objectKeys(o.Bucket, o.Version.Key), uploadKey(o.Bucket.Name, o.Version.Key, o.ID), shareKey(o.Version.Content))
+func (o Complete) scope() scope {
+	sc := closingScope(o.Bucket.Name, o.Version.Key, o.ID)
+	key := keyScope(o.Bucket, o.Version.Key)
+	sc.reads = append(append(sc.reads, key.reads...), shareKey(o.Version.Content))
+	sc.undoes = append(sc.undoes, key.undoes...)
+	sc.makes = key.makes
+	sc.oversize = oversize(o.Version.Digest)
+	return sc
+}
+
+func (o Complete) dated(now time.Time) Op {
+	o.Version.Modified = now
+	return o
 }
 
 func (o Complete) apply(s *state) error {
@@ -200,7 +202,7 @@ func (o Complete) apply(s *state) error {
 	if slices.ContainsFunc(chosen, func(p object.Part) bool { return p.Unconfirmed }) {
 		return object.ErrInvalidPart
 	}
-	if err := s.holds(o.If, old); err != nil {
+	if err := o.If.Check(old); err != nil {
 		return err
 	}
 	s.release(BlobsOf(unused...))
@@ -234,9 +236,7 @@ func (o Abort) code(c *coder) Op {
 	return o
 }
 
-func (o Abort) touches() []string {
-	return []string{bucketKey(o.Bucket.Name), uploadKey(o.Bucket.Name, o.Key, o.ID)}
-}
+func (o Abort) scope() scope { return closingScope(o.Bucket.Name, o.Key, o.ID) }
 
 func (o Abort) apply(s *state) error {
 	content, err := s.openUpload(o.Bucket, o.Key, o.ID)
@@ -282,9 +282,7 @@ func (o DropUpload) code(c *coder) Op {
 	return o
 }
 
-func (o DropUpload) touches() []string {
-	return []string{bucketKey(o.Bucket), uploadKey(o.Bucket, o.Key, o.ID)}
-}
+func (o DropUpload) scope() scope { return closingScope(o.Bucket, o.Key, o.ID) }
 
 func (o DropUpload) apply(s *state) error {
 	if s.get(bucketKey(o.Bucket)) != nil {

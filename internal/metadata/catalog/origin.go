@@ -74,7 +74,6 @@ type ranked struct {
 }
 
 func codeSlot(c *coder, slot *[]ranked) {
-	c.onlyFormat(thirdFormat)
 	list(c, slot, func(c *coder, r *ranked) {
 		c.fixed(r.name[:])
 		number(c, &r.rank)
@@ -120,42 +119,22 @@ func (o Origin) datePlaces(subjects []string) (places []place) {
 	return places
 }
 
-// originKeys lists the records that isSuperseded and noteOrigin will read.
-func (c Command) originKeys() (keys []string) {
-	if !c.hasOrigin() {
-		return nil
-	}
-	o := c.Fence.Origin
-	if o.Attempt > 0 {
-		keys = append(keys, o.attemptPlace().slot)
-	}
-	_, makes := c.Subjects()
-	for _, p := range o.datePlaces(makes) {
-		keys = append(keys, p.slot)
-	}
-	return keys
-}
-
 // isSuperseded reports whether a later attempt at the same call has been judged.
-func (s *state) isSuperseded(c Command) bool {
-	if !c.hasOrigin() || c.Fence.Origin.Attempt == 0 {
+func (s *state) isSuperseded(o Origin) bool {
+	if o.Attempt == 0 {
 		return false
 	}
-	p := c.Fence.Origin.attemptPlace()
-	return p.rankIn(s.slotOf(p)) > c.Fence.Origin.Attempt
+	p := o.attemptPlace()
+	return p.rankIn(s.slotOf(p)) > o.Attempt
 }
 
 // noteOrigin counts a command whatever becomes of it, since its request was sent in any case.
-func (s *state) noteOrigin(c Command) {
-	if !c.hasOrigin() {
-		return
-	}
+func (s *state) noteOrigin(c hearing) {
 	o := c.Fence.Origin
 	if o.Attempt > 1 { // a first attempt supersedes nothing
 		s.raiseRank(o.attemptPlace(), o.Attempt)
 	}
-	_, makes := c.Subjects()
-	for _, p := range o.datePlaces(makes) {
+	for _, p := range c.signed {
 		s.raiseRank(p, o.Signed)
 	}
 }
@@ -178,8 +157,7 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
 	var places []place
 	for _, op := range ops {
-		undoes, _ := subjects(op)
-		places = append(places, o.datePlaces(undoes)...)
+		places = append(places, o.datePlaces(op.scope().undoes)...)
 	}
 	keys := make([]string, len(places))
 	for i, p := range places {

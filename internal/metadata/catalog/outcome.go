@@ -32,7 +32,7 @@ func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutco
 func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Busy)
 	c.flag(&o.Rebuilt)
-	list(c, &o.Results, codeNestedResult)
+	list(c, &o.Results, codeResult)
 	list(c, &o.Entries, number[uint64])
 	codeOpening(c, &o.Opening)
 	number(c, &o.Number)
@@ -40,18 +40,4 @@ func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Direct)
 	number(c, &o.Searched)
 	list(c, &o.Released, codeBlob)
-}
-
-// codeNestedResult gives a result its length, because its last field is known only by where it ends.
-func codeNestedResult(c *coder, r *Result) {
-	record := encode(*r, codeResult)
-	c.bytes(&record)
-	if !c.reading {
-		return
-	}
-	result, err := decode(record, codeResult)
-	if err != nil {
-		c.fail()
-	}
-	*r = result
 }

@@ -3,14 +3,13 @@ package catalog
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// The functions in this file are the stored format: changing one needs a new
-// value of format. A record leaves out what its key already says.
+// The functions in this file are the stored format: a record whose fields
+// change needs a new layout, and a new level (level.go). A record leaves out what its key already says.
 
 // BucketRecord returns a bucket as a checkpoint holds it.
 func BucketRecord(b object.Bucket) Pair { return Pair{bucketKey(b.Name), encode(b, codeBucket)} }
@@ -18,6 +17,16 @@ func BucketRecord(b object.Bucket) Pair { return Pair{bucketKey(b.Name), encode(
 // VersionRecord returns a version as a checkpoint holds it.
 func VersionRecord(bucket string, v object.Version) Pair {
 	return Pair{versionKey(bucket, v.Key), encode(v, codeVersion)}
+}
+
+// UploadRecord returns an open upload as a checkpoint holds it.
+func UploadRecord(bucket string, u object.Upload) Pair {
+	return Pair{uploadKey(bucket, u.Key, u.ID), encode(u, codeUploadRecord)}
+}
+
+// PartRecord returns a part of the upload of a content as a checkpoint holds it.
+func PartRecord(content stripe.ContentID, p object.Part) Pair {
+	return Pair{partKey(content, p.Number), encode(p, codePartRecord)}
 }
 
 // PackBlobs encodes blobs of one content as a record does, in about 5 bytes each.
@@ -103,18 +112,7 @@ func codeDigest(c *coder, d *object.Digest) {
 	codeChecksum(c, &d.Checksum)
 }
 
-// codeVersion is for a record. An op has only codeWritten.
 func codeVersion(c *coder, v *object.Version) {
-	endsInTime := false // when a late version took effect, which formats 4 to 6 noted
-	c.otherFormat(fourthFormat, &endsInTime)
-	c.otherFormat(seventhFormat, &v.First)
-	codeWritten(c, v)
-	if endsInTime {
-		c.time(new(time.Time))
-	}
-}
-
-func codeWritten(c *coder, v *object.Version) {
 	codeUpToParts(c, v)
 	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
 }
@@ -122,19 +120,12 @@ func codeWritten(c *coder, v *object.Version) {
 // skimVersion reads a version but for its parts, which are most of the work.
 func skimVersion(c *coder, v *object.Version) {
 	codeUpToParts(c, v)
-	skipRest(c, v)
+	c.buf = nil
 }
 
 // summariseVersion reads what a listing shows of a version.
 func summariseVersion(c *coder, v *object.Version) {
 	codeUpToAttributes(c, v)
-	skipRest(c, v)
-}
-
-// skipRest ends the reading of a version's record, whichever format it has.
-func skipRest(c *coder, v *object.Version) {
-	c.otherFormat(fourthFormat, new(bool))
-	c.otherFormat(seventhFormat, &v.First)
 	c.buf = nil
 }
 
@@ -143,6 +134,7 @@ func codeUpToAttributes(c *coder, v *object.Version) {
 	number(c, &v.Stamp)
 	number(c, &v.Size)
 	c.time(&v.Modified)
+	c.flag(&v.First)
 	codeDigest(c, &v.Digest)
 }
 
@@ -235,42 +227,13 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 }
 
 func codeUploadRecord(c *coder, u *object.Upload) {
-	stamped := u.Stamp != 0
-	c.otherFormat(thirdFormat, &stamped)
-	codeUpload(c, u)
-	if stamped {
-		number(c, &u.Stamp)
-	}
-}
-
-func codeUpload(c *coder, u *object.Upload) {
 	c.text(&u.Key)
 	c.hash(&u.ID)
 	c.text(&u.Initiator)
 	c.time(&u.Initiated)
 	codeAttributes(c, &u.Attributes)
 	codeChecksum(c, &u.Checksum)
-}
-
-// codePartRecord gives an unconfirmed part a format of its own, so that a program which
-// would take it for a durable part refuses it. So has one with a source, which is never announced.
-func codePartRecord(c *coder, p *object.Part) {
-	copied := p.Copied != object.CopiedRange{}
-	c.otherFormat(seventhFormat, &copied)
-	if copied {
-		codePart(c, p)
-		c.flag(&p.Unconfirmed)
-		number(c, &p.SourceStamp)
-		codeCopiedRange(c, &p.Copied)
-		return
-	}
-	c.otherFormat(unconfirmedPartFormat, &p.Unconfirmed)
-	hasSource := p.SourceStamp != 0
-	c.otherFormat(thirdFormat, &hasSource)
-	codePart(c, p)
-	if hasSource {
-		number(c, &p.SourceStamp)
-	}
+	number(c, &u.Stamp)
 }
 
 func codeCopiedRange(c *coder, r *object.CopiedRange) {
@@ -280,13 +243,16 @@ func codeCopiedRange(c *coder, r *object.CopiedRange) {
 	c.flag(&r.MayCut)
 }
 
-func codePart(c *coder, p *object.Part) {
+func codePartRecord(c *coder, p *object.Part) {
 	number(c, &p.Number)
 	number(c, &p.Size)
 	c.time(&p.Modified)
 	codeDigest(c, &p.Digest)
 	c.bytes(&p.Inline)
 	codeBlob(c, &p.Blob)
+	number(c, &p.SourceStamp)
+	codeCopiedRange(c, &p.Copied)
+	c.flag(&p.Unconfirmed)
 }
 
 func codeRelease(c *coder, r *Release) {
@@ -301,7 +267,7 @@ func codeRelease(c *coder, r *Release) {
 
 // codeHead keeps gateways and members of different formats apart: every read includes the head.
 func codeHead(c *coder, h *Head) {
-	c.onlyFormat(headFormat)
+	c.layout(headLayout)
 	number(c, &h.Epoch)
 	c.flag(&h.Ready)
 	c.text(&h.Loading)
@@ -314,6 +280,7 @@ func codeHead(c *coder, h *Head) {
 	number(c, &h.Store)
 	codeOpening(c, &h.Opening)
 	number(c, &h.Parts)
+	number(c, &h.Level)
 }
 
 func codeResult(c *coder, r *Result) {
@@ -323,8 +290,5 @@ func codeResult(c *coder, r *Result) {
 		number(c, &v.Size)
 		codeDigest(c, &v.Digest)
 	})
-	// Only the kinds that settle a date add it, so the receipts of older kinds are as they were.
-	if c.reading && len(c.buf) > 0 || !r.Modified.IsZero() {
-		c.time(&r.Modified)
-	}
+	c.time(&r.Modified)
 }

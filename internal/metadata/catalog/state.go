@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -27,33 +28,29 @@ const (
 	maxRemembered = 16 << 20
 )
 
-// state is the catalog as ops see it: the KV, overlaid with writes not yet sent.
-//
-// Its reads are not from one revision. They need not be: if the catalog changes
-// meanwhile then so does its head, and the batch is refused.
+// state is the catalog as ops see it: a view, overlaid with the changes of the entry that is being made.
 type state struct {
-	ctx context.Context
-	kv  KV
-	err error // the first failure to read; after it, the state is good for nothing
+	ctx  context.Context
+	view *view
+	err  error // the first failure to read; after it, the state is good for nothing
 
-	head   Head
-	stored map[string][]byte
-	ranges map[Range][]Pair // those that were read whole
-	writes map[string][]byte
-	clears []Range
-	size   int
+	stored map[string][]byte // what has been read from the view
+	ranges map[Range][]Pair  // those that were read whole from its KV
 
-	undated    bool          // the current op is of a kind that leaves dates alone
-	third      bool          // the current command has a fence of format 3
-	notesACL   bool          // the current command has NotesACL
-	datedAfter uint64        // of the current command
-	copied     *Copied       // by the current op
-	dated      time.Time     // the version that the current op made
-	released   []stripe.Blob // by the pending writes
+	// The entry so far. The head has the number and hash of the one before.
+	head    Head
+	writes  map[string][]byte
+	clears  []Range
+	size    bulk
+	buckets []object.BucketRef
+
+	datedAfter uint64    // of the current command
+	copied     *Copied   // by the current op
+	dated      time.Time // the version that the current op made
 }
 
-func newState(ctx context.Context, kv KV) *state {
-	return &state{ctx: ctx, kv: kv, stored: map[string][]byte{}, ranges: map[Range][]Pair{}, writes: map[string][]byte{}}
+func newState(ctx context.Context, v *view) *state {
+	return &state{ctx: ctx, view: v, head: v.end, stored: map[string][]byte{}, ranges: map[Range][]Pair{}, writes: map[string][]byte{}}
 }
 
 func (s *state) check(err error) {
@@ -63,19 +60,20 @@ func (s *state) check(err error) {
 }
 
 // fetchFor reads, in two rounds, nearly all that commands will need and that is not known yet.
-func (s *state) fetchFor(commands []Command) {
+func (s *state) fetchFor(commands []hearing) {
+	s.forgetIfLarge()
 	var keys []string
-	var parts []Range
-	for _, command := range commands {
-		keys = append(append(keys, command.ID.receiptKey()), command.Op.touches()...)
-		checked, raised := command.fenceKeys()
-		keys = append(append(keys, checked...), raised...)
-		keys = append(keys, command.originKeys()...)
-		parts = append(parts, partsRead(command.Op)...)
+	var ranges []Range
+	for _, h := range commands {
+		keys = h.keys(keys)
+		ranges = append(ranges, h.scans...)
+	}
+	s.prefetch(keys)
+	if s.err != nil {
+		return
 	}
 	scanned := make(chan error)
-	go func() { scanned <- s.prescan(parts) }()
-	s.prefetch(keys)
+	go func(v view) { scanned <- s.prescan(&v, ranges) }(*s.view) // a copy, since the next read changes it
 	s.prefetch(append(s.sharesOf(keys), s.aclSlotsOf(commands)...))
 	s.check(<-scanned)
 }
@@ -95,8 +93,8 @@ func (s *state) forgetIfLarge() {
 // sharesOf returns the keys that count the copies of the versions that are stored at keys.
 func (s *state) sharesOf(keys []string) (shares []string) {
 	for _, key := range keys {
-		if record := s.stored[key]; record != nil && strings.HasPrefix(key, versionKeys) {
-			shares = append(shares, shareKey(contentOf(record)))
+		if strings.HasPrefix(key, versionKeys) && s.stored[key] != nil {
+			shares = append(shares, shareKey(contentOf(s.stored[key])))
 		}
 	}
 	return shares
@@ -104,19 +102,31 @@ func (s *state) sharesOf(keys []string) (shares []string) {
 
 // prefetch reads those of the keys that are not known yet.
 func (s *state) prefetch(keys []string) {
-	keys = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
-		_, known := s.stored[key]
-		return known
-	})
+	var unknown []string
+	for _, key := range keys {
+		if _, known := s.stored[key]; known {
+			continue
+		}
+		value, changed := s.view.changed(key)
+		s.stored[key] = value
+		if !changed {
+			unknown = append(unknown, key)
+		}
+	}
+	slices.Sort(unknown)
+	s.fetch(unknown)
+}
+
+func (s *state) fetch(keys []string) {
 	if len(keys) == 0 || s.err != nil {
 		return
 	}
-	values, _, err := s.kv.Get(s.ctx, keys...)
-	if err != nil && len(keys) > 1 && s.ctx.Err() == nil {
+	values, err := s.view.get(s.ctx, keys)
+	if err != nil && !errors.Is(err, ErrConflict) && len(keys) > 1 && s.ctx.Err() == nil {
 		// Small commands can name large records, too many to arrive in time. Asking for the
 		// same again would then fail for ever, so ask for less. Only a single key may fail.
 		for fewer := range slices.Chunk(keys, max(1, len(keys)/prefetchSplit)) {
-			s.prefetch(fewer)
+			s.fetch(fewer)
 		}
 		return
 	}
@@ -127,18 +137,14 @@ func (s *state) prefetch(keys []string) {
 }
 
 // prescan reads ranges side by side. A longer one is read when it is needed.
-func (s *state) prescan(ranges []Range) error {
-	ranges = slices.DeleteFunc(ranges, func(r Range) bool {
-		_, known := s.ranges[r]
-		return known
-	})
+func (s *state) prescan(v *view, ranges []Range) error {
 	pairs := make([][]Pair, len(ranges))
 	more := make([]bool, len(ranges))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(parallelScans)
 	for i, r := range ranges {
 		group.Go(func() (err error) {
-			pairs[i], more[i], err = s.kv.Scan(ctx, Query{Range: r, Limit: prescanPage})
+			pairs[i], more[i], err = v.scan(ctx, r, prescanPage)
 			return err
 		})
 	}
@@ -157,7 +163,7 @@ func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
 	if pairs, known := s.ranges[r]; known {
 		return pairs, false, nil
 	}
-	return s.kv.Scan(s.ctx, Query{Range: r, Limit: limit})
+	return s.view.scan(s.ctx, r, limit)
 }
 
 func within(ranges []Range, key string) bool {
@@ -168,14 +174,21 @@ func (s *state) get(key string) []byte {
 	if value, written := s.writes[key]; written || within(s.clears, key) {
 		return value
 	}
+	if value, known := s.stored[key]; known {
+		return value
+	}
 	s.prefetch([]string{key})
 	return s.stored[key]
 }
 
 // put with a nil value deletes.
 func (s *state) put(key string, value []byte) {
+	if old, again := s.writes[key]; again {
+		s.size.bytes += len(value) - len(old)
+	} else {
+		s.size.add(Pair{key, value})
+	}
 	s.writes[key] = value
-	s.size += len(key) + len(value)
 }
 
 // store is put for a record that changes could grow without limit.
@@ -187,10 +200,11 @@ func (s *state) store(record Pair) error {
 	return nil
 }
 
-// clear deletes a range, which must never be written again.
+// clear deletes a range.
 func (s *state) clear(r Range) {
 	maps.DeleteFunc(s.writes, func(key string, _ []byte) bool { return r.Contains(key) })
 	s.clears = append(s.clears, r)
+	s.size.writes++
 }
 
 // ascending yields the pairs of a range in order, pending writes included. It reads no
@@ -216,12 +230,8 @@ func (s *state) ascending(r Range, page int) iter.Seq[Pair] {
 
 // overlay returns the pairs of a range, given all that the KV holds of it.
 func (s *state) overlay(r Range, stored []Pair) []Pair {
-	values := map[string][]byte{}
-	for _, p := range stored {
-		if !within(s.clears, p.Key) {
-			values[p.Key] = p.Value
-		}
-	}
+	values := s.view.overlay(r, stored)
+	clearIn(values, s.clears)
 	for key, value := range s.writes {
 		if r.Contains(key) {
 			values[key] = value
@@ -269,7 +279,11 @@ func parse[T any](s *state, p Pair, code func(*coder, *T)) *T {
 // bucket leaves out the settings.
 func (s *state) bucket(ref object.BucketRef) (*object.Bucket, error) {
 	b := load(s, bucketKey(ref.Name), skimBucket)
-	return b, checkBucket(b, ref)
+	err := checkBucket(b, ref)
+	if err == nil && !slices.Contains(s.buckets, ref) {
+		s.buckets = append(s.buckets, ref)
+	}
+	return b, err
 }
 
 func checkBucket(b *object.Bucket, ref object.BucketRef) error {
@@ -292,9 +306,7 @@ func (s *state) version(ref object.BucketRef, key string) (*object.Version, erro
 
 // replace makes next, which may be nil, the version of a key in place of old.
 func (s *state) replace(bucket, key string, old, next *object.Version) {
-	if !s.undated {
-		s.date(bucket, key, old, next)
-	}
+	s.date(bucket, key, old, next)
 	var record []byte
 	if next != nil {
 		next.Stamp = s.head.Stamp
@@ -339,7 +351,6 @@ func (s *state) release(blobs []stripe.Blob) {
 		id++
 	}
 	s.put(releaseKey(id), encode(Release{ID: id, Blobs: blobs}, codeRelease))
-	s.released = append(s.released, blobs...)
 }
 
 // admit refuses blobs that the collector may have deleted.

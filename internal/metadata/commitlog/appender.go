@@ -29,7 +29,7 @@ const (
 	maxBackoff   = 400 * time.Millisecond
 )
 
-// appender turns queued requests into entries.
+// appender has queued requests judged, stores the entries that come of them, and applies those.
 //
 // It works in streaks. A streak starts from the catalog's head and assumes that
 // it will win every number, so it sends an entry without waiting for the one
@@ -45,6 +45,8 @@ type appender struct {
 	marker    *marker
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
+	// judge has made the entries of the last streak. The next keeps it if they were all applied.
+	judge *catalog.Judge
 
 	// These are for the direct way: see confirm.go.
 	direct    bool
@@ -156,6 +158,9 @@ func (a *appender) drain(ctx context.Context, surprised bool) {
 		p := pipeline{depth: a.depth}
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
+		if err != nil {
+			a.judge = nil
+		}
 		if p.won {
 			backoff = firstBackoff
 		}
@@ -184,12 +189,13 @@ func jitter(limit time.Duration) time.Duration {
 	return time.Duration(uint64(time.Now().UnixNano()) * 0x9e3779b97f4a7c15 >> 1 % uint64(limit))
 }
 
-// flight is an entry on its way to the bucket.
+// flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
-	entry    catalog.Entry
-	requests []request
+	sealed   chan struct{} // never closed if the judge fails
+	entry    catalog.Entry // valid once sealed is closed
 	landed   chan struct{}
-	err      error // valid once landed is closed
+	requests []request // valid once landed is closed, as is err
+	err      error
 }
 
 // pipeline is the state of one streak.
@@ -219,16 +225,20 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			return err
 		}
 	}
+	if a.judge == nil || a.judge.Head() != p.head {
+		a.judge = a.catalog.NewJudge(p.head)
+	}
 	var launched time.Time
+	var judging <-chan struct{} // nil unless the last flight is being judged
 	var gapEnds <-chan time.Time
 	var applying <-chan landing // nil unless the leading flights are being applied
 	for {
-		mayLaunch := len(p.flights) == 0 || len(p.flights) < p.depth && time.Since(launched) >= gap
+		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && time.Since(launched) >= gap
 		if mayLaunch && a.anyDue() {
 			a.spareTheBucket(ctx)
 			requests := a.take(maxBatch, maxBatchBytes)
 			if len(requests) > 0 {
-				a.launch(ctx, p, requests)
+				judging = a.launch(ctx, p, requests)
 				launched = time.Now()
 				gapEnds = time.After(gap)
 			}
@@ -243,6 +253,8 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 		select {
 		case <-a.wake:
 		case <-gapEnds:
+		case <-judging:
+			judging = nil
 		case <-landed:
 			if err := p.flights[0].err; err != nil {
 				return err
@@ -271,24 +283,24 @@ func (a *appender) spareTheBucket(ctx context.Context) {
 	a.lastLaunch = time.Now()
 }
 
-func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) {
-	f := &flight{requests: requests, landed: make(chan struct{})}
-	f.entry.Number = p.head.Number + 1
-	f.entry.Previous = p.head.Hash
-	if n := len(p.flights); n > 0 {
-		last := p.flights[n-1].entry
-		f.entry.Number = last.Number + 1
-		f.entry.Previous = last.Hash
-	}
-	for _, r := range requests {
-		f.entry.Commands = append(f.entry.Commands, r.Command)
-	}
-	data := f.entry.Seal()
+// launch returns a channel that is closed once the judge is free for the next entry.
+func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) <-chan struct{} {
+	f := &flight{requests: requests, sealed: make(chan struct{}), landed: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
+		var data []byte
+		if f.entry, data, f.err = a.judge.Decide(ctx, commandsIn(requests)); f.err != nil {
+			return
+		}
+		if judged := len(f.entry.Verdicts); judged < len(requests) {
+			f.requests = requests[:judged]
+			a.putBack(requests[judged:])
+		}
+		close(f.sealed)
 		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)
 	}()
+	return f.sealed
 }
 
 // arrived returns the leading flights that the bucket holds.

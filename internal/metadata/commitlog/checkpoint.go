@@ -21,8 +21,7 @@ import (
 
 // partSize and parallelParts are round numbers that were not measured.
 const (
-	// checkpointFormat stops a program that would ignore records. Earlier manifests have format 1 or 3.
-	checkpointFormat = 4
+	checkpointFormat = 7
 	partSize         = 1 << 20 // before compression
 	parallelParts    = 8
 )
@@ -51,8 +50,8 @@ func parseManifest(data []byte) (m manifest, err error) {
 	err = json.Unmarshal(data, &m)
 	switch {
 	case err != nil:
-	case m.Format < 1 || m.Format > checkpointFormat:
-		err = fmt.Errorf("checkpoint has format %d, and this version of Mayfly reads up to format %d", m.Format, checkpointFormat)
+	case m.Format != checkpointFormat:
+		err = fmt.Errorf("checkpoint has format %d, and this version of Mayfly reads format %d", m.Format, checkpointFormat)
 	case m.CRC != m.checksum():
 		err = errors.New("manifest fails its checksum")
 	}

@@ -100,7 +100,7 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 // find returns nil if the entries of those numbers hold all the commands that are sought.
 func (l *Log) find(ctx context.Context, sought map[catalog.CommandID]uint64, numbers []uint64) error {
 	for some := range slices.Chunk(numbers, entriesPerSearch) {
-		found, err := l.commandsIn(ctx, some)
+		found, err := l.verdictsIn(ctx, some)
 		if err != nil {
 			return err
 		}
@@ -123,14 +123,14 @@ func (l *Log) checkTruncated(ctx context.Context, number uint64) error {
 	return err
 }
 
-func (l *Log) commandsIn(ctx context.Context, numbers []uint64) ([]catalog.Command, error) {
-	found := make([][]catalog.Command, len(numbers))
+func (l *Log) verdictsIn(ctx context.Context, numbers []uint64) ([]catalog.Verdict, error) {
+	found := make([][]catalog.Verdict, len(numbers))
 	var reads errgroup.Group
 	for i, number := range numbers {
 		reads.Go(func() error {
 			e, err := l.trail.entryOrCopy(ctx, number)
 			if e != nil {
-				found[i] = e.Commands
+				found[i] = e.Verdicts
 			}
 			return err
 		})

@@ -211,7 +211,7 @@ func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []cat
 		draft.ID.Seen = seen
 		rand.Read(draft.ID.Nonce[:])
 		draft.Fence = fence
-		commands[i], err = draft.AsLogged()
+		commands[i], err = draft.AsSent()
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +24,7 @@ import (
 // been told so. Three things in the bucket can show that:
 //
 //   - a mark, which an appender writes just after it has applied entries;
-//   - a later entry with a command whose sender had seen the missing one applied;
+//   - a later entry whose judge had seen the missing one applied;
 //   - the parts of a checkpoint that was taken at or after it.
 //
 // For example, the log holds entries 1 to 7 and 9. With a mark at 7, entry 8 never landed,
@@ -86,28 +85,20 @@ func newestMark(ctx context.Context, bucket backing.Bucket) (mark, error) {
 	}
 }
 
-// markSuffix is the time that marks of formats 5 and 6 could end in.
-var markSuffix = regexp.MustCompile(`^(-[1-9][0-9]*)?$`)
-
 func parseMark(key string) (m mark, ok bool) {
 	countdown, rest, ok := cutNumber(key, markPrefix)
-	digits, _, _ := strings.Cut(strings.TrimPrefix(rest, "-"), "-")
-	hash, _ := hex.DecodeString(digits)
+	hash, _ := hex.DecodeString(strings.TrimPrefix(rest, "-"))
 	m.number = math.MaxUint64 - countdown
 	copy(m.hash[:], hash)
-	suffix, wellFormed := strings.CutPrefix(key, m.key())
-	return m, ok && wellFormed && markSuffix.MatchString(suffix)
+	return m, ok && key == m.key()
 }
 
 // contradicts returns ErrIncomplete if entries, applied from a position, would reach the mark with
 // another hash. Then an entry was lost, and a paused appender has since won its number.
 func (m mark) contradicts(from catalog.Position, entries []catalog.Entry) error {
-	hash := from.Hash
 	for _, e := range entries {
-		if e.Previous == hash {
-			hash = e.Hash
-		}
-		if e.Number == m.number && hash != m.hash {
+		from = from.After(e)
+		if e.Number == m.number && from.Hash != m.hash {
 			return fmt.Errorf("%w: an entry up to %s is not the one that was applied", ErrIncomplete, numbered(logPrefix, m.number))
 		}
 	}
@@ -158,14 +149,8 @@ func lastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return 0, err
 		}
-		if e == nil {
-			continue
-		}
-		for _, command := range e.Commands {
-			applied = max(applied, command.ID.Seen)
-			if command.Fence != nil { // which is fresher
-				applied = max(applied, command.Fence.Wanted)
-			}
+		if e != nil {
+			applied = max(applied, e.Applied)
 		}
 	}
 	return applied, nil

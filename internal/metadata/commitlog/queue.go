@@ -173,6 +173,14 @@ func (q *queue) take(count, size int) []request {
 	return taken
 }
 
+func commandsIn(requests []request) []catalog.Command {
+	commands := make([]catalog.Command, len(requests))
+	for i, r := range requests {
+		commands[i] = r.Command
+	}
+	return commands
+}
+
 func sizeOf(requests []request) (size int) {
 	for _, r := range requests {
 		size += r.size

@@ -126,7 +126,7 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error
 }
 
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {
-	known, unbarred, err := r.prepare(ctx)
+	known, err := r.prepare(ctx)
 	if err != nil {
 		return err
 	}
@@ -144,9 +144,6 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		}
 		if loss == nil {
 			loss = checkNoted(r.notes, head.Position, entries, ended)
-		}
-		if loss == nil && ended && unbarred {
-			loss = endWithBarrier(ctx, r.bucket, head.Position, entries)
 		}
 		if loss == nil && !r.trial {
 			loss = r.secure(ctx, run, known, head.Number+uint64(len(entries)), ended)
@@ -171,24 +168,15 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 }
 
 func (r recovery) open(ctx context.Context, head catalog.Head) error {
-	parts, err := r.catalog.CountParts(ctx)
-	if err != nil {
-		return err
-	}
 	ready := head
 	ready.Ready = true
 	ready.Opening = catalog.Opening{Number: head.Number, Nonce: rand.Uint64()}
-	ready.Parts = parts
 	return r.catalog.Move(ctx, head, ready)
 }
 
-// prepare sees to it that the bucket is whole and says so, and returns its newest mark, and whether it needs a barrier.
-func (r recovery) prepare(ctx context.Context) (known mark, unbarred bool, err error) {
+// prepare sees to it that the bucket is whole and says so, and returns its newest mark.
+func (r recovery) prepare(ctx context.Context) (known mark, err error) {
 	var requests errgroup.Group
-	requests.Go(func() (err error) {
-		unbarred, err = r.needsBarrier(ctx)
-		return err
-	})
 	requests.Go(func() (err error) {
 		known, err = newestMark(ctx, r.bucket)
 		return err
@@ -201,7 +189,7 @@ func (r recovery) prepare(ctx context.Context) (known mark, unbarred bool, err e
 		return writeLastKeys(ctx, r.bucket)
 	})
 	err = requests.Wait()
-	return known, unbarred, err
+	return known, err
 }
 
 // secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.

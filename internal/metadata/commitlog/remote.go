@@ -12,7 +12,7 @@ import (
 )
 
 // This file puts the calls between processes on real connections. An Offer travels as a header
-// and an entry without a number. The reply is an encoded catalog.Outcome.
+// and its commands. The reply is an encoded catalog.Outcome.
 
 const appendCall rpc.Method[[]byte, []byte] = "AppendCommands"
 
@@ -28,9 +28,8 @@ type offerHeader struct {
 
 // callAppend encodes an offer for send, and decodes its reply.
 func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
-	entry := catalog.Entry{Commands: offer.Commands}
 	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked, offer.Direct, offer.Hold, offer.Searched}) // numbers always encode
-	reply, err := send(append(header, entry.Seal()...))
+	reply, err := send(append(header, catalog.EncodeCommands(offer.Commands)...))
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
@@ -48,13 +47,13 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	entry, err := catalog.DecodeEntry(request[size:])
+	commands, err := catalog.DecodeCommands(request[size:])
 	if err != nil {
 		return nil, err
 	}
 	outcome, err := perform(ctx, Offer{
 		Store: header.Store, Seen: header.Seen, Looked: header.Looked,
-		Direct: header.Direct, Searched: header.Searched, Hold: header.Hold, Commands: entry.Commands,
+		Direct: header.Direct, Searched: header.Searched, Hold: header.Hold, Commands: commands,
 	})
 	return outcome.Encode(), err
 }

@@ -19,6 +19,9 @@ import (
 //     So no older appender wins that number outright, and none gets beyond it.
 //  3. An appender sends at most defaultDepth entries beyond its head, so an older one needs that number
 //     next, or one of those just before. Truncation leaves the copies' keys of all these taken.
+//
+// If the first rebuild that noted its start found a log there already, that log's writer may know none of
+// these rules (see package migration). So truncation also leaves the originals' keys before that start taken.
 
 var errReplaced = errors.New("this catalog has been replaced, and may append no more")
 
@@ -45,13 +48,16 @@ func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64)
 	return err
 }
 
-// keptTaken returns the copies' keys of rule 3, and those of barrier.go. Each rebuild notes its first free number under startPrefix.
+// keptTaken returns the keys that truncation leaves taken. Each rebuild notes its first free number under startPrefix.
 func keptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
 	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
 	if len(starts) == 0 {
 		return nil, err
 	}
-	keys := keptBarred(starts[0])
+	keys := map[string]bool{}
+	for back := range min(starts[0]-1, defaultDepth+1) {
+		keys[numbered(logPrefix, starts[0]-1-back)] = true
+	}
 	for _, start := range starts {
 		for back := range min(start, defaultDepth+1) {
 			keys[numbered(copyPrefix, start-back)] = true

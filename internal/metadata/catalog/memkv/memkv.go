@@ -129,11 +129,6 @@ func validate(b catalog.Batch) error {
 	var total int64
 	for _, p := range b.Writes {
 		total += size(p)
-		for _, r := range b.Clears {
-			if r.Contains(p.Key) {
-				return fmt.Errorf("batch both writes and clears %q", p.Key)
-			}
-		}
 	}
 	if total > catalog.MaxBatchBytes || len(b.Writes)+len(b.Clears) > catalog.MaxBatchWrites {
 		return errors.New("batch is too large")

@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// CommandLife is how many entries a command stays valid for, and so how long its
+// receipt must be kept. It is a round number that was not measured.
+const CommandLife = 2048
+
+// An Op is a request to change the catalog. It is sent to the leader, and never stored.
+type Op interface {
+	// code writes the op, or returns the one that it reads.
+	code(c *coder) Op
+	scope() scope
+	// apply makes the change, or returns an object.Refusal.
+	apply(s *state) error
+}
+
+// scope is what is known of an op without the state. Zero fields say nothing.
+type scope struct {
+	// bucket is the one whose ACL allows a guest's op.
+	bucket string
+	// reads and scans are what apply will read, so that it is fetched for many ops at once.
+	reads []string
+	scans []Range
+	// regrants is the record of the version whose ACL the op may change. See acls.go.
+	regrants string
+	// undoes names what the op could undo if it came late, and makes what it could lose to one that does. See fence.go.
+	undoes, makes []string
+	// brings are the blobs that nothing will name if the op is not applied.
+	brings []stripe.Blob
+	// grows means that the op can make the catalog larger for good.
+	grows bool
+	// oversize means that it would write more than limits.go allows for.
+	oversize bool
+}
+
+// opKinds numbers the ops on the wire. Nodes of two builds talk in a rolling upgrade, so a new kind goes at the end.
+var opKinds = [...]Op{
+	CreateBucket{}, SetBucket{}, DeleteBucket{},
+	Put{}, Copy{}, SetObject{}, Delete{}, Redate{},
+	CreateUpload{}, PutPart{}, Complete{}, Abort{}, ExpireUpload{}, DropUpload{},
+	Collected{}, Condemn{}, Horizon{},
+	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
+	AnnouncePart{}, ConfirmPart{},
+}
+
+// Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
+func Grows(op Op) bool { return op.scope().grows }
+
+// CommandID tells one sending of an op from all others.
+type CommandID struct {
+	// Seen is an entry that had been applied before the command was first sent.
+	Seen  uint64
+	Nonce [12]byte
+}
+
+func (id CommandID) receiptKey() string { return receiptsAt(id.Seen) + string(id.Nonce[:]) }
+
+// Command is an op with an id. However often it is judged, it takes effect at most once.
+type Command struct {
+	ID CommandID
+	Op Op
+	// Fence is set if the op is a client's, who may give it up.
+	Fence *Fence
+	// DatedAfter, unless zero, is an entry that had been applied when the op's version was dated. See Command.Date.
+	DatedAfter uint64
+}
+
+// Draft returns a command, without an id, for each of a client's ops, and the last entry that has been applied.
+func (c *Catalog) Draft(ctx context.Context, ops []Op) (commands []Command, entry uint64, err error) {
+	snapshot, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, op := range ops {
+		commands = append(commands, Command{Op: op})
+	}
+	return commands, snapshot.Head.Number, nil
+}
+
+// Size is the bytes that the command takes on the wire.
+func (c Command) Size() int { return len(encode(c, codeCommand)) }
+
+// AsSent returns the command as the leader will read it, with its times rounded.
+// It refuses one whose outcome might not fit an entry.
+func (c Command) AsSent() (Command, error) {
+	data := encode(c, codeCommand)
+	if len(data) > MaxCommand || !c.Op.scope().withinLimits() {
+		return Command{}, object.ErrTooLarge
+	}
+	return decode(data, codeCommand)
+}
+
+// EncodeCommands returns the bytes that DecodeCommands reads.
+func EncodeCommands(commands []Command) []byte { return seal(encode(commands, codeCommands)) }
+
+// DecodeCommands is the inverse of EncodeCommands.
+func DecodeCommands(data []byte) ([]Command, error) {
+	body, _, err := unseal(data)
+	if err != nil {
+		return nil, err
+	}
+	return decode(body, codeCommands)
+}
+
+func codeCommands(c *coder, commands *[]Command) {
+	c.layout(commandsLayout)
+	list(c, commands, codeCommand)
+}
+
+func codeID(c *coder, id *CommandID) {
+	number(c, &id.Seen)
+	c.fixed(id.Nonce[:])
+}
+
+func codeCommand(c *coder, command *Command) {
+	codeID(c, &command.ID)
+	number(c, &command.DatedAfter)
+	optional(c, &command.Fence, codeFence)
+	codeOp(c, &command.Op)
+}
+
+func codeOp(c *coder, op *Op) {
+	if c.reading {
+		*op = opKinds[c.count(0, len(opKinds)-1)].code(c)
+		return
+	}
+	c.value(uint64(slices.IndexFunc(opKinds[:], func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(*op) })))
+	(*op).code(c)
+}
+
+// Result is how a command was judged.
+type Result struct {
+	Refusal object.Refusal // zero if it took effect
+	// Expired means that the command came more than CommandLife entries late, when its
+	// receipt may be gone: it does nothing now, but may have taken effect before.
+	Expired bool
+	Copied  *Copied
+	// Modified is the date that the catalog gave to the version that the command made, if any.
+	Modified time.Time
+}
+
+// Copied describes the version that a Copy made.
+type Copied struct {
+	Size int64
+	object.Digest
+}
+
+// Err is nil if the command took effect.
+func (r Result) Err() error {
+	switch {
+	case r.Expired:
+		return fmt.Errorf("%w: the commit was delayed too long to learn its fate", object.ErrUnavailable)
+	case r.Refusal != 0:
+		return r.Refusal
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package catalog
+
+// How commands become an entry.
+//
+// The leader judges each command once, and the log holds only what came of it. It sends an entry to the
+// bucket without waiting for the one before, so it judges on a state that no member has yet:
+//
+//	the KV, after entry 7   +   entries 8 and 9, on their way   +   the commands so far of entry 10
+//
+// If entry 8 loses its number to a rival's, entries 9 and 10 name hashes that never counted. They are void,
+// and their commands are judged again by a new Judge. Nobody hears of a verdict until Apply has published it.
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// These are round numbers that were not measured.
+const (
+	receiptSweep = 64  // entries between sweeps of old receipts
+	fetchWindow  = 200 // large records that are read together
+)
+
+// Judge makes a chain of entries. It changes nothing, and only one goroutine may use it.
+type Judge struct {
+	view *view
+	// swept is the entry up to which this judge's own entries have cleared the receipts.
+	swept uint64
+}
+
+// NewJudge returns a Judge whose first entry follows a head of the catalog.
+func (c *Catalog) NewJudge(from Head) *Judge { return &Judge{view: newView(c.kv, from)} }
+
+// Head returns the head that the catalog will have once all the judge's entries are applied.
+func (j *Judge) Head() Head { return j.view.end }
+
+// Decide judges as many of the leading commands as one entry has room for, and at least the first. It returns
+// that entry, which has a verdict for each, and its bytes. It returns ErrConflict if the catalog has
+// got a head that this judge's entries do not lead to. After any error no entry has been made.
+func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, error) {
+	j.view.dropApplied()
+	s := newState(ctx, j.view)
+	e := Entry{Number: s.head.Number + 1, Previous: s.head.Hash}
+	var ahead []hearing // the next commands, which the state has read for
+	for len(e.Verdicts) < len(commands) && !s.size.full() && s.err == nil {
+		if len(ahead) == 0 {
+			ahead = nextWindow(commands[len(e.Verdicts):])
+			s.fetchFor(ahead)
+		}
+		e.Verdicts = append(e.Verdicts, Verdict{ahead[0].ID, s.judge(ahead[0])})
+		ahead = ahead[1:]
+	}
+	if s.err != nil {
+		return Entry{}, nil, s.err
+	}
+	j.sweep(s, e.Number)
+	e.Applied = j.view.seen.Number
+	e.Clears = s.clears
+	e.Writes = sorted(s.writes)
+	e.Buckets = s.buckets
+	e.Totals = s.head.totals()
+	data := e.Seal()
+	j.view.add(e)
+	return e, data, nil
+}
+
+// sweep clears, now and then, the receipts and the fences' records that no command can need any more.
+// A judge's first sweep starts from the beginning, since an earlier one may have been in a void entry.
+func (j *Judge) sweep(s *state, entry uint64) {
+	if entry%receiptSweep != 0 {
+		return
+	}
+	s.forgetOutlived(entry)
+	if entry > CommandLife {
+		s.clear(Range{receiptsAt(j.swept), receiptsAt(entry - CommandLife)})
+		j.swept = entry - CommandLife
+	}
+}
+
+// hearing is a command, with all that can be worked out before the state is read.
+type hearing struct {
+	Command
+	scope
+	receipt string
+	// checked are the records of the fence that could refuse it, and raised those that it raises.
+	checked, raised []string
+	// signed are the places that note its signature's date.
+	signed []place
+}
+
+func (c Command) hearing() hearing {
+	h := hearing{Command: c, scope: c.Op.scope(), receipt: c.ID.receiptKey()}
+	if c.Fence != nil {
+		h.checked, h.raised = c.Fence.keys(h.scope)
+		h.signed = c.Fence.Origin.datePlaces(h.makes)
+	}
+	return h
+}
+
+// keys appends the records that judging the command will read, as far as they are known yet.
+func (h hearing) keys(keys []string) []string {
+	keys = append(append(keys, h.receipt), h.reads...)
+	keys = append(append(keys, h.checked...), h.raised...)
+	for _, p := range h.signed {
+		keys = append(keys, p.slot)
+	}
+	if h.Fence != nil && h.Fence.Origin.Attempt > 0 {
+		keys = append(keys, h.Fence.Origin.attemptPlace().slot)
+	}
+	return keys
+}
+
+// nextWindow returns the leading commands that name about fetchWindow versions and uploads. A small
+// command can name a large record, so reading for all at once could take gigabytes.
+func nextWindow(commands []Command) (window []hearing) {
+	for large := 0; len(window) < min(len(commands), object.MaxPage) && large < fetchWindow; {
+		h := commands[len(window)].hearing()
+		window = append(window, h)
+		for _, key := range h.reads {
+			if strings.HasPrefix(key, versionKeys) || strings.HasPrefix(key, uploadKeys) {
+				large++
+			}
+		}
+	}
+	return window
+}
+
+// judge gives a command its effect, unless it has had it.
+func (s *state) judge(h hearing) Result {
+	if h.ID.Seen+CommandLife <= s.head.Number {
+		return Result{Expired: true}
+	}
+	if earlier := load(s, h.receipt, codeResult); earlier != nil {
+		return *earlier
+	}
+	s.head.Stamp++
+	s.datedAfter = h.DatedAfter
+	s.copied = nil
+	s.dated = time.Time{}
+	refusal, _ := errors.AsType[object.Refusal](s.perform(h))
+	result := Result{Refusal: refusal, Copied: s.copied, Modified: s.dated}
+	s.put(h.receipt, encode(result, codeResult))
+	return result
+}
