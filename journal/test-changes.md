@@ -1622,3 +1622,24 @@ a function's subnet, and each agent's zone. Second reading: as strict. Each old 
 - `pool/testdata/window.txt`, first case: the five survivors lie on 38 old instances, not 34, because placement draws differently. They still all move, and the old instances still go.
 
 Second reading: as strict. The waits only put back the state that the tests began in, and the rig is harder to satisfy. `offers_test.go` went with its package.
+Second reading: pending.
+
+## Outcomes in the log
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `TestAStarvedAppenderStallsTheOthersUnderThreeSecondsWheneverItStops`, an expected failure | a case of `TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds` | The same timing must now pass. |
+| The catalog's tests of the bytes of formats 1 to 7, and of each entry's first byte | `TestEveryKindOfCommandIsReadAsItsWriterMeantIt` in `oldcatalog`; `TestTheStoredFormatIsUnchanged` and `TestTheCommandsOnTheWireAreUnchanged` | Nothing writes those formats. The same files are read, and compared with what the last build that wrote them read. |
+| `TestAnOldLogReplaysToTheStateThatItsWriterSaw`, `TestCommandsOfFormatTwoKeepTheirRules`, `TestAVersionOfFormatFourIsReadWithoutTheTimeAtItsEnd` | the same in `oldcatalog`; the last is `TestAVersionOfFormatFourLosesTheTimeAtItsEnd` | The sum now leaves out the receipts' values, which the migration drops. It was computed by fdd05c3, which also gave the old sum. |
+| `TestOnlyAnUnconfirmedPartHasARecordThatTheFirstReleaseRefuses`, `TestOnlyACommandOfFormatFourNotesAChangedACL` | `TestAChangedACLIsRememberedAfterItsKeyIsDeleted` | No earlier release reads a record now, and every command notes. The fixtures of formats 3 and 4 have and lack those notes as their writers did. |
+| `TestAfterAnUpgradeNoNumberIsFreeForAnOlderAppender` | `TestAfterAMigrationNoNumberIsFreeForAnOlderAppender` | It now uses the real stores of all releases, and an empty one. |
+| `TestAfterASalvageNoNumberIsFreeForAnOlderAppender`, `TestSalvageOfRandomHistoriesOfOlderFormats`, the "foreseeing" cases, `TestAMarkOfAnEarlierFormatMayEndInATime` | `TestADamagedOldStoreIsLeftToItsOwnRelease` | This release no longer salvages an old store, and must change nothing in it. |
+| `TestASmallStoreWithoutLabelsShowsThatItHasASecondServer` | the same in `migration` | Its store now really has an old format. |
+| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | the same; a date may be one second beyond the fastest clock | Its commands have no fence, and so got the rule of format 2. Clients' commands have had this bound since format 3. |
+| `TestNoReplayAppliesAWriteThatWasOvertaken`, `TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` | the same | A write that was overtaken is now not even a candidate, and a refused creator is not named. |
+| `TestSalvageGivesNoCandidateToAnotherOwner` | the same | The stranger had no candidate. It must now have exactly the version that it did copy. |
+| `TestALogWithHugeUploadIDsReplays`, `FuzzEntry`, and the tests that count or bound a replay's reads | `TestCommandsWithHugeUploadIDsStopNothing`, `FuzzEntriesAndCommands`; the same bounds on the judge's reads | Applying reads nothing, which `TestApplyingReadsNothing` pins. |
+
+The Go cases of the outside list that build a `catalog.Entry` from commands no longer compile. They need `NewJudge(head).Decide` before `Apply`.
+
+Second reading: pending.

@@ -82,10 +82,10 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		Examine: func(ctx context.Context) error {
-			if err := vetted.Examine(ctx, logger); err != nil || len(c.Bucket.BackingEndpoint) == 0 { // AWS is one server
+			if err := vetted.Examine(ctx, logger); err != nil {
 				return err
 			}
-			return awaitLoneServerCheck(ctx, backing.WithRetry(way.Bucket), logger)
+			return c.rehearseMigration(ctx, backing.WithRetry(way.Bucket), logger)
 		},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error {
 			store, err := identity.InCatalog(ctx, etcd)
@@ -100,7 +100,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			for _, n := range notes {
 				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
 			}
-			return adviseOnLoss(commitlog.Recover(ctx, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted...))
+			return adviseOnLoss(c.rebuild(ctx, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted))
 		},
 	})
 	if err != nil {

@@ -4,35 +4,45 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/migration"
 )
 
-// awaitLoneServerCheck keeps a small, old store from being upgraded with only the first of its servers. It waits out an outage.
-func awaitLoneServerCheck(ctx context.Context, bucket backing.Bucket, logger *slog.Logger) error {
+func (c *catalogCommand) migrationDir() string { return filepath.Join(c.Dir, "migration") }
+
+// rehearseMigration leaves an old store to its own release if this one could not open it whole. It waits out an outage.
+func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.Bucket, logger *slog.Logger) error {
+	logger.Info("the store has an earlier format, and is read in full before it is upgraded")
 	for {
-		err := identity.CheckLoneServer(ctx, bucket, func() (int64, error) { return missingSegments(ctx, bucket) })
-		if err == nil || errors.Is(err, identity.ErrMismatch) {
+		err := migration.Rehearse(ctx, bucket, c.migrationDir(), len(c.Bucket.BackingEndpoint) > 0) // AWS is one server
+		if err == nil || errors.Is(err, identity.ErrMismatch) || errors.Is(err, commitlog.ErrIncomplete) {
 			return err
 		}
-		logger.Warn("waiting for the backing bucket", "error", err)
+		logger.Warn("cannot read the store yet", "error", err)
 		if !sleep.For(ctx, time.Second) {
 			return nil
 		}
 	}
 }
 
-// missingSegments rebuilds the catalog in memory. A history that is not whole proves nothing.
-func missingSegments(ctx context.Context, bucket backing.Bucket) (int64, error) {
-	history, err := commitlog.Salvage(ctx, bucket)
-	if err != nil || len(history.Lost) > 0 {
-		return 0, err
+// rebuild is commitlog.Recover for a store of any format.
+func (c *catalogCommand) rebuild(ctx context.Context, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []commitlog.Noted) error {
+	head, err := into.Head(ctx)
+	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
+		err = migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...)
 	}
-	report, err := gc.Audit(ctx, history.Catalog(), bucket, time.Now())
-	return report.MissingSegments, err
+	if errors.Is(err, commitlog.ErrIncomplete) {
+		return errors.Join(err, into.SetObstacle(ctx, head, err.Error()))
+	}
+	if err != nil {
+		return err
+	}
+	return commitlog.Recover(ctx, into, bucket, epoch, notes...)
 }

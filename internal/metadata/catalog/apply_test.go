@@ -20,7 +20,7 @@ import (
 // chain builds a log.
 type chain struct {
 	entries []catalog.Entry
-	hash    catalog.Hash
+	judge   *catalog.Judge
 	nonce   int
 }
 
@@ -31,18 +31,34 @@ func (c *chain) command(op catalog.Op) catalog.Command {
 	return catalog.Command{ID: id, Op: op}
 }
 
+// add makes as many entries as the commands need.
 func (c *chain) add(commands ...catalog.Command) {
-	e := catalog.Entry{Number: uint64(len(c.entries) + 1), Previous: c.hash, Commands: commands}
-	e.Seal()
-	c.entries, c.hash = append(c.entries, e), e.Hash
+	for more := true; more; more = len(commands) > 0 {
+		_, data, err := c.judge.Decide(context.Background(), commands)
+		e, damage := catalog.DecodeEntry(data)
+		if err := errors.Join(err, damage); err != nil {
+			panic(err)
+		}
+		c.entries = append(c.entries, e)
+		commands = commands[len(e.Verdicts):]
+	}
 }
 
 var bucket = object.BucketRef{Name: "b", Incarnation: 1}
 
-func newChain() *chain {
-	c := new(chain)
+func newChain(t *testing.T) *chain { return newChainOn(readyCatalog(t, memkv.New())) }
+
+func newChainOn(judged *catalog.Catalog, head catalog.Head) *chain {
+	c := &chain{judge: judged.NewJudge(head)}
 	c.add(c.command(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: bucket}}))
 	return c
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func readyCatalog(t *testing.T, kv catalog.KV) (*catalog.Catalog, catalog.Head) {
@@ -101,9 +117,9 @@ func (kv flakyKV) Write(ctx context.Context, b catalog.Batch) error {
 	return kv.KV.Write(ctx, b)
 }
 
-// randomLog returns 50 entries that keep to a few keys. The last has extra commands.
-func randomLog(r *rand.Rand, extra int) *chain {
-	log, uploads := newChain(), 0
+// randomLog adds 50 groups of commands that keep to a few keys, and calls added after each. The last has extra commands.
+func randomLog(log *chain, r *rand.Rand, extra int, added func()) *chain {
+	uploads := 0
 	for i := range 50 {
 		var commands []catalog.Command
 		for range 1 + r.IntN(5) + extra*(i/49) {
@@ -115,6 +131,7 @@ func randomLog(r *rand.Rand, extra int) *chain {
 			commands = append(commands, log.command(randomOp(r, uploads)))
 		}
 		log.add(commands...)
+		added()
 	}
 	return log
 }
@@ -122,7 +139,7 @@ func randomLog(r *rand.Rand, extra int) *chain {
 func TestTheStateDependsOnlyOnTheLog(t *testing.T) {
 	for seed := range uint64(10) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		log := randomLog(r, 2500) // enough for several batches
+		log := randomLog(newChain(t), r, 9000, func() {}) // enough for several entries and batches
 		steady, broken := memkv.New(), memkv.New()
 		c, head := readyCatalog(t, steady)
 		if _, err := c.Apply(t.Context(), head, log.entries); err != nil {
@@ -141,8 +158,69 @@ func TestTheStateDependsOnlyOnTheLog(t *testing.T) {
 	}
 }
 
+func TestVerdictsDoNotDependOnHowManyOfTheJudgesEntriesHaveBeenApplied(t *testing.T) {
+	for seed := range uint64(50) {
+		want := randomLog(newChain(t), rand.New(rand.NewPCG(seed, 0)), 0, func() {})
+
+		c, head := readyCatalog(t, memkv.New())
+		got, lag := newChainOn(c, head), rand.New(rand.NewPCG(seed, 1))
+		randomLog(got, rand.New(rand.NewPCG(seed, 0)), 0, func() {
+			waiting := got.entries[head.Number:]
+			applied, err := c.Apply(t.Context(), head, waiting[:lag.IntN(len(waiting)+1)])
+			must(t, err)
+			head = applied.Head
+		})
+		for i, e := range got.entries {
+			w := want.entries[i]
+			e.Applied, e.Previous, e.Hash = w.Applied, w.Previous, w.Hash
+			if !reflect.DeepEqual(e, w) {
+				t.Fatalf("seed %d: got  %+v\nwant %+v", seed, e, w)
+			}
+		}
+	}
+}
+
+// Its entry would follow the right hash, and so count, although its verdicts rest on the wrong records.
+func TestAJudgeReadsNoStateThatItsEntriesDoNotLeadTo(t *testing.T) {
+	for name, change := range map[string]func(*catalog.Catalog, catalog.Head) error{
+		"the catalog is emptied": func(c *catalog.Catalog, head catalog.Head) error {
+			return c.Reset(t.Context(), head, catalog.Head{Epoch: 2})
+		},
+		"a rival's entry is applied": func(c *catalog.Catalog, head catalog.Head) error {
+			_, err := c.Apply(t.Context(), head, []catalog.Entry{{Number: head.Number + 1, Previous: head.Hash}})
+			return err
+		},
+	} {
+		c, head := readyCatalog(t, memkv.New())
+		log := newChainOn(c, head)
+		applied, err := c.Apply(t.Context(), head, log.entries)
+		must(t, err)
+		log.add(log.command(catalog.Collected{}))
+		must(t, change(c, applied.Head))
+		if _, _, err := log.judge.Decide(t.Context(), []catalog.Command{log.command(catalog.Put{Bucket: bucket})}); !errors.Is(err, catalog.ErrConflict) {
+			t.Errorf("after %s: %v", name, err)
+		}
+	}
+}
+
+type writeOnly struct {
+	catalog.KV // nil
+	to         catalog.KV
+}
+
+func (kv writeOnly) Write(ctx context.Context, b catalog.Batch) error { return kv.to.Write(ctx, b) }
+
+func TestApplyingReadsNothing(t *testing.T) {
+	kv := memkv.New()
+	_, head := readyCatalog(t, kv)
+	log := randomLog(newChain(t), rand.New(rand.NewPCG(1, 0)), 0, func() {})
+	if applied, err := catalog.New(writeOnly{to: kv}).Apply(t.Context(), head, log.entries); err != nil || applied.Head != log.judge.Head() {
+		t.Errorf("got %+v, want %+v: %v", applied.Head, log.judge.Head(), err)
+	}
+}
+
 func TestARepeatedCommandNeverRevivesAKey(t *testing.T) {
-	log, kv := newChain(), memkv.New()
+	log, kv := newChain(t), memkv.New()
 	put := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}})
 	log.add(put)
 	log.add(log.command(catalog.Delete{Bucket: bucket, Key: "k"}))
@@ -160,14 +238,14 @@ func TestARepeatedCommandNeverRevivesAKey(t *testing.T) {
 }
 
 func TestEntriesSentAfterALostOneAreVoid(t *testing.T) {
-	loser, winner := newChain(), newChain()
+	loser, winner := newChain(t), newChain(t)
 	for range 3 {
 		loser.add(loser.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}))
 	}
 	winner.add()
 	c, head := readyCatalog(t, memkv.New())
 	applied, err := c.Apply(t.Context(), head, append(winner.entries, loser.entries[2:]...))
-	if h := applied.Head; err != nil || h.Number != 4 || h.Objects != 0 || h.Hash != winner.hash {
+	if h := applied.Head; err != nil || h.Number != 4 || h.Objects != 0 || h.Hash != winner.entries[1].Hash {
 		t.Fatalf("got %+v: %v", h, err)
 	}
 }
@@ -177,21 +255,24 @@ type countingKV struct {
 	gets int
 }
 
-func (kv *countingKV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+func (kv *countingKV) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
 	kv.gets++
-	return kv.KV.Get(ctx, keys...)
+	return kv.KV.Peek(ctx, keys...)
 }
 
 // A read for each command would make a slow catalog slower: the longer one batch
 // takes, the larger is the next.
 func TestABatchOfOverwritesIsReadForInTwoRounds(t *testing.T) {
-	kv, log := &countingKV{KV: memkv.New()}, newChain()
+	kv := &countingKV{KV: memkv.New()}
 	c, head := readyCatalog(t, kv)
+	log := newChainOn(c, head)
+	var puts []catalog.Command
 	for i := range 100 {
 		blob := stripe.Blob{Content: stripe.ContentID{1, byte(i)}, Size: 1}
-		log.add(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: fmt.Sprint(i % 8), Content: blob.Content, Blobs: []stripe.Blob{blob}}}))
+		puts = append(puts, log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: fmt.Sprint(i % 8), Content: blob.Content, Blobs: []stripe.Blob{blob}}}))
 	}
 	kv.gets = 0
+	log.add(puts...)
 	applied, err := c.Apply(t.Context(), head, log.entries)
 	if err != nil || len(applied.Released) != 92 || kv.gets > 2 {
 		t.Errorf("%d blobs released, in %d reads: %v", len(applied.Released), kv.gets, err)
@@ -208,8 +289,8 @@ func (kv distantKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, 
 
 func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		log := newChain()
 		c, head := readyCatalog(t, distantKV{memkv.New()})
+		log := newChainOn(c, head)
 		var endings []catalog.Command
 		for i := range 20 {
 			content := stripe.ContentID{1, byte(i)}
@@ -220,8 +301,8 @@ func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
 			endings = append(endings, log.command([]catalog.Op{catalog.Complete{Bucket: bucket, ID: id, Version: v}, catalog.Abort{Bucket: bucket, Key: id, ID: id}}[i%2]))
 		}
 		applied, _ := c.Apply(t.Context(), head, log.entries)
-		log.add(endings...)
 		start := time.Now()
+		log.add(endings...)
 		applied, err := c.Apply(t.Context(), applied.Head, log.entries[applied.Head.Number:])
 		if took := time.Since(start); err != nil || applied.Head.Objects != 10 || len(applied.Released) != 10 || took > time.Second {
 			t.Errorf("%d objects and %d blobs released, in %v: %v", applied.Head.Objects, len(applied.Released), took, err)
@@ -231,7 +312,7 @@ func TestUploadsThatEndInOneBatchAreReadSideBySide(t *testing.T) {
 
 func TestABucketsRulesAddNoWorkToItsCommands(t *testing.T) {
 	allocations := func(rules int) float64 {
-		log := newChain()
+		log := newChain(t)
 		lifecycle := slices.Repeat([]object.Rule{{ID: "an id", Prefix: "a prefix/", ExpireAfterDays: 1}}, rules)
 		log.add(log.command(catalog.SetBucket{Bucket: bucket, Settings: object.Settings{Lifecycle: &lifecycle}}))
 		for i := range 200 {

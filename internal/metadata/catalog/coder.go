@@ -115,12 +115,17 @@ func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint64](c *coder, p *T) {
 	set(c, p, T(c.value(uint64(*p))))
 }
 
-func (c *coder) flag(p *bool) {
-	var v uint64
-	if *p {
-		v = 1
+func (c *coder) flag(p *bool) { c.flagged(new(uint64), p) }
+
+// flagged is a number with a flag below its lowest bit.
+func (c *coder) flagged(n *uint64, flag *bool) {
+	v := *n << 1
+	if *flag {
+		v++
 	}
-	set(c, p, c.value(v) == 1)
+	v = c.value(v)
+	set(c, n, v>>1)
+	set(c, flag, v&1 == 1)
 }
 
 func (c *coder) fixed(p []byte) {

@@ -147,6 +147,8 @@ type Result struct {
 	Copied  *Copied
 	// Modified is the date that the catalog gave to the version that the command made, if any.
 	Modified time.Time
+	// Entry is the one in which the command was first given this result.
+	Entry uint64
 }
 
 // Copied describes the version that a Copy made.

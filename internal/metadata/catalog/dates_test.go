@@ -35,7 +35,7 @@ func writeOf(way, n int, key string, clock time.Time) []catalog.Op {
 
 func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 	for name, skews := range map[string][]time.Duration{"true clocks": {0}, "skewed clocks": {0, 3 * time.Second, -10 * time.Minute}} {
-		r, log := rand.New(rand.NewPCG(1, 0)), newChain()
+		r, log := rand.New(rand.NewPCG(1, 0)), newChain(t)
 		c, head := readyCatalog(t, memkv.New())
 		now, dates, current := time.Unix(1_800_000_000, 0), map[string][]time.Time{}, 0
 		for n := range 1000 {
@@ -59,8 +59,8 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 			if told := applied.Results[last.ID].Modified; !told.Equal(v.Modified) {
 				t.Fatalf("%s: the writer was told %v, and a reader %v", name, told, v.Modified)
 			}
-			if second := v.Modified.Unix(); second < clock.Unix() || second > now.Add(skews[min(1, len(skews)-1)]).Unix() {
-				t.Fatalf("%s: dated %v at %v: before its writer's clock, or after the fastest", name, v.Modified, now)
+			if second := v.Modified.Unix(); second < clock.Unix() || second > now.Add(skews[min(1, len(skews)-1)]).Unix()+1 {
+				t.Fatalf("%s: dated %v at %v: before its writer's clock, or over a second after the fastest", name, v.Modified, now)
 			}
 			for _, earlier := range dates[key] {
 				if v.Modified.Before(earlier) || (object.Condition{ModifiedSince: earlier}).Check(v) != nil {
@@ -88,7 +88,7 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 
 // 20,000 other deletes push the key's name out of its slot.
 func TestAVersionIsFirstUnlessItsKeyMayHaveBeenDeletedSinceItWasDated(t *testing.T) {
-	log := newChain()
+	log := newChain(t)
 	c, head := readyCatalog(t, memkv.New())
 	now := time.Unix(1_800_000_000, 0)
 	apply := func(commands ...catalog.Command) {
@@ -112,8 +112,8 @@ func TestAVersionIsFirstUnlessItsKeyMayHaveBeenDeletedSinceItWasDated(t *testing
 		}
 	}
 
-	apply(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "of an earlier format", Modified: now}}))
-	demandFirst("of an earlier format", false)
+	apply(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "undated", Modified: now}}))
+	demandFirst("undated", false)
 	apply(put("k"))
 	demandFirst("k", true)
 

@@ -8,10 +8,9 @@ import (
 	"mayfly/internal/object"
 )
 
-// A reader may have seen the first step of a large entry before a write arrives. That write
-// has the same Began as the entry's commands, and still must not count as made before them.
+// The put may have been given up before the delete was sent, so the delete must not count as made before it.
 func TestAWriteIsNotTakenForReplacedByOneThatItCameAfter(t *testing.T) {
-	log := newChain()
+	log := newChain(t)
 	put := log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}})
 	put.Fence = &catalog.Fence{Began: 1, Wanted: 1}
 	log.add(put)

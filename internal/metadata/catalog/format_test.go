@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
@@ -32,8 +31,8 @@ func uploaded() object.Version {
 	return v
 }
 
-// everyOp has one op of each kind of format 2, with every field set.
-func everyOp() Entry {
+// everyOp has one op of each kind, with every field set.
+func everyOp() (commands []Command) {
 	at, ref, tags := time.UnixMilli(1_800_000_000_456).UTC(), object.BucketRef{Name: "b", Incarnation: 7}, map[string]string{"z": "1", "a": ""}
 	attributes := object.Attributes{Headers: map[string]string{"Content-Type": "text/plain"}, Metadata: tags, Tags: tags, ACL: "private"}
 	sum := object.Checksum{Algorithm: "CRC32", Type: "COMPOSITE", Value: "AAAAAA==-2"}
@@ -46,83 +45,98 @@ func everyOp() Entry {
 	for i := range v.Parts {
 		v.Parts[i].Checksum = object.Checksum{Algorithm: "CRC32", Value: "3q2+7w=="}
 	}
+	v.First = true
 	gappy := v
 	gappy.Parts = slices.Clone(v.Parts)
 	gappy.Parts[len(v.Parts)-1].Number = 700
 	id := object.NewUploadID(at, v.Content)
 	put, deletion, complete := Put{ref, v, when, 8}, Delete{ref, "k", when, 2}, Complete{ref, id, gappy, when}
 	copying := Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at}
-	e := Entry{Number: 9, Previous: Hash{9}}
+	part := object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0], Inline: []byte("y"), SourceStamp: 9}
+	part.Copied = object.CopiedRange{Key: 1 << 63, Version: 5, FromStart: true, MayCut: true}
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, Stamp: 1}},
-		SetBucket{ref, settings}, deleteIdleBucket{ref}, undated[Put]{put},
-		undated[Copy]{copying}, SetObject{ref, "k", settings, when}, undated[Delete]{deletion},
-		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum}},
-		PutPart{ref, "k", id, object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0], Inline: []byte("y")}, 8},
-		undated[Complete]{complete}, Abort{ref, "k", id},
-		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}}, scanningHorizon{6},
+		SetBucket{ref, settings}, SetObject{ref, "k", settings, when},
+		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4}},
+		PutPart{ref, "k", id, part, 8},
+		Abort{ref, "k", id},
+		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
-		AnnouncePart{ref, "k", id, object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0]}, 8}, ConfirmPart{v.Content, 2, 5},
+		AnnouncePart{ref, "k", id, part, 8}, ConfirmPart{v.Content, 2, 5},
+		Redate{ref, "k", at}, ExpireUpload{Abort{ref, "k", id}, 4},
+		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 	} {
-		e.Commands = append(e.Commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op})
+		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
+		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6})
+	}
+	return commands
+}
+
+// everyRecord has a record of each layout, with every field set.
+func everyRecord() Entry {
+	at := time.UnixMilli(1_800_000_000_456).UTC()
+	result := Result{Refusal: object.ErrNoSuchKey, Expired: true, Copied: &Copied{7, uploaded().Digest}, Modified: at, Entry: 9}
+	e := Entry{
+		Number: 9, Previous: Hash{9}, Applied: 7, Verdicts: []Verdict{{CommandID{8, [12]byte{1}}, result}},
+		Clears: []Range{{"p\x00", "p\xff"}}, Buckets: []object.BucketRef{{Name: "b", Incarnation: 7}}, Totals: Totals{1, 2, 0, 4, 5, 6},
+		Writes: []Pair{
+			{Key: "deleted"},
+			{releaseKey(1), encode(Release{1, uploaded().Blobs}, codeRelease)},
+			{beganKey(2000, "subject"), encode(recent{2000, 1999}, codeRecent)},
+			{placeOf(signedKeys, 3, "subject").slot, encode([]ranked{{[8]byte{1}, 2}}, codeSlot)},
+			{deletedKey("b", "k"), encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
+		},
+	}
+	for _, command := range everyOp() {
+		switch op := command.Op.(type) {
+		case CreateBucket:
+			e.Writes = append(e.Writes, BucketRecord(op.Bucket))
+		case Complete:
+			e.Writes = append(e.Writes, VersionRecord("b", op.Version))
+		case CreateUpload:
+			e.Writes = append(e.Writes, UploadRecord("b", op.Upload))
+		case PutPart:
+			e.Writes = append(e.Writes, PartRecord(op.Part.Blob.Content, op.Part))
+		}
 	}
 	return e
 }
 
-// Buckets hold entries for good, so a change to these bytes needs a new format number.
+// Buckets hold these bytes for good, so a change to them needs a new layout and a new level.
 func TestTheStoredFormatIsUnchanged(t *testing.T) {
-	const firstKinds = 14 // those of the first release
-	first, later := everyOp(), everyOp()
-	if len(first.Commands) != firstKindOfThirdFormat {
-		t.Fatal("an op is missing from everyOp")
-	}
-	first.Commands, later.Commands = first.Commands[:firstKinds], later.Commands[firstKinds:]
-	compareWithStored(t, "testdata/entry-v1.hex", first)
-	compareWithStored(t, "testdata/entry-v1-later-kinds.hex", later)
-}
-
-func TestAnEntryWithAFenceHasFormatTwo(t *testing.T) {
-	e := everyOp()
-	e.Commands = e.Commands[:2]
-	e.Commands[0].Fence = &Fence{Began: 7, Wanted: 300}
-	compareWithStored(t, "testdata/entry-v2.hex", e)
-	if first := e.Seal()[0]; first != 2 {
-		t.Errorf("it has format %d", first)
-	}
-}
-
-func compareWithStored(t *testing.T, golden string, want Entry) {
-	text := fmt.Appendf(nil, "%x\n", want.Seal())
-	if *update {
-		os.WriteFile(golden, text, 0o644)
-	}
-	stored, err := os.ReadFile(golden)
-	if err != nil || !bytes.Equal(stored, text) {
-		t.Fatalf("the bytes differ from %s: %v", golden, err)
-	}
-	data, _ := hex.DecodeString(string(bytes.TrimSpace(stored)))
-	if got, err := DecodeEntry(data); err != nil || !reflect.DeepEqual(got, want) {
+	want := everyRecord()
+	data := want.Seal()
+	if got, err := DecodeEntry(golden(t, "testdata/entry.hex", data)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got  %+v\nwant %+v\n%v", got, want, err)
 	}
+}
+
+// Gateways send these to members of another build during a rolling upgrade.
+func TestTheCommandsOnTheWireAreUnchanged(t *testing.T) {
+	want := everyOp()
+	if len(want) != len(opKinds) {
+		t.Fatal("an op is missing from everyOp")
+	}
+	if got, err := DecodeCommands(golden(t, "testdata/commands.hex", EncodeCommands(want))); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got  %+v\nwant %+v\n%v", got, want, err)
+	}
+}
+
+// golden returns data, if a file holds the same in hex.
+func golden(t *testing.T, file string, data []byte) []byte {
+	text := fmt.Appendf(nil, "%x\n", data)
+	if *update {
+		os.WriteFile(file, text, 0o644)
+	}
+	if stored, err := os.ReadFile(file); err != nil || !bytes.Equal(stored, text) {
+		t.Fatalf("the bytes differ from %s: %v", file, err)
+	}
+	return data
 }
 
 func TestAnAverageObjectHasASmallRecord(t *testing.T) {
 	if size := len(encode(uploaded(), codeVersion)); size > 200 {
 		t.Fatalf("the record takes %d bytes", size)
-	}
-}
-
-// The first release reads every part's record with codePart, and would take it for durable.
-func TestOnlyAnUnconfirmedPartHasARecordThatTheFirstReleaseRefuses(t *testing.T) {
-	for _, unconfirmed := range []bool{false, true} {
-		part := object.Part{Number: 2, Blob: uploaded().Blobs[1], Unconfirmed: unconfirmed}
-		record := encode(part, codePartRecord)
-		if got, err := decode(record, codePartRecord); err != nil || !reflect.DeepEqual(got, part) {
-			t.Errorf("got %+v, want %+v: %v", got, part, err)
-		}
-		if _, err := decode(record, codePart); (err != nil) != unconfirmed {
-			t.Errorf("with unconfirmed=%v the first release gets the error %v", unconfirmed, err)
-		}
 	}
 }
 
@@ -134,20 +148,26 @@ func TestALaterFormatIsRefusedByName(t *testing.T) {
 	}
 }
 
-// An entry holds every kind of record. The hash is left out, or no change would get past it.
-func FuzzEntry(f *testing.F) {
-	for _, command := range everyOp().Commands {
-		f.Add(encode(Entry{Commands: []Command{command}}, codeEntry))
+// The hash is left out, or no change would get past it. Commands hold most kinds of record.
+func FuzzEntriesAndCommands(f *testing.F) {
+	f.Add(encode(everyRecord(), codeEntry))
+	for _, command := range everyOp() {
+		f.Add(encode([]Command{command}, codeCommands))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		e, err := decode(data, codeEntry)
-		if err != nil {
-			return
-		}
-		if _, err := decode(encode(e, codeEntry), codeEntry); err != nil {
-			t.Fatalf("what was read cannot be written and read again: %v", err)
-		}
+		rewrite(t, data, codeEntry)
+		rewrite(t, data, codeCommands)
 	})
+}
+
+func rewrite[T any](t *testing.T, data []byte, code func(*coder, *T)) {
+	v, err := decode(data, code)
+	if err != nil {
+		return
+	}
+	if _, err := decode(encode(v, code), code); err != nil {
+		t.Fatalf("what was read cannot be written and read again: %v", err)
+	}
 }
 
 func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {

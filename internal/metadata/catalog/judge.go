@@ -38,6 +38,9 @@ func (c *Catalog) NewJudge(from Head) *Judge { return &Judge{view: newView(c.kv,
 // Head returns the head that the catalog will have once all the judge's entries are applied.
 func (j *Judge) Head() Head { return j.view.end }
 
+// Rest tells the judge that all its entries have been applied, so that it need not keep them while it is idle.
+func (j *Judge) Rest() { j.view = newView(j.view.kv, j.view.end) }
+
 // Decide judges as many of the leading commands as one entry has room for, and at least the first. It returns
 // that entry, which has a verdict for each, and its bytes. It returns ErrConflict if the catalog has
 // got a head that this judge's entries do not lead to. After any error no entry has been made.
@@ -117,12 +120,13 @@ func (h hearing) keys(keys []string) []string {
 // nextWindow returns the leading commands that name about fetchWindow versions and uploads. A small
 // command can name a large record, so reading for all at once could take gigabytes.
 func nextWindow(commands []Command) (window []hearing) {
-	for large := 0; len(window) < min(len(commands), object.MaxPage) && large < fetchWindow; {
+	large := map[string]bool{}
+	for len(window) < min(len(commands), object.MaxPage) && len(large) < fetchWindow {
 		h := commands[len(window)].hearing()
 		window = append(window, h)
 		for _, key := range h.reads {
 			if strings.HasPrefix(key, versionKeys) || strings.HasPrefix(key, uploadKeys) {
-				large++
+				large[key] = true
 			}
 		}
 	}
@@ -132,7 +136,7 @@ func nextWindow(commands []Command) (window []hearing) {
 // judge gives a command its effect, unless it has had it.
 func (s *state) judge(h hearing) Result {
 	if h.ID.Seen+CommandLife <= s.head.Number {
-		return Result{Expired: true}
+		return Result{Expired: true, Entry: s.head.Number + 1}
 	}
 	if earlier := load(s, h.receipt, codeResult); earlier != nil {
 		return *earlier
@@ -142,7 +146,7 @@ func (s *state) judge(h hearing) Result {
 	s.copied = nil
 	s.dated = time.Time{}
 	refusal, _ := errors.AsType[object.Refusal](s.perform(h))
-	result := Result{Refusal: refusal, Copied: s.copied, Modified: s.dated}
+	result := Result{Refusal: refusal, Copied: s.copied, Modified: s.dated, Entry: s.head.Number + 1}
 	s.put(h.receipt, encode(result, codeResult))
 	return result
 }

@@ -14,6 +14,9 @@ import (
 type KV interface {
 	// Get returns each key's value, or nil, and the revision at which it read them all.
 	Get(ctx context.Context, keys ...string) (values [][]byte, revision int64, err error)
+	// Peek is Get, but need not be linearizable: it may lack what was written through another KV.
+	// So a member answers it from its own tables, without asking the others.
+	Peek(ctx context.Context, keys ...string) (values [][]byte, revision int64, err error)
 	// Scan returns the first pairs of a range, and at least one if there are any.
 	// more is false only if the range holds no others.
 	Scan(ctx context.Context, q Query) (pairs []Pair, more bool, err error)

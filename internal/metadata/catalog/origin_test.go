@@ -3,7 +3,7 @@ package catalog
 import "testing"
 
 func TestATableForgetsOnlyWhatWasNotedLongestAgo(t *testing.T) {
-	s := newState(t.Context(), nil)
+	s := emptyState(t)
 	at := func(name byte) place { return place{slot: "slot", name: [8]byte{name}} }
 	s.put("slot", nil)
 	for name := range byte(slotDepth) {
@@ -19,7 +19,7 @@ func TestATableForgetsOnlyWhatWasNotedLongestAgo(t *testing.T) {
 }
 
 func TestAForgottenChangeOfAnACLIsNotTakenForNone(t *testing.T) {
-	s := newState(t.Context(), nil)
+	s := emptyState(t)
 	at := func(name byte) place { return place{slot: "slot", name: [8]byte{name}} }
 	s.put("slot", nil)
 	for name := range byte(slotDepth + 1) {

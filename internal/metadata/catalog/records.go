@@ -131,10 +131,9 @@ func summariseVersion(c *coder, v *object.Version) {
 
 func codeUpToAttributes(c *coder, v *object.Version) {
 	c.fixed(v.Content[:]) // first, for contentOf
-	number(c, &v.Stamp)
+	c.flagged(&v.Stamp, &v.First)
 	number(c, &v.Size)
 	c.time(&v.Modified)
-	c.flag(&v.First)
 	codeDigest(c, &v.Digest)
 }
 
@@ -291,4 +290,5 @@ func codeResult(c *coder, r *Result) {
 		codeDigest(c, &v.Digest)
 	})
 	c.time(&r.Modified)
+	number(c, &r.Entry)
 }

@@ -11,6 +11,7 @@ import (
 // The KV moves on meanwhile. As long as it does so by these very entries, the overlay hides that. Any other
 // state must not be read, for a verdict that rests on it could still win its number and count: think of
 // the empty KV of a catalog that is being rebuilt. So every read fetches the head too, and fails unless it is one of ours.
+// A state that is merely old does no harm: an entry that follows it finds its number taken, or fails to swap the head.
 type view struct {
 	kv KV
 	// entries lead from start, which has been applied, to end.
@@ -54,7 +55,7 @@ func (v *view) changed(key string) (value []byte, changed bool) {
 
 // get reads keys that the entries do not change.
 func (v *view) get(ctx context.Context, keys []string) ([][]byte, error) {
-	values, revision, err := v.kv.Get(ctx, append(slices.Clip(keys), headKey)...)
+	values, revision, err := v.kv.Peek(ctx, append(slices.Clip(keys), headKey)...)
 	if err != nil {
 		return nil, err
 	}

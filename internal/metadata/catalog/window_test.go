@@ -12,14 +12,14 @@ import (
 	"mayfly/internal/object"
 )
 
-// largestRead notes the most bytes that one Get has returned.
+// largestRead notes the most bytes that one read has returned.
 type largestRead struct {
 	*memkv.KV
 	bytes int
 }
 
-func (kv *largestRead) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
-	values, revision, err := kv.KV.Get(ctx, keys...)
+func (kv *largestRead) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	values, revision, err := kv.KV.Peek(ctx, keys...)
 	size := 0
 	for _, value := range values {
 		size += len(value)
@@ -35,19 +35,19 @@ func TestWhatIsReadAtOnceDoesNotGrowWithTheEntries(t *testing.T) {
 	head := catalog.Head{Epoch: 1, Ready: true}
 	b := object.Bucket{BucketRef: object.BucketRef{Name: "b", Incarnation: 1}}
 	records := []catalog.Pair{catalog.BucketRecord(b)}
-	e := catalog.Entry{Number: 1}
+	var deletes []catalog.Command
 	for i := range objects {
 		v := object.Version{Key: fmt.Sprint(i), Attributes: object.Attributes{ACL: strings.Repeat("-", recordSize)}}
 		records = append(records, catalog.VersionRecord(b.Name, v))
 		command := catalog.Command{Op: catalog.Delete{Bucket: b.BucketRef, Key: v.Key}}
 		copy(command.ID.Nonce[:], v.Key)
-		e.Commands = append(e.Commands, command)
+		deletes = append(deletes, command)
 	}
 	if err := errors.Join(c.Move(t.Context(), catalog.Head{}, head), c.Load(t.Context(), head, records)); err != nil {
 		t.Fatal(err)
 	}
-	applied, err := c.Apply(t.Context(), head, []catalog.Entry{e})
-	if err != nil || applied.Head.Objects != -objects || kv.bytes > objects*recordSize/4 {
-		t.Errorf("%d objects were deleted, with %d bytes read at once: %v", -applied.Head.Objects, kv.bytes, err)
+	e, _, err := c.NewJudge(head).Decide(t.Context(), deletes)
+	if err != nil || e.Totals.Objects != -objects || kv.bytes > objects*recordSize/4 {
+		t.Errorf("%d objects were deleted, with %d bytes read at once: %v", -e.Totals.Objects, kv.bytes, err)
 	}
 }

@@ -11,8 +11,6 @@ import (
 	"mayfly/internal/store/storetest"
 )
 
-// The log holds a write that was overtaken just as it holds one that took effect. Only
-// its fence tells them apart, so a rebuild must judge the fence, and a salvage must leave the key in doubt.
 func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
@@ -40,7 +38,7 @@ func TestNoReplayAppliesAWriteThatWasOvertaken(t *testing.T) {
 			}
 			return nil
 		}))
-		if got := fmt.Sprint(keysOf(t, whole, "b"), served); got != "[after lost] [.salvaged/after/1 .salvaged/deleted/1]" {
+		if got := fmt.Sprint(keysOf(t, whole, "b"), served); got != "[after lost] [.salvaged/after/1]" {
 			t.Error(got)
 		}
 	})

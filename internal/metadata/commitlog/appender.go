@@ -45,7 +45,7 @@ type appender struct {
 	marker    *marker
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
-	// judge has made the entries of the last streak. The next keeps it if they were all applied.
+	// judge has made the entries of the last streak. It is nil unless they were all applied.
 	judge *catalog.Judge
 
 	// These are for the direct way: see confirm.go.
@@ -154,12 +154,14 @@ func (a *appender) run(ctx context.Context) {
 // If surprised is set, it first looks for entries that the catalog lacks.
 func (a *appender) drain(ctx context.Context, surprised bool) {
 	backoff := firstBackoff
+	depth := a.depth
 	for ; ctx.Err() == nil; surprised = true {
-		p := pipeline{depth: a.depth}
+		p := pipeline{depth: depth}
 		err := a.streak(ctx, &p, surprised)
 		a.abandon(&p)
 		if err != nil {
 			a.judge = nil
+			depth = 1 // until it wins a number: entries sent after a lost one are void
 		}
 		if p.won {
 			backoff = firstBackoff
@@ -191,6 +193,7 @@ func jitter(limit time.Duration) time.Duration {
 
 // flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
+	launched time.Time
 	sealed   chan struct{} // never closed if the judge fails
 	entry    catalog.Entry // valid once sealed is closed
 	landed   chan struct{}
@@ -206,44 +209,50 @@ type pipeline struct {
 	won     bool // some entry of the streak has been applied
 }
 
-// streak returns nil once nothing in the queue is due and all its entries are applied.
-func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) error {
+// newJudge reads the catalog's head. If surprised is set, it first applies the entries that the catalog lacks.
+func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge, error) {
 	snapshot, err := a.catalog.Snapshot(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	p.head = snapshot.Head
-	a.opening.Store(new(p.head.Opening))
-	a.marker.note(markAt(p.head.Position)) // an earlier appender may have died before it wrote its mark
-	if p.head.Number != a.lastOwn {
-		a.inherited.Store(p.head.Number)
+	head := snapshot.Head
+	a.opening.Store(new(head.Opening))
+	a.marker.note(markAt(head.Position)) // an earlier appender may have died before it wrote its mark
+	if head.Number != a.lastOwn {
+		a.inherited.Store(head.Number)
 	}
 	if surprised {
-		p.depth = 1 // until it wins a number: entries sent after a lost one are void
-		p.head, err = a.catchUp(ctx, p.head)
-		if err != nil {
+		if head, err = a.catchUp(ctx, head); err != nil {
+			return nil, err
+		}
+	}
+	return a.catalog.NewJudge(head), nil
+}
+
+// streak returns nil once nothing in the queue is due and all its entries are applied.
+func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err error) {
+	if a.judge == nil { // one that is kept finds out for itself if the head has moved
+		if a.judge, err = a.newJudge(ctx, surprised); err != nil {
 			return err
 		}
 	}
-	if a.judge == nil || a.judge.Head() != p.head {
-		a.judge = a.catalog.NewJudge(p.head)
-	}
-	var launched time.Time
-	var judging <-chan struct{} // nil unless the last flight is being judged
-	var gapEnds <-chan time.Time
-	var applying <-chan landing // nil unless the leading flights are being applied
+	p.head = a.judge.Head()
+	spacing := gap
+	var judging <-chan struct{}  // nil unless the last flight is being judged
+	var gapEnds <-chan time.Time // nil once the last flight is far enough ahead
+	var applying <-chan landing  // nil unless the leading flights are being applied
 	for {
-		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && time.Since(launched) >= gap
+		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && gapEnds == nil
 		if mayLaunch && a.anyDue() {
 			a.spareTheBucket(ctx)
 			requests := a.take(maxBatch, maxBatchBytes)
 			if len(requests) > 0 {
 				judging = a.launch(ctx, p, requests)
-				launched = time.Now()
-				gapEnds = time.After(gap)
+				gapEnds = time.After(spacing)
 			}
 		}
 		if len(p.flights) == 0 {
+			a.judge.Rest()
 			return nil
 		}
 		landed := p.flights[0].landed
@@ -253,6 +262,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 		select {
 		case <-a.wake:
 		case <-gapEnds:
+			gapEnds = nil
 		case <-judging:
 			judging = nil
 		case <-landed:
@@ -265,6 +275,8 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) erro
 			if done.err != nil {
 				return done.err
 			}
+			// If entries are slow, they are spread out. Otherwise a burst would fill the pipeline, and the next commands wait for all of it.
+			spacing = max(gap, time.Since(p.flights[0].launched)/time.Duration(a.depth))
 			p.flights = p.flights[done.head.Number-p.head.Number:]
 			p.head = done.head
 			a.lastOwn = done.head.Number
@@ -285,7 +297,7 @@ func (a *appender) spareTheBucket(ctx context.Context) {
 
 // launch returns a channel that is closed once the judge is free for the next entry.
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) <-chan struct{} {
-	f := &flight{requests: requests, sealed: make(chan struct{}), landed: make(chan struct{})}
+	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), landed: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	go func() {
 		defer close(f.landed)
@@ -403,6 +415,7 @@ func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) (_ []cata
 	}
 	a.hasFetched = true
 	run, err := fetch(ctx, a.bucket, head.Number+1, count, head.Number)
+	run.bridge()
 	if err == nil && len(run.entries) == 0 {
 		return nil, nil
 	}

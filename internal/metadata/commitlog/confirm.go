@@ -17,6 +17,7 @@ package commitlog
 // See journal/bugs/gateway-led-to-a-copy.md and journal/direct-writes.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -71,23 +72,17 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 	return outcome, nil
 }
 
-// confirm returns nil if the bucket holds the commands, where a rebuild would reach them. All were sent after entry sentAfter.
-func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome, sentAfter uint64) error {
+// confirm returns nil if the bucket holds the commands, where a rebuild would reach them.
+func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome) error {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit) // longer than one read, whose own error says more
 	defer cancel()
 	sought := map[catalog.CommandID]uint64{}
 	for i, c := range commands {
 		if outcome.Results[i].Refusal != object.ErrOvertaken { // which is no answer yet
-			sought[c.ID] = outcome.Entries[i]
+			sought[c.ID] = cmp.Or(outcome.Entries[i], outcome.Results[i].Entry)
 		}
 	}
 	numbers := slices.Compact(slices.Sorted(maps.Values(sought)))
-	if slices.Contains(numbers, 0) { // as after an election
-		numbers = nil
-		for n := sentAfter + 1; n <= outcome.Number; n++ {
-			numbers = append(numbers, n)
-		}
-	}
 	if len(numbers) == 0 {
 		return nil
 	}

@@ -112,8 +112,8 @@ func TestNoCommitIsVouchedForBeyondAnEntryThatItsLeaderInheritsMeanwhile(t *test
 		head, err := w.catalog.Head(t.Context())
 		must(t, err)
 
-		astray := catalog.Entry{Number: head.Number + 1, Previous: head.Hash, Commands: []catalog.Command{{Op: catalog.Collected{}}}}
-		astray.Seal()
+		astray, _, err := w.catalog.NewJudge(head).Decide(t.Context(), []catalog.Command{{Op: catalog.Collected{}}})
+		must(t, err)
 		members.elect(w.bucket, true)
 		_, err = w.catalog.Apply(t.Context(), head, []catalog.Entry{astray})
 		must(t, err)

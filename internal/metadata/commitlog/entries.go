@@ -85,6 +85,7 @@ type stored struct {
 type pair struct {
 	number         uint64
 	original, copy stored
+	filler         []byte // to be stored, since neither holds an entry
 }
 
 // entry returns nil if the log has no entry of this number, and ErrIncomplete if it has one that cannot be read.
@@ -104,7 +105,7 @@ func (p pair) differs() bool {
 // is only if the log has been applied up to it. Otherwise it may be a rival's, and the original may be read tomorrow.
 func readPair(ctx context.Context, bucket backing.Bucket, number, applied uint64) (pair, error) {
 	objects, unreadable, err := readTwins(ctx, entryKeys(number), func(key string) (stored, error) { return readStored(ctx, bucket, key, number, maxHedgeDelay) })
-	p := pair{number, objects[0], objects[1]}
+	p := pair{number: number, original: objects[0], copy: objects[1]}
 	switch {
 	case unreadable[0] != nil && p.copy.entry != nil && number <= applied:
 		p.original = stored{exists: true, damage: unreadable[0]}
@@ -155,6 +156,8 @@ func fetchOne(ctx context.Context, bucket backing.Bucket, number, applied uint64
 type fetched struct {
 	entries []catalog.Entry
 	pairs   []pair
+	// rest is what was read from the first missing number up to the last entry beyond it.
+	rest []pair
 }
 
 // fetch returns up to count consecutive entries, stopping at the first that is missing. It changes nothing.
@@ -173,12 +176,45 @@ func fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int, 
 			return fetched{}, err
 		}
 		if e == nil {
+			run.rest = upToLastEntry(pairs[i:], errs[i:])
 			break
 		}
 		run.entries = append(run.entries, *e)
 		run.pairs = append(run.pairs, p)
 	}
 	return run, nil
+}
+
+// upToLastEntry stops at a pair that could not be read.
+func upToLastEntry(pairs []pair, errs []error) []pair {
+	count := 0
+	for i, p := range pairs {
+		e, damage := p.entry()
+		if errs[i] != nil || damage != nil {
+			break
+		}
+		if e != nil {
+			count = i + 1
+		}
+	}
+	return pairs[:count]
+}
+
+// filler stands where the hash of its predecessor would, in an entry that only closes a gap.
+const filler = "this fills a gap"
+
+// bridge extends the run over its rest, with a void entry for mend to store in each gap. An appender that dies
+// often leaves entries beyond one that never landed. Its successor would run into them, and have to start again.
+func (f *fetched) bridge() {
+	for _, p := range f.rest {
+		e, _ := p.entry() // upToLastEntry has checked
+		if e == nil {
+			e = &catalog.Entry{Number: p.number, Previous: catalog.Hash([]byte(filler))}
+			p.filler = e.Seal()
+		}
+		f.entries = append(f.entries, *e)
+		f.pairs = append(f.pairs, p)
+	}
 }
 
 // mend makes the entries fit to be applied. After errTaken they must be fetched again.
@@ -195,6 +231,8 @@ func (f fetched) mend(ctx context.Context, bucket backing.Bucket, applied uint64
 
 func (p pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, mayOverwrite func() error) error {
 	switch {
+	case p.filler != nil:
+		return createEntry(ctx, bucket, p.number, p.filler, new(backing.Latencies))
 	case !p.original.exists:
 		return create(ctx, bucket, numbered(logPrefix, p.number), p.copy.data, maxHedgeDelay)
 	case p.original.entry == nil:

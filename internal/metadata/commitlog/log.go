@@ -170,7 +170,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Foot
 		l.trail.adopt(outcome.Searched)
 		return outcome.Results, nil
 	}
-	err = l.confirm(ctx, commands, outcome, fence.Wanted)
+	err = l.confirm(ctx, commands, outcome)
 	if errors.Is(err, backing.ErrThrottled) {
 		return nil, fmt.Errorf("%w: the commit was not confirmed: %w", object.ErrBusy, err)
 	}
@@ -206,6 +206,7 @@ func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []cat
 	if err != nil {
 		return nil, err
 	}
+	seen = max(seen, l.cfg.Catalog.Furthest().Number) // which the answers to commits move on too
 	commands := make([]catalog.Command, len(drafts))
 	for i, draft := range drafts {
 		draft.ID.Seen = seen

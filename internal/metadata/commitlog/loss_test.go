@@ -113,8 +113,7 @@ func TestAnEntryThatNeverLandedIsNoLoss(t *testing.T) {
 		head, err := r.Catalog.Head(t.Context())
 		must(t, err)
 		bucket := without(t, r)
-		command := catalog.Command{ID: catalog.CommandID{Seen: head.Number}, Op: catalog.Collected{}}
-		beyond := catalog.Entry{Number: head.Number + 2, Commands: []catalog.Command{command}}
+		beyond := catalog.Entry{Number: head.Number + 2, Applied: head.Number}
 		must(t, bucket.Put(t.Context(), entryKey(beyond.Number), beyond.Seal()))
 		same(t, r.Catalog, rebuilt(t, bucket))
 	})

@@ -34,7 +34,10 @@ const (
 	retraceRest       = 5 // times as long as a search took
 )
 
-var errCovered = errors.New("a checkpoint covers the entry")
+var (
+	errCovered = errors.New("a checkpoint covers the entry")
+	errHasCopy = errors.New("the entry's copy has been read")
+)
 
 // trail is how far a node has followed the log in the bucket.
 type trail struct {
@@ -46,6 +49,14 @@ type trail struct {
 	mu      sync.Mutex
 	found   uint64 // the last entry before which none was missing
 	missing uint64 // an entry that was, until a later search has passed it; or 0
+	latest  *step  // the short search that has begun last
+}
+
+// step is a short search.
+type step struct {
+	first, last uint64
+	done        chan struct{}
+	err         error // valid once done is closed
 }
 
 // start returns the first entry to look for on the way to last, and whether they are too many to read.
@@ -135,9 +146,34 @@ func (t *trail) checkUnbrokenTo(ctx context.Context, last uint64) error {
 // requests in a row, and at a slow bucket each next write would give up at the same place.
 func (t *trail) stepAhead(ctx context.Context, first, last uint64) error {
 	_, err := outlast(ctx, new(singleflight.Group), "", longestStep, func(ctx context.Context) (any, error) {
-		return nil, t.follow(ctx, first, last, t.lastUnread)
+		this := &step{first: first, last: last, done: make(chan struct{})}
+		defer close(this.done)
+		t.mu.Lock()
+		before := t.latest
+		t.latest = this
+		t.mu.Unlock()
+		this.err = t.follow(ctx, first, last, func(ctx context.Context, first, last uint64) (uint64, error) {
+			return t.lastUnreadAfter(ctx, before, first, last)
+		})
+		return nil, this.err
 	})
 	return err
+}
+
+// lastUnreadAfter is lastUnread, but leaves the first entries to a search that is still reading them. Each
+// read may be a slow one, which would hold up the commits of every later entry.
+func (t *trail) lastUnreadAfter(ctx context.Context, before *step, first, last uint64) (uint64, error) {
+	if before == nil || closed(before.done) || first < before.first || before.last < first || last < before.last {
+		return t.lastUnread(ctx, first, last)
+	}
+	if missing, err := t.lastUnread(ctx, before.last, last); missing != 0 || err != nil {
+		return missing, err
+	}
+	<-before.done
+	if before.err == nil {
+		return 0, nil
+	}
+	return t.lastUnread(ctx, first, before.last)
 }
 
 // catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.
@@ -191,8 +227,8 @@ func (t *trail) lastUnread(ctx context.Context, first, last uint64) (uint64, err
 		defer cancel(nil)
 		giveUp = append(giveUp, cancel)
 		reads.Go(func() error {
-			e, err := t.entryOrCopy(ctx, number)
-			if e != nil || context.Cause(ctx) == errCovered {
+			held, err := t.holds(ctx, number)
+			if held || context.Cause(ctx) == errCovered {
 				return nil
 			}
 			missing[number-first] = number
@@ -257,6 +293,19 @@ func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint
 		}
 	}
 	return last, nil
+}
+
+// holds is entryOrCopy for a search, to which either object will do. So it asks for the copy well before the original is late.
+func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
+	ctx, finish := context.WithCancelCause(ctx)
+	defer finish(nil)
+	defer time.AfterFunc(readHedgeDelay(&t.latencies)*2/3, func() {
+		if s, _ := t.readShared(ctx, numbered(copyPrefix, number), number); s.entry != nil { // entryOrCopy reports failures
+			finish(errHasCopy)
+		}
+	}).Stop()
+	e, err := t.entryOrCopy(ctx, number)
+	return e != nil || context.Cause(ctx) == errHasCopy, err
 }
 
 // entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.

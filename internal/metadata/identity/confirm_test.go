@@ -183,7 +183,7 @@ func TestAnotherEntryOfTheSameNumberConfirmsNoCommit(t *testing.T) {
 	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		w.leaderProxy.switchToACopy(t)
 		w.answered = func(o *catalog.Outcome) {
-			rival := catalog.Entry{Number: o.Number, Commands: []catalog.Command{{Op: catalog.Collected{}}}}
+			rival := catalog.Entry{Number: o.Number, Verdicts: []catalog.Verdict{{}}}
 			for _, key := range w.leaderProxy.disk.Load().Keys() {
 				if _, err := w.gatewayProxy.disk.Load().Get(t.Context(), key); err != nil {
 					must(t, w.gatewayProxy.disk.Load().Put(t.Context(), key, rival.Seal()))

@@ -92,7 +92,7 @@ func allOnFirstOf(count int, keys []string) bool {
 }
 
 // CheckLoneServer is for a store that has passed CheckServers with too few segments to tell. If a lone server may be
-// the first of several, it asks how many of the segments that the store's history names are missing there.
+// the first of several, it asks how many of the blobs that the store's history names are missing there.
 func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() (int64, error)) error {
 	if len(backing.Servers(bucket)) > 1 {
 		return nil
@@ -113,7 +113,7 @@ func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() 
 	if err != nil || lacks == 0 {
 		return err
 	}
-	return wrongCount(1, fmt.Sprintf("this one lacks %d of the store's segments", lacks))
+	return wrongCount(1, fmt.Sprintf("this one lacks segments of %d of the store's blobs", lacks))
 }
 
 // sampleSegments returns one segment's key for each of the folders that a few listings show. A folder is dealt as a whole.

@@ -62,6 +62,11 @@ func (kv *KV) Get(_ context.Context, keys ...string) ([][]byte, int64, error) {
 	return values, kv.revision, nil
 }
 
+// Peek implements catalog.KV.
+func (kv *KV) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return kv.Get(ctx, keys...)
+}
+
 // Scan implements catalog.KV.
 func (kv *KV) Scan(_ context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
 	kv.mu.Lock()

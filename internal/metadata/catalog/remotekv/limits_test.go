@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// twins applies one log to a real member and to the fake, which has the catalog's own limits.
+// twins judges and applies commands at a real member and at the fake, which has the catalog's own limits.
 type twins struct {
 	t        *testing.T
 	kvs      [2]catalog.KV
@@ -43,37 +43,40 @@ func (w *twins) command(op catalog.Op) catalog.Command {
 	return catalog.Command{ID: id, Op: op}
 }
 
-// apply makes one entry of the commands, and returns how many took effect.
+// apply makes as few entries of the commands as it can, and returns how many took effect.
 func (w *twins) apply(commands ...catalog.Command) (effective int) {
 	w.t.Helper()
-	e := catalog.Entry{Number: w.head.Number + 1, Previous: w.head.Hash, Commands: commands}
-	e, err := catalog.DecodeEntry(e.Seal())
-	must(w.t, err)
-	var applied [2]catalog.Applied
-	for i, kv := range w.kvs {
-		applied[i], err = catalog.New(kv).Apply(w.t.Context(), w.head, []catalog.Entry{e})
-		must(w.t, err)
-	}
-	if !reflect.DeepEqual(applied[0], applied[1]) {
-		w.t.Fatalf("the member and the fake disagree on entry %d", e.Number)
-	}
-	w.head = applied[0].Head
-	for _, result := range applied[0].Results {
-		if result.Err() == nil {
-			effective++
+	for len(commands) > 0 {
+		var applied [2]catalog.Applied
+		for i, kv := range w.kvs {
+			c := catalog.New(kv)
+			e, _, err := c.NewJudge(w.head).Decide(w.t.Context(), commands)
+			must(w.t, err)
+			applied[i], err = c.Apply(w.t.Context(), w.head, []catalog.Entry{e})
+			must(w.t, err)
+		}
+		if !reflect.DeepEqual(applied[0], applied[1]) {
+			w.t.Fatalf("the member and the fake disagree on entry %d", w.head.Number+1)
+		}
+		w.head = applied[0].Head
+		commands = commands[len(applied[0].Results):]
+		for _, result := range applied[0].Results {
+			if result.Err() == nil {
+				effective++
+			}
 		}
 	}
 	return effective
 }
 
 // Before commands had limits, any user could log these, and nothing could be applied after them.
-func TestALogWithHugeUploadIDsReplays(t *testing.T) {
+func TestCommandsWithHugeUploadIDsStopNothing(t *testing.T) {
 	w := newTwins(t)
 	var aborts []catalog.Command
 	for i := range 400 {
 		aborts = append(aborts, w.command(catalog.Abort{Bucket: w.bucket, Key: "k", ID: fmt.Sprint(i, strings.Repeat("!", 32<<10))}))
 	}
-	if _, err := aborts[0].AsLogged(); !errors.Is(err, object.ErrTooLarge) {
+	if _, err := aborts[0].AsSent(); !errors.Is(err, object.ErrTooLarge) {
 		t.Errorf("such a command can still enter the log: %v", err)
 	}
 	w.apply(aborts[:100]...) // few enough keys for one read, but too many bytes
@@ -86,8 +89,8 @@ func TestALogWithHugeUploadIDsReplays(t *testing.T) {
 // shortReplies fails a read whose values are large together, as one that a member cannot answer in time does.
 type shortReplies struct{ catalog.KV }
 
-func (kv shortReplies) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
-	values, revision, err := kv.KV.Get(ctx, keys...)
+func (kv shortReplies) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	values, revision, err := kv.KV.Peek(ctx, keys...)
 	size := 0
 	for _, value := range values {
 		size += len(value)
@@ -201,7 +204,7 @@ func FuzzTheLargestCommands(f *testing.F) {
 		for range 12 {
 			var commands []catalog.Command
 			for range 12 {
-				command, err := g.command(g.op()).AsLogged()
+				command, err := g.command(g.op()).AsSent()
 				if err != nil {
 					turnedAway++
 					continue
@@ -235,7 +238,7 @@ func TestTheLargestCompleteFitsItsBatch(t *testing.T) {
 		v := object.Version{Key: key, Content: content, Parts: []object.Part{{Number: part.Number}}, Blobs: []stripe.Blob{part.Blob}}
 		v.ACL = padding
 		return catalog.Complete{Bucket: g.bucket, ID: id, Version: v}
-	})).AsLogged()
+	})).AsSent()
 	must(t, err)
 	filler := g.command(catalog.Put{Bucket: g.bucket, Version: object.Version{Key: "filler", Inline: make([]byte, 290<<10)}})
 	if g.apply(filler, complete) != 2 {

@@ -89,6 +89,11 @@ func (kv *KV) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) 
 	return values, revision, err
 }
 
+// Peek implements catalog.KV.
+func (kv *KV) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return kv.Get(ctx, keys...)
+}
+
 func length(keys []string) (size int) {
 	for _, key := range keys {
 		size += len(key)

@@ -75,6 +75,8 @@ type Replica struct {
 	giveUp context.CancelCauseFunc
 	// calls is held for reading by each call to etcd, which must not stop under one.
 	calls sync.RWMutex
+	// published is the revision of the last batch that Write has published.
+	published atomic.Int64
 }
 
 // state is what the replica has applied. Only Run replaces it.
@@ -206,6 +208,16 @@ func (r *Replica) Get(ctx context.Context, keys ...string) ([][]byte, int64, err
 	return values, revision, unavailable(err)
 }
 
+// Peek implements catalog.KV.
+func (r *Replica) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	t, err := r.holding(ctx, r.published.Load())
+	if err != nil {
+		return nil, 0, err
+	}
+	values, revision, err := t.Get(keys...)
+	return values, revision, unavailable(err)
+}
+
 // Scan implements catalog.KV.
 func (r *Replica) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
 	t, err := r.holding(ctx, q.Revision)
@@ -242,6 +254,9 @@ func (r *Replica) Write(ctx context.Context, b catalog.Batch) error {
 			reply, err := r.cfg.Etcd.Txn(ctx, txn)
 			if err == nil && reply.Succeeded != wanted {
 				return catalog.ErrConflict
+			}
+			if err == nil {
+				r.published.Store(reply.Header.Revision)
 			}
 			// All that fills etcd is history, which its member drops within a moment.
 			if !errors.Is(err, etcderrors.ErrNoSpace) || !sleep.For(ctx, retryPause) {

@@ -95,6 +95,14 @@ func (r remoteKV) Get(ctx context.Context, keys ...string) ([][]byte, int64, err
 	return got.values, got.revision, err
 }
 
+// Peek is no call, since a member reads its own tables. They may be those of a catalog that is being rebuilt.
+func (r remoteKV) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	if !r.from.awake() {
+		return nil, 0, errLost
+	}
+	return r.kv().Peek(ctx, keys...)
+}
+
 func (r remoteKV) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
 	type reply struct {
 		pairs []catalog.Pair

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -292,22 +291,17 @@ func stopAStarvedAppender(t *testing.T, way way, stops time.Duration) error {
 	return nil
 }
 
-// Every timing runs in both ways, since they differ by more than the margin. The first in the direct way is the next test.
+// Every timing runs in both ways, since they differ by more than the margin.
 func TestAStarvedAppenderThatStopsStallsTheOthersUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
-	for way, first := range map[way]time.Duration{witnessed: 3 * time.Second, direct: 3125 * time.Millisecond} {
+	for _, way := range []way{witnessed, direct} {
 		t.Run(way.String(), func(t *testing.T) {
 			t.Parallel()
-			for stops := first; stops < 4*time.Second; stops += 125 * time.Millisecond {
+			for stops := 3 * time.Second; stops < 4*time.Second; stops += 125 * time.Millisecond {
 				if err := stopAStarvedAppender(t, way, stops); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
-}
-
-func TestAStarvedAppenderStallsTheOthersUnderThreeSecondsWheneverItStops(t *testing.T) {
-	t.Parallel()
-	knownissue.Expect(t, "bugs/starved-election-stalls-too-long.md", stopAStarvedAppender(t, direct, 3*time.Second))
 }

@@ -40,6 +40,11 @@ func (m *Member) Get(_ context.Context, keys ...string) ([][]byte, int64, error)
 	return m.Tables.Get(keys...)
 }
 
+// Peek implements catalog.KV.
+func (m *Member) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return m.Get(ctx, keys...)
+}
+
 // Scan implements catalog.KV.
 func (m *Member) Scan(_ context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
 	return m.Tables.Scan(q)

@@ -1,21 +1,22 @@
 package catalog
 
 import (
+	"context"
 	"testing"
 
 	"mayfly/internal/object"
 )
 
-func TestReplaceNoteHasFormatFive(t *testing.T) {
-	e := Entry{Number: 9, Commands: []Command{{NotesACL: true, Op: Delete{Key: "k"}}, {Op: ReplaceNote{"name", "old", "new"}}}}
-	compareWithStored(t, "testdata/entry-v5.hex", e)
-	if first := e.Seal()[0]; first != 5 {
-		t.Errorf("the entry has format %d", first)
-	}
+type emptyKV struct{ KV }
+
+func (emptyKV) Peek(_ context.Context, keys ...string) ([][]byte, int64, error) {
+	return make([][]byte, len(keys)), 1, nil
 }
 
+func emptyState(t *testing.T) *state { return newState(t.Context(), newView(emptyKV{}, Head{})) }
+
 func TestANoteIsReplacedOnlyIfItHasTheGivenText(t *testing.T) {
-	s := newState(t.Context(), emptyKV{})
+	s := emptyState(t)
 	for i, step := range []struct {
 		op   Op
 		want error
@@ -31,7 +32,7 @@ func TestANoteIsReplacedOnlyIfItHasTheGivenText(t *testing.T) {
 		{ReplaceNote{"n", "", "c"}, nil},
 		{SetLinkedSource{"n", "d"}, object.ErrPreconditionFailed},
 	} {
-		if err := s.perform(Command{Op: step.op}); err != step.want {
+		if err := step.op.apply(s); err != step.want {
 			t.Errorf("step %d, %+v: %v", i, step.op, err)
 		}
 	}

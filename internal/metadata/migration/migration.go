@@ -1,0 +1,144 @@
+// Package migration moves a store of formats 1 to 6 to the present one. No other package reads their logs or checkpoints.
+//
+// Their logs hold requests, which only their own judge can replay (package oldcatalog). So the first
+// leader does that once, before its rebuild:
+//
+//  1. It loads the old checkpoint, and replays the old log to its end (oldlog.go).
+//  2. It takes the log's next number with a seal, which no earlier release can read. Their catalogs
+//     never get beyond it, so they can neither commit nor sweep.
+//  3. It notes a start there, so that truncation leaves the numbers up to the seal taken (commitlog/takeover.go).
+//  4. It writes the records as a checkpoint, some way beyond the seal. The manifest commits the move.
+//
+// The seal fixes what the old log holds, so whoever repeats these steps, after a crash or at the same
+// time, writes the same records under the same number. Segments are not touched.
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/identity"
+)
+
+const (
+	seal = "The log of formats 1 to 6 ends here. A later version of Mayfly has upgraded this store.\n"
+	// leap puts the new log beyond any entry that an old appender has sent without waiting for the one before.
+	leap = 1024
+)
+
+// ErrOld is for a command that must not touch a store of an earlier format.
+var ErrOld = errors.New("the store has an earlier format, so only the release before this one can salvage it")
+
+// Run does nothing if the store has the present format. Otherwise it uses dir for the records, and removes it.
+// Like commitlog.Recover, it is for a caller that has opened the epoch, and may be called again after any error.
+func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, notes ...commitlog.Noted) error {
+	return withOldLog(ctx, bucket, dir, epoch > 1, notes, func(l *oldLog) error {
+		if err := l.seal(ctx); err != nil {
+			return err
+		}
+		at, err := l.catalog.Position()
+		if err != nil {
+			return err
+		}
+		at.Number += leap
+		return commitlog.WriteCheckpoint(ctx, bucket, at, l.catalog.Records)
+	})
+}
+
+// Rehearse is Run without its writes. It is for the last moment at which the earlier release can still serve the store.
+// If the store may have been spread over several servers, it also checks that none has been left out.
+func Rehearse(ctx context.Context, bucket backing.Bucket, dir string, mayBeSpread bool) error {
+	return withOldLog(ctx, bucket, dir, false, nil, func(l *oldLog) error {
+		if err := l.catalog.Records(ctx, func(catalog.Pair) error { return nil }); err != nil || !mayBeSpread {
+			return err
+		}
+		return identity.CheckLoneServer(ctx, bucket, func() (int64, error) { return l.missingBlobs(ctx) })
+	})
+}
+
+func (l *oldLog) missingBlobs(ctx context.Context) (int64, error) {
+	blobs, err := l.catalog.Blobs()
+	if err != nil {
+		return 0, err
+	}
+	lacking, err := backing.Lacking(ctx, l.bucket, blobs, backing.ListingWeight)
+	return int64(len(lacking)), err
+}
+
+// IsOld reports whether the bucket's history has an earlier format, be it whole or not.
+func IsOld(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	found, err := examine(ctx, bucket)
+	return found.age == old, err
+}
+
+// withOldLog calls use with an old log that has been read to its end. A store without any history counts as
+// old if it may have had a catalog, since the first releases would append to it however it goes on.
+func withOldLog(ctx context.Context, bucket backing.Bucket, dir string, hadCatalog bool, notes []commitlog.Noted, use func(*oldLog) error) error {
+	for {
+		found, err := examine(ctx, bucket)
+		if err != nil || found.age == current || found.age == blank && !hadCatalog {
+			return err
+		}
+		l := &oldLog{bucket: bucket, notes: notes, start: found}
+		err = l.read(ctx, dir, use)
+		if errors.Is(err, commitlog.ErrIncomplete) {
+			// What seems lost may have been truncated meanwhile.
+			if moved := l.checkStillNewest(ctx); moved != nil {
+				err = moved
+			} else if found.age == old {
+				err = fmt.Errorf("%w, and %w", err, ErrOld)
+			}
+		}
+		if !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+// seal is steps 2 and 3.
+func (l *oldLog) seal(ctx context.Context) error {
+	for !l.sealed {
+		for key, data := range l.due {
+			if err := create(ctx, l.bucket, key, data); err != nil {
+				return err
+			}
+		}
+		clear(l.due)
+		err := create(ctx, l.bucket, numbered(logPrefix, l.last+1), []byte(seal))
+		l.sealed = err == nil
+		if errors.Is(err, errMoved) { // an old appender is still at work
+			err = l.replay(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// A number is also free if it has been truncated.
+	if err := l.checkStillNewest(ctx); err != nil {
+		return err
+	}
+	end := l.last + 1
+	if err := create(ctx, l.bucket, numbered(copyPrefix, end), []byte(seal)); err != nil && !errors.Is(err, errMoved) {
+		return err
+	}
+	for _, key := range lastKeys {
+		if err := l.bucket.Put(ctx, key); err != nil {
+			return err
+		}
+	}
+	// Truncation keeps the copies' keys up to each start, which stops an appender of format 3 or later. An earlier one
+	// knows no copies, and its rebuilds noted no start. It is stopped by the originals' keys before the first start.
+	starts, err := listNumbers(ctx, l.bucket, startPrefix, 1)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(starts, func(start uint64) bool { return start <= end }) {
+		end++
+	}
+	return l.bucket.Put(ctx, numbered(startPrefix, end))
+}

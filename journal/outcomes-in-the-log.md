@@ -1,0 +1,51 @@
+# The log holds outcomes
+
+## The problem
+
+The log held requests, and whoever applied an entry judged them. So what an operation did was part of the stored format. Six formats in a few days had each stopped the store, and the judge carried all
+their rules: seven kinds that nobody sent, and flags on each command that chose between rules. A rebuild read records for every command, which a lazy start on cold tables cannot afford.
+
+## The options
+
+Only the chosen ones were built.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| What does the judge see of its entries that are on their way? | The entries themselves, whose writes are sorted, laid over the tables. | A map or a tree of all pending writes needs its own bookkeeping when an entry is published. There are 12 entries at most. |
+| How does it know that the tables are its own history? | Every read fetches the head, which must be one that its entries lead through. | Before, a wrong read was harmless, since the batch failed its swap. Now a verdict from the empty tables of a rebuild would be in the bucket first, and count. The simulation has that as a planted bug. |
+| Are its reads linearizable? | No: `KV.Peek` reads the leader's own tables. An entry that follows an old head finds its number taken. | A round of heartbeats for each read. |
+| A command whose outcome is large? | The judge ends the entry while one batch still has room for any command. | Entries applied in several batches, as before. Readers and checkpoints then saw half an entry. |
+| Whole records, or changes to them? | Whole. | A slot of the signatures' table is 420 bytes of a PUT's 700. Logging only the change would make applying read, and give it a rule to know. |
+| Where does the old judge keep its records? | In a scratch Pebble, read and written directly. | In memory, 18 million objects take more than a member has. Through the catalog's KV, it would need its prefetching and batches, and follow their changes. |
+| How is an old store recognised? | By its newest manifest, or else its first sound entry. | The epoch record is raised before the migration. A marker object could be lost, or be missing from a copy. |
+| Where does the new log begin? | 1,024 numbers after the old one. | Directly after the seal, an old entry that lands late would be an unreadable one in the new log. |
+| A damaged old store? | A rehearsal before the epoch record finds it, so that the old release can still salvage it. The store is read twice for that. | A frozen copy of the old salvage too. |
+| The records do not add up to the old log's count? | The count is kept, so the sweep goes on sparing their bytes. | Refusing would close a store that its own release opens. |
+
+Receipts and fences are not migrated: they serve old commands, which no new leader can read. Every other record now has one layout.
+
+## A new leader's first seconds
+
+Two timing tests of the simulation had passed by 3 ms each, and failed once the calls had other names, which deal its dice. Both were mended in the product.
+
+The first pauses the leader of a starved cluster, and allows a commit 3 s. It has 16 timings. These figures are of 200, half in each way, and each row adds to the one before.
+
+| | over 3 s | the worst, s |
+| --- | --- | --- |
+| requests in the log | 9 | 3.23 |
+| outcomes | 15 or more | 4.45 |
+| a new leader sends several entries at once; an idle one does not read the head again | 7 or more | 3.83 |
+| it closes the gaps in its predecessor's entries, beside its look at the epochs | 5 | 3.33 |
+| the judge reads its own tables | 5 or more, all witnessed | 3.28 |
+| slow entries are spread out; a receipt names its entry, so a gateway need not search for it | 0 | 2.91 |
+
+The outliers of the second row were a wrong guess's price: a quicker catch-up was expected to help. But the first entry then left before most commands had been sent again, and the second ran into an entry
+that the old leader had left beyond a gap. Judging on top of inherited entries before they are published would save 0.3 s more (estimated). It was not built, since a replaced catalog could then extend its successor's chain.
+
+The second allows a witnessed commit a p99 of 260 ms while one request in a hundred is slow. At 150 commits a second it went from 257 to 267. A commit searched about seven entries for a gap, any of which could be the slow one.
+A search now leaves to the one before what that is still reading (263), and asks for the copy of an entry that is not prompt (253; the other rates fell by 10 to 16 ms). That p99 rests on about forty commits which met two slow requests, so it still has little slack.
+
+## The fixtures
+
+Each release was built, and run with `mayfly up`. Eight boto3 clients raced on four hot keys and forty others: conditional writes, copies, tags, ACLs, uploads that are completed, aborted or left open, and buckets that are made and deleted.
+That gave 600 to 700 entries. A program built on that release's own packages then wrote a checkpoint of the first half, and dumped the records that the whole log gave. The frozen judge differed in one thing: it notes the names of deleted keys, as fdd05c3 did on replay.
