@@ -40,15 +40,14 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/datapath/pace"
 	"mayfly/internal/relay"
 )
 
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
 const ReadyPath = "/_mayfly/ready"
 
-// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals. headerLimit, idleLimit, drainLimit
-// and readBurst are round numbers that were not measured.
+// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals. headerLimit, idleLimit
+// and drainLimit are round numbers that were not measured.
 const (
 	headerLimit = 30 * time.Second
 	idleLimit   = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first
@@ -57,13 +56,6 @@ const (
 	// maxHeaderBytes allows a head of 16 KiB, since net/http adds 4. That is S3's 8 KiB of
 	// headers and a long target. Every connection may hold a few copies of it.
 	maxHeaderBytes = 12 << 10
-
-	// The agent reads large downloads no faster than usableShare of its machine's link. Senders keep to that,
-	// because they may be only a little ahead (network.LimitIncoming). Otherwise a dozen gateways
-	// overflow the queue in front of the machine, and a small read that loses a packet there waits
-	// 200 ms. See journal/the-peak.md.
-	usableShare = 0.9
-	readBurst   = time.Millisecond
 
 	// mostRenewals may run at once. Each needs connections, and a crowd of downloads
 	// that began together would otherwise open two more apiece.
@@ -78,7 +70,9 @@ type Agent struct {
 	pool        *pool
 	monitor     *monitor
 	buffers     *buffers
-	link        *pace.Link // this machine's, inwards
+	inlet       *inlet
+	series      *allSeries
+	serving     context.Context // ends when the agent is told to stop
 	table       *blocks.Table
 	crowd       crowd
 	relays      *relay.Server // nil if the operator has turned them off
@@ -129,7 +123,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
-		link:        pace.New(usableShare*c.NetworkGbit*1e9/8, readBurst),
+		inlet: newInlet(c.NetworkGbit), series: newAllSeries(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
@@ -143,6 +137,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 
 // Serve answers requests on l, which must be a TCP listener, until ctx ends.
 func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
+	a.serving = ctx
 	var monitoring sync.WaitGroup
 	defer a.pool.close()
 	defer monitoring.Wait()

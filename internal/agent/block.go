@@ -71,7 +71,9 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 	for {
 		if b.source != nil {
 			c := b.source.conn
-			b.takeTurn(int64(len(p)), c.local)
+			if !c.local {
+				b.inlet.admit(b.ctx, c.socket, b.slack, len(p))
+			}
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
 			n, err := c.readBody(p, whole)
 			if n > 0 {
@@ -86,17 +88,6 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 		if err := b.findSource(true, nil); err != nil {
 			return 0, err
 		}
-	}
-}
-
-// takeTurn holds a large download to the speed of this machine's link. A small one never waits.
-func (b *block) takeTurn(bytes int64, local bool) {
-	switch {
-	case local:
-	case b.slack == 0:
-		b.link.Count(bytes)
-	default:
-		b.link.Wait(b.ctx, time.Now().Add(b.slack), bytes)
 	}
 }
 

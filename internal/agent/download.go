@@ -80,13 +80,13 @@ type download struct {
 	waited       time.Duration // for the client, in all
 
 	reader *blocks.Reader // nil unless the body comes in the plan's blocks
-	plan   protocol.Plan  // what has not been asked for
-	asked  int64          // the offset at which that begins
-	pieces []*piece       // what has been, and is still to be sent
-	rest   *block         // all that remains, once the download has narrowed
+	place  protocol.Place
+	plan   protocol.Plan // what has not been asked for
+	asked  int64         // the offset at which that begins
+	pieces []*piece      // what has been, and is still to be sent
+	rest   *block        // all that remains, once the download has narrowed
 
 	// See outlast.go.
-	mayVanish bool
 	staysWide bool          // no gateway could secure the rest
 	spare     *spare.Keeper // nil unless it needs one
 }
@@ -108,8 +108,10 @@ func (p *piece) close() {
 	}
 }
 
-// begin takes over the first gateway's answer, and returns once bytes are on their way.
-func (d *download) begin(found *answer, key route.Key) (err error) {
+// takeOver takes over the first gateway's answer. If that has a plan, the download enters the table.
+func (d *download) takeOver(found *answer, key route.Key) (err error) {
+	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
+	d.slack = time.Duration(slack) * time.Millisecond
 	d.began = time.Now()
 	d.ticket.Store(new(takeTicket(found.Header)))
 	time.AfterFunc(firstRenewal, d.keepRenewing)
@@ -125,7 +127,7 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 	if err != nil {
 		return err
 	}
-	place, err := protocol.ParsePlace(found.Header.Get(protocol.PlaceHeader))
+	d.place, err = protocol.ParsePlace(found.Header.Get(protocol.PlaceHeader))
 	if err != nil {
 		return err
 	}
@@ -133,11 +135,14 @@ func (d *download) begin(found *answer, key route.Key) (err error) {
 		d.length += length
 	}
 	d.reader = d.table.Open(blocks.Download{
-		Object: place.Object, From: place.Offset, To: place.Offset + d.length, Large: d.slack > 0, MayKeep: place.MayKeep,
+		Object: d.place.Object, From: d.place.Offset, To: d.place.Offset + d.length, Large: d.slack > 0, MayKeep: d.place.MayKeep,
 	})
-	d.mayVanish = place.MayVanish
-	d.topUp()
-	if d.mayVanish {
+	return nil
+}
+
+// awaitStart returns once the client may be promised a planned body.
+func (d *download) awaitStart() error {
+	if d.place.MayVanish {
 		return d.secure()
 	}
 	return d.openFirst()
@@ -166,7 +171,7 @@ func takeTicket(header http.Header) string {
 
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
 	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
-	if d.mayVanish {
+	if d.place.MayVanish {
 		b.secured = protocol.ByAgent
 	}
 	return b
@@ -183,7 +188,7 @@ func (d *download) topUp() {
 		window = wideWindow
 	}
 	window = d.reader.Window(window)
-	if d.mayVanish && d.length <= alwaysHeld {
+	if d.place.MayVanish && d.length <= alwaysHeld {
 		window = alwaysHeld
 	}
 	for len(d.plan.Lengths) > 0 {
@@ -194,14 +199,7 @@ func (d *download) topUp() {
 		}
 		p := &piece{key: route.KeyOfFirst(d.path, d.plan), end: end, waited: d.waited}
 		start := d.reader.From // of the body, in the object
-		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, func(ctx context.Context, from, to int64) blocks.Source {
-			b := d.newBlock(ctx, p.key, from-start, to-start)
-			b.impatient = from == start
-			if d.relays == nil {
-				return b
-			}
-			return &sharedBlock{block: b, object: d.reader.Object, start: start}
-		})
+		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, d.fetchAt(p.key))
 		switch {
 		case p.claim != nil:
 			p.end = p.claim.To - start
@@ -213,6 +211,19 @@ func (d *download) topUp() {
 		d.pieces = append(d.pieces, p)
 		d.plan.Skip(p.end - d.asked)
 		d.asked = p.end
+	}
+}
+
+// fetchAt returns how the table gets bytes of the block that has that key.
+func (d *download) fetchAt(key route.Key) blocks.Fetch {
+	start := d.place.Offset // of the body, in the object
+	return func(ctx context.Context, from, to int64) blocks.Source {
+		b := d.newBlock(ctx, key, from-start, to-start)
+		b.impatient = from == start
+		if d.relays == nil {
+			return d.inlet.counting(b, d.slack)
+		}
+		return d.inlet.counting(&sharedBlock{block: b, object: d.place.Object, start: start}, d.slack)
 	}
 }
 
@@ -353,7 +364,7 @@ func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded
 // narrow makes one block of the rest of the body, and returns errNarrow.
 func (d *download) narrow() error {
 	d.rest = d.newBlock(d.ctx, d.pieces[0].key, d.sent, d.length)
-	if d.mayVanish {
+	if d.place.MayVanish {
 		return cmp.Or(handOver(d.rest), errNarrow)
 	}
 	return errNarrow

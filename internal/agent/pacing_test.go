@@ -31,7 +31,7 @@ func TestOnlyALargeDownloadFromAnotherMachineIsPacedToTheLink(t *testing.T) {
 			ours, gateways := net.Pipe()
 			defer gateways.Close()
 			go gateways.Write(make([]byte, size))
-			source := &answer{conn: &conn{Conn: ours, in: bufio.NewReader(ours), local: c.local}}
+			source := &answer{conn: &conn{Conn: ours, socket: new(net.TCPConn), in: bufio.NewReader(ours), local: c.local}}
 			b, start := &block{Agent: a, ctx: t.Context(), slack: c.slack, end: size, source: source}, time.Now()
 			for buffer := make([]byte, largeBuffer); !b.done(); {
 				if _, err := b.read(buffer, true); err != nil {

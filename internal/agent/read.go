@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
@@ -85,13 +84,10 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet && how == inBlocks && !a.crowd.crowded() {
-		request = request.with(protocol.BlockHeader, "1")
-		request.header.Set(protocol.SecuredHeader, protocol.ByAgent)
+		request = askingForPlan(request)
 	}
 	key := keyOf(r, block)
-	found, err := a.askHome(r.Context(), route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
-		return a.fetch(ctx, address, a.askingForTicket(request), spill)
-	})
+	found, err := a.askFirst(r.Context(), request, key)
 	switch {
 	case err != nil:
 		a.unavailable(w, r, err)
@@ -100,6 +96,19 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 		return a.download(w, r, found, key)
 	}
 	return passOn(w, r, found)
+}
+
+// askFirst sends an S3 request that changes nothing.
+func (a *Agent) askFirst(ctx context.Context, r request, key route.Key) (*answer, error) {
+	return a.askHome(ctx, route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
+		return a.fetch(ctx, address, a.askingForTicket(r), spill)
+	})
+}
+
+func askingForPlan(r request) request {
+	r = r.with(protocol.BlockHeader, "1")
+	r.header.Set(protocol.SecuredHeader, protocol.ByAgent)
+	return r
 }
 
 // askingForTicket names the holder in a GET. Only a gateway can say who that is, so
@@ -127,10 +136,13 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r)}
-	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
-	d.slack = time.Duration(slack) * time.Millisecond
 	defer d.close()
-	err := d.begin(found, key)
+	err := d.takeOver(found, key)
+	if err == nil && d.reader != nil {
+		d.topUp()
+		d.noteRange(r.Host, found.Header.Get("Content-Range"))
+		err = d.awaitStart()
+	}
 	if errors.Is(err, errGone) {
 		return errGoneAtOnce
 	}

@@ -144,7 +144,9 @@ func (b *sharedBlock) readFrame(p []byte) error {
 	if err != nil {
 		return err
 	}
-	b.takeTurn(int64(len(p)), b.from.Address.Addr().IsLoopback())
+	if !b.from.Address.Addr().IsLoopback() {
+		b.inlet.admit(b.ctx, b.peer.Socket(), b.slack, len(p))
+	}
 	if err := b.peer.ReadFrame(p, hash); err != nil {
 		return err
 	}

@@ -72,7 +72,8 @@ type options struct {
 	atOnce bool
 	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
 	mayKeep bool
-	linked  bool // see linkedKey
+	linked  bool   // see linkedKey
+	user    string // for whom the agent acts, if not ada
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -129,7 +130,7 @@ func startEmptySite(t *testing.T, o options) *site {
 	seed.Host = s.gateways[0].address
 	config.Gateway = []*url.URL{seed}
 	s.config = config
-	s.url = s.startAgent("ada")
+	s.url = s.startAgent(cmp.Or(o.user, "ada"))
 	t.Cleanup(s.http.CloseIdleConnections)
 	s.awaitReady(o.gateways)
 	return s

@@ -88,3 +88,35 @@ func TestADownloadGoesOnAloneWhenTheTicketThatItSharesIsRevoked(t *testing.T) {
 		t.Errorf("the revoked reader got %d, and then %d bytes", bobs.StatusCode, n)
 	}
 }
+
+func TestLaterRangesAreFetchedEarlyAndOnceAndOnlyUnderTheClientsOwnKey(t *testing.T) {
+	t.Parallel()
+	const step, size = 1 << 20, 12<<20 + 5
+	for user, early := range map[string]int64{"ada": 2, "bob": 1} { // times what the client has read
+		synctest.Test(t, func(t *testing.T) {
+			data := newPattern(size)
+			s := startFrozenSite(t, options{gateways: 2, user: user}, data)
+			for from := int64(0); from < size; from += step {
+				s.expect(s.open("GET /bkt/k", fmt.Sprintf("Range: bytes=%d-%d", from, from+step-1)), 206, data.cut(from, min(from+step, size)))
+				if read := from + step; 4*step <= read && read < size {
+					s.eventually("what should be fetched early has been", func() bool { return s.tier.opened.Load() == min(early*read, size-5) })
+				}
+			}
+			if got := s.tier.opened.Load(); got != size || s.count("GetObject Forbidden") > 0 {
+				t.Errorf("%s's agent fetched %d bytes of %d, or asked under its own key", user, got, size)
+			}
+		})
+	}
+}
+
+func TestWhatWasReadAheadOfAnOldVersionIsNotServed(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	const step = 1 << 20
+	data := s.putLong("/bkt/k", 8*step)
+	for from := int64(0); from < data.to; from += step {
+		if from == 4*step {
+			data = s.putLong("/bkt/k", 8*step)
+		}
+		s.expect(s.open("GET /bkt/k", fmt.Sprintf("Range: bytes=%d-%d", from, from+step-1)), 206, data.cut(from, from+step))
+	}
+}

@@ -24,10 +24,6 @@ import (
 // resumeOperation is the Operation in which an agent fetches some of a ticket's bytes.
 const resumeOperation = "ResumeRead"
 
-// leastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
-// It is a round number that was not measured.
-const leastPlanned = 1 << 20
-
 // AgentConfig is what a server needs in order to serve agents.
 type AgentConfig struct {
 	// Tickets has the same secret on every gateway.
@@ -141,13 +137,15 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 		return false, nil
 	}
 	excerpt := reading.Excerpt(part.offset, part.length)
-	planned = c.header(protocol.BlockHeader) != "" && part.length >= leastPlanned
+	planned = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
 	if planned {
 		var plan protocol.Plan
 		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
 		c.set(protocol.PlanHeader, plan.String())
 		c.set(protocol.PositionsHeader, plan.EncodePositions())
-		place := protocol.Place{Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish}
+		place := protocol.Place{
+			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: holder == c.holder(),
+		}
 		c.set(protocol.PlaceHeader, place.String())
 	} else if err := c.turnAwayCrowd(excerpt); err != nil {
 		return false, err

@@ -182,7 +182,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		return nil, err
 	}
 	found, err := link.Lookup(c.ctx, key)
-	if err == nil && c.agentSecures() && found.Version.Size >= leastPlanned {
+	if err == nil && c.agentSecures() && found.Version.Size >= protocol.LeastPlanned {
 		found, err = link.AwaitSealed(c.ctx, found)
 	}
 	if err != nil {

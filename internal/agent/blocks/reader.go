@@ -106,14 +106,8 @@ func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
 	t := r.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &Claim{From: from, To: to, table: t}
-	for _, e := range r.object.extents {
-		if e.from <= from && from < e.to {
-			c.extent = e
-		} else if from < e.from {
-			c.To = min(c.To, e.from)
-		}
-	}
+	c := &Claim{From: from, table: t}
+	c.extent, c.To = r.object.find(from, to)
 	if c.extent == nil {
 		c.Own = true
 		c.extent = t.add(r.object, from, c.To, ahead && r.Large, fetch)
@@ -122,10 +116,45 @@ func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
 		return nil
 	}
 	t.wake(c.extent)
-	c.extent.claims++
-	c.To = min(c.To, c.extent.to)
+	if !c.extent.expected {
+		c.extent.claims++
+	}
+	c.extent.expected = false
 	r.asked = c.To
 	return c
+}
+
+// find returns the extent that has the byte at from, if any, and how far up to another offset that answer holds.
+func (o *object) find(from, to int64) (*extent, int64) {
+	for _, e := range o.extents {
+		if e.from <= from && from < e.to {
+			return e, min(to, e.to)
+		}
+		if from < e.from {
+			to = min(to, e.from)
+		}
+	}
+	return nil, to
+}
+
+// Expect is Claim on behalf of a download that will probably begin soon, and which then takes the claim over.
+// It returns where those bytes end. That is from if half of the table is in use, since the rest is for certain needs.
+func (r *Reader) Expect(from, to int64, fetch Fetch) (end int64) {
+	t := r.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e, to := r.object.find(from, to)
+	if e == nil && t.claimed < t.frames.total/2 {
+		if e = t.add(r.object, from, to, true, fetch); e != nil {
+			e.claims++
+			e.expected = true
+		}
+	}
+	if e == nil {
+		return from
+	}
+	r.asked = to
+	return to
 }
 
 // Lend is Copy for another machine's download. It calls found and then give, but only if one extent

@@ -90,8 +90,9 @@ type extent struct {
 	err     error         // why it was dropped
 	changed chan struct{} // closed and replaced whenever one of those three changes
 
-	claims int
-	pins   int // goroutines that are using its frames outside the lock
+	claims   int
+	expected bool // one of those is kept for a download that has yet to begin
+	pins     int  // goroutines that are using its frames outside the lock
 }
 
 // New returns a table that holds at most budget bytes.

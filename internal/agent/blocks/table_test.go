@@ -172,3 +172,20 @@ func TestLargeDownloadsShareThreeQuartersAndLeaveRoomForASmallOne(t *testing.T) 
 		time.Sleep(Life)
 	})
 }
+
+func TestBytesThatAreExpectedInVainTakeHalfOfTheTableAndOnlyForTheirLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTable(t, 8*mib)
+		var fetched atomic.Int64
+		r := table.Open(Download{Object: "a", To: 8 * mib})
+		for from := range int64(8) {
+			r.Expect(from*mib, (from+1)*mib, quick(&fetched))
+		}
+		r.Close()
+		time.Sleep(Life + time.Millisecond)
+		synctest.Wait()
+		if fetched.Load() != 4*mib || table.frames.free() != table.frames.total || len(table.objects) > 0 {
+			t.Errorf("%d bytes were fetched, and %d frames are free again", fetched.Load(), table.frames.free())
+		}
+	})
+}

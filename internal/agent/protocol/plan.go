@@ -13,6 +13,10 @@ import (
 // UsualBlock is the size of a part in the AWS CLI and the SDKs, and so of most blocks.
 const UsualBlock = 8 << 20
 
+// LeastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
+// It is a round number that was not measured.
+const LeastPlanned = 1 << 20
+
 // mostBlocks is more than the largest object has.
 const mostBlocks = 2 << 20
 
@@ -108,15 +112,17 @@ type Place struct {
 	MayKeep bool
 	// MayVanish is true for a linked object that can be replaced. See SecuredHeader.
 	MayVanish bool
+	// OwnKey says that the GET was signed with the agent's key, or a renewal of it.
+	OwnKey bool
 }
 
 func (p Place) String() string {
-	return fmt.Sprintf("%s %d %t %t", p.Object, p.Offset, p.MayKeep, p.MayVanish)
+	return fmt.Sprintf("%s %d %t %t %t", p.Object, p.Offset, p.MayKeep, p.MayVanish, p.OwnKey)
 }
 
 // ParsePlace is the inverse of Place.String.
 func ParsePlace(text string) (p Place, err error) {
-	if _, err := fmt.Sscanf(text, "%s %d %t %t", &p.Object, &p.Offset, &p.MayKeep, &p.MayVanish); err != nil || p.Offset < 0 {
+	if _, err := fmt.Sscanf(text, "%s %d %t %t %t", &p.Object, &p.Offset, &p.MayKeep, &p.MayVanish, &p.OwnKey); err != nil || p.Offset < 0 {
 		return Place{}, errors.New("the gateway's plan names no object: upgrade the gateways before the agents")
 	}
 	return p, nil

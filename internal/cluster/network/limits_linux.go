@@ -94,6 +94,16 @@ func LimitUnread(conn net.Conn) {
 	})
 }
 
+// LimitWindow bounds those bytes further, and can be changed at any time. The socket still holds as many unread as before.
+func LimitWindow(conn net.Conn, bytes int) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond < nearby/2 { // or the window would bound the speed
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
+		}
+	})
+}
+
 // control calls use with the connection's descriptor, if it has one.
 func control(conn net.Conn, use func(fd int)) {
 	socket, ok := conn.(syscall.Conn)

@@ -24,3 +24,6 @@ func LimitUnread(net.Conn) {}
 
 // LimitIncoming does nothing on this system.
 func LimitIncoming(net.Conn) {}
+
+// LimitWindow does nothing on this system.
+func LimitWindow(net.Conn, int) {}

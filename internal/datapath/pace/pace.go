@@ -41,8 +41,9 @@ const mostOverdue = 500 * time.Millisecond
 
 // Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.
 type Link struct {
-	rate  float64
-	burst time.Duration
+	rate    float64
+	burst   time.Duration
+	counted float64 // see countedShare
 
 	mu           sync.Mutex
 	busyUntil    time.Time // when all the bytes that have had their turn will have passed
@@ -63,9 +64,17 @@ func New(rate float64, burst time.Duration) *Link {
 	if rate == 0 {
 		return nil
 	}
-	l := &Link{rate: rate, burst: burst, busyUntil: time.Now()}
+	l := &Link{rate: rate, burst: burst, counted: countedShare, busyUntil: time.Now()}
 	l.timer = time.AfterFunc(time.Hour, func() { l.update(func() {}) })
 	l.timer.Stop()
+	return l
+}
+
+// CountingUpTo replaces the countedShare of a new link, and returns that link.
+func (l *Link) CountingUpTo(share float64) *Link {
+	if l != nil {
+		l.counted = share
+	}
 	return l
 }
 
@@ -95,7 +104,7 @@ func (l *Link) Count(bytes int64) {
 	l.update(func() {
 		now := time.Now()
 		if l.countedUntil.Sub(now) <= l.burst {
-			l.countedUntil = extend(l.countedUntil, now, bytes, countedShare*l.rate)
+			l.countedUntil = extend(l.countedUntil, now, bytes, l.counted*l.rate)
 			l.busyUntil = extend(l.busyUntil, now, bytes, l.rate)
 		}
 	})

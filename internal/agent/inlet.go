@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/agent/blocks"
+	"mayfly/internal/cluster/network"
+	"mayfly/internal/datapath/pace"
+)
+
+// See journal/the-peak.md for usableShare, and journal/agents-link.md for the rest.
+const (
+	usableShare = 0.9
+	readBurst   = time.Millisecond
+	// smallShare of that is the most that large downloads leave to small ones, so that they never stop.
+	smallShare = 0.9
+	// inFlight is for how much of the link's time bytes may be on their way. A switch queues about 2 ms.
+	inFlight = 1500 * time.Microsecond
+	// leastWindow is ten of EC2's packets.
+	leastWindow = 90_000
+)
+
+// inlet shares the link on which this machine receives.
+//
+// The problem: each of a dozen senders is as fast as that link. Together they overflow the queue in front of it,
+// a lost packet costs a timeout, and TCP gives a small download only its few connections' share. So:
+//
+//   - Large downloads are read no faster than the link carries, and the smaller first. Small ones are never
+//     held back, and large ones make way for them.
+//   - The more blocks are on their way, the less may the sender of each be ahead of its reader.
+type inlet struct {
+	link *pace.Link
+	// queue is the bytes that all senders together may have on their way, or 0 for no limit.
+	queue int64
+	// These count the blocks that the table is being filled with.
+	small, large atomic.Int64
+}
+
+func newInlet(gbit float64) *inlet {
+	rate := gbit * 1e9 / 8
+	return &inlet{link: pace.New(usableShare*rate, readBurst).CountingUpTo(smallShare), queue: int64(rate * inFlight.Seconds())}
+}
+
+// admit returns when so many bytes of a download with that slack may be read from a socket.
+func (i *inlet) admit(ctx context.Context, socket net.Conn, slack time.Duration, bytes int) {
+	if i.queue > 0 {
+		network.LimitWindow(socket, int(i.window(slack)))
+	}
+	if slack == 0 {
+		i.link.Count(int64(bytes))
+	} else {
+		i.link.Wait(ctx, time.Now().Add(slack), int64(bytes))
+	}
+}
+
+// window gives a small download's block four times as much of the queue as a large one's.
+func (i *inlet) window(slack time.Duration) int64 {
+	const weight = 4
+	share := i.queue / max(1, weight*i.small.Load()+i.large.Load())
+	if slack == 0 {
+		share *= weight
+	}
+	return max(leastWindow, share)
+}
+
+// counting has a source count among the senders until it is closed.
+func (i *inlet) counting(source blocks.Source, slack time.Duration) blocks.Source {
+	count := &i.large
+	if slack == 0 {
+		count = &i.small
+	}
+	count.Add(1)
+	return countedSource{source, count}
+}
+
+type countedSource struct {
+	blocks.Source
+	count *atomic.Int64
+}
+
+func (s countedSource) Close() {
+	s.Source.Close()
+	s.count.Add(-1)
+}
