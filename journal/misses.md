@@ -18,7 +18,7 @@ So memory should go to small objects, and large ones should make their trips at 
 | --- | --- | --- |
 | Heads age slowly | [`pool/position.go`](../internal/fleet/pool/position.go) | In a full pool, an object's first 30 MiB may stay idle three times as long as the rest. |
 | Tails stay in the bucket | the same | While the pool is evicting recent data, what lies beyond 128 MiB is not placed. It is brought back only if it is read twice within 20 s. |
-| Read-ahead across ranges | [`datapath/ahead.go`](../internal/datapath/ahead.go), [`datapath/downloads`](../internal/datapath/downloads/downloads.go) | A range of a download starts the fetches of those 10, 20 and 30 ranges later, if memory lacks them. |
+| Read-ahead across ranges | the gateways, until [the agent took it over](agents-table.md#across-ranges) | A range of a download starts the fetches of those 10, 20 and 30 ranges later, if memory lacks them. |
 | A longer window | [`datapath/stream.go`](../internal/datapath/stream.go) | A long read that needs the bucket looks 320 MiB ahead, and not 128. |
 
 The ranges of one download need not meet on a gateway. The shard's owner lets one gateway claim each early fetch, and refers the

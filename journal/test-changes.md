@@ -1641,5 +1641,11 @@ Second reading: pending.
 | `TestALogWithHugeUploadIDsReplays`, `FuzzEntry`, and the tests that count or bound a replay's reads | `TestCommandsWithHugeUploadIDsStopNothing`, `FuzzEntriesAndCommands`; the same bounds on the judge's reads | Applying reads nothing, which `TestApplyingReadsNothing` pins. |
 
 The Go cases of the outside list that build a `catalog.Entry` from commands no longer compile. They need `NewJudge(head).Decide` before `Apply`.
+## Read-ahead across ranges has moved to the agent, and guesses are gone
+
+- `datapath`'s `ALaterRangeFindsWhatWasReadAhead` and `AnotherGatewayNeitherRepeatsNorMissesIt` became `agent`'s `LaterRangesAreFetchedEarlyAndOnceAndOnlyUnderTheClientsOwnKey`, which counts bytes exactly, over two gateways.
+- `WhatWasReadAheadOfAnOldVersionIsNeitherServedNorKept` became `agent`'s `WhatWasReadAheadOfAnOldVersionIsNotServed` and `blocks`' `BytesThatAreExpectedInVainTakeHalfOfTheTableAndOnlyForTheirLife`.
+- `AGuessStartsFetchesAndDecidesNothing` and `AReadSharesAPrefetchOfItsOwnBlobsOnly` went with their subject: nothing is fetched before a lookup any more. `AGatewayTakesWhatAnotherIsReading` holds its pieces with an open stream.
+- The planted "blobs of a guess" and "two columns swapped" became their likes in the agent: a table that takes one version for another, and reading ahead from the wrong place.
 
 Second reading: pending.

@@ -86,7 +86,6 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 		return
 	}
 	defer func() { t.pieces.release(pieces...) }()
-	t.pieces.endHolds(pieces)
 
 	size := 1
 	for _, p := range pieces {

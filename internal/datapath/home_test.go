@@ -5,7 +5,6 @@ import (
 	"sync"
 	"testing"
 
-	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
@@ -28,10 +27,11 @@ func readUntilShared(other *rig) {
 
 func TestAGatewayTakesWhatAnotherIsReading(t *testing.T) {
 	r := newRig(t, usual(), sharedSize)
-	stop := r.Prefetch(fair.User{}, r.blobs, 0, sharedSize, datapath.Intent{})
+	reading, err := r.Open(t.Context(), r.blobs, 0, sharedSize, datapath.Intent{})
+	r.must(err)
 	r.eventually("the first gateway has it", func() bool { return r.Stats().MemoryBytes >= sharedSize })
 	readUntilShared(r.through(r.addGateway()))
-	stop()
+	reading.Close()
 	r.settle()
 	if kept := r.Stats().CachedBytes; kept != 0 {
 		t.Fatalf("a gateway with no cache keeps %d bytes", kept)

@@ -28,7 +28,6 @@ type piece struct {
 	private bool      // it is neither in the table nor in the cache
 	noted   time.Time // when the directory last heard of its use
 	readers int
-	holds   int           // those of its readers that only keep it for a later range; see ahead.go
 	job     *job          // nil once ready
 	charge  int64         // against the readers' budget
 	cached  bool          // counted against the cache instead

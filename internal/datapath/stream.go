@@ -132,21 +132,6 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 	return s, nil
 }
 
-// Prefetch starts on the first pieces of a range, if there is room, and holds them
-// until stop, for a Stream to share. A long read would not notice the gain.
-func (t *Tier) Prefetch(user fair.User, blobs []stripe.Blob, offset, length int64, intent Intent) (stop func()) {
-	s := t.newStream(fair.WithUser(context.Background(), user), blobs, offset, length, intent)
-	if s.class != long || s.skim {
-		_ = s.topUp(s.ctx, min(s.readAheadSize(), 2*t.cfg.Shape.StripeSize()), false) // only waiting can fail
-	}
-	letGo := sync.OnceFunc(func() { s.shed(0) })
-	tooLong := time.AfterFunc(heldUpAfter, letGo) // or it would keep what a held-up stream gives back
-	return func() {
-		tooLong.Stop()
-		letGo()
-	}
-}
-
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
@@ -293,9 +278,6 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		pieces, err := s.tier.acquire(ctx, cut(span, rows), d)
 		if pieces == nil {
 			return err
-		}
-		if wait { // a guess does not wait, and leaves early pieces held for the real read
-			s.tier.pieces.endHolds(pieces)
 		}
 		s.extend(pieces, at, from, to, d.due)
 	}

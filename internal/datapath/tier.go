@@ -75,7 +75,6 @@ type Tier struct {
 	young   youngGeneration
 	// inbound and outbound are the two directions of the gateway's link.
 	inbound, outbound *pace.Link
-	downloads         downloadTracker
 	uploads           *admission.Gate
 	bucketLine        *bucketLine
 	linkedLines       sync.Map // a *bucketLine for each linked bucket, by name
@@ -93,9 +92,8 @@ type Tier struct {
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites *semaphore.Weighted
 
-	fromBucket         [misses]atomic.Int64
-	early, earlyUnused atomic.Int64
-	leftToRecovery     atomic.Int64
+	fromBucket     [misses]atomic.Int64
+	leftToRecovery atomic.Int64
 
 	served, fromMemory, fromPeers, written    atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
@@ -103,26 +101,24 @@ type Tier struct {
 
 // Stats are a tier's counters.
 type Stats struct {
-	Streams          int64 // reads under way
-	SlowStreams      int64 // those of them whose clients are not keeping up
-	ServedBytes      int64 // given to readers
-	MemoryBytes      int64 // fetched from instances
-	PeerBytes        int64 // taken from other gateways
-	BucketBytes      int64 // fetched from the bucket
-	WrittenBytes     int64 // made durable
-	Decoded          int64 // pieces that needed parity
-	Corrupt          int64 // replies that failed their checksum
-	Late             int64 // fetches that raced the bucket against slow instances
-	Restored         int64 // stripes put back into memory
-	RefusedWrites    int64 // answered SlowDown
-	ReadBuffers      int64 // bytes held for readers now
-	CachedBytes      int64 // bytes kept between requests now
-	YoungBytes       int64 // bytes on their way to instances now
-	LeftToRecovery   int64 // new stripes that found no room or no time to reach instances
-	EarlyBytes       int64 // read ahead for later ranges
-	UnusedEarlyBytes int64 // those of them that nobody came for
-	Backlog          admission.Stats
-	Spool            spool.Stats
+	Streams        int64 // reads under way
+	SlowStreams    int64 // those of them whose clients are not keeping up
+	ServedBytes    int64 // given to readers
+	MemoryBytes    int64 // fetched from instances
+	PeerBytes      int64 // taken from other gateways
+	BucketBytes    int64 // fetched from the bucket
+	WrittenBytes   int64 // made durable
+	Decoded        int64 // pieces that needed parity
+	Corrupt        int64 // replies that failed their checksum
+	Late           int64 // fetches that raced the bucket against slow instances
+	Restored       int64 // stripes put back into memory
+	RefusedWrites  int64 // answered SlowDown
+	ReadBuffers    int64 // bytes held for readers now
+	CachedBytes    int64 // bytes kept between requests now
+	YoungBytes     int64 // bytes on their way to instances now
+	LeftToRecovery int64 // new stripes that found no room or no time to reach instances
+	Backlog        admission.Stats
+	Spool          spool.Stats
 	// MissedBytes is BucketBytes by Miss.
 	MissedBytes [misses]int64
 }
@@ -159,7 +155,6 @@ func New(cfg Config) *Tier {
 	piecesMethod.Handle(cfg.Peers.Server, t.sendPieces)
 	takeMethod.Handle(cfg.Peers.Server, t.take)
 	evictMethod.Handle(cfg.Peers.Server, t.evictHere)
-	earlyMethod.Handle(cfg.Peers.Server, t.fetchEarlyHere)
 	return t
 }
 
@@ -171,7 +166,7 @@ func (t *Tier) Stats() Stats {
 		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
-		Spool: t.cfg.Spool.Stats(), EarlyBytes: t.early.Load(), UnusedEarlyBytes: t.earlyUnused.Load(),
+		Spool:      t.cfg.Spool.Stats(),
 		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(),
 	}
 	for miss := range misses {

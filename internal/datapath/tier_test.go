@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link/linktest"
@@ -131,22 +130,6 @@ func TestAnAbandonedSkimFetchesLittle(t *testing.T) {
 	r.settle()
 	if stats := r.Stats(); stats.MemoryBytes+stats.BucketBytes > 2<<20 {
 		t.Fatalf("fetched too much: %+v", stats)
-	}
-}
-
-func TestAReadSharesAPrefetchOfItsOwnBlobsOnly(t *testing.T) {
-	r := newRig(t, usual(), 2_000_000, 2_000_000)
-	for guess, fetches := range []int64{1, 2} {
-		before := r.directory.lookups.Load()
-		stop := r.Prefetch(fair.User{}, r.blobs[guess:], 0, 2_000_000, datapath.Intent{})
-		r.eventually("the prefetch begins", func() bool { return r.directory.lookups.Load() > before })
-		r.must(r.read(0, 2_000_000))
-		stop()
-		stop()
-		r.settle()
-		if got := r.directory.lookups.Load() - before; got != fetches {
-			t.Fatalf("after a guess of blob %d, a read of blob 0 took %d fetches", guess, got)
-		}
 	}
 }
 

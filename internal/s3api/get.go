@@ -13,9 +13,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/buffer"
-	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -29,8 +27,6 @@ import (
 func (c *call) getObject() error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
-	stopPrefetch := c.prefetch()
-	defer stopPrefetch()
 	reading, err := c.resolve(c.bucket, c.key, acl.Read)
 	if err != nil {
 		return err
@@ -49,9 +45,6 @@ func (c *call) getObject() error {
 	if err != nil {
 		return err
 	}
-	if !c.skims(part) {
-		reading.ReadAhead(c.client(), part.offset, part.length)
-	}
 	if planned {
 		c.unobserved = true // its blocks are observed instead
 		c.set("Content-Length", "0")
@@ -59,7 +52,6 @@ func (c *call) getObject() error {
 		return nil
 	}
 	stream, err := reading.Open(c.ctx, part.offset, part.length, c.intent(v, part))
-	stopPrefetch()
 	if err != nil {
 		return err
 	}
@@ -70,12 +62,6 @@ func (c *call) getObject() error {
 	return nil
 }
 
-// client names the user and machine that sent the request, whichever connection it came on.
-func (c *call) client() string {
-	host, _, _ := net.SplitHostPort(c.r.RemoteAddr)
-	return c.user.AccessKey + "@" + host
-}
-
 // skims reports whether the client will probably hang up early. htslib does so after
 // a header or a region, with or without a range.
 func (c *call) skims(part span) bool {
@@ -84,19 +70,6 @@ func (c *call) skims(part span) bool {
 
 func (c *call) intent(v object.Version, part span) store.Intent {
 	return store.IntentOf(v.Size, part.length, c.skims(part))
-}
-
-// prefetch starts waking instances while the catalog is asked, unless the caller
-// may be refused or may want no bytes. stop may be called more than once.
-func (c *call) prefetch() (stop func()) {
-	unsure := c.query.Has("partNumber") || c.header("If-None-Match") != "" || c.header("If-Modified-Since") != "" ||
-		c.header(protocol.BlockHeader) != ""
-	if guess, ok := c.store.Guess(c.bucketName, c.key); ok && !unsure && c.controls(c.bucket) {
-		if part, err := parseRange(c.header("Range"), guess.Size); err == nil {
-			return guess.Prefetch(fair.UserOf(c.ctx), part.offset, part.length, store.IntentOf(guess.Size, part.length, c.skims(part)))
-		}
-	}
-	return func() {}
 }
 
 func (c *call) sendBody(stream store.Stream, length int64) {

@@ -20,7 +20,6 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/fair"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
@@ -63,10 +62,9 @@ type opener func(ctx context.Context, skim bool) (store.Stream, error)
 
 type hookedTier struct {
 	store.Tier
-	writes                  atomic.Int64
-	prefetches, prefetching atomic.Int64
-	writeError              atomic.Pointer[error]
-	open                    atomic.Pointer[opener]
+	writes     atomic.Int64
+	writeError atomic.Pointer[error]
+	open       atomic.Pointer[opener]
 }
 
 func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
@@ -75,12 +73,6 @@ func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string,
 		return *err
 	}
 	return h.Tier.Write(ctx, blob, client, body)
-}
-
-func (h *hookedTier) Prefetch(fair.User, []stripe.Blob, int64, int64, store.Intent) (stop func()) {
-	h.prefetches.Add(1)
-	h.prefetching.Add(1)
-	return sync.OnceFunc(func() { h.prefetching.Add(-1) })
 }
 
 func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {

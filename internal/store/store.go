@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"mayfly/internal/base/clock"
-	"mayfly/internal/base/fair"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -37,10 +36,6 @@ type Tier interface {
 	Durable(ctx context.Context, blob stripe.Blob) (bool, error)
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
-	// Prefetch starts on bytes that Open will probably be asked for, and returns at once.
-	Prefetch(user fair.User, blobs []stripe.Blob, offset, length int64, intent Intent) (stop func())
-	// ReadAhead notes a client's range, starts on those that will probably follow, and returns at once.
-	ReadAhead(client string, blobs []stripe.Blob, offset, length int64)
 	// Forget is a hint that blobs will not be read.
 	Forget(blobs []stripe.Blob)
 }
@@ -66,7 +61,6 @@ type Store struct {
 	tier    Tier
 	clock   *clock.Clock
 	inUse   *inUse
-	guesses *guesses
 	layouts layouts
 
 	abandoned      chan catalog.Attempt
@@ -82,7 +76,7 @@ const (
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{
-		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, inUse: newInUse(), guesses: newGuesses(),
+		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, inUse: newInUse(),
 		abandoned: make(chan catalog.Attempt, maxAbandoned), bucketListings: make(chan struct{}, maxBucketListings),
 	}
 }

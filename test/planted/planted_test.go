@@ -85,11 +85,6 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a stale catalog read, from one member's own copy", bug{"internal/metadata/catalog/replica/replica.go",
 			"&pb.RangeRequest{Key: []byte(headKey)}", "&pb.RangeRequest{Key: []byte(headKey), Serializable: true}"},
 			"--only=alone", validate.RuleNoMajority},
-		{"reading the blobs of a guess", bug{"internal/store/read.go",
-			"s.guesses.learn(name{b.Name, key}, found.Version)", `g, guessed := s.Guess(b.Name, key)
-			s.guesses.learn(name{b.Name, key}, found.Version)
-			if guessed && found.Version != nil && g.Size >= found.Version.Size { found.Version.Blobs = g.blobs }`},
-			"--only=instances-kill", validate.RuleRightBytes},
 		{"collecting a segment under a running read", bug{"internal/metadata/gc/absent.go",
 			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
 			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
@@ -170,12 +165,6 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=backing-(pause|cut)|stuttering-log --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
 			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
-		{"reading ahead with two columns swapped", bug{"internal/datapath/ahead.go",
-			"t.pieces.hold(pieces)", `for _, p := range pieces {
-				if p.await(ctx) == nil && len(p.columns) > 1 { p.columns[0], p.columns[1] = p.columns[1], p.columns[0] }
-			}
-			t.pieces.hold(pieces)`},
-			"--only=scheduler-kill --duration=50s --transfers --clients=16 --rate=100", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
@@ -296,6 +285,12 @@ func TestTheAgentTestsCatch(t *testing.T) {
 		{"a forged block that is passed on", bug{"internal/relay/stream.go",
 			"if !bytes.Equal(sum[:], hash) {", "if false && !bytes.Equal(sum[:], hash) {"},
 			"AnotherAgentThatFails/lies"},
+		{"a table that takes one version for another", bug{"internal/s3api/agents.go",
+			"Object: reading.ID(),", `Object: "any",`},
+			"TheTableLendsNoRights|WhatWasReadAhead"},
+		{"reading ahead from the wrong place", bug{"internal/agent/ahead.go",
+			"	return opened, nil", "	opened.place.Offset++; return opened, nil"},
+			"LaterRangesAreFetchedEarly"},
 		{"a relay between two users", bug{"internal/s3api/relays.go",
 			"Account: c.user.Name,", ""},
 			"OnlyOneUsersAgents"},

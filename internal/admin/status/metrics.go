@@ -130,8 +130,6 @@ func (e emitter) tier(t datapath.Stats) {
 		e.with("source", source).counter("fetched_bytes_total", "Object bytes fetched for readers.", float64(n))
 	}
 	e.counter("shared_bytes_total", "Object bytes taken from other gateways, in place of a fetch.", float64(t.PeerBytes))
-	e.counter("read_ahead_bytes_total", "Bytes fetched for ranges that a download had not asked for yet.", float64(t.EarlyBytes))
-	e.counter("read_ahead_unused_bytes_total", "Those of them that nobody came for.", float64(t.UnusedEarlyBytes))
 	for miss, n := range t.MissedBytes {
 		e.with("reason", datapath.Miss(miss).String()).counter("missed_bytes_total", "Fetched bytes that came from the bucket, by why.", float64(n))
 	}

@@ -51,12 +51,6 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) fleet.Locat
 	return loc
 }
 
-// Holds reports whether a read of the stripe would find enough holders. It is not a use.
-func (p *Pool) Holds(s stripe.Stripe) bool {
-	e := p.stripes[s.ID]
-	return e != nil && e.held() >= int(s.Data)
-}
-
 func (p *Pool) holders(e *entry) []fleet.Holder {
 	var best [stripe.MaxData + stripe.MaxParity]struct {
 		on    *instance

@@ -17,7 +17,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -232,12 +231,6 @@ func gather(blob stripe.Blob, stored []byte) []byte {
 	}
 	return slices.Concat(cells...)
 }
-
-// Prefetch implements store.Tier.
-func (Tier) Prefetch(fair.User, []stripe.Blob, int64, int64, store.Intent) func() { return func() {} }
-
-// ReadAhead implements store.Tier.
-func (Tier) ReadAhead(string, []stripe.Blob, int64, int64) {}
 
 // Forget implements store.Tier.
 func (Tier) Forget([]stripe.Blob) {}

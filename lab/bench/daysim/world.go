@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"mayfly/internal/datapath/downloads"
 	"mayfly/internal/fleet/function"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
@@ -31,8 +30,6 @@ type world struct {
 	instances []instance                   // by slot
 	boots     wire.Boot
 	objects   uint64
-	clients   int
-	trackers  [maxGateways]downloads.Tracker
 	meter     *meter
 }
 
