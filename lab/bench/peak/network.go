@@ -3,6 +3,7 @@ package peak
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/netip"
 	"os/exec"
 	"strings"
@@ -84,9 +85,15 @@ func (c *Command) buildNetwork(cores corePlan) (cluster.Machines, error) {
 func connect(name string, ip netip.Addr, gbit float64) []string {
 	inside := "nsenter --net=/run/netns/" + name + " "
 	tbf := fmt.Sprintf("root tbf rate %.0fbit burst %d limit %.0f", gbit*1e9/slowmotion.Factor, linkBurst, gbit*1e9/8*linkQueue.Seconds())
+	hardware := net.HardwareAddr(append([]byte{2, 0}, ip.AsSlice()...))
 	return []string{
 		"ip netns add " + name,
-		fmt.Sprintf("ip link add name %s mtu %d master hub up type veth peer name eth0 mtu %[2]d netns %[1]s", name, mtu),
+		fmt.Sprintf("ip link add name %s mtu %d master hub up type veth peer name eth0 address %[3]v mtu %[2]d netns %[1]s", name, mtu, hardware),
+		// The hub answers ARP itself, as EC2's network does. It would otherwise copy each question to every machine,
+		// and the thousands of first contacts in a crowd would take much of the host's processor time.
+		fmt.Sprintf("ip neighbour add %v lladdr %v dev hub nud permanent", ip, hardware),
+		fmt.Sprintf("bridge fdb add %v dev %s master static", hardware, name),
+		"bridge link set dev " + name + " neigh_suppress on",
 		"tc qdisc add dev " + name + " " + tbf,
 		inside + "tc qdisc add dev eth0 " + tbf,
 		inside + "ip link set lo up",
