@@ -98,6 +98,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [agent](agent.md) | How do pipelines reach the gateways for nothing, and outlive one's death? |
 | [agents-table](agents-table.md) | How do the downloads on one machine share their bytes? |
 | [lost-packets](lost-packets.md) | Why do small reads take 300 ms at p99, and what shortens that? |
+| [agents-link](agents-link.md) | How do many senders share one machine's link without losing packets? |
 | [linked-plans](linked-plans.md) | How does a linked object that can be replaced come in blocks? |
 | [relays](relays.md) | How does a crowd avoid the gateways' links, when no agent is trusted? |
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |

@@ -10,7 +10,7 @@ an eighth of the window. And an agent had nothing that it could [pass on](relays
 | question | options | chosen, and why |
 | --- | --- | --- |
 | What is shared? | whole blocks; frames; extents | **Extents**, which are runs within a block. Ten ranges cut blocks anywhere, and a ticket covers only its own range, so a reader cannot fetch the rest of a block. With frames, each would need a state of its own. |
-| By which name? | path and ETag; the content's id; a hash of the blobs | **A hash of the blobs**, which the gateway sends with each authorised GET. An ETag can collide, and an upload's content id is fixed before its parts are. It costs a pass over the parts for each GET, as the plan does. |
+| By which name? | path and ETag; the content's id; a hash of the blobs | **A hash of the blobs**, which the gateway sends with each authorised GET. An ETag can collide, and an upload's content id is fixed before its parts are. To spare each GET a pass over 10,000 parts, it now covers only the content's id, the size, the ETag, and the first and last blob. |
 | Where is the memory? | Go's heap; one mapping | **A mapping.** On the heap, 512 MiB of blocks would let the collector double everything else. Free frames go back to the system after 30 s, or at once in a crowd of over 256 requests. With that, 1,000 slow clients of an object of 5,000 parts still leave the agent under 256 MB. |
 | A range that is one block | its body comes with the GET; it gets a plan too | **A plan**, for anything of 1 MiB or more. It costs the AWS CLI one more round trip for each range. Otherwise the gateway would send bytes that the table has, and relays would need a second way in. |
 | Whose ticket fetches? | the first reader's | If that fetch fails, the others go on alone with their own, so one user's revocation breaks nobody else's read. |
@@ -19,7 +19,24 @@ an eighth of the window. And an agent had nothing that it could [pass on](relays
 
 With `--gateway-cache 0`, an extent stays only while a download that has begun still needs it. Otherwise it stays for 1.8 s.
 
-## Not built
+## Across ranges
 
-**Filling from the HEAD, or across ranges.** The model gives the AWS CLI 104 to 87 ms at the medium median, and nothing for small files. It needs a ticket that is wider than its GET, which is safe only if the agent's key
-is the caller's. A sketch: after three equal, aligned ranges of up to 16 MiB, ask for twice what was asked in the last half second, up to 192 MiB. The gateways' own read-ahead of cold ranges stays until then.
+The AWS CLI has ten ranges of 8 MiB under way, and each ten waited afresh for instances to wake. The gateways read ahead only what memory lacked.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| With which ticket? | a wider one with each range; a GET of the agent's own | **Its own GET**, for 128 ranges at a time, and only if the client signs with the agent's key. No ticket then grants more than its GET did, and the protocol gains one flag. |
+| When? | at the HEAD; at the first range; after four | **After four** that are equal, aligned and close together. The CLI sends ten at once, so that is as early as the first, and a HEAD alone often has no GET. |
+| How far? | a fixed window; by the client's pace | What it asked for in the last quarter second, up to 128 MiB and half of the table. A client that once pauses for 1.5 s gets none, since its blocks would expire. |
+
+**Deleted:** the gateways' read-ahead across ranges, and their guess of a key's version. Without an agent, the CLI [loses its gain on a cold 2 GB](misses.md#each-way-of-reading-ahead-by-itself), which goes back from 640 to about 2,260 ms where the bucket takes 3,000. That was not measured again.
+
+**Kept:** the 421 with which a home sends a crowd elsewhere. Relays do not reach machines that take no connections, `htslib`, or reads under 1 MiB. Without it, 400 such readers of 100 MB would queue at 12 homes for 1.07 s by arithmetic, and `htslib`'s at one for 13 s. The bucket takes 862 ms.
+
+## Processor time
+
+At 0.04 of the peak, slowed 16 times, agents took 1.1 to 1.3 core-seconds a GB, and 1.2 with relays off. The floor is 0.5. By `perf`, 24 % is receiving, which in the lab includes the sender's TCP, 21 % writing to clients, 15 % relays, and 26 % Go's scheduler.
+
+- **Waking a client for each MiB, and not each frame, gained nothing** (1.3 before and after), and was dropped. So most wake-ups are the sockets' and the pacer's.
+- In a crowd, page faults in a cold table took 0.5 core-seconds a GB, AES 0.38 and BLAKE3 0.19. `MADV_POPULATE_WRITE` fills a GB in 0.4 s where faults take 0.55, and runs while the bytes are awaited. Huge pages took 0.17, but [lose on a host that takes free memory back](instance-processor-time.md#what-lost).
+- Not tried: passing on a relayed frame as it came, under one key for the block, which would save half of the AES.

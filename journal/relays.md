@@ -20,22 +20,34 @@ All readers of a block meet at its home, so a crowd queues at that link, and the
 **When the home hashes.** Hashing every block would cost 0.2 core-seconds a GB, and 1.7 ms on the way of every first read, though most blocks have one or two readers. So it begins with the second reader, who is sent the bytes as well.
 
 **Where it hashes.** A stream of its own would give the hashes before the bytes had left the home, so a receiver could not tell a stalled source from one that waits at a busy link. Heartbeats would let a liar stall for ever.
-Hashing what has just been written to the second reader makes each hash a deadline: 45 ms later the frame is overdue. If that reader itself blocks a write for 40 ms, the hashes end, and the next reader takes its place.
+Hashing what is being written to the second reader makes each hash a deadline: 70 ms later the frame is overdue. If that reader leaves, or blocks a write for 25 ms, a request that waits for hashes reads the rest itself.
 
 **The cipher.** AES-CTR under a key for one agent's one extent. GCM would authenticate a second time. The source draws the key and sends it with its request, so it is ready before anybody can be referred.
 
-**The tree.** Each source gets two children, in order of arrival, and is a source from the moment that it is referred. 400 readers are seven deep. An agent that asks again is sent only to those that came before it, which rules out cycles.
-A home does not know the load that other homes put on an agent. The model counts that as worth a fifth of the medium p99, and it is left to try.
+**The tree.** An agent is a source from the moment that it is referred. One that asks again is sent only to those that were placed before it, which rules out cycles. For 400 machines of 25 Gbit/s on 100 MB, the last byte comes after
+the start (5 ms from a cache, 40 from instances, 80 more for a linked HEAD), the busiest machine's link (36 ms for each copy, in or out), and about 2.5 ms for each hop: a frame of 256 KiB at a twentieth of the link, and a queue.
+
+| tree | the busiest sends | depth | roofline from instances, ms |
+| --- | --- | --- | --- |
+| a chain | 1 copy | 200 | 576 |
+| two children each, in order of arrival, as at first | 2 | 7 | 130 |
+| four each | 4 | 4 | 194 |
+| four in a third of an agent's blocks, leaves placed as they come | 1.3 | about 15 | 125 |
+| **the same, leaves placed last** | 1.3, and the first two agents 1.7 | 7 | 105 to 118 |
+
+A home cannot know the load that other homes put on an agent, so the agent says for which blocks it has room. A hash of agent and block would spare that, but the unluckiest of 400 would again send two copies. Smaller frames would gain 9 ms at most, and cost wake-ups.
+
+**A broken branch.** At first an agent that lost its source asked for the rest as a new run, which met no other. So its whole subtree went to the home, whose link filled, which made everybody else's frames late.
+Now it says how many frames it has, gets another source in the same tree, and keeps its children.
 
 **Connections** are dialled for each block, which is 0.36 ms of processor time for 8 MiB, and needs no pool. The host is the one that the home saw, so an agent cannot send others to a third machine.
 
-**On by default.** Behind a firewall that drops connections, a dial costs 20 ms. The home then shuns that source for 30 s, and after three such dials the agent asks for none, for 10 s and doubling up to an hour.
-None of these times was tuned. The limits of 20, 40 and 45 ms follow from the 100 ms that another agent may cost.
+**On by default.** Behind a firewall that drops connections, a dial costs 40 ms. The home then shuns that source for 30 s, and after three such dials the agent asks for none, for 10 s and doubling up to an hour.
+None of these times was tuned. The limits of 25, 40 and 70 ms follow from the 100 ms that another agent may cost.
 
 ## Limits
 
 - Only equal runs meet. One stream and the AWS CLI share whole blocks, and readers in ten ranges share with each other.
-- Relays know nothing of zones.
 
 ## Wrong guesses
 
