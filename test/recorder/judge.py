@@ -98,7 +98,7 @@ def logged_at(out, notes, message):
 
 def judge_slowness(f, records, broken):
     """A slow node stops for 450 ms at a time, so most who wait for it take over 200 ms. Small reads otherwise take a few."""
-    if not any(re.search("invo|Lambda|instances" if f["role"] == "scheduler" else f["victims"][0], line) for line in f["status"]):
+    if not any(re.search("[Ii]nvocations" if f["role"] == "scheduler" else f["victims"][0], line) for line in f["status"]):
         broken["P153 status does not name what is slow"].append(str(f))
     small = [r for r in records if r["way"].startswith("agent") and r["bucket"] == "own" and r["kind"] in ("get", "head") and r.get("length", 0) < 250_000]
     waits = [r["attempts"][-1][2] - r["t0"] + r.get("gap", 0) for r in small if f["hit"] + 10 < r["t0"] < f["undoing"]]

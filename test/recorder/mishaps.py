@@ -26,7 +26,11 @@ class Way:
 
     def accept(self):
         while near := self.listener.accept()[0]:
-            opened, far = self.open, socket.create_connection(self.server.at.split(":"))
+            try:
+                opened, far = self.open, socket.create_connection(self.server.at.split(":"))
+            except ConnectionError:
+                near.close()
+                continue
             opened.append(near)
             opened is self.open or self.end(near)
             for ends in (near, far, True), (far, near, False):

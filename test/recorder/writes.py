@@ -148,20 +148,47 @@ def misled(c):
     demand("P2, P7 each key has its acknowledged version, or is in doubt with that as a candidate", len(kept) == len(got), (got, len(s.server.segments()), "segments are left"))
 
 
-@trial("--md5-etags", "--time-scale", "30")
+class Deaf(Way):
+    """Stands between agents and a gateway. While it is deaf, it holds back each write's success, and then breaks the connection."""
+    deaf = False
+
+    def carry(self, source, to, outward):
+        with contextlib.suppress(OSError):
+            while data := source.recv(MIB):
+                if outward and (asked := re.match(rb"(GET|HEAD|PUT|POST|DELETE) /(own)?", data)):
+                    self.writing[source] = asked[2] and asked[1] not in (b"GET", b"HEAD")
+                if not outward and self.deaf and self.writing.get(to) and re.search(rb"HTTP/1.1 20[04]", data):
+                    time.sleep(1.5), self.hearing.wait()
+                    break
+                to.sendall(data)
+        self.end(to), self.end(source), source.close()
+
+
+@trial(*QUIET)
 def repeated(c):
-    """Gateways stop just after they have passed on an agent's writes. A rival undoes each write as soon as it shows,
-    which is before the agent tries again elsewhere. The second try must change nothing, and tell the first one's outcome."""
-    wanted, wrong, failed, between, fault = {}, [], [], collections.Counter(), dict(victim=0, grave=False)
+    """One gateway's answers to an agent are lost, or it stops. A rival undoes each write as soon as it shows, which is
+    before the agent tries again elsewhere. The second try must change nothing, and tell the first one's outcome."""
+    wanted, wrong, failed, between, fault = {}, [], [], collections.Counter(), dict(grave=False)
+    s, at = Store(c, 2, "--time-scale", "30"), address()
+    way = Deaf(s.gateways[0])
+    way.writing, way.hearing = {}, threading.Event()
+
+    def restart_victim():
+        s.stop(s.gateways[:1])
+        s.gateways[0] = way.server = s.gateway(0, "--s3-advertise", way.url[7:])
+    restart_victim(), way.hearing.set()
+    Node(c, "agent", "--gateway", "http://" + s.gateways[1].at, "--listen", at, "--access-key", c.key[0], MAYFLY_SECRET_KEY=c.key[1])
+    agent = c.client("http://" + at, c.key)
+    within(20, lambda: status(agent.list_buckets) == 200)
 
     def rival():
-        return c.ways[(fault["victim"] + 1) % 3]
+        return s.gateways[1].s3
 
     def insist(call, **arguments):
         assert within(120, lambda: status(getattr(rival(), call), Bucket="own", **arguments) in (200, 204))
 
     def work(n, rng):
-        agent, key, kind = rng.choice(c.ways[3:]), f"{n}/{rng.getrandbits(60)}", ["put", "tiny", "absent", "copy", "complete", "delete", "batch"][n % 7]
+        key, kind = f"{n}/{rng.getrandbits(60)}", ["put", "tiny", "absent", "copy", "complete", "delete", "batch"][n % 7]
         body, other = rng.randbytes(20 if kind == "tiny" else rng.choice([9000, 300_000])), rng.randbytes(20)
         after = 404 if kind in ("delete", "batch") else md5(body)
         if kind in ("copy", "delete", "batch"):
@@ -194,18 +221,23 @@ def repeated(c):
 
     def succeeded(reply):
         return dict(ResponseMetadata=dict(HTTPStatusCode=503)) if reply.get("Errors") else reply
-    with c.load(work, 35):
-        for action, also in c.rng.sample([(a, b) for a in ("pause", "cut", "kill", "pause") for b in (None, None, "rebuild")], 12):
-            fault.update(victim=c.rng.randrange(3), grave=bool(also)), time.sleep(1.5)
-            c.fault("gateway", action, names=[f"gateway-{fault['victim']}"])
-            also and (time.sleep(c.rng.uniform(.1, .8)), c.fault("catalog", "wipe", count=-1, for_s=.1))
-            time.sleep(c.rng.choice([1.5, 3, 6]))
-            demand("P32 service returns", c.undo()), time.sleep(5 if also else 1)
+    with c.load(work, 14):
+        for then in c.rng.sample(["nothing", "nothing", "pause", "kill", "rebuild"] * 2, 10):
+            fault.update(grave=then == "rebuild"), time.sleep(2)
+            print(time.strftime("%T"), "lose answers, and", then, flush=True)
+            way.deaf = True
+            time.sleep(c.rng.uniform(.1, .5) if then != "nothing" else 3)
+            if then == "pause":
+                s.gateways[0].send_signal(signal.SIGSTOP), time.sleep(4), s.gateways[0].send_signal(signal.SIGCONT)
+            if then == "rebuild":
+                way.hearing.clear(), s.stop(s.members), s.start(), s.serves(), time.sleep(.5), way.hearing.set()
+            then == "kill" and restart_victim()
+            way.deaf = False
+            demand("P32 service returns", s.serves()), time.sleep(5 if fault["grave"] else 2)
     demand("P5, P23 no write took effect twice, or was refused for its own first try", not wrong, wrong)
     demand("P23 no write failed under one gateway's fault", not failed, (len(failed), failed))
-    demand("P5, P6 every key is as its last call left it", not (got := c.differing(wanted)), got or len(wanted))
-    c.destroy()
-    demand("P104 and after a rebuild", not (got := c.differing(wanted)), got)
+    demand("P5, P6 every key is as its last call left it", not (got := s.differing(wanted)), got or len(wanted))
+    demand("P104 and after a rebuild", s.rebuild() and not (got := s.differing(wanted)), got)
     demand("every kind was undone before it was answered", len(+between) == 7, dict(between))
 
 
