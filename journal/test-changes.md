@@ -1591,11 +1591,11 @@ A flush could shrink the 85 %, but by reading none can come: 11 MB stay under th
 
 ## Probation's share of the pool
 
-`internal/fleet/pool/testdata/window.txt`, "A new hot set does displace the old one": the second reading finds 4 stripes in memory, not 8, because probation's share fell from 10 to 5 % ([shares-of-memory.md](shares-of-memory.md)). The third reading, which is what the case is about, still finds all 60. Second reading: pending.
+`internal/fleet/pool/testdata/window.txt`, "A new hot set does displace the old one": the second reading finds 4 stripes in memory, not 8, because probation's share fell from 10 to 5 % ([shares-of-memory.md](shares-of-memory.md)). The third reading, which is what the case is about, still finds all 60. Second reading: as strict. The count is still exact, and the last line is unchanged.
 ## `TestZonesAreCountedCutAndKilled`
 
 It checked the lab's count on a store that ignored zones: a third or more of what instances sent had to cross, and less than all. The store now keeps bytes in their zone. So the test demands
-that under 2 MB cross while every zone has a gateway, and checks the count with a zone's gateway dead: a read of 10 MB must count 10 to 12. The rest is unchanged. Second reading: pending.
+that under 2 MB cross while every zone has a gateway, and checks the count with a zone's gateway dead: a read of 10 MB must count 10 to 12. The rest is unchanged. Second reading: it lost the only check that instances' bytes are counted. With `TestOnlyBytesThatLeaveTheInstancesZoneAreCounted` it is as strict.
 ## The checker and a linked download across an overwrite
 
 The checker excused any linked download that broke off while its key was written, and `TestTheTableForALinkedBucket` pinned that. P52 no longer allows it. That row now expects a violation.
@@ -1648,4 +1648,4 @@ The Go cases of the outside list that build a `catalog.Entry` from commands no l
 - `AGuessStartsFetchesAndDecidesNothing` and `AReadSharesAPrefetchOfItsOwnBlobsOnly` went with their subject: nothing is fetched before a lookup any more. `AGatewayTakesWhatAnotherIsReading` holds its pieces with an open stream.
 - The planted "blobs of a guess" and "two columns swapped" became their likes in the agent: a table that takes one version for another, and reading ahead from the wrong place.
 
-Second reading: pending.
+Second reading: as strict. What is left of the subject is tested where it now lives.
