@@ -1649,3 +1649,8 @@ The Go cases of the outside list that build a `catalog.Entry` from commands no l
 - The planted "blobs of a guess" and "two columns swapped" became their likes in the agent: a table that takes one version for another, and reading ahead from the wrong place.
 
 Second reading: as strict. What is left of the subject is tested where it now lives.
+Second reading: pending.
+
+## Spare parity
+
+`TestOnlyTheNewestFirstStripesHaveSpareParity` is deleted with the mechanism whose memory it bounded. No stripe has more columns than `--stripe` says, which the transcripts check. Second reading: pending.

@@ -30,9 +30,6 @@ const (
 const (
 	// chunkSize is the most object bytes in a chunk. Uploads of many stripes get larger ones.
 	chunkSize = 1 << 20
-	// spareParity is how many more parity chunks the first stripe of a new object gets, so
-	// that its reads begin sooner. See journal/before-the-first-byte.md.
-	spareParity = 4
 	// wideParts is how many parts of an upload get all the columns. Later ones get half as many,
 	// twice as large, and take half the invocations. See journal/fewer-invocations.md.
 	wideParts = 1
@@ -213,7 +210,7 @@ func (c Config) fleet() pool.Fleet {
 	t := c.Tuning
 	f := pool.Fleet{
 		MinInstances: t.MinInstances, MaxInstances: c.Functions.MaxInstances, InstanceMemory: int64(c.Functions.InstanceMemory),
-		Zones: c.Functions.Fleet().Zones, Data: t.Stripe.Data, Parity: t.Stripe.Parity, Spare: spareParity, TimeScale: t.TimeScale,
+		Zones: c.Functions.Fleet().Zones, Data: t.Stripe.Data, Parity: t.Stripe.Parity, TimeScale: t.TimeScale,
 		Window: t.Window, Span: pool.DefaultSpan, RecoveryReads: t.RecoveryReads, RecoverySource: t.RecoverySource, Key: c.cellKey().ID,
 	}
 	slots := f.MaxInstances / f.Shards()

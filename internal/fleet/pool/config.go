@@ -21,14 +21,13 @@ const (
 )
 
 // Fleet is the settings of all shards together. Every gateway must have the same
-// MaxInstances and Zones. Zero fields after Spare take their defaults.
+// MaxInstances and Zones. Zero fields after Parity take their defaults.
 type Fleet struct {
 	MinInstances, MaxInstances int
 	Zones                      []string // sorted; see zones.go
 	InstanceMemory             int64
-	// Data and Parity are the columns of a full stripe. The first stripe of a new
-	// object gets Spare more.
-	Data, Parity, Spare int
+	// Data and Parity are the columns of a full stripe.
+	Data, Parity int
 	// TimeScale speeds up the window and keep-warm calls, as it does the platform.
 	TimeScale float64
 	// Window is how long data stays after its last use, and Span the width of one
@@ -77,9 +76,8 @@ func (f Fleet) Shard(shard int) Config {
 		Capacity: wire.Capacity(f.InstanceMemory),
 		Data:     f.Data,
 		Parity:   f.Parity,
-		Spare:    f.Spare,
 		// Where there are many shards, they already keep an object's stripes apart.
-		BaseWidth: min(3*columns, max(columns+max(2, f.Spare), 12*columns/f.ShardsInZone())),
+		BaseWidth: min(3*columns, max(columns+2, 12*columns/f.ShardsInZone())),
 		Window:    scaled(window),
 		Span:      scaled(min(window, cmp.Or(f.Span, DefaultSpan))),
 		// The platform reclaims an instance after 8 to 12 idle minutes. A large fleet is
@@ -97,11 +95,11 @@ func (f Fleet) Shard(shard int) Config {
 
 // Config is the settings of one shard, in real time. Fleet.Shard makes it.
 type Config struct {
-	Shard, Shards       int
-	Slots, Floor        int   // the most and the fewest instances
-	Capacity            int64 // expected of an instance; each reports its own
-	Data, Parity, Spare int
-	BaseWidth           int // young instances of a shard in use, however lightly
+	Shard, Shards int
+	Slots, Floor  int   // the most and the fewest instances
+	Capacity      int64 // expected of an instance; each reports its own
+	Data, Parity  int
+	BaseWidth     int // young instances of a shard in use, however lightly
 
 	Window, Span time.Duration
 	ProbeEvery   time.Duration // at most; on average three quarters of it

@@ -24,8 +24,6 @@ type entry struct {
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then
 
-	spare int32 // columns beyond full redundancy that it has been given
-
 	// fromInventory is set while the stripe is known only from inventories: it may be the
 	// remains of something that an earlier owner evicted.
 	fromInventory bool
@@ -218,9 +216,6 @@ func (p *Pool) newEntry(s stripe.Stripe) *entry {
 func (p *Pool) addCopy(e *entry, column uint8, in *instance, stored bool) {
 	e.copies = append(e.copies, chunkCopy{on: in, since: p.now, column: column, stored: stored})
 	in.used += e.size
-	if p.isSpare(e, column) {
-		p.noteSpare(e)
-	}
 	// A drop that has not left yet must not undo this.
 	same := func(d stripe.ChunkID) bool { return d == e.chunk(column).ID() }
 	in.drops = slices.DeleteFunc(in.drops, same)

@@ -49,9 +49,6 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 		p.repairAfter(e, topUpDelay)
 		return nil, false
 	}
-	if why == fleet.Written && len(e.copies) == 0 {
-		columns = append(columns, p.spareColumns(s, len(open)-len(columns))...)
-	}
 	var chosen []*instance
 	if why == fleet.Written {
 		chosen = p.dealInBatch(e, open, len(columns))

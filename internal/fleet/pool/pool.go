@@ -50,8 +50,7 @@ type Pool struct {
 	queues   [queueCount]queue // but for those that each tenant has
 	tenants  []*tenant
 	puts     []awaited // oldest first
-	spares   spares
-	pinned   int64 // bytes
+	pinned   int64     // bytes
 	pinCalls int
 	// inheritedUse stands in for the last use of stripes learned from inventories.
 	inheritedUse time.Duration
@@ -152,7 +151,6 @@ func (p *Pool) Tick(now time.Duration) {
 	p.abandonPuts()
 	p.unpin()
 	p.expire()
-	p.shedSpares()
 	p.age()
 	p.resize()
 	p.probeDue()

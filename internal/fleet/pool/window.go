@@ -176,5 +176,7 @@ func (p *Pool) trim(e *entry) {
 		kept[c.column]++
 		return kept[c.column] > 1
 	})
-	p.dropCopies(e, func(c chunkCopy) bool { return c.on.retiring && (kept[c.column] > 0 || p.isSpare(e, c.column)) })
+	p.dropCopies(e, func(c chunkCopy) bool {
+		return c.on.retiring && (kept[c.column] > 0 || int(c.column) >= p.cfg.columns(e.stripe))
+	})
 }

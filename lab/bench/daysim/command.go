@@ -41,7 +41,6 @@ type Command struct {
 	MaxInstances   int           `default:"5000" help:"Most instances."`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
 	Parity         int           `default:"4" help:"Parity columns beside the 10 of data."`
-	SpareParity    int           `default:"4" help:"More parity columns for the first stripe of a new object."`
 	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half."`
 	Window         time.Duration `default:"60m" help:"How long data stays after its last use."`
 	TrialShare     float64       `default:"0.05" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`

@@ -35,7 +35,7 @@ type world struct {
 
 func newWorld(c *Command) *world {
 	w := &world{Command: c, rng: rand.New(rand.NewPCG(c.Seed, 0)), meter: &meter{}, fleet: pool.Fleet{
-		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity, Spare: c.SpareParity,
+		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity,
 		Window: c.Window, RecoverySource: c.RecoverySource,
 	}}
 	w.flagged = map[*pool.Pool]time.Duration{}
