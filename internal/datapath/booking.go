@@ -31,6 +31,7 @@ func (s *Stream) nextBooking(wanted int64) int64 {
 // awaitLink waits for a turn at the link. That time is not the client's doing. The caller holds s.mu.
 func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	began := time.Now()
+	s.tier.cfg.Cores.Yield(s.ctx, due)
 	s.tier.outbound.Wait(s.ctx, due, bytes)
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.booked += bytes

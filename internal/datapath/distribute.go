@@ -91,7 +91,9 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 }
 
 func (t *Tier) put(ctx context.Context, s stripe.Stripe, target fleet.Target, chunk [][]byte, slack time.Duration) error {
-	t.outbound.Wait(ctx, time.Now().Add(slack), int64(s.ChunkSize()))
+	due := time.Now().Add(slack)
+	t.cfg.Cores.Yield(ctx, due)
+	t.outbound.Wait(ctx, due, int64(s.ChunkSize()))
 	if err := ctx.Err(); err != nil {
 		return err
 	}

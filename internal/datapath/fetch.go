@@ -30,6 +30,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
+	t.cfg.Cores.Yield(ctx, d.due)
 	t.inbound.Wait(ctx, d.due, sizeOf(j.pieces))
 
 	left := j.pieces

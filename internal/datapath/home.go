@@ -105,6 +105,7 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 		if p.await(ctx) != nil {
 			return
 		}
+		t.cfg.Cores.Yield(ctx, due)
 		t.outbound.Wait(ctx, due, int64(p.span.Size()))
 		if to.Send(p.columns...) != nil {
 			return

@@ -10,6 +10,7 @@
 package turns
 
 import (
+	"context"
 	"math"
 	"runtime"
 	"slices"
@@ -50,10 +51,10 @@ func (l *Line) EnterUnless(stop <-chan struct{}, jobSize int64) bool {
 
 // EnterAs is EnterUnless for a caller that sorts its jobs into a few classes by itself.
 func (l *Line) EnterAs(stop <-chan struct{}, class int) bool {
-	return l.enter(stop, class, fair.User{}, 1)
+	return l.enter(stop, class, fair.User{}, time.Time{}, 1)
 }
 
-func (l *Line) enter(stop <-chan struct{}, class int, user fair.User, cost int64) bool {
+func (l *Line) enter(stop <-chan struct{}, class int, user fair.User, due time.Time, cost int64) bool {
 	l.mu.Lock()
 	if l.running < l.width() {
 		l.running++
@@ -70,7 +71,7 @@ func (l *Line) enter(stop <-chan struct{}, class int, user fair.User, cost int64
 	if l.waiting[class].Len() == 0 {
 		l.rotation = append(l.rotation, class)
 	}
-	l.waiting[class].Push(user, granted, time.Time{}, cost)
+	l.waiting[class].Push(user, granted, due, cost)
 	l.mu.Unlock()
 	select {
 	case <-granted:
@@ -159,8 +160,28 @@ func (l *Line) Do(kind Work, bytes int, step func()) { l.DoFor(fair.User{}, kind
 // DoFor is Do for one user's work. Each user's steps of one kind run in order of arrival.
 func (l *Line) DoFor(user fair.User, kind Work, bytes int, step func()) {
 	if l != nil && bytes >= leastBulk {
-		l.enter(nil, int(kind), user, int64(bytes))
+		l.enter(nil, int(kind), user, time.Time{}, int64(bytes))
 		defer l.Leave()
 	}
 	step()
+}
+
+// Yield holds back serving work that is not due yet, for as long as steps of the same user wait for a turn.
+// Without it, a small read's every step would wait behind one step of each large read. It returns
+// at the due time at the latest, or when ctx ends. Those who yield go on in the order of their due times.
+func (l *Line) Yield(ctx context.Context, due time.Time) {
+	if l == nil || !l.full() || time.Until(due) <= 0 {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	if l.enter(ctx.Done(), int(Serving), fair.UserOf(ctx), due, 0) {
+		l.Leave()
+	}
+}
+
+func (l *Line) full() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.running >= l.width()
 }

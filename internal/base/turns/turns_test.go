@@ -119,3 +119,25 @@ func TestTheWaitBesideBulkWorkIsBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkThatIsNotDueLetsLaterStepsPassUntilItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line, went := &Line{Width: 1}, make(chan string, 4)
+		line.Enter(0)
+		for name, slack := range map[string]time.Duration{"due": time.Second, "not due": time.Hour} {
+			go func() {
+				line.Yield(t.Context(), time.Now().Add(slack))
+				went <- name
+			}()
+		}
+		time.Sleep(time.Minute)
+		for range 2 {
+			go line.Do(Serving, leastBulk, func() { went <- "step" })
+		}
+		synctest.Wait()
+		line.Leave()
+		if order, want := []string{<-went, <-went, <-went, <-went}, []string{"due", "step", "step", "not due"}; !slices.Equal(order, want) {
+			t.Errorf("the order was %q, want %q", order, want)
+		}
+	})
+}
