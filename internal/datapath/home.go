@@ -62,11 +62,11 @@ type takeRequest struct {
 	From   string
 }
 
-// validSpans reports whether spans that came from another process are rising runs of one stripe's rows.
+// validSpans reports whether spans that came from another process are rising runs of one stripe's rows, each within a whole piece.
 func validSpans(spans ...stripe.Span) bool {
 	row := 0
 	for _, span := range spans {
-		if !span.Stripe.Valid() || span.Stripe != spans[0].Stripe || span.From < row || span.To <= span.From || span.To > span.Stripe.Rows() {
+		if !span.Stripe.Valid() || span.Stripe != spans[0].Stripe || span.From < row || span.To <= span.From || span.To > widen(firstRowOf(span)).To {
 			return false
 		}
 		row = span.To
@@ -88,9 +88,9 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	defer func() { t.pieces.release(pieces...) }()
 
 	size := 1
-	for _, p := range pieces {
-		_, length := p.span.InChunk()
-		size += length * int(p.span.Stripe.Data)
+	for _, span := range request.Spans {
+		_, length := span.InChunk()
+		size += length * int(span.Stripe.Data)
 	}
 	to.Begin(size)
 	absent := []byte{0}
@@ -100,17 +100,18 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	if to.Send(absent) != nil {
 		return
 	}
-	for ; len(pieces) > 0; pieces = pieces[1:] {
+	for _, span := range request.Spans {
 		p := pieces[0]
 		if p.await(ctx) != nil {
 			return
 		}
 		t.cfg.Cores.Yield(ctx, due)
-		t.outbound.Wait(ctx, due, int64(p.span.Size()))
-		if to.Send(p.columns...) != nil {
+		t.outbound.Wait(ctx, due, int64(span.Size()))
+		if to.Send(p.rows(span)...) != nil {
 			return
 		}
 		t.pieces.release(p)
+		pieces = pieces[1:]
 	}
 }
 

@@ -55,6 +55,16 @@ func (p *piece) arrived() bool {
 	}
 }
 
+// rows returns the part of each column that lies in a span, which the piece must cover.
+func (p *piece) rows(span stripe.Span) (columns [][]byte) {
+	start, _ := p.span.InChunk()
+	offset, length := span.InChunk()
+	for _, column := range p.columns {
+		columns = append(columns, column[offset-start:][:length])
+	}
+	return columns
+}
+
 // isAbsent reports whether memory lacks the piece. It waits for the directory's answer, which comes before the bytes.
 func (p *piece) isAbsent(ctx context.Context) bool {
 	if !p.arrived() {

@@ -74,7 +74,8 @@ type pieceRequest struct {
 }
 
 // acquire returns pieces for spans of one stripe, and starts fetching those that
-// nobody else is. If there is no room for read-ahead it returns none.
+// nobody else is. A piece may have more rows than its span, and may then stand for several.
+// If there is no room for read-ahead it returns none.
 func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := t.pieces
 	_, here := t.cfg.Directory.Home(spans[0].Stripe.ID)
@@ -268,10 +269,12 @@ func (pt *pieceTable) discard(p *piece) {
 	p.columns = nil
 }
 
-// find returns the piece that readers of a span share, or nil.
+// find returns the piece that readers of a span share, or nil. A young or cached piece takes
+// none of their budget, so it also serves those who want only some of its rows.
 func (pt *pieceTable) find(span stripe.Span) *piece {
 	for _, p := range pt.pieces[span.Stripe.ID] {
-		if p.span == span {
+		covers := p.span.Stripe == span.Stripe && p.span.From <= span.From && span.To <= p.span.To
+		if p.span == span || covers && p.charge == 0 {
 			return p
 		}
 	}

@@ -289,13 +289,14 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 func (s *Stream) extend(pieces []*piece, at int64, from, to int, due time.Time) {
 	for _, p := range pieces {
 		first := p.span.Start()
-		if first >= to {
+		if max(first, from) >= min(to, first+p.span.Size()) {
 			s.tier.pieces.release(p)
 			continue
 		}
 		end := min(to-first, p.span.Size())
 		s.ahead = append(s.ahead, part{piece: p, from: max(from-first, 0), to: end, due: due})
-		s.fetched = at + int64(first+end)
+		from = first + end
+		s.fetched = at + int64(from)
 	}
 }
 

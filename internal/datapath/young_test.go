@@ -74,6 +74,30 @@ func TestANewStripeIsServedOnItsWayToInstancesForTwoSecondsAtMost(t *testing.T) 
 	})
 }
 
+func TestShortRangesAreServedFromTheWholePiecesOfAHome(t *testing.T) {
+	const size = 6_000_000
+	readRanges := func(r *rig) {
+		r.breakBucket()
+		draw := rand.New(rand.NewPCG(1, 1))
+		for range 100 {
+			offset := draw.Int64N(size)
+			length := 1 + draw.Int64N(size-offset)>>draw.IntN(16)
+			// On a crowded machine another gateway may give up on the home, which is no fault.
+			r.eventually("the range comes from the home", func() bool { return r.read(offset, length) == nil })
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		young := newFakeClockRig(t, &placements{}, 1<<30)
+		young.write(size)
+		readRanges(young)
+	})
+	o := usual()
+	o.slots, o.cache = 0, 2*size
+	cached := newRig(t, o, size)
+	cached.options.cache = 0
+	readRanges(cached.through(cached.addGateway()))
+}
+
 func TestNewStripesArePlacedInBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stripes, seconds = 120, 4
