@@ -173,6 +173,7 @@ type solitude struct {
 	unreachable int
 	length      time.Duration
 	until       time.Time
+	reached     time.Time // when it last reached a source
 }
 
 func (s *solitude) lasts() bool {
@@ -187,6 +188,10 @@ func (s *solitude) note(unreachable bool) {
 	defer s.mu.Unlock()
 	if !unreachable {
 		s.unreachable, s.length, s.until = 0, 0, time.Time{}
+		s.reached = time.Now()
+		return
+	}
+	if time.Since(s.reached) < firstSolitude { // so it is no wall, but a moment in which this machine was too busy
 		return
 	}
 	s.unreachable++

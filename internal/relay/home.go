@@ -40,6 +40,9 @@ const (
 	briefLife = 50 * time.Millisecond
 	// shunFor is how long nobody is sent to an agent that has failed another.
 	shunFor = 30 * time.Second
+	// mostSent is how many readers of a block get it from the home before even shunned agents are tried.
+	// So many are shunned only if all were busy for a moment, and a try then costs less than the home's queue.
+	mostSent = 16
 
 	// These bound the home's memory. Beyond them, it sends the bytes itself.
 	mostRecords = 16 << 10
@@ -76,6 +79,7 @@ type shun struct {
 type record struct {
 	sources []*source // in order of arrival
 	hashes  *Hashes   // nil until the second reader
+	sent    int       // readers that the home has sent it to
 }
 
 type source struct {
@@ -161,7 +165,7 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
 			continue
 		}
-		if until, _ := h.shunned.Peek(shun{r.Account, s.Address}); !now.Before(until) {
+		if until, _ := h.shunned.Peek(shun{r.Account, s.Address}); !now.Before(until) || rec.sent >= mostSent {
 			best = s
 		}
 	}
@@ -198,13 +202,14 @@ func (h *Home) Send(r Request) *Tee {
 	rec := h.records[r.Block]
 	if rec == nil {
 		if len(h.records) < mostRecords && r.Length <= longestRun {
-			rec = &record{}
+			rec = &record{sent: 1}
 			rec.add(r, 0)
 			h.records[r.Block] = rec
 			time.AfterFunc(recordLife, func() { h.forget(r.Block) })
 		}
 		return nil
 	}
+	rec.sent++
 	if rec.hashes != nil {
 		if _, broken := rec.hashes.state(); !broken {
 			rec.add(r, 0)

@@ -204,3 +204,25 @@ func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdWhoseAgentsAreAllShunnedStillRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, sent := NewHome(true, nil), 0
+		for n := range 100 {
+			r := agent(n)
+			r.Failed = Failure{Address: agent(n).source().Address, Blame: true}
+			h.Refer(t.Context(), r)
+		}
+		for n := range 100 {
+			r := agent(n)
+			r.Offer.Room = fanOut
+			if !referred(h, r) {
+				h.Send(r)
+				sent++
+			}
+		}
+		if sent != mostSent {
+			t.Errorf("the home sent the block %d times", sent)
+		}
+	})
+}

@@ -34,13 +34,14 @@ var (
 	ErrUnreachable = errors.New("the other agent cannot be reached")
 	// ErrWrongBytes means that a frame did not match the home's hash.
 	ErrWrongBytes = errors.New("the other agent sent wrong bytes")
+	errSilent     = errors.New("the other agent takes connections, but does not answer")
 	errGone       = errors.New("the other agent no longer has the bytes")
 )
 
 // FailureOf tells the home about an error of Dial or ReadFrame. A source that does not answer, or that
 // lies, is to blame. One that stalls later is probably waiting for its own source.
 func FailureOf(s Source, err error) Failure {
-	return Failure{Address: s.Address, Blame: errors.Is(err, ErrUnreachable) || errors.Is(err, ErrWrongBytes)}
+	return Failure{Address: s.Address, Blame: errors.Is(err, ErrUnreachable) || errors.Is(err, errSilent) || errors.Is(err, ErrWrongBytes)}
 }
 
 // Stream is a run of bytes that comes from another agent. It is for one goroutine.
@@ -68,7 +69,7 @@ func Dial(ctx context.Context, from Source, had int64, cores *turns.Line) (*Stre
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
+		err = fmt.Errorf("%w: %w", errSilent, err)
 	case err != nil || answer[0] != bytesFollow:
 		err = errGone
 	default:
