@@ -17,8 +17,9 @@ const (
 	readBurst   = time.Millisecond
 	// smallShare of that is the most that large downloads leave to small ones, so that they never stop.
 	smallShare = 0.9
-	// inFlight is for how much of the link's time bytes may be on their way. A switch queues about 2 ms.
-	inFlight = 1500 * time.Microsecond
+	// inFlight is for how much of the link's time bytes may be on their way. A switch queues about
+	// 2 ms, and some of those bytes wait in front of their senders' links.
+	inFlight = 2500 * time.Microsecond
 	// leastWindow is ten of EC2's packets.
 	leastWindow = 90_000
 )
