@@ -35,7 +35,7 @@ peak: ## play a share of Larkspur's peak in slow motion, with every node behind 
 	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build SLOW=$(SLOW) BIN=bin/slow$(SLOW))
 	$(BIN)/slow$(SLOW)/mayfly-lab peak $(if $(PRODUCT),--product $(PRODUCT)/bin/slow$(SLOW)) $(PEAK)
 
-crowd: SLOW = 32
+crowd: SLOW = 64
 crowd: ## have 400 machines read one file at once, through the whole peak's gateways
 	$(MAKE) peak SLOW=$(SLOW) PEAK='--crowd --machines 400 --gateways 24 --share 0.1 $(PEAK)'
 

@@ -25,3 +25,7 @@ Small downloads now count for up to nine tenths of the link.
 | --- | --- | --- | --- |
 | unbounded | 311, of which 130 at gateways | 38 to 41 | 92, 94 |
 | 1.5 ms of the link | 12 and 0 | 35 to 40 | 108, 105 and 95, 115 |
+| **2.5 ms**, in a later build that has the young generation | 1 | 21 and 24; 73 in ten ranges | 68, 88 |
+
+1.5 ms cost medium reads a tenth, probably because part of a window waits at the gateway's own link. The last row's medians cannot be compared with the others. Its 73 came from short ends of blocks, which that build fetched from the bucket although they were young.
+What small reads gain by their larger share was too little to see in so few.

@@ -29,6 +29,15 @@ The AWS CLI has ten ranges of 8 MiB under way, and each ten waited afresh for in
 | When? | at the HEAD; at the first range; after four | **After four** that are equal, aligned and close together. The CLI sends ten at once, so that is as early as the first, and a HEAD alone often has no GET. |
 | How far? | a fixed window; by the client's pace | What it asked for in the last quarter second, up to 128 MiB and half of the table. A client that once pauses for 1.5 s gets none, since its blocks would expire. |
 
+**Its gain by itself.** One client read as the CLI does, through one agent, three gateways with no cache and 300 instances, on loopback and slowed 8 times. It signed in turn with the agent's key and with another, which gets no read-ahead. Nine reads each, in ms:
+
+| | without: median, range | with | a link of 25 Gbit/s would need |
+| --- | --- | --- | --- |
+| 128 MiB | 66, 60 to 72 | 41, 37 to 48 | 48 |
+| 512 MiB | 218, 212 to 236 | 111, 106 to 119 | 191 |
+
+So behind a real link the gain is smaller, and the link is what remains.
+
 **Deleted:** the gateways' read-ahead across ranges, and their guess of a key's version. Without an agent, the CLI [loses its gain on a cold 2 GB](misses.md#each-way-of-reading-ahead-by-itself), which goes back from 640 to about 2,260 ms where the bucket takes 3,000. That was not measured again.
 
 **Kept:** the 421 with which a home sends a crowd elsewhere. Relays do not reach machines that take no connections, `htslib`, or reads under 1 MiB. Without it, 400 such readers of 100 MB would queue at 12 homes for 1.07 s by arithmetic, and `htslib`'s at one for 13 s. The bucket takes 862 ms.

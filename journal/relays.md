@@ -75,3 +75,17 @@ Their gains by themselves are still to be measured there: `--agent-flag=--relay-
 **400 machines** ([the results](../docs/results.md#crowds)) did not follow the 32. An old file went from 808 to 357 ms at p99, but a fresh one from 773 to 915, and instances sent 11 copies of it, as without relays. So most of that crowd fell back on the gateways.
 The cause was not traced. It was the run's first crowd, so no agent had a connection, and its host was 67 % busy. The first things to look at are the dial's 20 ms and the frame's 45, whose expiry shuns a source, silences an agent for 10 s, or ends a whole tree's hashes.
 `--agent-flag=--log-level=debug` says why each relay was left.
+
+**With the balanced tree.** p50/p99 in ms. No read failed, and no packet was dropped. *First* is the agents' first large download, with cold tables. Fresh files now come from the gateways' young generation, so instances sent 0.3 copies at most.
+
+| machines, slowed | cores for each | withheld, % | first | fresh | fresh linked |
+| --- | --- | --- | --- | --- | --- |
+| 400, 32 times | 2 | 14 to 27 | 1,171/1,345 | 541/688 | 1,340/1,380, with one copy from the bucket |
+| 400, 64 times | 4.6 | 19 to 20 | 192/235 | 166/204 | |
+| 80, 64 times | 3.2 | 0 and 5 | 88/93 | 130/132 | |
+
+**The lab's cores are the limit, and not the links.** An agent and its client take 2.3 to 3.4 core-seconds for each GB of a crowd, so two cores need 115 to 170 ms for 100 MB, where a real machine of 25 Gbit/s has at least eight. `make crowd` is therefore slowed 64 times now.
+Even then, the requests alone took 45 ms to go out. In the first two rows the hub still copied every ARP question to all machines.
+
+The first row shows what overload does. Dials timed out because the machines were busy, and only 1,070 of the first crowd's 8,400 runs were relayed. Probably the warm-up's timeouts had been taken for firewalls.
+So an agent that has reached a source in the last 10 s no longer stops asking, and a home that has sent a block 16 times tries even shunned agents. Their gain was not measured.
