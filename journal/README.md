@@ -52,6 +52,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? |
 | [what-a-write-waits-for](what-a-write-waits-for.md) | What else does an upload wait for, and why did writes stall for a second? |
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
+| [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
+| [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [abandoned-writes](abandoned-writes.md) | How is a write that its client gave up kept from undoing a later one? |
 | [appender](appender.md) | Who appends to the log, and what does a full gateway then cost? |
 | [log-hedge](log-hedge.md) | When is a slow PUT of the log sent again? |

@@ -1654,3 +1654,27 @@ Second reading: pending.
 ## Spare parity
 
 `TestOnlyTheNewestFirstStripesHaveSpareParity` is deleted with the mechanism whose memory it bounded. No stripe has more columns than `--stripe` says, which the transcripts check. Second reading: pending.
+## Staged and repeated writes
+
+Announced parts are gone, and an agent now repeats a write ([why](staged-writes.md), [and why](repeated-writes.md)).
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket` | the same, with two more cases | It now demands one trip and two of every write. |
+| `TestAnAnnouncedPartNeverArrives` | `TestAStagedPartNeverArrives` | The same requests. The gateway now dies, since one that lives withdraws its intent. |
+| `TestAPartIsReplacedUnderAListing`, `TestAPartThatOnlyACopyOfTheBucketHoldsIsNotDurable` | none | A listing no longer looks in the bucket. It shows only parts that the leader has found. |
+| `TestABlobIsDurableOnlyWithEveryOneOfItsSegments`, `TestABlobWithASegmentThatWasCutShortIsNotDurable` | `TestABlobIsLackingIfAnySegmentIsMissingOrCutShort`, which was there | `Tier.Durable` is gone. It only called `backing.Lacking`. |
+| `TestAPartThatLacksItsUploadsEncryptionIsNotListed` | `TestARebuildCancelsAPartThatLacksItsEncryption` | The same two cases, where the look now is. |
+| `TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease`, `TestUnconfirmedPartsAreNotSweptAndNotReportedAsDamage` | `TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes` | Such parts now exist only in a store that is being migrated. |
+| `TestAFailedWriteThatWasCommittedKeepsItsBytes` | the same | It loses the answer to the resolution, and not to the segment. Its assertions are unchanged. |
+| the races "put, delete" and "put, put" | the same with tiny bodies, and five more with staged ones | A staged PUT that is overtaken asks its client again before it gives way. So one that was given up now fails, where it succeeded. It must still change nothing. |
+| `TestAWriteThatGivesWayToALaterOneReleasesOnlyItsOwnBytes`, `TestACrowdThatWritesOneKey` | the same | For that reason the first demands two questions, and the second allows 200 commits for 100 PUTs, beside 199. |
+| the simulation's eleven planted bugs of announced parts | eight of staged parts, eight of intents, and one of repeats | The lines are gone. Two of the checker's planted bugs were replaced likewise. |
+| `TestAWriteThatAPausedGatewayHasIsNotRepeated` | `TestAWriteThatAPausedGatewayHasGoesToAnother`, `TestARepeatDoesNotReviveAKeyThatWasDeletedAfterTheFirstTry` and four more | They demand success, and one effect. |
+| `TestAnUploadWhoseGatewayDiesGets503` | `TestAnUploadThatIsTooLongToKeepGets503IfItsGatewayDies` | The same, and it takes over the check that the 503 names the gateway. |
+| `TestAWriteThatTheAgentGaveUpCannotReviveADeletedKey` | the same | The agent now sends the second copy, and not the client. |
+| `TestAWriteThatNoGatewayAnsweredCountsAsOnTime` | the same | Its only gateway hangs up, since a second one would now answer the write. |
+
+`TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
+
+Second reading: pending.

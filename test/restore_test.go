@@ -217,13 +217,18 @@ func TestAKeyInDoubtIsRefusedUntilItsOwnerPicks(t *testing.T) {
 	first, second := randomBytes(mb), randomBytes(mb)
 	must(t, e.put(ctx, "sure", first))
 	must(t, e.put(ctx, "k", first))
+	e.makeBucket(t) // any entry settles the writes before it
+	kept := len(storedKeys(t, c, c.Backing.Bucket, "log/"))
 	_, err := e.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("backup"), CopySource: new(bucket + "/k")})
 	must(t, err)
-	lost := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
+	e.makeBucket(t)
+	ofTheCopy := storedKeys(t, c, c.Backing.Bucket, "log/")[kept:]
 	must(t, e.put(ctx, "k", second))
 	must(t, e.put(ctx, "unwanted", nil))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
-	lose(t, c, lost, strings.Replace(lost, "log/", "log-copies/", 1))
+	for _, lost := range ofTheCopy {
+		lose(t, c, lost, strings.Replace(lost, "log/", "log-copies/", 1))
+	}
 	must(t, c.API.Heal(ctx))
 	var report commitlog.Salvaged
 	labtest.Eventually(t, patience, func() error { return direct(t, c, c.Etcd, &report, "salvage", "--accept-loss") })

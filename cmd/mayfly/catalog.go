@@ -100,7 +100,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			for _, n := range notes {
 				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
 			}
-			return adviseOnLoss(c.rebuild(ctx, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted))
+			return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted))
 		},
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 }
 
 // rebuild is commitlog.Recover for a store of any format.
-func (c *catalogCommand) rebuild(ctx context.Context, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []commitlog.Noted) error {
+func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []commitlog.Noted) error {
 	head, err := into.Head(ctx)
 	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
 		err = migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...)
@@ -44,5 +44,5 @@ func (c *catalogCommand) rebuild(ctx context.Context, into *catalog.Catalog, buc
 	if err != nil {
 		return err
 	}
-	return commitlog.Recover(ctx, into, bucket, epoch, notes...)
+	return commitlog.RecoverAloud(ctx, logger, into, bucket, epoch, notes...)
 }

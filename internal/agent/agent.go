@@ -11,7 +11,7 @@
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
 //   - a download is spread over its zone's gateways (download.go), and a crowd's over its own agents (relayed.go);
-//   - a request that may change something is sent to a gateway once at most (write.go), and
+//   - a request that may change something takes effect once, even if it is sent again (repeat.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
 //

@@ -37,7 +37,7 @@ type Config struct {
 	RelayListen string        `help:"Address at which this user's other agents fetch blocks from this one, or off. By default it is a free port, on loopback if the gateways are, and else on every interface." placeholder:"ADDRESS"`
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for all but blocks. It bounds connections and buffers."`
-	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads. It is taken only while they run."`
+	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads, and for uploads that may have to be sent again. It is taken only while they run."`
 }
 
 // check finds what is wrong with the flags before anything is opened.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -66,6 +67,7 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, bod
 		return err
 	}
 	t.blocks.Store(blob, block)
+	storetest.StoreZeros(t.Bucket.(*backingtest.Fake), blob)
 	_, err := io.CopyN(io.Discard, body, blob.Size-int64(len(block)))
 	return err
 }

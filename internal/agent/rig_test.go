@@ -123,6 +123,7 @@ func startEmptySite(t *testing.T, o options) *site {
 		seed.Scheme, config.CA, serverTLS = "https", files.CA, &tls.Config{Certificates: identity.ClientTLS().Certificates}
 	}
 	rig := storetest.New(t)
+	s.tier.Bucket = rig.Backing
 	for range o.gateways {
 		s.gateways = append(s.gateways, s.startGateway(rig, serverTLS, o))
 	}
@@ -253,12 +254,16 @@ func (g *gateway) pump(from, to net.Conn) {
 
 func (g *gateway) kill() {
 	g.listener.Close()
+	g.hangUp()
+	g.resume()
+}
+
+func (g *gateway) hangUp() {
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, c := range g.conns {
 		c.Close()
 	}
-	g.mu.Unlock()
-	g.resume()
 }
 
 func (g *gateway) pause() {

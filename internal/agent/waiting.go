@@ -34,6 +34,8 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 		if err != nil || response.StatusCode != http.StatusProcessing {
 			return response, err
 		}
+		u.id = response.Header.Get(protocol.WriteHeader)
+		u.unrepeatable = u.unrepeatable || u.id == ""
 		if err := u.replyWaiting(c, u.sendAhead); err != nil {
 			return nil, err
 		}
@@ -63,6 +65,7 @@ func (u *upload) replyWaiting(c *conn, probe func() error) error {
 		err = network.AwaitAcknowledgement(u.client(), askLimit)
 	}
 	if err != nil {
+		u.unrepeatable = true
 		return fmt.Errorf("the client may have given up: %w", err)
 	}
 	_, err = c.Write([]byte{protocol.Waiting})

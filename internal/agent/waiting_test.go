@@ -27,13 +27,12 @@ func TestAWriteThatTheAgentGaveUpCannotReviveADeletedKey(t *testing.T) {
 					asked.Store(true)
 				}
 			})
-			s.do("PUT /bkt/k", []byte("data")).is(503)
 			s.do("PUT /bkt/k", []byte("data")).is(200)
 			s.do("DELETE /bkt/k", nil).is(204)
 			asked.Store(false)
 			home.resume()
-			s.eventually("the gateway has committed the first copy, or asks about it in vain", func() bool {
-				return asked.Load() || home.count("PutObject OK") > 0
+			s.eventually("the gateway has ended the first try, or asks about it in vain", func() bool {
+				return asked.Load() || home.count("PutObject OK")+home.count("PutObject Service Unavailable") > 0
 			})
 			s.do("GET /bkt/k", nil).is(404)
 		})
@@ -124,11 +123,16 @@ func TestAPresignedWriteDoesNotMakeAnAgentForgetThatItsClientWasOnTime(t *testin
 }
 
 func TestAWriteThatNoGatewayAnsweredCountsAsOnTime(t *testing.T) {
-	s := newSite(t, options{gateways: 2, trust: true})
+	s := newSite(t, options{gateways: 1, trust: true})
 	s.do("PUT /bkt/other", nil).is(200)
 	s.do("PUT /bkt/k", nil).is(200)
 	s.http.CloseIdleConnections()
-	s.homeOf("/bkt/k").pause()
+	hangUp := sync.OnceFunc(s.gateways[0].hangUp)
+	s.gateways[0].relayed.Store(func(data []byte) {
+		if bytes.HasPrefix(data, []byte("DELETE ")) {
+			hangUp()
+		}
+	})
 	s.do("DELETE /bkt/k", nil).is(503)
 	for _, path := range []string{"/bkt/other", "/bkt/k"} {
 		s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z")).is(503)

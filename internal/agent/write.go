@@ -1,14 +1,17 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -27,56 +30,97 @@ const hostHeader = "X-Amz-Id-2"
 
 var errAbandoned = errors.New("it has stopped answering, or has lost touch with the catalog")
 
-// write serves a request that may change something.
-//
-// The agent tries gateways until it has a connection, and then sends the request once.
-// It never sends it again: a gateway that dies or pauses may have applied it, and a second
-// copy could then undo what another client has written since. The client gets 503. The
-// first copy may still take effect, but not after a later write: see waiting.go.
+// write serves a request that may change something. If its gateway fails, the agent sends it to
+// another (repeat.go). Where that is not possible the client gets 503, and the write
+// may still take effect, but not after a later one (waiting.go).
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := newUpload(w, r)
+	u.kept.table = a.table
+	defer u.kept.release()
 	defer u.discardRest()
-	lag := cmp.Or(u.client().lag, "0")
+	u.lag = cmp.Or(u.client().lag, "0")
 	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
-	c, err := a.connect(r)
-	if err != nil {
-		u.prepareAnswer()
-		a.unavailable(w, r, err)
-		return
-	}
-	ctx, cancel := context.WithCancelCause(r.Context())
-	defer cancel(nil)
-	keepOpen := context.AfterFunc(ctx, c.close)
-	go a.watchWrite(ctx, c.address, cancel)
-
-	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, lag)
-	response, err := u.exchange(c, request, a.buffers)
-	if err != nil {
-		a.failWrite(ctx, u, c, err)
-		return
-	}
-	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), lag) // a write without a date tells nothing
-	u.prepareAnswer()
-	copyHeaders(w, response)
-	if response.StatusCode == http.StatusServiceUnavailable {
-		a.monitor.await(c.address)
-		w.Header().Set(hostHeader, c.address)
-	}
-	w.WriteHeader(response.StatusCode)
-	if relayBody(w, u.withoutQuestions(c, response)) != nil {
-		c.close()
-		panic(http.ErrAbortHandler) // net/http's way to break the connection
-	}
-	if u.sentAll() && keepOpen() {
-		a.pool.put(c)
+	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, u.lag)
+	for failed := ""; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
+		c, err := a.connect(r, failed)
+		if err != nil {
+			a.failWrite(u, failed, err)
+			return
+		}
+		answered := a.tryWrite(u, c, request)
+		if answered {
+			return
+		}
+		failed = c.address
+		a.logger.Debug("repeating a write", "failed", failed, "path", r.URL.Path)
 	}
 }
 
-// connect returns a connection on which nothing of the request has been sent.
-func (a *Agent) connect(r *http.Request) (*conn, error) {
+// tryWrite sends the request to one gateway. It answers the client, unless the write is to be repeated.
+func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
+	u.tries++
+	ctx, cancel := context.WithCancelCause(u.r.Context())
+	defer cancel(nil)
+	keepOpen := context.AfterFunc(ctx, c.close)
+	isRepeat := u.tries > 1
+	go a.watchWrite(ctx, c.address, func() bool { return isRepeat && u.overdue() }, cancel)
+
+	earlier := u.id
+	response, err := u.exchange(c, request, a.buffers)
+	if err != nil {
+		c.close()
+		if u.mayRepeat(c.address, a.monitor.view()) {
+			return false
+		}
+		a.failWrite(u, c.address, explain(ctx, c.address, err))
+		return true
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		a.monitor.await(c.address)
+		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 is followed by one at most.
+		if !isRepeat && response.Header.Get(protocol.ElsewhereHeader) != "" {
+			document, _ := io.ReadAll(io.LimitReader(response.Body, smallBuffer)) // the status is what matters
+			response.Body = io.NopCloser(bytes.NewReader(document))
+			cancel(nil)
+			if u.mayRepeat(c.address, a.monitor.view()) {
+				return false
+			}
+		}
+	} else if earlier != "" && response.StatusCode/100 != 2 && response.Header.Get(protocol.UnmadeHeader) == "" {
+		c.close()
+		a.failWrite(u, c.address, fmt.Errorf("a write that may have taken effect was repeated, and answered with %d", response.StatusCode))
+		return true
+	}
+	u.relay(c, response)
+	if u.sentAll() && keepOpen() {
+		a.pool.put(c)
+	}
+	return true
+}
+
+func (u *upload) relay(c *conn, response *http.Response) {
+	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
+	u.prepareAnswer()
+	copyHeaders(u.w, response)
+	if response.StatusCode == http.StatusServiceUnavailable {
+		u.w.Header().Set(hostHeader, c.address)
+	}
+	u.w.WriteHeader(response.StatusCode)
+	if relayBody(u.w, u.withoutQuestions(c, response)) != nil {
+		c.close()
+		panic(http.ErrAbortHandler) // net/http's way to break the connection
+	}
+}
+
+// connect returns a connection on which nothing of the request has been sent. It passes by the gateway that has just failed it, if any.
+func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
 	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
 	key := keyOf(r, max(part, 1)-1)                                       // a part usually becomes the block of that number
-	found, err := a.newSearch(r.Context(), route.Search{Key: key}).run(func(ctx context.Context, address string) (*answer, error) {
+	plan := route.Search{Key: key}
+	if failed != "" {
+		plan.Refused(failed, 0)
+	}
+	found, err := a.newSearch(r.Context(), plan).run(func(ctx context.Context, address string) (*answer, error) {
 		c, err := a.pool.get(ctx, address)
 		if err != nil {
 			return nil, err
@@ -90,7 +134,7 @@ func (a *Agent) connect(r *http.Request) (*conn, error) {
 }
 
 // watchWrite gives up on a write whose gateway has failed without closing its connections.
-func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.CancelCauseFunc) {
+func (a *Agent) watchWrite(ctx context.Context, address string, overdue func() bool, abandon context.CancelCauseFunc) {
 	ticker := time.NewTicker(lookAgain)
 	defer ticker.Stop()
 	for {
@@ -100,21 +144,22 @@ func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.
 		case <-ticker.C:
 		}
 		a.monitor.await(address)
-		if a.monitor.view().Abandons(address) {
+		if a.monitor.view().Abandons(address) || overdue() {
 			abandon(errAbandoned)
 		}
 	}
 }
 
-func (a *Agent) failWrite(ctx context.Context, u *upload, c *conn, err error) {
-	c.close()
+func (a *Agent) failWrite(u *upload, address string, err error) {
 	u.prepareAnswer()
 	if u.clientFailed() {
 		refuse(u.w, u.r, http.StatusBadRequest, "IncompleteBody", "The request's body ended early, or stalled.")
 		return
 	}
-	u.w.Header().Set(hostHeader, c.address)
-	a.unavailable(u.w, u.r, explain(ctx, c.address, err))
+	if address != "" {
+		u.w.Header().Set(hostHeader, address)
+	}
+	a.unavailable(u.w, u.r, err)
 }
 
 // upload passes a request's body to a gateway, byte for byte. It is neither decoded
@@ -124,18 +169,30 @@ type upload struct {
 	r       *http.Request
 	control *http.ResponseController
 
-	continued bool // the client has been sent 100 Continue
+	continued bool   // the client has been sent 100 Continue
+	lag       string // of the client, before this write
+
+	// These are for repeats.
+	tries        int
+	id           string // from the last question
+	unrepeatable bool
+	began        time.Time
+	arrived      atomic.Pointer[time.Time] // when the body ended
 
 	// sending is nil until the body is being sent, and is closed when that stops. In
 	// between, the fields below belong to the goroutine that sends.
 	sending   chan struct{}
 	ended     bool // the client's body has been read to its end
+	kept      keptBody
 	clientErr error
 	sendErr   error
 }
 
 func newUpload(w http.ResponseWriter, r *http.Request) *upload {
-	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0}
+	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0, began: time.Now()}
+	if u.ended {
+		u.arrived.Store(&u.began)
+	}
 	_ = u.control.EnableFullDuplex() // HTTP/1 always can
 	return u
 }
@@ -151,6 +208,7 @@ func ignoreBody(w http.ResponseWriter, r *http.Request, answer func()) {
 // exchange sends the request and returns the head of the final answer. That may come
 // while the body is still being sent, if it is a refusal.
 func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response, error) {
+	u.sending = nil
 	if err := c.writeRequest(r); err != nil {
 		return nil, err
 	}
@@ -159,10 +217,12 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 		if err != nil || response.StatusCode != http.StatusContinue {
 			return response, err
 		}
-		u.w.WriteHeader(http.StatusContinue)
+		if !u.continued {
+			u.w.WriteHeader(http.StatusContinue)
+		}
 		u.continued = true
 	}
-	if !u.ended {
+	if u.r.ContentLength != 0 {
 		u.sending = make(chan struct{})
 		go u.send(c, r.chunked, buffers)
 	}
@@ -180,13 +240,12 @@ func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 	buffer, release := buffers.get(false)
 	defer release()
 	if chunked {
-		chunks := httputil.NewChunkedWriter(c)
-		_, u.sendErr = io.CopyBuffer(chunks, u, buffer)
+		u.sendErr = u.copyBody(httputil.NewChunkedWriter(c), buffer)
 		if u.sendErr == nil {
 			_, u.sendErr = io.WriteString(c, "0\r\n\r\n")
 		}
 	} else {
-		_, u.sendErr = io.CopyBuffer(c, u, buffer)
+		u.sendErr = u.copyBody(c, buffer)
 	}
 	cutShort := u.clientErr != nil
 	close(u.sending)
@@ -195,12 +254,29 @@ func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 	}
 }
 
+// copyBody sends what an earlier try has taken from the client, and then the rest.
+func (u *upload) copyBody(to io.Writer, buffer []byte) error {
+	for _, piece := range u.kept.filled {
+		if _, err := to.Write(piece); err != nil {
+			return err
+		}
+	}
+	for !u.ended && u.clientErr == nil {
+		piece, _ := u.kept.read(u, u.r.ContentLength, buffer) // Read notes the error
+		if _, err := to.Write(piece); err != nil {
+			return err
+		}
+	}
+	return u.clientErr
+}
+
 // Read reads the client's body, within the stall limit.
 func (u *upload) Read(p []byte) (int, error) {
 	_ = u.control.SetReadDeadline(time.Now().Add(stallLimit)) // a dead connection fails the read
 	n, err := u.r.Body.Read(p)
 	if err == io.EOF {
 		u.ended = true
+		u.arrived.Store(new(time.Now()))
 	} else {
 		u.clientErr = err
 	}
@@ -219,7 +295,9 @@ func (u *upload) stillSending() bool {
 	}
 }
 
-func (u *upload) sentAll() bool { return !u.stillSending() && u.ended && u.sendErr == nil }
+func (u *upload) sentAll() bool {
+	return u.r.ContentLength == 0 || u.sending != nil && !u.stillSending() && u.ended && u.sendErr == nil
+}
 
 func (u *upload) clientFailed() bool { return !u.stillSending() && u.clientErr != nil }
 

@@ -25,33 +25,20 @@ import (
 	"mayfly/internal/agent"
 )
 
-// If the agent had sent the PUT again elsewhere, the client would have been told 200,
-// and the first copy would then have overwritten the delete.
-func TestAWriteThatAPausedGatewayHasIsNotRepeated(t *testing.T) {
-	s := newSite(t, options{gateways: 2})
-	home := s.homeOf("/bkt/k")
-	home.pause()
-	refusal := s.do("PUT /bkt/k", []byte("first")).is(503)
-	if named := refusal.Header.Get("X-Amz-Id-2"); named != home.address {
-		t.Errorf("the 503 names %q, but %s had the write", named, home.address)
-	}
-	s.do("GET /bkt/k", nil).is(404)
-	s.do("PUT /bkt/k", []byte("second")).is(200)
-	s.do("GET /bkt/k", nil).is(200).holds([]byte("second"))
-}
-
 func TestAWriteThatNoGatewayHasSeenGoesElsewhere(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	s.homeOf("/bkt/k").kill()
 	s.do("PUT /bkt/k", []byte("data")).is(200)
 }
 
-func TestAnUploadWhoseGatewayDiesGets503(t *testing.T) {
+func TestAnUploadThatIsTooLongToKeepGets503IfItsGatewayDies(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	data, home := newPattern(long), s.homeOf("/bkt/k")
 	r := s.longRequest("PUT /bkt/k", data, "Expect: 100-continue")
 	r.Body = io.NopCloser(io.MultiReader(data.cut(0, 1<<20), then(home.kill), data.cut(1<<20, long)))
-	s.send(r).is(503)
+	if named := s.send(r).is(503).Header.Get("X-Amz-Id-2"); named != home.address {
+		t.Errorf("the 503 names %q, but %s had the write", named, home.address)
+	}
 	s.do("GET /bkt/k", nil).is(404)
 }
 

@@ -24,6 +24,8 @@ var (
 	// ErrRejected means that the bucket objects to the request itself
 	// (credentials, a missing bucket, a bad range), so repeating it is useless.
 	ErrRejected = errors.New("backing bucket rejected the request")
+	// ErrPlugged is the ErrRejected of a segment whose key a rebuild has taken, to cancel its write (commitlog/intents.go).
+	ErrPlugged = fmt.Errorf("%w: the segment's write has been cancelled", ErrRejected)
 	// ErrPastEnd is the ErrRejected of a range that begins beyond its object's last byte.
 	ErrPastEnd = fmt.Errorf("%w: the object ends before the range", ErrRejected)
 	// ErrStalled means that a request was abandoned for making no progress.
@@ -44,7 +46,8 @@ const MaxKeys = 1000
 // Bucket is the part of S3 that the store relies on.
 type Bucket interface {
 	// Put stores the concatenation of body. The buffers are not copied, and
-	// are not touched after Put returns.
+	// are not touched after Put returns. It never replaces a segment, and
+	// fails with ErrPlugged if the one that it finds has another size.
 	Put(ctx context.Context, key string, body ...[]byte) error
 	// Create is Put, except that it fails with ErrExists if the key exists.
 	Create(ctx context.Context, key string, body ...[]byte) error

@@ -80,7 +80,20 @@ func (b *S3) probe() {
 
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, nil, checksumOf(body...), body)
+	if !isSegment(key) {
+		return b.put(ctx, key, nil, checksumOf(body...), body)
+	}
+	if err := b.Create(ctx, key, body...); !errors.Is(err, ErrExists) {
+		return err
+	}
+	size, err := b.Head(ctx, key) // an earlier try has the same size, and a plug has none
+	if err != nil {
+		return fmt.Errorf("put %s: the key is taken, but then: %v", key, err)
+	}
+	if size != totalSize(body) {
+		return fmt.Errorf("put %s: %w", key, ErrPlugged)
+	}
+	return nil
 }
 
 // Create implements Bucket.

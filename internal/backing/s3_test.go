@@ -67,6 +67,23 @@ func TestCreateIsSentOnceAndItsFateIsTold(t *testing.T) {
 	})
 }
 
+func TestASegmentReplacesNothingAndTellsItsEarlierTryFromAPlug(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for size, want := range map[string]error{"5": nil, "0": backing.ErrPlugged} {
+			bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodHead {
+					w.Header().Set("Content-Length", size)
+				} else if r.Header.Get("If-None-Match") == "*" {
+					w.WriteHeader(http.StatusPreconditionFailed)
+				}
+			})
+			if err := bucket.Put(t.Context(), "00/segment", []byte("bytes")); !errors.Is(err, want) {
+				t.Errorf("over %s bytes: got %v, want %v", size, err, want)
+			}
+		}
+	})
+}
+
 func TestSilenceIsAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -232,7 +232,7 @@ func (g *gateway) buildStore() {
 		Leads:   g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
 	})
 	g.watchdog = commitlog.NewWatchdog(g.commits)
-	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, Confirm: g.confirm}, Clock: g.clock})
+	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, AskLeader: g.confirm}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Register: g.bucket, Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,

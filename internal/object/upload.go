@@ -34,7 +34,7 @@ type Part struct {
 	SourceStamp uint64
 	Copied      CopiedRange
 
-	// Unconfirmed means that the log does not say whether the bucket holds all of Blob.
+	// Unconfirmed is set only while a store of formats 2 to 6 is migrated. Its log does not say whether the bucket holds all of Blob.
 	Unconfirmed bool
 }
 

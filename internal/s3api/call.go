@@ -15,6 +15,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
@@ -127,6 +128,9 @@ func (c *call) run() error {
 			return err
 		}
 		c.change = c.newWrite(writer{c})
+		if err := c.recallEarlierTry(); err != nil {
+			return err
+		}
 	}
 	err := c.serveInScope(route)
 	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.
@@ -134,6 +138,9 @@ func (c *call) run() error {
 		err = c.serveInScope(route)
 	}
 	c.holdIfSuperseded(err)
+	if errors.Is(err, object.ErrUnavailable) && c.link == nil && c.header(protocol.AskHeader) != "" {
+		c.set(protocol.ElsewhereHeader, "1")
+	}
 	return err
 }
 

@@ -95,7 +95,8 @@ func (c *call) newWrite(client store.Client) *store.Write {
 		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
 		o.Attempt = parseAttempt(c.header("Amz-Sdk-Request"))
 	}
-	arrived := c.config.Clock.At(c.start)
+	held, _ := c.repeated()
+	arrived := c.config.Clock.At(c.start).Add(-held)
 	signed := c.signedAt()
 	if signed <= 0 {
 		return c.store.NewWrite(client, o, arrived)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -22,7 +23,7 @@ func (c *call) begin(status int) {
 	if c.r.ContentLength == 0 && strings.EqualFold(c.header("Expect"), "100-continue") {
 		// net/http skips this for an empty body, and botocore then misreads the
 		// next answer on the connection.
-		c.sendInterim(http.StatusContinue)
+		c.sendInterim(http.StatusContinue, nil)
 	}
 	if c.body.err == nil {
 		// net/http is about to read whatever is left of the body.
@@ -65,13 +66,13 @@ func blankControlCharacters(header http.Header) {
 	}
 }
 
-func (c *call) sendInterim(status int) {
+func (c *call) sendInterim(status int, header http.Header) {
 	final := c.w.Header().Clone()
 	clear(c.w.Header())
+	maps.Copy(c.w.Header(), header)
 	c.w.WriteHeader(status)
-	for name, values := range final {
-		c.w.Header()[name] = values
-	}
+	clear(c.w.Header())
+	maps.Copy(c.w.Header(), final)
 }
 
 // reply answers with a status alone.

@@ -18,6 +18,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/metadata/catalog"
 )
 
 var (
@@ -64,20 +65,26 @@ func (w writer) Allowed() error {
 }
 
 // Waiting implements store.Client.
-func (w writer) Waiting() error { return w.askClient() }
+func (w writer) Waiting(id catalog.CommandID) error {
+	if id == (catalog.CommandID{}) {
+		return w.askClient(nil)
+	}
+	return w.askClient(http.Header{protocol.WriteHeader: {id.String()}})
+}
 
 func (c *call) checkWaiting() error {
 	if err := (writer{c}).Allowed(); err != nil {
 		return err
 	}
-	return c.askClient()
+	return c.askClient(nil)
 }
 
 // askClient reads what is left of the request's body, so only call it once that is no longer needed.
-func (c *call) askClient() error {
+// An agent is sent the header with the question.
+func (c *call) askClient(header http.Header) error {
 	conn := c.conn()
 	if c.header(protocol.AskHeader) != "" {
-		return c.askAgent(conn)
+		return c.askAgent(conn, header)
 	}
 	if err := c.sendProbe(conn); err != nil {
 		return err
@@ -123,8 +130,8 @@ func (c *call) finishBody() error {
 
 // askAgent must not be called again for a request once it has failed, or the late reply to one
 // question could pass for the reply to the next. The store ends a write at that error.
-func (c *call) askAgent(conn clientConn) error {
-	replied, err := c.sendQuestion(conn)
+func (c *call) askAgent(conn clientConn, header http.Header) error {
+	replied, err := c.sendQuestion(conn, header)
 	if err != nil {
 		return err
 	}
@@ -138,7 +145,7 @@ func (c *call) askAgent(conn clientConn) error {
 	}
 }
 
-func (c *call) sendQuestion(conn clientConn) (replied <-chan struct{}, err error) {
+func (c *call) sendQuestion(conn clientConn, header http.Header) (replied <-chan struct{}, err error) {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.keptAlive {
@@ -152,7 +159,7 @@ func (c *call) sendQuestion(conn clientConn) (replied <-chan struct{}, err error
 		return nil, err
 	}
 	replied = conn.expectReply()
-	c.sendInterim(http.StatusProcessing)
+	c.sendInterim(http.StatusProcessing, header)
 	return replied, nil
 }
 

@@ -1,9 +1,13 @@
 package store
 
+// This file is a gateway's half of a client's commit. The catalog's half is told in catalog/fence.go, which
+// keeps a write that was given up from undoing a later one, and in catalog/intents.go, which stages writes.
+
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -16,83 +20,212 @@ import (
 // It is a round number that was not measured.
 const maxOvertaken = 16
 
-func (w *Write) checkWanted() error {
-	err := w.client.Allowed()
+var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnavailable)
+
+// commit is all the tries at making some ops take effect, once each.
+type commit struct {
+	*Write
+	bytes commitlog.Footing
+
+	// These are set for the first try. Later ones change only the fence's Wanted, so that salvage sees one version.
+	first catalog.CommandID
+	fence catalog.Fence
+	dated time.Time
+	sent  bool // some try may have reached the log
+
+	// staging is nil unless stage was called. The fields below it are valid once it is closed.
+	staging     chan struct{}
+	stopStaging context.CancelFunc
+	staged      *commitlog.Staged
+	stagingErr  error
+}
+
+// draft returns the commands of the next try, once the client has been seen waiting. Each op has a place among those of the first try.
+func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]catalog.Command, error) {
+	// The order matters: the position is read first, and the client is asked afterwards.
+	commands, position, err := c.store.catalog.Draft(ctx, ops)
+	if err != nil {
+		return nil, err
+	}
+	if !c.sent {
+		c.first = catalog.NewCommandID(position)
+		c.fence.Began = position
+	}
+	if err := c.checkWanted(); err != nil {
+		return nil, err
+	}
+	if !c.sent && c.store.catalog.Furthest().Number > position+catalog.CommandLife/2 {
+		return c.draft(ctx, ops, places...) // the client took so long to reply that the id would soon expire
+	}
+	if !c.sent {
+		c.dated = c.store.now()
+	}
+	c.fence.Wanted = position
+	c.fence.Origin = c.currentOrigin()
+	for i := range commands {
+		commands[i].Date(c.fence.Began, c.dated)
+		commands[i].First = c.first.Plus(places[i])
+		if !c.sent {
+			commands[i].ID = commands[i].First
+		}
+	}
+	return commands, nil
+}
+
+func (c *commit) checkWanted() error {
+	err := c.client.Allowed()
+	id := c.first
+	if c.partlyMade {
+		id = catalog.CommandID{} // a recall of this id would not show what the earlier one has done
+	}
 	if err == nil {
-		err = w.client.Waiting()
+		err = c.client.Waiting(id)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: the client may have given up: %w", object.ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", errUnwanted, err)
 	}
 	return nil
 }
 
-// commitAll commits a client's ops, each by itself, so that none can take effect after a write
-// that was sent once the client had given up. catalog/fence.go explains why that holds.
-func (w *Write) commitAll(ctx context.Context, ops []catalog.Op, bytes commitlog.Footing) ([]catalog.Result, error) {
-	if err := w.checkDate(ctx, ops...); err != nil {
-		return nil, err
-	}
-	results := make([]catalog.Result, len(ops))
-	places := make([]int, len(ops)) // in results, of the ops that are still to be sent
-	for i := range places {
-		places[i] = i
-	}
-	var fence catalog.Fence
-	var dated time.Time
-	for try := 0; len(ops) > 0 && try < maxOvertaken; try++ {
-		// The order matters: the position is read first, and the client is asked afterwards.
-		commands, position, err := w.store.catalog.Draft(ctx, ops)
-		if err != nil {
-			return nil, err
-		}
-		if err := w.checkWanted(); err != nil {
-			return nil, err
-		}
-		fence.Wanted = position
-		fence.Origin = w.currentOrigin()
-		if try == 0 {
-			fence.Began = position
-			dated = w.store.now() // after the position was read. Every try has this date, so that salvage sees one version
-		}
-		for i := range commands {
-			commands[i].Date(fence.Began, dated)
-		}
-		judged, err := w.store.log.CommitFenced(ctx, &fence, bytes, commands)
-		if err != nil {
-			return nil, err
-		}
-		var overtaken []catalog.Op
-		var theirPlaces []int
-		for i, result := range judged {
-			results[places[i]] = result
-			if result.Refusal == object.ErrOvertaken {
-				overtaken = append(overtaken, ops[i])
-				theirPlaces = append(theirPlaces, places[i])
+// plainly commits ops whose bytes, if they name any, are known to be in the bucket. It leaves out those that are nil.
+func (c *commit) plainly(ctx context.Context, all []catalog.Op) ([]catalog.Result, error) {
+	results := make([]catalog.Result, len(all))
+	for try := range maxOvertaken {
+		var ops []catalog.Op
+		var places []int
+		for i, op := range all {
+			if op != nil && (try == 0 || results[i].Refusal == object.ErrOvertaken) {
+				ops = append(ops, op)
+				places = append(places, i)
 			}
 		}
-		ops = overtaken
-		places = theirPlaces
+		if len(ops) == 0 {
+			break
+		}
+		commands, err := c.draft(ctx, ops, places...)
+		if err != nil {
+			return nil, err
+		}
+		judged, err := c.store.log.CommitFenced(ctx, new(c.fence), c.bytes, commands)
+		if c.sent && isRefusal(err) { // which would promise that no earlier try has taken effect either
+			return nil, fmt.Errorf("%w: %v", object.ErrUnavailable, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		c.sent = true
+		for i, result := range judged {
+			results[places[i]] = result
+		}
 	}
 	return results, nil
 }
 
-func (w *Write) commitOne(ctx context.Context, op catalog.Op, bytes commitlog.Footing) (catalog.Result, error) {
-	results, err := w.commitAll(ctx, []catalog.Op{op}, bytes)
+func (c *commit) plainlyOne(ctx context.Context, op catalog.Op) (catalog.Result, error) {
+	results, err := c.plainly(ctx, []catalog.Op{op})
 	if err != nil {
 		return catalog.Result{}, err
 	}
 	return results[0], results[0].Err()
 }
 
-func (w *Write) commit(ctx context.Context, op catalog.Op) error {
-	_, err := w.commitOne(ctx, op, commitlog.Footing{})
-	return err
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[object.Refusal](err)
+	return refused
 }
 
-// commitVersion commits an op that makes v, and gives v the date that the catalog settled on.
-func (w *Write) commitVersion(ctx context.Context, op catalog.Op, bytes commitlog.Footing, v *object.Version) error {
-	result, err := w.commitOne(ctx, op, bytes)
-	v.Modified = cmp.Or(result.Modified, w.store.now()) // a repeated Complete has none
-	return err
+// stage starts to log an intent for the op that prepare returns, while its bytes are being stored or looked for.
+// The caller must go on to finish or withdraw.
+func (c *commit) stage(ctx context.Context, required object.Encryption, prepare func() (catalog.Op, error)) {
+	ctx, c.stopStaging = context.WithCancel(ctx)
+	c.staging = make(chan struct{})
+	send := func() (*commitlog.Staged, error) {
+		op, err := prepare()
+		if err != nil {
+			return nil, err
+		}
+		commands, err := c.draft(ctx, []catalog.Op{op}, 0)
+		if err != nil {
+			return nil, err
+		}
+		commands[0].Encryption = required
+		staged, err := c.store.log.Stage(ctx, c.fence, c.bytes, commands[0])
+		c.sent = !isRefusal(err)
+		return staged, err
+	}
+	go func() {
+		defer close(c.staging)
+		defer c.stopStaging()
+		c.staged, c.stagingErr = send()
+	}()
+}
+
+// withdraw ends a commit that has failed. Its intent may still take effect, if the catalog is rebuilt first.
+func (c *commit) withdraw() {
+	if c.staging == nil {
+		return
+	}
+	c.stopStaging()
+	<-c.staging
+	if c.sent {
+		c.store.log.CommitInBackground(catalog.Withdraw{Intent: c.first})
+	}
+}
+
+// finish makes op take effect, now that the bucket has its bytes. witness has the leader find those that are new.
+func (c *commit) finish(ctx context.Context, op catalog.Op, witness func() error) (_ catalog.Result, err error) {
+	witness = sync.OnceValue(witness)
+	resolved := false
+	if c.staging != nil {
+		resolved, err = c.resolve(ctx, witness)
+	}
+	if resolved {
+		return c.staged.Result, nil
+	}
+	if err == nil {
+		err = witness()
+	}
+	if err != nil {
+		c.withdraw()
+		return catalog.Result{}, err
+	}
+	return c.plainlyOne(ctx, op)
+}
+
+func (c *commit) resolve(ctx context.Context, witness func() error) (resolved bool, _ error) {
+	select {
+	case <-c.staging:
+		if c.stagingErr != nil && !errors.Is(c.stagingErr, errUnwanted) {
+			return false, nil // the failure has cost no time, so there is enough left for a plain commit
+		}
+	default:
+		<-c.staging
+	}
+	if c.staged == nil {
+		return false, c.stagingErr
+	}
+	if err := c.client.Allowed(); err != nil {
+		return false, fmt.Errorf("%w: %w", errUnwanted, err)
+	}
+	return c.staged.Resolve(ctx, witness)
+}
+
+// commitAll commits ops that name no bytes, each by itself.
+func (w *Write) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
+	left, err := w.withoutRepeats(ctx, ops)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.checkDate(ctx, left...); err != nil {
+		return nil, err
+	}
+	return (&commit{Write: w}).plainly(ctx, left)
+}
+
+func (w *Write) commit(ctx context.Context, op catalog.Op) error {
+	results, err := w.commitAll(ctx, []catalog.Op{op})
+	if err != nil {
+		return err
+	}
+	return results[0].Err()
 }

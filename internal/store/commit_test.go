@@ -52,7 +52,7 @@ func newScene(t *testing.T) *scene {
 
 // visible returns the buckets, versions, uploads and parts.
 func (s *scene) visible(t *testing.T) (records []catalog.Pair) {
-	time.Sleep(time.Second) // of the test's own clock, for a part's confirmation
+	time.Sleep(time.Second) // of the test's own clock, for the last intent to be settled
 	for _, kind := range "bopu" {
 		pairs, _, err := s.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: string(kind), To: string(kind + 1)}, Limit: 100})
 		must(t, err)
@@ -153,8 +153,8 @@ const striped = object.MaxInline + 1
 // plainRaces are between writes that replace their key whatever it holds.
 func plainRaces() map[string]race {
 	return map[string]race{
-		"put, delete":                  {putting("k", striped), deleting("k")},
-		"put, put":                     {putting("k", striped), putting("k", striped+1)},
+		"put, delete":                  {putting("k", 3), deleting("k")},
+		"put, put":                     {putting("k", 3), putting("k", 4)},
 		"put, delete of an absent key": {putting("absent", 3), deleting("absent")},
 		"put, delete of many":          {putting("k", 3), deletingMany},
 		"delete, put":                  {deleting("k"), putting("k", 3)},
@@ -165,24 +165,29 @@ func plainRaces() map[string]race {
 // undecidedRaces are those in which the log cannot let the first write succeed by itself.
 func undecidedRaces() map[string]race {
 	all := map[string]race{
-		"conditional put, delete":      {creating, deleting("absent")},
-		"put, conditional put":         {putting("absent", 3), creating},
-		"put, copy":                    {putting("k", 3), copying},
-		"put, complete":                {putting("k", 3), completing},
-		"put, tags":                    {putting("k", 3), tagging("later")},
-		"delete of many, copy":         {deletingMany, copying},
-		"copy, delete":                 {copying, deleting("k")},
-		"tags, tags":                   {tagging("first"), tagging("later")},
-		"tags, put":                    {tagging("first"), putting("k", 3)},
-		"part, part":                   {puttingPart(1, 3), puttingPart(1, 4)},
-		"part, announced part":         {puttingPart(2, 3), puttingPart(2, striped)},
-		"complete, delete":             {completing, deleting("k")},
-		"complete, part":               {completing, puttingPart(2, 3)},
-		"abort, part":                  {aborting, puttingPart(2, 3)},
-		"create bucket, delete bucket": {creatingBucket, deletingBucket},
-		"delete bucket, create bucket": {deletingBucket, creatingBucket},
-		"delete bucket, new upload":    {deletingBucket, openingUpload},
-		"bucket's tags, bucket's tags": {taggingBucket("first"), taggingBucket("later")},
+		"conditional put, delete":               {creating, deleting("absent")},
+		"put, conditional put":                  {putting("absent", 3), creating},
+		"staged put, delete":                    {putting("k", striped), deleting("k")},
+		"staged put, delete an entry later":     {putting("k", striped), amid(1, deleting("k"), 0)},
+		"staged put, staged put":                {putting("k", striped), putting("k", striped+1)},
+		"staged put, staged put an entry later": {putting("k", striped), amid(1, putting("k", striped+1), 0)},
+		"put, staged put":                       {putting("k", 3), putting("k", striped)},
+		"put, copy":                             {putting("k", 3), copying},
+		"put, complete":                         {putting("k", 3), completing},
+		"put, tags":                             {putting("k", 3), tagging("later")},
+		"delete of many, copy":                  {deletingMany, copying},
+		"copy, delete":                          {copying, deleting("k")},
+		"tags, tags":                            {tagging("first"), tagging("later")},
+		"tags, put":                             {tagging("first"), putting("k", 3)},
+		"part, part":                            {puttingPart(1, 3), puttingPart(1, 4)},
+		"part, staged part":                     {puttingPart(2, 3), puttingPart(2, striped)},
+		"complete, delete":                      {completing, deleting("k")},
+		"complete, part":                        {completing, puttingPart(2, 3)},
+		"abort, part":                           {aborting, puttingPart(2, 3)},
+		"create bucket, delete bucket":          {creatingBucket, deletingBucket},
+		"delete bucket, create bucket":          {deletingBucket, creatingBucket},
+		"delete bucket, new upload":             {deletingBucket, openingUpload},
+		"bucket's tags, bucket's tags":          {taggingBucket("first"), taggingBucket("later")},
 	}
 	maps.Copy(all, plainRaces()) // both read the same position, so either may be the later
 	// The catalog keeps writes in spans of 1,024 entries. The later write may lie in the next
@@ -238,7 +243,11 @@ func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
 // While the log stands still, a write that is given up and the one sent after it read the same
 // position. Here the first reaches the log first, and the later one must not give way to it.
 func TestALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt(t *testing.T) {
-	for name, r := range plainRaces() {
+	races := plainRaces()
+	for _, name := range []string{"staged put, delete", "staged put, staged put"} {
+		races[name] = undecidedRaces()[name]
+	}
+	for name, r := range races {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
@@ -333,9 +342,11 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 				synctest.Wait()
 				close(allRead)
 				must(t, writers.Wait())
+				time.Sleep(time.Second)
 				released, err := s.Catalog.Released(s.ctx, 0, 2*crowd)
 				must(t, err)
-				if asked.Load() != c.commits || len(released) != c.releases {
+				lostIntent := c.releases > 0 && asked.Load() == c.commits+1 // a loser's second commit can cancel the winner's
+				if asked.Load() != c.commits && !lostIntent || len(released) != c.releases {
 					t.Errorf("%d writes took %d commits, and made %d releases", crowd, asked.Load(), len(released))
 				}
 			})
@@ -346,11 +357,16 @@ func TestACrowdThatWritesOneKey(t *testing.T) {
 func TestAWriteThatGivesWayToALaterOneReleasesOnlyItsOwnBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		later := func() { must(t, amid(1, putting("k", striped+1), 0)(s.Write, s)) }
-		must(t, putting("k", striped)(s.pausedFor(later, errors.New("asked again")), s))
+		later := func() { must(t, amid(1, putting("k", 3), 0)(s.Write, s)) }
+		asked := 0
+		must(t, putting("k", striped)(s.WriteWhile(func() error {
+			asked++ // once to be staged, and once to be committed
+			later()
+			return nil
+		}), s))
 		released, err := s.Catalog.Released(t.Context(), 0, 10)
 		must(t, err)
-		if len(released) != 1 || released[0].Blobs[0].Size != striped {
+		if asked != 2 || len(released) != 1 || released[0].Blobs[0].Size != striped {
 			t.Errorf("it released %v", released)
 		}
 	})

@@ -5,16 +5,15 @@ import (
 	"errors"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 )
 
 // commitCopy commits a copy. The log cannot tell a date that is uncertain, so a condition by date is judged
 // here, and the log is told to copy the very version that passed. If that has changed, the next one is judged.
-func (w *Write) commitCopy(ctx context.Context, op catalog.Copy, bytes commitlog.Footing) (catalog.Result, error) {
+func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
 	asked := op.Source.FromIf
 	if asked.ModifiedSince.IsZero() && asked.UnmodifiedSince.IsZero() {
-		return w.commitOne(ctx, op, bytes)
+		return w.commitBesideSource(ctx, op)
 	}
 	var tried uint64
 	for range maxOvertaken {
@@ -30,7 +29,7 @@ func (w *Write) commitCopy(ctx context.Context, op catalog.Copy, bytes commitlog
 		}
 		tried = source.Stamp
 		op.Source.FromIf = object.Condition{Stamp: source.Stamp}
-		if result, err := w.commitOne(ctx, op, bytes); !errors.Is(err, object.ErrPreconditionFailed) {
+		if result, err := w.commitBesideSource(ctx, op); !errors.Is(err, object.ErrPreconditionFailed) {
 			return result, err
 		}
 	}

@@ -2,14 +2,13 @@ package store
 
 // A Complete and a copy name bytes that earlier requests have stored. If the bucket has lost those since,
 // the commit would be acknowledged without them, and the version that it replaced would be collected.
-// So both look first. See journal/bugs/restore-under-running-members.md.
+// So both look for them. See journal/bugs/restore-under-running-members.md.
 //
 // Bytes may also be missing because they were released and collected after their record was read. So the
 // record is read again, and if it no longer names them, the log judges the commit as it would have.
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -17,10 +16,34 @@ import (
 	"mayfly/internal/object"
 )
 
-// checkParts fails if the bucket has lost one of the parts. It leaves out those that are
-// unconfirmed: the log refuses them unless someone has just seen their segments (part.go).
+// commitBesideLook commits an op unless look fails. It stages the op meanwhile, if there are bytes to look for.
+func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bool, look func(context.Context) error) (catalog.Result, error) {
+	if err := w.checkDate(ctx, op); err != nil {
+		return catalog.Result{}, err
+	}
+	c := &commit{Write: w, bytes: w.store.log.RestingOn(look)}
+	if anyBytes {
+		c.stage(ctx, object.Encryption{}, func() (catalog.Op, error) { return op, nil })
+	}
+	if err := look(ctx); err != nil {
+		c.withdraw()
+		return catalog.Result{}, err
+	}
+	return c.finish(ctx, op, func() error { return nil })
+}
+
+func (w *Write) commitBesideSource(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
+	found, err := w.store.catalog.Lookup(ctx, op.Source.From, op.Source.FromKey)
+	if err := unlessRefusal(err); err != nil {
+		return catalog.Result{}, err
+	}
+	anyBytes := found.Version != nil && len(found.Version.Blobs) > 0
+	return w.commitBesideLook(ctx, op, anyBytes, func(ctx context.Context) error { return w.store.checkSource(ctx, op.Source) })
+}
+
+// checkParts fails if the bucket has lost one of the parts.
 func (s *Store) checkParts(ctx context.Context, b object.BucketRef, key, id string, parts []object.Part) error {
-	gone, err := s.log.Lacking(ctx, catalog.BlobsOf(slices.DeleteFunc(slices.Clone(parts), unconfirmed)...))
+	gone, err := s.log.Lacking(ctx, catalog.BlobsOf(parts...))
 	if err != nil || len(gone) == 0 {
 		return err
 	}
@@ -52,7 +75,7 @@ func (s *Store) checkSource(ctx context.Context, from object.Copy) error {
 
 // unlessRefusal leaves a refusal to the log.
 func unlessRefusal(err error) error {
-	if _, refused := errors.AsType[object.Refusal](err); refused {
+	if isRefusal(err) {
 		return nil
 	}
 	return err

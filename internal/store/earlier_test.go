@@ -30,7 +30,7 @@ func TestNoCompleteIsAcknowledgedWhosePartTheBucketHasLost(t *testing.T) {
 		f.write("k", large(1))
 		u := f.upload()
 		lost := u.send(1, large(2))
-		time.Sleep(time.Second) // for its confirmation
+		time.Sleep(time.Second) // for its intent to be settled
 		f.loseBytes(lost.Blob)
 		u.completes(object.ErrUnavailable, lost)
 		f.holds("k", large(1))
@@ -56,7 +56,7 @@ func TestBytesThatAreCollectedMeanwhileFailNoCompleteAndNoCopy(t *testing.T) {
 	run(t, func(f fixture) {
 		u := f.upload()
 		first := u.send(1, large(1))
-		time.Sleep(time.Second) // for its confirmation
+		time.Sleep(time.Second) // for its intent to be settled
 		f.beforeTheLook(first.Blob, func() {
 			u.send(1, large(1))
 			f.loseBytes(first.Blob)

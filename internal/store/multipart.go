@@ -1,20 +1,22 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 // CreateUpload opens a multipart upload, and returns its id.
 func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
+	if w.earlier != nil {
+		return w.earlier.Upload, nil
+	}
 	u.Initiated = w.store.now()
 	u.ID = object.NewUploadID(u.Initiated, newContent(u.Initiator))
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
@@ -36,6 +38,10 @@ func (s *Store) Uploads(ctx context.Context, b object.BucketRef, q object.Query)
 func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
+	if v, made := w.madeEarlier(key); made {
+		v.Parts = make([]object.Part, len(chosen))
+		return v, nil
+	}
 	content, _ := object.UploadContent(id)
 	var refused []object.Part
 	for range maxRereads {
@@ -73,10 +79,6 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
 
 	id := u.ID
-	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkParts(ctx, b, key, id, parts) })
-	if err := w.store.checkParts(ctx, b, key, id, parts); err != nil {
-		return object.Version{}, err
-	}
 	content, _ := object.UploadContent(id)
 	v := object.Version{
 		Key: key, Attributes: u.Attributes, Parts: parts,
@@ -102,14 +104,13 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err := w.store.checkCondition(ctx, b, key, id, c); err != nil {
 		return object.Version{}, err
 	}
-	// The confirmations of the last parts are usually ahead of us in the log. See part.go.
-	err = w.commitComplete(ctx, b, id, &v, c, bytes)
-	if errors.Is(err, object.ErrInvalidPart) && slices.ContainsFunc(parts, unconfirmed) {
-		// A part whose writer was refused for its encryption may be whole in the bucket, and must not count.
-		if err := w.store.confirmDurable(backing.RequireEncryption(ctx, u.Encryption()), b, key, id); err != nil {
-			return object.Version{}, err
+	err = w.commitComplete(ctx, b, id, &v, c)
+	if errors.Is(err, object.ErrTooLarge) {
+		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
+		for i := range v.Parts {
+			v.Parts[i].Checksum = object.Checksum{}
 		}
-		err = w.commitComplete(ctx, b, id, &v, c, bytes)
+		err = w.commitComplete(ctx, b, id, &v, c)
 	}
 	return v, err
 }
@@ -153,15 +154,11 @@ func requireSource(c object.Condition, parts []object.Part) (object.Condition, e
 	return c, nil
 }
 
-func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition, bytes commitlog.Footing) error {
-	err := w.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, bytes, v)
-	if errors.Is(err, object.ErrTooLarge) {
-		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
-		for i := range v.Parts {
-			v.Parts[i].Checksum = object.Checksum{}
-		}
-		err = w.commitVersion(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, bytes, v)
-	}
+// commitComplete gives v the date that the catalog settles on.
+func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
+	look := func(ctx context.Context) error { return w.store.checkParts(ctx, b, v.Key, id, v.Parts) }
+	result, err := w.commitBesideLook(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, len(v.Blobs) > 0, look)
+	v.Modified = cmp.Or(result.Modified, w.store.now()) // a repeated Complete has none
 	return err
 }
 

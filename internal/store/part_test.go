@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -94,26 +93,6 @@ func TestFailedPartsNeitherShortenAPageNorDisplaceOthers(t *testing.T) {
 		u.lists(2, false, third, fourth)
 		first := u.send(1, large(1))
 		u.lists(10, false, first, third, fourth)
-	})
-}
-
-func TestAnUploadCompletesWithPartsThatNobodyConfirmedAndPartsOfTheFirstRelease(t *testing.T) {
-	run(t, func(f fixture) {
-		u := f.upload()
-		content, _ := object.UploadContent(u.id)
-		stored := func(number int, data []byte) catalog.PutPart {
-			tier, body := storetest.Tier{Bucket: f.Backing}, storetest.Body(data)
-			part := object.Part{Number: number, Size: body.Size, Blob: tier.NewBlob(content, body.Size)}
-			f.want(tier.Write(f.t.Context(), part.Blob, "", body.Reader), nil)
-			part.Digest, _ = body.Finish()
-			return catalog.PutPart{Bucket: f.b, Key: "k", ID: u.id, Part: part}
-		}
-		old, unconfirmed := stored(1, fullPart(1)), stored(2, large(2))
-		_, err := f.CommitLog.CommitAll(f.t.Context(), []catalog.Op{old, catalog.AnnouncePart(unconfirmed)})
-		f.want(err, nil)
-		u.lists(10, false, old.Part, unconfirmed.Part)
-		u.completes(nil, old.Part, unconfirmed.Part)
-		f.holds("k", append(fullPart(1), large(2)...))
 	})
 }
 

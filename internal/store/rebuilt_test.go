@@ -69,12 +69,13 @@ func TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill(t *testing.T) {
 					source := f.write("source", large(2))
 					u := f.upload()
 					part := u.send(1, large(2))
-					time.Sleep(time.Second) // for its confirmation
+					time.Sleep(time.Second) // for its intent to be settled
 
 					f, member := f.withRestarts()
 					u.fixture = f
 					ctx, putBack := f.t.Context(), f.Backing.Snapshot()
 					member.before = func() {
+						time.Sleep(time.Millisecond) // the bytes are stored, or found, meanwhile
 						if want != nil {
 							putBack()
 							f.loseBytes(source.Blobs[0])
@@ -87,9 +88,7 @@ func TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill(t *testing.T) {
 					case "put":
 						_, err = f.Put(ctx, f.b, "k", object.Attributes{}, object.Condition{}, storetest.Body(large(2)))
 					case "part":
-						body := storetest.Body(large(2))
-						body.SourceStamp = 1 // so it is not announced
-						_, err = f.PutPart(ctx, f.b, "k", u.id, 1, body)
+						_, err = f.PutPart(ctx, f.b, "k", u.id, 1, storetest.Body(large(2)))
 					case "complete":
 						_, err = u.complete(object.Condition{}, nil, part)
 					case "copy":

@@ -15,13 +15,18 @@ type Client interface {
 	// Allowed returns nil if the change may still be made.
 	Allowed() error
 	// Waiting may return nil only if the client was waiting for its answer at some moment during the call.
-	Waiting() error
+	// A client that repeats the request after such a reply must give the id to Write.Repeat. If the id is zero, it must not repeat it.
+	Waiting(id catalog.CommandID) error
 }
 
 // Write is one request for a change. Every change that a client makes is a method of it.
 type Write struct {
 	store  *Store
 	client Client
+	// If the request repeats a write, these are its id and, if it has taken effect, its result. See repeat.go.
+	repeats    catalog.CommandID
+	earlier    *catalog.Result
+	partlyMade bool // some of its ops have
 
 	mu     sync.Mutex
 	origin catalog.Origin
@@ -78,7 +83,8 @@ func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 		return nil
 	}
 	w.dateChecked = true
-	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, slices.Concat(ops, w.sources))
+	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
+	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, ops)
 	if later {
 		return object.ErrSuperseded
 	}

@@ -1,8 +1,7 @@
 // Package store is the read path and the write path, as the S3 front end uses them.
 //
-// A write stores its bytes under a fresh id, waits until the bucket holds them,
-// commits a record that names them, and only then returns. A part of an upload does
-// the first two at once: see part.go. A read looks its key up once, and from then on
+// A write stores its bytes under a fresh id, and commits a record that names them. It takes effect, and
+// returns, only once the bucket holds both (commit.go). A read looks its key up once, and from then on
 // asks only for the ids that it found, which are kept from collection until it
 // is closed.
 //
@@ -32,8 +31,8 @@ type Tier interface {
 	AtHome(blob stripe.Blob) stripe.Blob
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
-	// Durable reports whether the bucket holds all of a blob.
-	Durable(ctx context.Context, blob stripe.Blob) (bool, error)
+	// Confirm has the last word on whether a blob that was written is in the right bucket.
+	Confirm(ctx context.Context, blob stripe.Blob) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
 	// Forget is a hint that blobs will not be read.

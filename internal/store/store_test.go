@@ -86,6 +86,7 @@ func (f fixture) holds(key string, want []byte) {
 // released checks that exactly these blobs wait for collection, in this order.
 func (f fixture) released(want ...stripe.Blob) {
 	f.t.Helper()
+	time.Sleep(time.Second) // of the test's own clock, for the last intent to be settled
 	releases, err := f.Catalog.Released(f.t.Context(), 0, 100)
 	f.want(err, nil)
 	var got []stripe.Blob

@@ -24,20 +24,18 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 // MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
 type MemoryTier struct {
 	*datapath.Tier
-	// Confirm has the last word on whether a blob's segments are in the right bucket.
-	Confirm func(ctx context.Context, blob stripe.Blob) error
+	// AskLeader returns nil if the catalog's leader finds a blob's segments, or need not look. See identity.Node.Confirm.
+	AskLeader func(ctx context.Context, blob stripe.Blob) error
 }
 
 // Write implements Tier.
 func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	if err := m.Tier.Write(ctx, blob, client, body); err != nil {
-		return translate(err)
-	}
-	return m.confirm(ctx, blob)
+	return translate(m.Tier.Write(ctx, blob, client, body))
 }
 
-func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
-	err := m.Confirm(ctx, blob)
+// Confirm implements Tier.
+func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob) error {
+	err := m.AskLeader(ctx, blob)
 	if errors.Is(err, backing.ErrThrottled) {
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)
 	}
@@ -45,16 +43,6 @@ func (m MemoryTier) confirm(ctx context.Context, blob stripe.Blob) error {
 		return fmt.Errorf("%w: the segments were not confirmed: %w", object.ErrUnavailable, err)
 	}
 	return nil
-}
-
-// Durable implements Tier.
-func (m MemoryTier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
-	durable, err := m.Tier.Durable(ctx, blob)
-	if !durable {
-		return false, translate(err)
-	}
-	err = m.confirm(ctx, blob) // its writer may have been refused for that very reason
-	return err == nil, err
 }
 
 // Open implements Tier.

@@ -25,39 +25,47 @@ func (f fixture) either(direct, witnessed int) int {
 // Each case prepares a write, and returns it.
 func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 	for _, c := range []struct {
-		name              string
-		direct, witnessed int
-		prepare           func(f fixture) func()
+		name    string
+		prepare func(f fixture) func()
 	}{
-		{"a tiny PUT", 1, 2, func(f fixture) func() { return func() { f.write("k", []byte("x")) } }},
-		{"a delete", 1, 2, func(f fixture) func() { return func() { f.remove("k") } }},
-		{"a PUT", 2, 4, func(f fixture) func() { return func() { f.write("k", large(1)) } }},
-		{"a PUT of several segments", 2, 4, func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
-		{"the start of an upload", 1, 2, func(f fixture) func() { return func() { f.upload() } }},
-		{"a part", 1, 2, func(f fixture) func() {
+		{"a tiny PUT", func(f fixture) func() { return func() { f.write("k", []byte("x")) } }},
+		{"a delete", func(f fixture) func() { return func() { f.remove("k") } }},
+		{"a PUT", func(f fixture) func() { return func() { f.write("k", large(1)) } }},
+		{"a PUT of several segments", func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
+		{"a PUT just behind one of the same key", func(f fixture) func() {
+			f.write("k", large(1))
+			return func() { f.write("k", large(2)) }
+		}},
+		{"a part that is sent again", func(f fixture) func() {
+			u := f.upload()
+			u.send(1, large(1))
+			return func() { u.send(1, large(2)) }
+		}},
+		{"the start of an upload", func(f fixture) func() { return func() { f.upload() } }},
+		{"a part", func(f fixture) func() {
 			u := f.upload()
 			return func() { u.send(1, fullPart(1)) }
 		}},
-		{"a Complete just behind its part", 1, 2, func(f fixture) func() {
+		{"a Complete just behind its part", func(f fixture) func() {
 			u := f.upload()
 			part := u.send(1, large(1))
 			time.Sleep(time.Millisecond) // the answer goes to the client, and its next request comes back
 			return func() { u.completes(nil, part) }
 		}},
-		{"a Complete of a small upload, beside other writes", 1, 2, func(f fixture) func() {
+		{"a Complete of a small upload, beside other writes", func(f fixture) func() {
 			u := f.upload()
 			part := u.send(1, large(1))
 			f.remove("other")
 			time.Sleep(4 * trip)
 			return func() { u.completes(nil, part) }
 		}},
-		{"a Complete of an older part", 2, 3, func(f fixture) func() {
+		{"a Complete of an older part", func(f fixture) func() {
 			u := f.upload()
 			part := u.send(1, large(1))
 			time.Sleep(time.Second)
 			return func() { u.completes(nil, part) }
 		}},
-		{"a copy", 2, 3, func(f fixture) func() {
+		{"a copy", func(f fixture) func() {
 			f.write("source", large(1))
 			return func() {
 				_, err := f.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
@@ -67,7 +75,7 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 	} {
 		run(t, func(f fixture) {
 			f.slowBucket(backingtest.None, backingtest.None)
-			if got, want := tripsOf(c.prepare(f)), f.either(c.direct, c.witnessed); got != want {
+			if got, want := tripsOf(c.prepare(f)), f.either(1, 2); got != want {
 				f.t.Errorf("%s takes %d trips, want %d", c.name, got, want)
 			}
 			f.rest()

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -40,6 +40,9 @@ type Body struct {
 
 // Put writes an object, if c holds of the key when the write is committed.
 func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
+	if v, made := w.madeEarlier(key); made {
+		return v, body.discard()
+	}
 	if err := w.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
 		return object.Version{}, err
 	}
@@ -55,109 +58,156 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 
 	content := newContent(body.User)
 	defer w.store.inUse.hold(content)()
-	var part object.Part
-	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkBody(ctx, part) })
-	part, err = w.store.receive(ctx, w.store.chooseHome(w.store.tier.NewBlob(content, body.Size), body), body, true)
-	if err != nil {
-		w.store.abandon(part)
-		return object.Version{}, err
+	versionOf := func(part object.Part) object.Version {
+		return object.Version{
+			Key: key, Size: part.Size, Digest: part.Digest, Attributes: a,
+			Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
+		}
 	}
-
-	v := object.Version{
-		Key: key, Size: part.Size, Digest: part.Digest, Attributes: a,
-		Content: content, Blobs: catalog.BlobsOf(part), Inline: part.Inline,
-	}
-	err = w.commitVersion(ctx, catalog.Put{Bucket: b, Version: v, If: c, Began: began}, bytes, &v)
-	w.store.abandonUnlessJudged(part, err)
+	part, result, err := w.storeAndCommit(ctx, object.Part{Blob: w.store.tier.NewBlob(content, body.Size)}, body, func(part object.Part) catalog.Op {
+		return catalog.Put{Bucket: b, Version: versionOf(part), If: c, Began: began}
+	})
+	v := versionOf(part)
+	v.Modified = result.Modified
 	return v, err
 }
 
-// chooseHome makes this gateway the home of a blob's first stripe, since its bytes arrive here anyway. It does not
-// for a client that may send everything to one gateway, and would then fill only that one's shards.
-func (s *Store) chooseHome(blob stripe.Blob, body Body) stripe.Blob {
-	if !body.Spread {
-		return blob
+// storeAndCommit takes in the body of a PUT or a part, and commits the op that opOf makes of it.
+// It fills in the part's size, digest and date, and stores its blob unless the body is tiny.
+func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body, opOf func(object.Part) catalog.Op) (object.Part, catalog.Result, error) {
+	s := w.store
+	if s.catalog.Full(ctx) {
+		return object.Part{}, catalog.Result{}, object.ErrCatalogFull
 	}
-	return s.tier.AtHome(blob)
+	part.Size = body.Size
+	// A tiny first part is too small to be followed, so it is a whole tiny object.
+	if body.Size == 0 || body.Size <= object.MaxInline && part.Number <= 1 && body.Encryption.Algorithm == "" {
+		part.Blob = stripe.Blob{}
+	} else if body.Spread {
+		// The bytes arrive here anyway. A client that may send everything to one gateway would fill only that one's shards.
+		part.Blob = s.tier.AtHome(part.Blob)
+	}
+	blobs := catalog.BlobsOf(part)
+	c := &commit{Write: w, bytes: s.log.RestingOn(func(ctx context.Context) error { return s.checkBody(ctx, blobs) })}
+	part, err := c.receive(ctx, part, body, opOf)
+	if err != nil {
+		c.withdraw()
+		s.tier.Forget(blobs)
+		if !errors.Is(err, datapath.ErrNothingSent) {
+			s.abandon(blobs)
+		}
+		return object.Part{}, catalog.Result{}, fmt.Errorf("storing the body: %w", err)
+	}
+	result, err := c.finish(ctx, opOf(part), func() error {
+		if len(blobs) == 0 {
+			return nil
+		}
+		return s.tier.Confirm(ctx, part.Blob)
+	})
+	// With any other refusal, the log has released the bytes.
+	if err != nil && (!isRefusal(err) || errors.Is(err, object.ErrOvertaken) || errors.Is(err, object.ErrSuperseded)) {
+		s.abandon(blobs)
+	}
+	return part, result, err
+}
+
+// receive returns once the body has passed its checks, and its bytes are durable or inline. It stages the
+// write as soon as the last byte has been read, when the last segments are still on their way.
+func (c *commit) receive(ctx context.Context, part object.Part, body Body, opOf func(object.Part) catalog.Op) (_ object.Part, err error) {
+	var whole object.Part
+	var bad error
+	var finishing sync.WaitGroup
+	finish := sync.OnceFunc(func() {
+		finishing.Go(func() {
+			whole = part
+			whole.Digest, bad = body.Finish()
+			whole.Modified = c.store.now()
+		})
+	})
+	verified := func() (object.Part, error) {
+		finish()
+		finishing.Wait()
+		return whole, bad
+	}
+	if part.Blob.Size > 0 {
+		watched := &endWatcher{from: body.Reader, left: body.Size, atEnd: func() {
+			c.stage(ctx, body.Encryption, func() (catalog.Op, error) {
+				whole, err := verified()
+				return opOf(whole), err
+			})
+		}}
+		err = c.store.tier.Write(backing.RequireEncryption(ctx, body.Encryption), part.Blob, body.Client, watched)
+	} else if body.Size > 0 {
+		part.Inline = make([]byte, body.Size)
+		_, err = io.ReadFull(body.Reader, part.Inline)
+	}
+	if err == nil {
+		return verified()
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		// A client that only closed its sending side is still listening, and
+		// should hear of a bad body rather than be told to send it again.
+		_, bad := verified()
+		err = cmp.Or(bad, err)
+	}
+	return part, err
+}
+
+// endWatcher calls atEnd when the last of so many bytes has been read. After that it leaves
+// its source alone, so atEnd may hand the source to another goroutine.
+type endWatcher struct {
+	from  io.Reader
+	left  int64
+	atEnd func()
+}
+
+func (w *endWatcher) Read(p []byte) (int, error) {
+	if w.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := w.from.Read(p[:min(int64(len(p)), w.left)])
+	w.left -= int64(n)
+	if w.left == 0 {
+		w.atEnd()
+	}
+	return n, err
+}
+
+// discard takes in a body that is not needed, since its client expects no success before it has sent all.
+func (b Body) discard() error {
+	_, err := io.CopyN(io.Discard, b.Reader, b.Size)
+	return err
 }
 
 // checkBody fails if the bucket has lost bytes that receive has stored.
-func (s *Store) checkBody(ctx context.Context, part object.Part) error {
-	gone, err := s.log.Lacking(ctx, catalog.BlobsOf(part))
+func (s *Store) checkBody(ctx context.Context, blobs []stripe.Blob) error {
+	gone, err := s.log.Lacking(ctx, blobs)
 	if len(gone) > 0 {
 		return fmt.Errorf("%w: the bucket has lost bytes of the body", object.ErrUnavailable)
 	}
 	return err
 }
 
-// receive takes in a body, and returns once its bytes are durable or inline.
-// What a failure leaves in the bucket is named by nothing, and the collector finds it. After a
-// failure the part has a blob only if some of that may be in the bucket.
-func (s *Store) receive(ctx context.Context, blob stripe.Blob, body Body, mayInline bool) (part object.Part, err error) {
-	if s.catalog.Full(ctx) {
-		return part, object.ErrCatalogFull
-	}
-	part.Size = body.Size
-	switch {
-	case body.Size == 0:
-	case body.Size <= object.MaxInline && mayInline && body.Encryption.Algorithm == "":
-		part.Inline = make([]byte, body.Size)
-		_, err = io.ReadFull(body.Reader, part.Inline)
-	default:
-		part.Blob = blob
-		err = s.tier.Write(backing.RequireEncryption(ctx, body.Encryption), blob, body.Client, body.Reader)
-		if errors.Is(err, datapath.ErrNothingSent) {
-			part.Blob = stripe.Blob{}
-		}
-	}
-	if err == nil {
-		part.Digest, err = body.Finish()
-	} else if errors.Is(ctx.Err(), context.Canceled) {
-		// A client that only closed its sending side is still listening, and
-		// should hear of a bad body rather than be told to send it again.
-		_, bad := body.Finish()
-		err = cmp.Or(bad, err)
-	}
-	if err != nil {
-		s.tier.Forget(catalog.BlobsOf(part))
-		return part, fmt.Errorf("storing the body: %w", err)
-	}
-	part.Modified = s.now()
-	return part, nil
-}
-
 // Abandoned yields blobs that may have segments in the bucket, and whose writes have failed. No
 // client was told that they are stored. Condemning one does nothing to it if its commit got there first.
 func (s *Store) Abandoned() <-chan catalog.Attempt { return s.abandoned }
 
-// abandonUnlessJudged abandons a part whose commit has failed, unless the log has seen to its bytes.
-func (s *Store) abandonUnlessJudged(part object.Part, err error) {
-	refusal, refused := errors.AsType[object.Refusal](err)
-	judged := refused && refusal != object.ErrOvertaken && refusal != object.ErrSuperseded
-	if err != nil && !judged {
-		s.abandon(part)
-	}
-}
-
-// abandon takes note of a part whose write has failed.
-func (s *Store) abandon(part object.Part) {
-	if part.Blob == (stripe.Blob{}) {
-		return
-	}
-	select {
-	case s.abandoned <- catalog.Attempt{Content: part.Blob.Content, Attempt: part.Blob.Attempt}:
-	default: // the sweep finds it all the same, but has to trust the catalog
+func (s *Store) abandon(blobs []stripe.Blob) {
+	for _, blob := range blobs {
+		select {
+		case s.abandoned <- catalog.Attempt{Content: blob.Content, Attempt: blob.Attempt}:
+		default: // the sweep finds it all the same, but has to trust the catalog
+		}
 	}
 }
 
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
-	bytes := w.store.log.RestingOn(func(ctx context.Context) error { return w.store.checkSource(ctx, from) })
-	if err := w.store.checkSource(ctx, from); err != nil {
-		return object.Version{}, err
+	if v, made := w.madeEarlier(key); made {
+		return v, nil
 	}
-	result, err := w.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from}, bytes)
+	result, err := w.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
 	w.store.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
 	if err != nil {
 		return object.Version{}, err
@@ -183,7 +233,7 @@ func (w *Write) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	for i, d := range deletions {
 		ops[i] = catalog.Delete{Bucket: b, Key: d.Key, If: d.If}
 	}
-	results, err := w.commitAll(ctx, ops, commitlog.Footing{})
+	results, err := w.commitAll(ctx, ops)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,6 @@ func TestTheCheckerCatches(t *testing.T) {
 		flags string
 		rule  validate.Rule
 	}{
-		// The leader's look for the segments is put off with them, or it would refuse the write.
 		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
 			"func (m MemoryTier) Write(", `func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
 				kept := make([]byte, blob.Size)
@@ -89,7 +88,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
 			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
 		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
-			"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
+			"s.keep(v.Content)", "s.share(v.Content, 0)"},
 			"--only=instances-kill --duration=15s", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
@@ -109,11 +108,11 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
-		{"a part whose lost confirmation nobody makes up for", bug{"internal/store/part.go",
-			"if len(confirmations) == 0 {", "if true {"},
-			"--only=blackout --transfers --clients=16 --rate=100", validate.RuleWritesSucceed},
-		{"an announced part that is taken for durable", bug{"internal/store/part.go",
-			"if !durable {", "if !durable && false {"},
+		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/commitlog/intents.go",
+			"in.State = catalog.Resolved", ""},
+			"--only=blackout --clients=16 --rate=100", validate.RuleLinearizable},
+		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
+			"	if err == nil {\n		return verified()", "	if err == nil || c.staging != nil {\n		return verified()"},
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
 		// The probe keeps its checksum, or no gateway would start.
 		{"a segment that is sent without a checksum", bug{"internal/backing/s3.go",
@@ -153,7 +152,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"committing a write that its client has given up", bug{"internal/s3api/origin.go",
 			"func (c *call) newWrite(", `type patient struct{}
 			func (patient) Allowed() error { return nil }
-			func (patient) Waiting() error { return nil }
+			func (patient) Waiting(catalog.CommandID) error { return nil }
 			func (c *call) newWrite(store.Client) *store.Write {
 				c.ctx = new(http.Request).Context() // which no hang-up ends
 				return c.store.NewWrite(patient{}, catalog.Origin{}, c.start)
@@ -255,7 +254,7 @@ func TestTheStoreTestsCatch(t *testing.T) {
 		"dropping a write for one that was given up before it": {"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
 		"renewing a fence without asking the client": {"internal/store/commit.go",
-			"w.checkWanted(); err != nil {", "w.checkWanted(); err != nil && try == 0 {"},
+			"c.checkWanted(); err != nil {", "c.checkWanted(); err != nil && !c.sent {"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandoned", "./internal/store")

@@ -62,14 +62,15 @@ type Fetch func(ctx context.Context, from, to int64) Source
 
 // Table is safe for concurrent use.
 type Table struct {
-	mu      sync.Mutex
-	frames  frames
-	objects map[string]*object // by id, while they have readers or extents
-	idle    []*extent          // the longest idle first
-	claimed int                // frames of extents that are not idle
-	filling int
-	large   int // objects that have a large download
-	rest    *time.Timer
+	mu       sync.Mutex
+	frames   frames
+	objects  map[string]*object // by id, while they have readers or extents
+	idle     []*extent          // the longest idle first
+	claimed  int                // frames of extents that are not idle, and those that are borrowed
+	borrowed int
+	filling  int
+	large    int // objects that have a large download
+	rest     *time.Timer
 }
 
 type object struct {

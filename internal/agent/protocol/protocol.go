@@ -82,6 +82,9 @@ const (
 	// answer that has begun. The agent says yes by sending that byte after the request's
 	// body, and never does so once it has given up. A gateway may ask several times.
 	AskHeader = HeaderPrefix + "Ask"
+	// RepeatHeader marks a write that another gateway has had. It holds how many milliseconds ago the agent
+	// got it, and then, after a space, the last WriteHeader that the agent was sent for it, if any.
+	RepeatHeader = HeaderPrefix + "Repeat"
 	// SignedHeader holds the DateOf a client's request, if the agent has signed it anew.
 	SignedHeader = HeaderPrefix + "Signed"
 	// LagHeader is what gateways have learnt of a client's clock. With a write, the agent sends what the last
@@ -112,6 +115,14 @@ const Waiting = 0
 
 // Headers of answers.
 const (
+	// WriteHeader comes with the question of AskHeader, and holds the write's id. Once the agent
+	// has said yes to a question without one, it must not repeat the write.
+	WriteHeader = HeaderPrefix + "Write"
+	// UnmadeHeader says that the write which RepeatHeader names has not taken effect, and never will.
+	// Without it, a refusal of the repeat says nothing about that write, and must not reach the client.
+	UnmadeHeader = HeaderPrefix + "Unmade"
+	// ElsewhereHeader comes with a write's 503, if another gateway might succeed.
+	ElsewhereHeader = HeaderPrefix + "Elsewhere"
 	// ProofHeader holds the Proof of a status.
 	ProofHeader = HeaderPrefix + "Proof"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.

@@ -137,6 +137,9 @@ func (f *Fake) call(ctx context.Context, op, key string, perform func() error) e
 // Put implements backing.Bucket.
 func (f *Fake) Put(ctx context.Context, key string, body ...[]byte) error {
 	return f.call(ctx, "put", key, func() error {
+		if old, taken := f.objects[key]; taken && len(old.data) == 0 && len(body) > 0 && strings.IndexByte(key, '/') == 2 {
+			return backing.ErrPlugged
+		}
 		f.objects[key] = stored{slices.Concat(body...), time.Now()}
 		return nil
 	})

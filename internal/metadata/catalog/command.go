@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -28,15 +30,21 @@ type Op interface {
 type scope struct {
 	// bucket is the one whose ACL allows a guest's op.
 	bucket string
+	key    string // that it writes, if it can be staged
 	// reads and scans are what apply will read, so that it is fetched for many ops at once.
 	reads []string
 	scans []Range
+	// changes are the records that it may change, and that an intent may have read. See intents.go.
+	changes []string
 	// regrants is the record of the version whose ACL the op may change. See acls.go.
 	regrants string
 	// undoes names what the op could undo if it came late, and makes what it could lose to one that does. See fence.go.
 	undoes, makes []string
 	// brings are the blobs that nothing will name if the op is not applied.
 	brings []stripe.Blob
+	// made and upload are for the Result, so that a repeat can be answered from that.
+	made   *Copied
+	upload string
 	// grows means that the op can make the catalog larger for good.
 	grows bool
 	// oversize means that it would write more than limits.go allows for.
@@ -50,17 +58,44 @@ var opKinds = [...]Op{
 	CreateUpload{}, PutPart{}, Complete{}, Abort{}, ExpireUpload{}, DropUpload{},
 	Collected{}, Condemn{}, Horizon{},
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
-	AnnouncePart{}, ConfirmPart{},
+	Claim{}, Withdraw{}, Recall{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool { return op.scope().grows }
+
+// BringsBytes reports whether op names bytes that its own request stores.
+func BringsBytes(op Op) bool { return len(op.scope().brings) > 0 }
 
 // CommandID tells one sending of an op from all others.
 type CommandID struct {
 	// Seen is an entry that had been applied before the command was first sent.
 	Seen  uint64
 	Nonce [12]byte
+}
+
+// NewCommandID is given an entry that has been applied.
+func NewCommandID(seen uint64) CommandID {
+	id := CommandID{Seen: seen}
+	rand.Read(id.Nonce[:])
+	return id
+}
+
+// Plus derives ids for several commands from one.
+func (id CommandID) Plus(n int) CommandID {
+	binary.BigEndian.PutUint32(id.Nonce[:], binary.BigEndian.Uint32(id.Nonce[:])+uint32(n))
+	return id
+}
+
+// String is what ParseCommandID reads.
+func (id CommandID) String() string { return fmt.Sprintf("%d-%x", id.Seen, id.Nonce) }
+
+// ParseCommandID reports whether text is that of an id.
+func ParseCommandID(text string) (id CommandID, ok bool) {
+	var nonce []byte
+	_, _ = fmt.Sscanf(text, "%d-%x", &id.Seen, &nonce) // the comparison below shows any failure
+	copy(id.Nonce[:], nonce)
+	return id, id.String() == text && id != CommandID{}
 }
 
 func (id CommandID) receiptKey() string { return receiptsAt(id.Seen) + string(id.Nonce[:]) }
@@ -73,6 +108,11 @@ type Command struct {
 	Fence *Fence
 	// DatedAfter, unless zero, is an entry that had been applied when the op's version was dated. See Command.Date.
 	DatedAfter uint64
+	// First is the id of the first command of a client's write. Of all that have the same, one takes effect at most.
+	First CommandID
+	// Stage asks for an intent, whose bytes count only with this Encryption. See intents.go.
+	Stage      bool
+	Encryption object.Encryption
 }
 
 // Draft returns a command, without an id, for each of a client's ops, and the last entry that has been applied.
@@ -125,6 +165,9 @@ func codeID(c *coder, id *CommandID) {
 func codeCommand(c *coder, command *Command) {
 	codeID(c, &command.ID)
 	number(c, &command.DatedAfter)
+	codeID(c, &command.First)
+	c.flag(&command.Stage)
+	codeEncryption(c, &command.Encryption)
 	optional(c, &command.Fence, codeFence)
 	codeOp(c, &command.Op)
 }
@@ -148,10 +191,22 @@ type Result struct {
 	// Modified is the date that the catalog gave to the version that the command made, if any.
 	Modified time.Time
 	// Entry is the one in which the command was first given this result.
-	Entry uint64
+	Entry  uint64
+	Upload string // the id of the upload that it opened, if any
+	// Stage is set if the command asked for an intent. It has then not taken effect.
+	Stage StageResult
 }
 
-// Copied describes the version that a Copy made.
+// StageResult says whether a command has got its intent.
+type StageResult uint8
+
+// The results of asking for an intent.
+const (
+	Staged StageResult = iota + 1
+	Declined
+)
+
+// Copied describes the version or the part that a command made. It is left out if no client could need it.
 type Copied struct {
 	Size int64
 	object.Digest

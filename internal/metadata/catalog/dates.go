@@ -155,7 +155,9 @@ func (o Redate) code(c *coder) Op {
 	return o
 }
 
-func (o Redate) scope() scope { return scope{reads: objectKeys(o.Bucket, o.Key)} }
+func (o Redate) scope() scope {
+	return scope{reads: objectKeys(o.Bucket, o.Key), changes: []string{versionKey(o.Bucket.Name, o.Key)}}
+}
 
 func (o Redate) apply(s *state) error {
 	v, err := s.existing(o.Bucket, o.Key)

@@ -36,7 +36,7 @@ package catalog
 //     whatever it was. This is Thomas's write rule. An equal Began is not enough, because the
 //     other write may then be one that was given up before the loser was sent.
 //
-// store.Store.commitAll is the sender's half. See journal/abandoned-writes.md.
+// store/commit.go is the sender's half. See journal/abandoned-writes.md.
 
 import (
 	"crypto/sha256"
@@ -171,6 +171,12 @@ func (s *state) perform(c hearing) error {
 	}
 	s.raise(c.raised, own)
 	return err
+}
+
+// mayBeLate reports whether perform could find a command superseded or overtaken.
+func (s *state) mayBeLate(c hearing) bool {
+	others, found := s.latest(c.checked)
+	return s.isSuperseded(c.Fence.Origin) || s.outlived(c.Fence.Wanted) || found && others.began >= c.Fence.Wanted
 }
 
 func (s *state) outlived(position uint64) bool { return position+fenceSpan <= s.head.Number }

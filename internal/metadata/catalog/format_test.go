@@ -62,12 +62,13 @@ func everyOp() (commands []Command) {
 		Abort{ref, "k", id},
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
-		AnnouncePart{ref, "k", id, part, 8}, ConfirmPart{v.Content, 2, 5},
+		Claim{CommandID{Seen: 3}}, Withdraw{CommandID{Seen: 4}}, Recall{},
 		Redate{ref, "k", at}, ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
-		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6})
+		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,
+			First: CommandID{Seen: 5}, Stage: true, Encryption: object.Encryption{Algorithm: "aws:kms", KeyID: "key"}})
 	}
 	return commands
 }
@@ -75,7 +76,7 @@ func everyOp() (commands []Command) {
 // everyRecord has a record of each layout, with every field set.
 func everyRecord() Entry {
 	at := time.UnixMilli(1_800_000_000_456).UTC()
-	result := Result{Refusal: object.ErrNoSuchKey, Expired: true, Copied: &Copied{7, uploaded().Digest}, Modified: at, Entry: 9}
+	result := Result{Refusal: object.ErrNoSuchKey, Expired: true, Copied: &Copied{7, uploaded().Digest}, Modified: at, Entry: 9, Upload: "id", Stage: Declined}
 	e := Entry{
 		Number: 9, Previous: Hash{9}, Applied: 7, Verdicts: []Verdict{{CommandID{8, [12]byte{1}}, result}},
 		Clears: []Range{{"p\x00", "p\xff"}}, Buckets: []object.BucketRef{{Name: "b", Incarnation: 7}}, Totals: Totals{1, 2, 0, 4, 5, 6},
@@ -87,6 +88,13 @@ func everyRecord() Entry {
 			{deletedKey("b", "k"), encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
 		},
 	}
+	blobs := uploaded().Blobs
+	in := Intent{
+		ID: CommandID{Seen: 8}, First: CommandID{Seen: 7}, State: Claimed, Bucket: "b", Key: "k",
+		Blobs: blobs, Encryption: object.Encryption{Algorithm: "aws:kms", KeyID: "key"}, Fresh: true,
+		clears: e.Clears, writes: e.Writes[:2], result: result, objects: 1, bytes: -2, parts: -3, shares: true, dropped: blobs[:1], released: blobs[1:],
+	}
+	e.Writes = append(e.Writes, in.record())
 	for _, command := range everyOp() {
 		switch op := command.Op.(type) {
 		case CreateBucket:

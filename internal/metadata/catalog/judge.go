@@ -11,6 +11,7 @@ package catalog
 // and their commands are judged again by a new Judge. Nobody hears of a verdict until Apply has published it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -27,13 +28,16 @@ const (
 
 // Judge makes a chain of entries. It changes nothing, and only one goroutine may use it.
 type Judge struct {
-	view *view
+	view    *view
+	intents *intents
 	// swept is the entry up to which this judge's own entries have cleared the receipts.
 	swept uint64
 }
 
-// NewJudge returns a Judge whose first entry follows a head of the catalog.
-func (c *Catalog) NewJudge(from Head) *Judge { return &Judge{view: newView(c.kv, from)} }
+// NewJudge returns a Judge whose first entry follows a head of the catalog. It knows of no intents, so a leader uses TakeOver.
+func (c *Catalog) NewJudge(from Head) *Judge {
+	return &Judge{view: newView(c.kv, from), intents: newIntents()}
+}
 
 // Head returns the head that the catalog will have once all the judge's entries are applied.
 func (j *Judge) Head() Head { return j.view.end }
@@ -41,13 +45,18 @@ func (j *Judge) Head() Head { return j.view.end }
 // Rest tells the judge that all its entries have been applied, so that it need not keep them while it is idle.
 func (j *Judge) Rest() { j.view = newView(j.view.kv, j.view.end) }
 
-// Decide judges as many of the leading commands as one entry has room for, and at least the first. It returns
+// Decide judges as many of the leading commands as one entry has room for, after it has settled intents. It returns
 // that entry, which has a verdict for each, and its bytes. It returns ErrConflict if the catalog has
-// got a head that this judge's entries do not lead to. After any error no entry has been made.
+// got a head that this judge's entries do not lead to. After any error no entry has been made, and the judge must be dropped.
 func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, error) {
 	j.view.dropApplied()
 	s := newState(ctx, j.view)
 	e := Entry{Number: s.head.Number + 1, Previous: s.head.Hash}
+	if len(commands) == 0 { // so nothing else would show that the head has moved
+		_, s.err = j.view.get(ctx, nil)
+	}
+	s.intents = j.intents
+	s.settleIntents()
 	var ahead []hearing // the next commands, which the state has read for
 	for len(e.Verdicts) < len(commands) && !s.size.full() && s.err == nil {
 		if len(ahead) == 0 {
@@ -108,6 +117,9 @@ func (c Command) hearing() hearing {
 func (h hearing) keys(keys []string) []string {
 	keys = append(append(keys, h.receipt), h.reads...)
 	keys = append(append(keys, h.checked...), h.raised...)
+	if h.First != (CommandID{}) {
+		keys = append(keys, h.First.receiptKey())
+	}
 	for _, p := range h.signed {
 		keys = append(keys, p.slot)
 	}
@@ -135,18 +147,45 @@ func nextWindow(commands []Command) (window []hearing) {
 
 // judge gives a command its effect, unless it has had it.
 func (s *state) judge(h hearing) Result {
-	if h.ID.Seen+CommandLife <= s.head.Number {
+	if s.expired(h.ID) || h.First != (CommandID{}) && s.expired(h.First) {
 		return Result{Expired: true, Entry: s.head.Number + 1}
 	}
 	if earlier := load(s, h.receipt, codeResult); earlier != nil {
 		return *earlier
 	}
+	if concluded := s.conclusion(h.First); concluded != nil {
+		return *concluded
+	}
 	s.head.Stamp++
+	s.first = h.First
 	s.datedAfter = h.DatedAfter
 	s.copied = nil
 	s.dated = time.Time{}
-	refusal, _ := errors.AsType[object.Refusal](s.perform(h))
-	result := Result{Refusal: refusal, Copied: s.copied, Modified: s.dated, Entry: s.head.Number + 1}
+	result := s.stageOrPerform(h)
+	result.Entry = s.head.Number + 1
 	s.put(h.receipt, encode(result, codeResult))
 	return result
+}
+
+func (s *state) expired(id CommandID) bool { return id.Seen+CommandLife <= s.head.Number }
+
+func (s *state) stageOrPerform(h hearing) Result {
+	if h.Stage {
+		return s.stage(h)
+	}
+	s.cancelIntentsMetBy(h.scope)
+	if refusal, refused := errors.AsType[object.Refusal](s.perform(h)); refused {
+		return Result{Refusal: refusal}
+	}
+	result := s.success(h)
+	s.conclude(h.First, result)
+	return result
+}
+
+// success is the result of a command whose op has just been applied.
+func (s *state) success(h hearing) Result {
+	if h.First == (CommandID{}) {
+		return Result{Copied: s.copied, Modified: s.dated}
+	}
+	return Result{Copied: cmp.Or(s.copied, h.made), Modified: s.dated, Upload: h.upload}
 }

@@ -83,6 +83,7 @@ const (
 	bucketKeys   = "b" // bucket
 	aclKeys      = "c" // slot; the latest entries that changed objects' ACLs; see acls.go
 	releaseKeys  = "g" // id
+	intentKeys   = "i" // command id; see intents.go
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
 	versionKeys  = "o" // bucket / key

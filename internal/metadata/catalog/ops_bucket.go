@@ -56,6 +56,7 @@ func (o SetBucket) code(c *coder) Op {
 
 func (o SetBucket) scope() scope {
 	sc := bucketScope(o.Bucket.Name)
+	sc.changes = sc.reads // a guest's intent rests on the ACL
 	sc.grows = addsAnything(o.Settings)
 	return sc
 }
@@ -100,6 +101,7 @@ func (o DeleteBucket) code(c *coder) Op { codeRef(c, &o.Bucket); return o }
 
 func (o DeleteBucket) scope() scope {
 	sc := bucketScope(o.Bucket.Name)
+	sc.changes = sc.reads
 	// A late one must not end an upload that was used since, nor take a bucket that was emptied since.
 	sc.undoes = append(sc.undoes, uploadsOf(o.Bucket.Name), deletesIn(o.Bucket.Name))
 	return sc

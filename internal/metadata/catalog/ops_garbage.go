@@ -39,13 +39,19 @@ func codeAttempt(c *coder, a *Attempt) {
 	number(c, &a.Attempt)
 }
 
-// Condemn makes every later Put, PutPart or AnnouncePart of up to object.MaxPage blobs fail.
+// Condemn makes every later Put or PutPart of up to object.MaxPage blobs fail.
 // It does nothing to a blob that is committed already, so a condemned blob is
 // garbage only if a snapshot taken afterwards does not name it.
 type Condemn struct{ Attempts []Attempt }
 
 func (o Condemn) code(c *coder) Op { list(c, &o.Attempts, codeAttempt); return o }
-func (o Condemn) scope() scope     { return scope{} }
+
+func (o Condemn) scope() (sc scope) {
+	for _, a := range o.Attempts {
+		sc.changes = append(sc.changes, tombstoneKey(a.Content, a.Attempt))
+	}
+	return sc
+}
 
 func (o Condemn) apply(s *state) error {
 	if len(o.Attempts) > object.MaxPage {
@@ -77,8 +83,11 @@ func (o Horizon) scope() scope {
 	for i, a := range o.Tombstones {
 		keys[i] = tombstoneKey(a.Content, a.Attempt)
 	}
-	return scope{reads: keys}
+	return scope{reads: keys, changes: []string{horizonName}}
 }
+
+// horizonName stands for the head's Horizon among the records that an intent has read.
+const horizonName = headKey + "horizon"
 
 func (o Horizon) apply(s *state) error {
 	if len(o.Tombstones) > object.MaxPage {

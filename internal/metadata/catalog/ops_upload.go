@@ -32,6 +32,7 @@ func (s *state) parts(content stripe.ContentID) []object.Part {
 // closingScope is that of an op that ends an upload.
 func closingScope(bucket, key, id string) scope {
 	sc := scope{bucket: bucket, reads: []string{bucketKey(bucket), uploadKey(bucket, key, id)}, undoes: []string{anyPartOf(id)}}
+	sc.changes = []string{uploadKey(bucket, key, id)}
 	if content, ok := object.UploadContent(id); ok {
 		sc.scans = []Range{under(partsOf(content))}
 	}
@@ -81,7 +82,7 @@ func (o CreateUpload) code(c *coder) Op {
 func (o CreateUpload) scope() scope {
 	name := o.Bucket.Name
 	return scope{
-		bucket: name, reads: []string{bucketKey(name)}, makes: []string{uploadsOf(name)},
+		bucket: name, reads: []string{bucketKey(name)}, makes: []string{uploadsOf(name)}, upload: o.Upload.ID,
 		grows: true, oversize: len(uploadKey(name, o.Upload.Key, o.Upload.ID)) > maxKey,
 	}
 }
@@ -120,6 +121,9 @@ func (o PutPart) scope() scope {
 	return scope{
 		bucket:   name,
 		reads:    []string{bucketKey(name), uploadKey(name, o.Key, o.ID), partKey(content, o.Part.Number), tombstoneKey(content, o.Part.Blob.Attempt)},
+		key:      o.Key,
+		changes:  []string{partKey(content, o.Part.Number)},
+		made:     &Copied{o.Part.Size, o.Part.Digest},
 		undoes:   []string{part},
 		makes:    []string{part, anyPartOf(o.ID), uploadsOf(name)},
 		brings:   BlobsOf(o.Part),
@@ -149,7 +153,7 @@ func (o PutPart) apply(s *state) error {
 
 // Complete turns an upload into a version, and releases the parts left out. The
 // sender builds the version from the parts that it read; if one has been sent
-// again since, or is unconfirmed, the answer is ErrInvalidPart. Completing twice succeeds.
+// again since, the answer is ErrInvalidPart. Completing twice succeeds.
 type Complete struct {
 	Bucket  object.BucketRef
 	ID      string
@@ -172,6 +176,9 @@ func (o Complete) scope() scope {
 	sc.reads = append(append(sc.reads, key.reads...), shareKey(o.Version.Content))
 	sc.undoes = append(sc.undoes, key.undoes...)
 	sc.makes = key.makes
+	sc.key = key.key
+	sc.changes = append(sc.changes, key.changes...)
+	sc.made = &Copied{o.Version.Size, o.Version.Digest}
 	sc.oversize = oversize(o.Version.Digest)
 	return sc
 }
@@ -197,9 +204,6 @@ func (o Complete) apply(s *state) error {
 	parts := s.parts(content)
 	chosen, unused := choose(parts, v.Parts)
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
-		return object.ErrInvalidPart
-	}
-	if slices.ContainsFunc(chosen, func(p object.Part) bool { return p.Unconfirmed }) {
 		return object.ErrInvalidPart
 	}
 	if err := o.If.Check(old); err != nil {

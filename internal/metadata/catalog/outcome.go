@@ -8,6 +8,8 @@ type Outcome struct {
 	Busy bool
 	// Rebuilt means that it took none because its catalog, which has Opening, is newer than the sender's look for their bytes.
 	Rebuilt bool
+	// Resolved answers a request to resolve an intent. If it is false, the intent may have been resolved all the same.
+	Resolved bool
 	// Results holds one result for each command, unless Busy or Rebuilt is set.
 	Results []Result
 	// Entries holds the number of each command's entry, or 0 if the appender had only its receipt.
@@ -32,6 +34,7 @@ func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutco
 func codeOutcome(c *coder, o *Outcome) {
 	c.flag(&o.Busy)
 	c.flag(&o.Rebuilt)
+	c.flag(&o.Resolved)
 	list(c, &o.Results, codeResult)
 	list(c, &o.Entries, number[uint64])
 	codeOpening(c, &o.Opening)

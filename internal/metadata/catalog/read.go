@@ -348,7 +348,13 @@ func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit fu
 		}
 		c.buf = nil
 	}
-	err := visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) })
+	unsettled, err := s.Unsettled(ctx)
+	if err == nil {
+		err = all(unsettled.blobs())
+	}
+	if err == nil {
+		err = visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) })
+	}
 	if err == nil {
 		err = visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
 	}
@@ -360,7 +366,11 @@ func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit fu
 
 // LostRecords returns how many of the objects and parts that the log has made, by the head's counts, have no record.
 func (s *Snapshot) LostRecords(ctx context.Context) (int64, error) {
-	lost := s.Head.Objects + s.Head.Parts
+	unsettled, err := s.Unsettled(ctx)
+	if err != nil {
+		return 0, err
+	}
+	lost := s.Head.Objects + s.Head.Parts + unsettled.records()
 	for _, prefix := range []string{versionKeys, partKeys} {
 		err := s.each(ctx, under(prefix), func(Pair) error {
 			lost--
@@ -387,16 +397,6 @@ func (s *Snapshot) HasReceipts(ctx context.Context, count int) (bool, error) {
 		return true, nil
 	}
 	return false, err
-}
-
-// UnconfirmedBlobs visits those of Blobs that the bucket may rightly lack.
-func (s *Snapshot) UnconfirmedBlobs(ctx context.Context, visit func(stripe.Blob)) error {
-	return visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error {
-		if p.Unconfirmed {
-			visit(p.Blob)
-		}
-		return nil
-	})
 }
 
 // Records visits all that a checkpoint must hold beside the head, in key order.

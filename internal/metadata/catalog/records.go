@@ -251,7 +251,6 @@ func codePartRecord(c *coder, p *object.Part) {
 	codeBlob(c, &p.Blob)
 	number(c, &p.SourceStamp)
 	codeCopiedRange(c, &p.Copied)
-	c.flag(&p.Unconfirmed)
 }
 
 func codeRelease(c *coder, r *Release) {
@@ -280,6 +279,7 @@ func codeHead(c *coder, h *Head) {
 	codeOpening(c, &h.Opening)
 	number(c, &h.Parts)
 	number(c, &h.Level)
+	number(c, &h.Takeovers)
 }
 
 func codeResult(c *coder, r *Result) {
@@ -291,4 +291,6 @@ func codeResult(c *coder, r *Result) {
 	})
 	c.time(&r.Modified)
 	number(c, &r.Entry)
+	c.text(&r.Upload)
+	number(c, &r.Stage)
 }

@@ -44,7 +44,11 @@ type state struct {
 	size    bulk
 	buckets []object.BucketRef
 
-	datedAfter uint64    // of the current command
+	intents *intents // the judge's
+	staging *Intent  // if set, it takes the current op's changes, and the entry does not
+
+	first      CommandID // of the current command
+	datedAfter uint64    // likewise
 	copied     *Copied   // by the current op
 	dated      time.Time // the version that the current op made
 }
@@ -183,6 +187,10 @@ func (s *state) get(key string) []byte {
 
 // put with a nil value deletes.
 func (s *state) put(key string, value []byte) {
+	if s.staging != nil {
+		s.staging.writes = append(s.staging.writes, Pair{key, value})
+		return
+	}
 	if old, again := s.writes[key]; again {
 		s.size.bytes += len(value) - len(old)
 	} else {
@@ -202,6 +210,10 @@ func (s *state) store(record Pair) error {
 
 // clear deletes a range.
 func (s *state) clear(r Range) {
+	if s.staging != nil {
+		s.staging.clears = append(s.staging.clears, r)
+		return
+	}
 	maps.DeleteFunc(s.writes, func(key string, _ []byte) bool { return r.Contains(key) })
 	s.clears = append(s.clears, r)
 	s.size.writes++
@@ -318,9 +330,28 @@ func (s *state) replace(bucket, key string, old, next *object.Version) {
 	if old != nil {
 		s.head.Objects--
 		s.head.Bytes -= old.Size
-		if len(old.Blobs) > 0 && s.share(old.Content, -1) < 0 {
-			s.release(old.Blobs)
-		}
+		s.drop(old.Blobs)
+	}
+	if next != nil && s.staging != nil {
+		s.staging.Blobs = next.Blobs
+	}
+}
+
+// drop is told that a version no longer names its blobs, and releases them if no other does.
+func (s *state) drop(blobs []stripe.Blob) {
+	if s.staging != nil {
+		s.staging.dropped = blobs
+	} else if len(blobs) > 0 && s.share(blobs[0].Content, -1) < 0 {
+		s.release(blobs)
+	}
+}
+
+// keep is told that one more version names a content.
+func (s *state) keep(content stripe.ContentID) {
+	if s.staging != nil {
+		s.staging.shares = true
+	} else {
+		s.share(content, +1)
 	}
 }
 
@@ -344,6 +375,10 @@ func (s *state) share(content stripe.ContentID, change int) int {
 // twice (unused parts, and the version that it replaces), hence two ids a stamp.
 func (s *state) release(blobs []stripe.Blob) {
 	if len(blobs) == 0 {
+		return
+	}
+	if s.staging != nil {
+		s.staging.released = append(s.staging.released, blobs...)
 		return
 	}
 	id := 2 * s.head.Stamp

@@ -45,6 +45,7 @@ type appender struct {
 	marker    *marker
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
 	queue
+	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
 	judge *catalog.Judge
 
@@ -104,8 +105,8 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 
 func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	switch {
-	case offer.Hold:
-		return a.hold(offer.Commands)
+	case offer.Resolve != catalog.CommandID{}:
+		return a.resolve(ctx, offer.Resolve)
 	case offer.Direct && a.direct:
 		return a.submitDirect(ctx, offer)
 	}
@@ -143,6 +144,7 @@ func (a *appender) run(ctx context.Context) {
 	for {
 		select {
 		case <-a.wake:
+		case <-time.After(a.intentsDueIn()):
 		case <-ctx.Done():
 			return
 		}
@@ -205,8 +207,10 @@ type flight struct {
 type pipeline struct {
 	head    catalog.Head
 	flights []*flight // consecutive, from head.Number+1
-	depth   int
-	won     bool // some entry of the streak has been applied
+	// resolved must be published ahead of any more flights, since a later one may change their records again.
+	resolved []*resolver
+	depth    int
+	won      bool // some entry of the streak has been applied
 }
 
 // newJudge reads the catalog's head. If surprised is set, it first applies the entries that the catalog lacks.
@@ -226,7 +230,7 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 			return nil, err
 		}
 	}
-	return a.catalog.NewJudge(head), nil
+	return a.catalog.TakeOver(ctx, head)
 }
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.
@@ -242,22 +246,29 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 	var gapEnds <-chan time.Time // nil once the last flight is far enough ahead
 	var applying <-chan landing  // nil unless the leading flights are being applied
 	for {
+		if judging == nil {
+			p.resolved = append(p.resolved, a.resolvers.take(a.judge, p.head.Number)...)
+		}
+		if applying == nil && len(p.resolved) > 0 {
+			applying = a.land(ctx, p)
+		}
+		forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
 		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && gapEnds == nil
-		if mayLaunch && a.anyDue() {
+		if forIntents || mayLaunch && a.anyDue() {
 			a.spareTheBucket(ctx)
 			requests := a.take(maxBatch, maxBatchBytes)
-			if len(requests) > 0 {
+			if forIntents || len(requests) > 0 {
 				judging = a.launch(ctx, p, requests)
 				gapEnds = time.After(spacing)
 			}
 		}
-		if len(p.flights) == 0 {
+		if len(p.flights) == 0 && applying == nil {
 			a.judge.Rest()
 			return nil
 		}
-		landed := p.flights[0].landed
-		if applying != nil {
-			landed = nil
+		var landed <-chan struct{}
+		if applying == nil {
+			landed = p.flights[0].landed
 		}
 		select {
 		case <-a.wake:
@@ -269,11 +280,14 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 			if err := p.flights[0].err; err != nil {
 				return err
 			}
-			applying = a.land(ctx, p.head, p.arrived())
+			applying = a.land(ctx, p)
 		case done := <-applying:
 			applying = nil
 			if done.err != nil {
 				return done.err
+			}
+			if done.head == p.head {
+				continue // it published only resolutions
 			}
 			// If entries are slow, they are spread out. Otherwise a burst would fill the pipeline, and the next commands wait for all of it.
 			spacing = max(gap, time.Since(p.flights[0].launched)/time.Duration(a.depth))
@@ -329,14 +343,22 @@ type landing struct {
 	err  error
 }
 
-// land applies flights and answers their callers, while the streak goes on launching.
-func (a *appender) land(ctx context.Context, from catalog.Head, flights []*flight) <-chan landing {
+// land publishes the resolutions and then the flights that have arrived, and answers their callers, while the streak goes on launching.
+func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
+	from := p.head
+	flights := p.arrived()
+	resolved := p.resolved
+	p.resolved = nil
 	entries := make([]catalog.Entry, len(flights))
 	done := make(chan landing, 1)
 	for i, f := range flights {
 		entries[i] = f.entry
 	}
 	go func() {
+		if err := a.publishResolutions(ctx, from, resolved); err != nil {
+			done <- landing{from, err}
+			return
+		}
 		// Winning a number is not committing: it may be one that truncation has
 		// freed. Then the head has moved on, and Apply says so.
 		applied, err := a.apply(ctx, from, entries)
@@ -362,6 +384,7 @@ func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catal
 
 // abandon lets a streak's entries land, so that the next does not race them, and requeues their requests.
 func (a *appender) abandon(p *pipeline) {
+	answer(p.resolved, false)
 	var requests []request
 	for _, f := range p.flights {
 		<-f.landed

@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,24 +19,6 @@ func (l *Log) CommitInBackground(op catalog.Op) {
 	select {
 	case l.background <- op:
 	default:
-	}
-}
-
-// longestHandOver bounds what CommitSoon adds to its caller's time. It is a round number that was not measured.
-const longestHandOver = 250 * time.Millisecond
-
-// CommitSoon is CommitInBackground for the confirmation of a part. It normally returns once the appender has
-// queued it, so that a Complete which is sent afterwards, through any gateway, finds it ahead in the log.
-func (l *Log) CommitSoon(ctx context.Context, op catalog.ConfirmPart) {
-	ctx, cancel := context.WithTimeout(ctx, longestHandOver)
-	defer cancel()
-	seen := l.cfg.Catalog.Furthest()
-	commands, err := l.commandsOf(ctx, nil, []catalog.Command{{Op: op}})
-	if err == nil {
-		_, err = l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Hold: true, Commands: commands}, Footing{})
-	}
-	if err != nil {
-		l.CommitInBackground(op)
 	}
 }
 

@@ -33,8 +33,8 @@ type Offer struct {
 	// Direct asks the appender to vouch for the commands, if it can (confirm.go). The sender knows of no gap up to entry Searched.
 	Direct   bool
 	Searched uint64
-	// Hold asks it to answer as soon as it has queued them. See CommitSoon.
-	Hold     bool
+	// Resolve, if set, names an intent whose bytes are in the bucket. There are then no commands.
+	Resolve  catalog.CommandID
 	Commands []catalog.Command
 }
 
@@ -74,7 +74,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.O
 		if err == nil && outcome.Busy {
 			return catalog.Outcome{}, object.ErrBusy
 		}
-		if err == nil && offer.Hold {
+		if err == nil && offer.Resolve != (catalog.CommandID{}) {
 			l.cfg.OnRelease(outcome.Released)
 			return outcome, nil
 		}

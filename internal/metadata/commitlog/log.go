@@ -24,7 +24,6 @@ package commitlog
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -87,9 +86,10 @@ type Log struct {
 	trail       trail
 	looks       *looks
 
-	atRisk   atomic.Bool
-	repairs  atomic.Int64
-	rotation rotation
+	unwitnessed atomic.Bool // the leader did not find the bytes of the last staged write
+	atRisk      atomic.Bool
+	repairs     atomic.Int64
+	rotation    rotation
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op
@@ -151,33 +151,45 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 	return l.CommitFenced(ctx, nil, Footing{}, commands)
 }
 
-// CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives them their ids.
+// CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives ids to those that have none.
 func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Result, error) {
+	commands, outcome, err := l.send(ctx, fence, bytes, drafts)
+	if err == nil && fence != nil && !outcome.Direct {
+		err = l.confirmFor(ctx, commands, outcome)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcome.Results, nil
+}
+
+// send returns the commands as they were sent, and the appender's answer.
+func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Command, catalog.Outcome, error) {
 	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
 	seen := l.cfg.Catalog.Furthest() // first, since it may move on in a catalog that has gone back
 	commands, err := l.commandsOf(ctx, fence, drafts)
 	if err != nil {
-		return nil, err
+		return nil, catalog.Outcome{}, err
 	}
 	searched, whole := l.trail.end()
 	direct := fence != nil && l.cfg.Direct && whole
 	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands}, bytes)
-	if err != nil || fence == nil {
-		return outcome.Results, err
-	}
 	if outcome.Direct {
 		l.trail.adopt(outcome.Searched)
-		return outcome.Results, nil
 	}
-	err = l.confirm(ctx, commands, outcome)
-	if errors.Is(err, backing.ErrThrottled) {
-		return nil, fmt.Errorf("%w: the commit was not confirmed: %w", object.ErrBusy, err)
+	return commands, outcome, err
+}
+
+// confirmFor is confirm, with the errors that a client is told.
+func (l *Log) confirmFor(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome) error {
+	switch err := l.confirm(ctx, commands, outcome); {
+	case errors.Is(err, backing.ErrThrottled):
+		return fmt.Errorf("%w: the commit was not confirmed: %w", object.ErrBusy, err)
+	case err != nil:
+		return unconfirmed(err)
 	}
-	if err != nil {
-		return nil, unconfirmed(err)
-	}
-	return outcome.Results, nil
+	return nil
 }
 
 // withCommitLimit asks for the bucket's speed only once commitLimit is over, since the bucket may just have become slow.
@@ -209,8 +221,9 @@ func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []cat
 	seen = max(seen, l.cfg.Catalog.Furthest().Number) // which the answers to commits move on too
 	commands := make([]catalog.Command, len(drafts))
 	for i, draft := range drafts {
-		draft.ID.Seen = seen
-		rand.Read(draft.ID.Nonce[:])
+		if draft.ID == (catalog.CommandID{}) {
+			draft.ID = catalog.NewCommandID(seen)
+		}
 		draft.Fence = fence
 		commands[i], err = draft.AsSent()
 		if err != nil {

@@ -76,17 +76,25 @@ func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bu
 }
 
 func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot) error {
+	unsettled, err := live.Unsettled(ctx)
+	if err != nil {
+		return err
+	}
+	aheadOfLog := unsettled.Changed()
 	next, stop := iter.Pull(func(yield func(catalog.Pair) bool) {
 		// A KV in memory cannot fail, so the only error is our own.
 		_ = trial.Records(ctx, func(record catalog.Pair) error {
-			if !yield(record) {
+			if !aheadOfLog(record.Key) && !yield(record) {
 				return errDiffers
 			}
 			return nil
 		})
 	})
 	defer stop()
-	err := live.Records(ctx, func(want catalog.Pair) error {
+	err = live.Records(ctx, func(want catalog.Pair) error {
+		if aheadOfLog(want.Key) {
+			return nil
+		}
 		got, _ := next()
 		if got.Key != want.Key || string(got.Value) != string(want.Value) {
 			return fmt.Errorf("%w, at or before the record %q", errDiffers, want.Key)

@@ -142,13 +142,13 @@ func (l *Log) stillHolds(ctx context.Context, v versionAt) (bool, error) {
 	return found.Version != nil && found.Version.Content == v.content, err
 }
 
-// partIsGone is false for a part that has been replaced. One that is unconfirmed promises no bytes.
+// partIsGone is false for a part that has been replaced.
 func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
 	parts, err := before.Parts(ctx, u, 0, object.MaxParts)
 	if err != nil {
 		return false, err
 	}
-	gone, err := backing.Lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(slices.DeleteFunc(parts, func(p object.Part) bool { return p.Unconfirmed })...), headsPerLook)
+	gone, err := backing.Lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(parts...), headsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}

@@ -324,7 +324,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 	members := &replaceable{r.KV}
 	gateway := catalog.New(members)
 	rebuild := sync.OnceValue(func() *commitlog.Host {
-		time.Sleep(time.Millisecond) // an announced part stores its segments meanwhile
+		time.Sleep(time.Millisecond) // a staged write stores its segments meanwhile
 		if restored {
 			putBack()
 		}
@@ -341,7 +341,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 }
 
 func TestAPartThatSpansARebuildIsAcknowledgedOnlyWithItsBytes(t *testing.T) {
-	for name, source := range map[string]uint64{"announced": 0, "committed after its bytes": 1} {
+	for name, source := range map[string]uint64{"uploaded": 0, "copied from its own key": 1} {
 		for restored, want := range map[bool]error{false: nil, true: object.ErrUnavailable} {
 			synctest.Test(t, func(t *testing.T) {
 				r := storetest.New(t)

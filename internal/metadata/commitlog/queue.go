@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
-	"mayfly/internal/stripe"
 )
 
 // maxQueued, maxQueuedBytes, maxBatch and maxBatchBytes are round numbers that were not measured.
@@ -17,24 +15,15 @@ const (
 	maxQueuedBytes = 64 << 20
 	maxBatch       = 1000
 	maxBatchBytes  = 256 << 10 // passed by one command at most
-
-	// holdFor is how long the confirmation of a part waits for its upload's Complete. A Complete does not look for the
-	// bytes of a part that is unconfirmed, so this is also how long the bucket's answer to that part is believed. It is
-	// enough for a small upload. See journal/direct-writes.md.
-	holdFor = 400 * time.Millisecond
-	// maxLinger is how long it then waits for a command to share an entry with. See journal/what-a-write-waits-for.md.
-	maxLinger = 100 * time.Millisecond
 )
 
 // request is a command and the caller who waits for it.
 type request struct {
 	catalog.Command
-	size int
-	// heldUntil, if set, is when it may join an entry. It is worth one of its own maxLinger later.
-	heldUntil time.Time
-	caller    context.Context
-	result    chan catalog.Result
-	entry     *uint64 // may be set before the result is sent
+	size   int
+	caller context.Context
+	result chan catalog.Result
+	entry  *uint64 // may be set before the result is sent
 }
 
 func newRequest(caller context.Context, c catalog.Command, entry *uint64) request {
@@ -76,42 +65,11 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
-// hold queues confirmations that nobody waits for, and returns at once.
-func (q *queue) hold(commands []catalog.Command) (catalog.Outcome, error) {
-	wanted, giveUp := context.WithCancel(context.Background())
-	time.AfterFunc(longestCommit, giveUp)
-	requests := make([]request, len(commands))
-	for i, c := range commands {
-		requests[i] = newRequest(wanted, c, new(uint64))
-		requests[i].heldUntil = time.Now().Add(holdFor)
-	}
-	added := q.add(requests)
-	if !added {
-		return catalog.Outcome{}, object.ErrBusy
-	}
-	time.AfterFunc(holdFor+maxLinger, func() {
-		if q.anyDue() {
-			signal(q.wake)
-		}
-	})
-	return catalog.Outcome{}, nil
-}
-
-// release lets the confirmations of an upload go ahead of its Complete. The caller holds q.mu.
-func (q *queue) release(upload stripe.ContentID) {
-	for i, r := range q.requests {
-		if confirmation, ok := r.Op.(catalog.ConfirmPart); ok && confirmation.Content == upload {
-			q.requests[i].heldUntil = time.Time{}
-		}
-	}
-}
-
 // anyDue reports whether some request is worth an entry now.
 func (q *queue) anyDue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := time.Now()
-	return slices.ContainsFunc(q.requests, func(r request) bool { return now.Sub(r.heldUntil) >= maxLinger && !q.losers.holdBack(r.Command) })
+	return slices.ContainsFunc(q.requests, func(r request) bool { return !q.losers.holdBack(r.Command) })
 }
 
 func (q *queue) add(requests []request) bool {
@@ -119,11 +77,6 @@ func (q *queue) add(requests []request) bool {
 	defer q.mu.Unlock()
 	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes {
 		return false
-	}
-	for _, r := range requests {
-		if complete, ok := r.Op.(catalog.Complete); ok {
-			q.release(complete.Version.Content)
-		}
 	}
 	q.requests = append(q.requests, requests...)
 	q.size += sizeOf(requests)
@@ -145,12 +98,11 @@ func (q *queue) putBack(requests []request) {
 	q.size = sizeOf(q.requests)
 }
 
-// take removes the oldest requests that are still wanted and need not wait for their time or for a loser, up to the limits.
+// take removes the oldest requests that are still wanted and need not wait for a loser, up to the limits.
 func (q *queue) take(count, size int) []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var taken, held []request
-	now := time.Now()
 	for len(q.requests) > 0 && len(taken) < count && size > 0 {
 		r := q.requests[0]
 		q.requests[0] = request{}
@@ -158,7 +110,7 @@ func (q *queue) take(count, size int) []request {
 		switch {
 		case r.caller.Err() != nil:
 			q.size -= r.size
-		case now.Before(r.heldUntil), q.losers.holdBack(r.Command):
+		case q.losers.holdBack(r.Command):
 			held = append(held, r)
 		default:
 			q.losers.welcome(r.Command)

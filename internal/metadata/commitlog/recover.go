@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 
@@ -34,10 +35,15 @@ var ErrIncomplete = errors.New("the bucket does not hold the store's whole histo
 // After ErrIncomplete the catalog stays unready, until the missing objects are
 // put back or the operator accepts the loss (see Salvage). So it is if the log lacks a noted entry.
 func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
+	return RecoverAloud(ctx, slog.New(slog.DiscardHandler), c, bucket, epoch, notes...)
+}
+
+// RecoverAloud is Recover, and logs each write that it finds under way without its bytes (intents.go).
+func RecoverAloud(ctx context.Context, logger *slog.Logger, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
 	if epoch == 0 {
 		return errors.New("catalog epochs count from 1")
 	}
-	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64, notes: notes}
+	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64, notes: notes, logger: logger}
 	return r.run(ctx)
 }
 
@@ -82,8 +88,9 @@ type recovery struct {
 	bucket  backing.Bucket
 	epoch   uint64
 	notes   []Noted
-	last    uint64 // the entry after which to stop, if the log goes further
-	trial   bool   // the catalog will not serve, and nothing is written to the bucket
+	logger  *slog.Logger // a trial needs none
+	last    uint64       // the entry after which to stop, if the log goes further
+	trial   bool         // the catalog will not serve, and nothing is written to the bucket
 }
 
 // headAt is the head of this recovery's catalog, while it is not ready.
@@ -161,6 +168,16 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return err
 		}
 		head = applied.Head
+		if ended && !r.trial {
+			goesOn, err := r.logVerdicts(ctx, head)
+			if err != nil {
+				return err
+			}
+			if goesOn {
+				batch = 1
+				continue
+			}
+		}
 		if ended || head.Number >= r.last {
 			return r.open(ctx, head)
 		}

@@ -19,22 +19,23 @@ const appendCall rpc.Method[[]byte, []byte] = "AppendCommands"
 type appendFunc func(context.Context, Offer) (catalog.Outcome, error)
 
 type offerHeader struct {
-	Store        uint64
-	Seen         catalog.Sighting
-	Looked       catalog.Opening
-	Direct, Hold bool
-	Searched     uint64
+	Store    uint64
+	Seen     catalog.Sighting
+	Looked   catalog.Opening
+	Direct   bool
+	Resolve  catalog.CommandID
+	Searched uint64
 }
 
 // callAppend encodes an offer for send, and decodes its reply.
 func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
-	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked, offer.Direct, offer.Hold, offer.Searched}) // numbers always encode
+	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked, offer.Direct, offer.Resolve, offer.Searched}) // numbers always encode
 	reply, err := send(append(header, catalog.EncodeCommands(offer.Commands)...))
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
 	outcome, err := catalog.DecodeOutcome(reply)
-	if err == nil && !offer.Hold && !outcome.Busy && !outcome.Rebuilt && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
+	if err == nil && !outcome.Busy && !outcome.Rebuilt && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
 		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
 	}
 	return outcome, err
@@ -53,7 +54,7 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 	}
 	outcome, err := perform(ctx, Offer{
 		Store: header.Store, Seen: header.Seen, Looked: header.Looked,
-		Direct: header.Direct, Searched: header.Searched, Hold: header.Hold, Commands: commands,
+		Direct: header.Direct, Searched: header.Searched, Resolve: header.Resolve, Commands: commands,
 	})
 	return outcome.Encode(), err
 }

@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -31,18 +32,19 @@ func TestWritesWhoseCommitsFailedDoNotStopTheSweep(t *testing.T) {
 	r.expectSegments(1)
 }
 
-// lateFailure stores a segment, and reports a failure once the part's announcement has been applied.
-type lateFailure struct {
-	backing.Bucket
-	announced func() bool
+// loseResolution is a leader whose answer to a resolution is lost, after which its gateway's client leaves.
+type loseResolution struct {
+	commitlog.Members
+	leave func()
 }
 
-func (b lateFailure) Put(ctx context.Context, key string, body ...[]byte) error {
-	err := b.Bucket.Put(ctx, key, body...)
-	for !b.announced() && ctx.Err() == nil {
-		time.Sleep(time.Millisecond)
+func (m loseResolution) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
+	outcome, err := m.Members.Submit(ctx, offer)
+	if outcome.Resolved {
+		m.leave()
+		return catalog.Outcome{}, backingtest.ErrInjected
 	}
-	return errors.Join(err, backingtest.ErrInjected)
+	return outcome, err
 }
 
 func TestAFailedWriteThatWasCommittedKeepsItsBytes(t *testing.T) {
@@ -52,9 +54,11 @@ func TestAFailedWriteThatWasCommittedKeepsItsBytes(t *testing.T) {
 		_, parts, _, err := r.Parts(t.Context(), r.bucket, "open", id, 0, 10)
 		return err == nil && len(parts) == 2
 	}
-	writer := storetest.NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: storetest.Tier{Bucket: lateFailure{r.Backing, listed}}})
+	ctx, leave := context.WithCancel(t.Context())
+	log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing, Members: loseResolution{r.Leader, leave}})
+	writer := storetest.NewGateway(store.Config{Catalog: r.Catalog, CommitLog: log, Tier: storetest.Tier{Bucket: r.Backing}})
 	r.collector.cfg.Abandoned = writer.Abandoned()
-	if _, err := writer.PutPart(t.Context(), r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(writer.Abandoned()) != 1 {
+	if _, err := writer.PutPart(ctx, r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(writer.Abandoned()) != 1 {
 		t.Fatalf("the part gave %v, and %d were abandoned", err, len(writer.Abandoned()))
 	}
 	r.must(r.collector.condemnAbandoned(t.Context()))

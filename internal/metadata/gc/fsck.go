@@ -119,10 +119,6 @@ func (r *Report) add(ctx context.Context, cat *catalog.Catalog, bucket backing.B
 	if err := before.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
 		return err
 	}
-	// The segments of an unconfirmed part may arrive after the listing, or never.
-	if err := before.UnconfirmedBlobs(ctx, func(b stripe.Blob) { books.of(attemptOf(b)).namedBefore = false }); err != nil {
-		return err
-	}
 	err = walkSegments(ctx, bucket, minutes, auditListings, func(a catalog.Attempt, e backing.Entry) error {
 		books.of(a).found(e, cutoff)
 		return nil
@@ -174,6 +170,9 @@ func (a *account) expect(b stripe.Blob) {
 }
 
 func (a *account) found(e backing.Entry, cutoff time.Time) {
+	if isPlug(e) && !a.namedBefore {
+		return
+	}
 	a.stored.add(Amount{1, e.Size})
 	a.recent = a.recent || e.Modified.After(cutoff)
 	if !a.namedBefore {

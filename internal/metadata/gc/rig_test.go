@@ -113,7 +113,18 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) collect() { r.t.Helper(); r.must(r.collector.collect(r.t.Context())) }
+func (r *rig) collect() {
+	r.t.Helper()
+	r.settle()
+	r.must(r.collector.collect(r.t.Context()))
+}
+
+// settle saves waiting for the entry that releases what the last write has replaced.
+func (r *rig) settle() {
+	r.t.Helper()
+	_, err := r.CommitLog.Commit(r.t.Context(), catalog.Collected{})
+	r.must(err)
+}
 
 // sweep waits until what is in the bucket is old enough to be suspected.
 func (r *rig) sweep() {

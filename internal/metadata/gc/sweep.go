@@ -200,7 +200,7 @@ func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot
 	enough := errors.New("enough for one sweep")
 	err = walkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
 		listed++
-		if e.Modified.After(cutoff) || named.mayHave(a) {
+		if e.Modified.After(cutoff) || isPlug(e) || named.mayHave(a) {
 			return nil
 		}
 		found[a] = append(found[a], e.Key)
@@ -222,6 +222,9 @@ func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot
 	}
 	return found, listed, err
 }
+
+// isPlug reports whether a rebuild has taken a segment's key, so that a cancelled write can never be whole. It must stay for good.
+func isPlug(e backing.Entry) bool { return e.Size == 0 }
 
 func (c *Collector) condemn(ctx context.Context, found suspects) error {
 	for attempts := range slices.Chunk(slices.Collect(maps.Keys(found)), object.MaxPage) {

@@ -86,6 +86,7 @@ func TestTheSweepTakesNothingFromACatalogThatHasLostOneObject(t *testing.T) {
 func TestTheSweepTakesNothingFromACatalogThatHasLostOnePart(t *testing.T) {
 	r := newRig(t)
 	r.upload("open")
+	r.settle()
 	r.must(r.KV.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Clears: []catalog.Range{{From: "p", To: "q"}}}))
 
 	time.Sleep(leastOrphanAge)
@@ -115,6 +116,7 @@ func TestNoReleaseIsCollectedFromABucketThatWasPutBack(t *testing.T) {
 	r.put("key", nil)
 	putBack := r.Backing.Snapshot()
 	r.put("key", nil)
+	r.settle()
 	putBack()
 
 	if err := r.collector.collect(t.Context()); err == nil {

@@ -55,7 +55,7 @@ type Client func() error
 func (Client) Allowed() error { return nil }
 
 // Waiting implements store.Client.
-func (c Client) Waiting() error { return c() }
+func (c Client) Waiting(catalog.CommandID) error { return c() }
 
 // Rig is a store and its parts.
 type Rig struct {
@@ -64,6 +64,7 @@ type Rig struct {
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
+	Leader    *commitlog.Host
 }
 
 // InBothWays runs a test in the witnessed way, and in the direct one. See package identity.
@@ -83,17 +84,18 @@ func NewIn(t testing.TB, direct bool) *Rig {
 	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.CommitLog = startLog(t, r.Catalog, r.Backing, direct)
+	r.CommitLog, r.Leader = startLog(t, r.Catalog, r.Backing, direct)
 	r.Gateway = NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
 	return r
 }
 
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
-	return startLog(t, c, bucket, false)
+	log, _ := startLog(t, c, bucket, false)
+	return log
 }
 
-func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) *commitlog.Log {
+func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) (*commitlog.Log, *commitlog.Host) {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	watched := backing.WithWatching(bucket)
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: watched, Direct: direct, Throttled: watched.ThrottledLately, Others: alone})
@@ -104,7 +106,7 @@ func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bo
 	running.Go(func() { host.Lead(ctx, c) })
 	running.Go(func() { log.Run(ctx) })
 	t.Cleanup(running.Wait)
-	return log
+	return log, host
 }
 
 // Body is data as a front end would hand it over.
@@ -153,13 +155,11 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Rea
 		columns = columns[len(body):]
 		puts.Go(func() error { return t.Bucket.Put(ctx, segment.Key, body...) })
 	}
-	if err := puts.Wait(); err != nil {
-		return unavailable(err)
-	}
-	return t.confirm(ctx, blob)
+	return unavailable(puts.Wait())
 }
 
-func (t Tier) confirm(ctx context.Context, blob stripe.Blob) error {
+// Confirm implements store.Tier.
+func (t Tier) Confirm(ctx context.Context, blob stripe.Blob) error {
 	node := identity.Node(t)
 	return unavailable(node.Confirm(ctx, blob, node.Testify))
 }
@@ -169,16 +169,6 @@ func unavailable(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
-}
-
-// Durable implements store.Tier.
-func (t Tier) Durable(ctx context.Context, blob stripe.Blob) (bool, error) {
-	lacking, err := backing.Lacking(ctx, t.Bucket, []stripe.Blob{blob}, backing.ListingWeight)
-	if err != nil || len(lacking) > 0 {
-		return false, unavailable(err)
-	}
-	err = t.confirm(ctx, blob)
-	return err == nil, err
 }
 
 // read returns a blob's segments laid end to end.

@@ -25,7 +25,7 @@ func (w *world) countUpload(o *object) {
 		r.commits++
 		return
 	}
-	// An upload is created and completed, and each part is announced and then confirmed.
+	// An upload is created and completed, and each part is staged and then settled.
 	parts := pieces(o.size, int64(w.PartSize))
 	r.writes += 2 + parts
 	r.commits += 2 + 2*parts

@@ -21,7 +21,7 @@ func aimedEpisodes() []episode {
 		{name: "garbled-bodies", aimed: true, play: func(s *scene) {
 			s.suffer(labapi.Fault{Role: labapi.RoleBacking, Action: labapi.Garbles, Rate: 0.2}, 10*time.Second)
 		}},
-		// The log goes on, so parts are announced whose bytes never arrive. Give --transfers.
+		// The log goes on, so writes are staged whose bytes never arrive. Give --transfers.
 		{name: "denied-segments", aimed: true, play: func(s *scene) {
 			s.suffer(labapi.Fault{Role: labapi.RoleBacking, Action: labapi.DeniesSegments, Rate: 0.3}, 15*time.Second)
 		}},

@@ -76,6 +76,7 @@ type history struct {
 	*world
 	ref   object.BucketRef
 	start time.Time
+	send  sender
 
 	mu         sync.Mutex
 	operations []porcupine.Operation
@@ -89,7 +90,7 @@ func newHistory(w *world) *history {
 	if err != nil {
 		panic(err)
 	}
-	return &history{world: w, ref: b.BucketRef, start: time.Now()}
+	return &history{world: w, ref: b.BucketRef, start: time.Now(), send: sendOnce}
 }
 
 // justAfterNow is the time at which to record a call. The fake clock stands still between a
@@ -101,7 +102,7 @@ func (h *history) do(gateway int, in request) bool {
 	p, called := h.gateway(gateway), h.justAfterNow()
 	ctx, cancel := context.WithTimeout(p.ctx, 15*time.Second)
 	defer cancel()
-	value, err := h.perform(ctx, p, in)
+	value, err := h.send(ctx, h, gateway, in)
 	op := porcupine.Operation{Input: in, Call: int64(called), Output: reply{value: value}, Return: int64(time.Since(h.start))}
 	_, refusal := errors.AsType[object.Refusal](err)
 
@@ -136,17 +137,25 @@ func body(value byte) []byte {
 	return bytes.Repeat([]byte{value}, object.MaxInline+1)
 }
 
-func (h *history) perform(ctx context.Context, p *process, in request) (value byte, err error) {
+// sender takes a request to a gateway.
+type sender func(ctx context.Context, h *history, gateway int, in request) (value byte, _ error)
+
+func sendOnce(ctx context.Context, h *history, gateway int, in request) (byte, error) {
+	p := h.gateway(gateway)
+	return h.perform(ctx, p, p.store.Write, in)
+}
+
+func (h *history) perform(ctx context.Context, p *process, w *store.Write, in request) (value byte, err error) {
 	key, always := fmt.Sprint(in.key), object.Condition{}
 	switch in.verb {
 	case put:
-		_, err = p.store.Put(ctx, h.ref, key, object.Attributes{}, always, storetest.Body(body(in.value)))
+		_, err = w.Put(ctx, h.ref, key, object.Attributes{}, always, storetest.Body(body(in.value)))
 	case create:
-		_, err = p.store.Put(ctx, h.ref, key, object.Attributes{}, object.Condition{NoneMatch: []string{object.Any}}, storetest.Body(body(in.value)))
+		_, err = w.Put(ctx, h.ref, key, object.Attributes{}, object.Condition{NoneMatch: []string{object.Any}}, storetest.Body(body(in.value)))
 	case remove:
-		err = p.store.Delete(ctx, h.ref, key, always)
+		err = w.Delete(ctx, h.ref, key, always)
 	case copyOver:
-		_, err = p.store.Copy(ctx, h.ref, key, always, object.Copy{From: h.ref, FromKey: fmt.Sprint(1 - in.key)})
+		_, err = w.Copy(ctx, h.ref, key, always, object.Copy{From: h.ref, FromKey: fmt.Sprint(1 - in.key)})
 	case get:
 		return h.read(ctx, p, key)
 	}

@@ -12,56 +12,28 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
-// A listing finds a part unconfirmed, and is then held up for seconds on its way to the bucket.
-// By then the part has been replaced and collected. It has existed all along.
-func TestAPartIsReplacedUnderAListing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := newUploadHistory(newWorld(1, eager), 1)
-		defer h.close()
-		h.request(1, partRequest{sendPart, 0, 1, 1})
-		var stalled atomic.Bool
-		h.inject(func(p *process, call string, _ *rand.Rand) fault {
-			if call != "bucket head " || p.name != "gateway-2" {
-				return none
-			}
-			stalled.Store(true)
-			return stall
-		})
-		var listing sync.WaitGroup
-		listing.Go(func() { h.request(2, partRequest{verb: listPart}) })
-		h.request(1, partRequest{sendPart, 0, 1, 2})
-		h.collect(h.ctx)
-		listing.Wait()
-		if !stalled.Load() {
-			t.Fatal("the listing did not look in the bucket")
-		}
-		if err := h.finishUploads(); err != nil {
-			t.Fatalf("violation in the listing: %v\n%v", err, h)
-		}
-	})
-}
-
-// A part is announced, and its segment never arrives. The client lists it, completes the upload
+// A part is staged, and its gateway dies before it sends the segment. The client lists it, completes the upload
 // with it all the same, and then sends it again. Random runs seldom come to the second step.
-func TestAnAnnouncedPartNeverArrives(t *testing.T) {
+func TestAStagedPartNeverArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newUploadHistory(newWorld(1, eager), 1)
 		defer h.close()
-		h.inject(func(_ *process, call string, _ *rand.Rand) fault {
-			if call == "bucket put " {
-				return loseRequest
+		h.inject(func(p *process, call string, _ *rand.Rand) fault {
+			if call == "bucket put " && p.log != nil {
+				time.Sleep(time.Second)
+				return crashBefore
 			}
 			return none
 		})
 		h.request(1, partRequest{sendPart, 0, 1, 1})
-		time.Sleep(time.Second)
 		h.heal()
-		snapshot, _ := h.snapshot()
-		if records, _ := snapshot.Parts(h.ctx, object.Upload{ID: h.ids[0]}, 0, 1); len(records) == 0 {
-			t.Fatal("the part was not announced")
+		kv, _ := h.catalogNow()
+		if intents, _, _ := kv.Scan(h.ctx, catalog.Query{Range: catalog.Range{From: "i", To: "j"}, Limit: 1}); len(intents) == 0 {
+			t.Fatal("the part was not staged")
 		}
 		h.request(2, partRequest{verb: listPart})
 		h.request(2, partRequest{complete, 0, 1, 1})

@@ -47,36 +47,49 @@ var plantedBugs = []plantedBug{
 	{"read a half-built catalog", "../../catalog/read.go",
 		"err == nil && !head.Ready", "err == nil && head.Epoch == 0"},
 	{"release bytes that a copy shares", "../../catalog/ops_object.go",
-		"s.share(v.Content, +1)", "s.share(v.Content, 0)"},
+		"s.keep(v.Content)", "s.share(v.Content, 0)"},
+}
+
+var plantedIntentBugs = []plantedBug{
+	{"release the old version with the resolution", "../../catalog/intents.go",
+		"	return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}",
+		`s := newState(context.Background(), j.view)
+		s.drop(in.dropped)
+		in.dropped, in.writes = nil, append(in.writes, sorted(s.writes)...)
+		return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}`},
+	{"judge without changing the head", "../../catalog/intents.go", "own.Takeovers++", ""},
+	{"cancel without a plug", "../intents.go", "plug: true}", "plug: false}"},
+	{"serve before the verdicts", "../recover.go", "if ended && !r.trial {", "if false {"},
+	{"let a write give way to an intent", "../../catalog/intents.go",
+		"recent{began: h.Fence.Began}", "recent{began: h.Fence.Began, replaced: h.Fence.Began}"},
+	{"settle only one's own resolutions", "../../catalog/intents.go",
+		"return j, j.inherit(ctx)", "err := j.inherit(ctx); for _, in := range j.intents.all { in.State = Open }; return j, err"},
+	{"leave no receipt of a verdict", "../intents.go",
+		"in.State = catalog.Resolved", "in.State, in.First = catalog.Resolved, catalog.CommandID{}"},
+	{"keep an intent whose source has changed", "../../catalog/intents.go", "range t.readers[key] {", `range t.readers[key+"?"] {`},
+}
+
+var plantedRepeatBugs = []plantedBug{
+	{"repeat a write that has taken effect", "../../../store/repeat.go", "w.earlier = results[0]", "_ = results"},
 }
 
 var plantedUploadBugs = []plantedBug{
-	{"acknowledge a part before it is announced", "../../../store/part.go",
-		"return s.commit(ctx, op)\n\t}\n\tbody.Reader", "s.log.CommitInBackground(op); return nil\n\t}\n\tbody.Reader"},
-	{"announce a part with a bad checksum", "../../../store/part.go",
-		"a.part.Digest, err = body.Finish()", "a.part.Digest, _ = body.Finish()"},
-	{"commit a part again after an announcement of unknown fate", "../../../store/part.go",
-		"a.cancel == nil || refused {", "a.cancel == nil || refused || a.err != nil {"},
-	{"list a part that is not in the bucket", "../../../store/part.go",
-		"if !durable {", "if !durable && false {"},
-	{"rely on the writer's confirmation", "../../../store/multipart.go",
-		"slices.ContainsFunc(parts, unconfirmed) {", "false {"},
-	{"announce a part over an earlier one", "../../catalog/ops_announce.go",
-		"s.get(key) != nil {", "false {"},
-	{"announce a part that was swept", "../../catalog/ops_announce.go",
-		"s.admit(BlobsOf(o.Part), o.Began)", "s.admit(nil, o.Began)"},
-	{"sweep an unconfirmed part", "../../catalog/read.go",
-		"return all(BlobsOf(p))", "if p.Unconfirmed { return nil }; return all(BlobsOf(p))"},
-}
-
-// These show only after a sequence of events that random runs seldom produce.
-var plantedRareUploadBugs = []plantedBug{
-	{"leave out of a listing a part that was replaced", "../../../store/part.go",
-		"if replaced == 0 {", "if replaced >= 0 {"},
-	{"confirm a part that is not in the bucket", "../../../store/part.go",
-		"p.Unconfirmed && !missing[p.Blob] {", "p.Unconfirmed || missing[p.Blob] {"},
-	{"complete an upload with an unconfirmed part", "../../catalog/ops_upload.go",
-		"return p.Unconfirmed })", "return false })"},
+	{"acknowledge an intent without resolving it", "../../../store/commit.go",
+		"return c.staged.Resolve(ctx, witness)", "return true, nil"},
+	{"stage a part with a bad checksum", "../../../store/write.go",
+		"whole.Digest, bad = body.Finish()", "whole.Digest, _ = body.Finish()"},
+	{"commit a part again after a resolution of unknown fate", "../../catalog/intents.go",
+		"s.conclude(in.First, in.result)", ""},
+	{"settle a part that is not in the bucket", "../intents.go",
+		"return len(lacking) == 0, err", "return len(lacking) >= 0, err"},
+	{"keep an intent that another command meets", "../../catalog/judge.go",
+		"s.cancelIntentsMetBy(h.scope)", ""},
+	{"stage a write over another's intent", "../../catalog/intents.go",
+		"s.intents.metBy(h.scope) != nil || s.mayBeLate(h)", "false"},
+	{"resolve a part that was swept", "../../catalog/ops_garbage.go",
+		"sc.changes = append(sc.changes, tombstoneKey(a.Content, a.Attempt))", "_ = a"},
+	{"sweep a part", "../../catalog/read.go",
+		"return all(BlobsOf(p))", "return nil"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -85,7 +98,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func TestPlantedUploadBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedUploadBugs, "^TestUploadSeeds$")
-	expectCaught(t, plantedRareUploadBugs, "^(TestAPartIsReplacedUnderAListing|TestAnAnnouncedPartNeverArrives)$")
+}
+
+func TestPlantedIntentBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedIntentBugs, "^TestIntent")
+	expectCaught(t, plantedRepeatBugs, "^TestRepeatedSeeds$")
 }
 
 // expectCaught builds the simulation with each bug in turn, and expects one of tests to report a violation.

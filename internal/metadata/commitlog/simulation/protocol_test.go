@@ -41,7 +41,9 @@ func (s settings) in(w way) settings {
 }
 
 // randomRun has clients race on two keys, under a mix of faults that the seed picks.
-func randomRun(seed uint64) (*history, error) {
+func randomRun(seed uint64) (*history, error) { return randomRunOf(seed, sendOnce) }
+
+func randomRunOf(seed uint64, send sender) (*history, error) {
 	const clients, requests = 4, 6
 	dice := rand.New(rand.NewPCG(seed, 0))
 	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40), Way: wayOf(seed)}
@@ -49,6 +51,7 @@ func randomRun(seed uint64) (*history, error) {
 	think := between(dice, 10*time.Millisecond, 2*time.Second)
 
 	h := newHistory(newWorld(seed, tuning))
+	h.send = send
 	defer h.close()
 	h.inject(func(p *process, _ string, dice *rand.Rand) fault {
 		f := fault(kinds[dice.IntN(len(kinds))])

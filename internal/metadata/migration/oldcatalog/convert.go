@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -14,8 +15,10 @@ import (
 func (c *Catalog) Position() (catalog.Position, error) {
 	h := c.head
 	at := catalog.Position{Number: h.Number, Hash: catalog.Hash(h.Hash), Stamp: h.Stamp, Horizon: h.Horizon, Objects: h.Objects, Bytes: h.Bytes}
-	for range c.ascending(under(partKeys)) {
-		at.Parts++
+	for p := range c.ascending(under(partKeys)) {
+		if !c.isUnconfirmed(p) {
+			at.Parts++
+		}
 	}
 	return at, c.err
 }
@@ -30,9 +33,40 @@ func (c *Catalog) Blobs() (blobs []stripe.Blob, _ error) {
 
 // Records visits the records in today's form, in key order.
 func (c *Catalog) Records(ctx context.Context, visit func(catalog.Pair) error) error {
-	for p := range c.ascending(keyRange{"a", "{"}) {
+	if err := c.recordsIn(ctx, keyRange{"a", "i"}, visit); err != nil {
+		return err
+	}
+	for _, record := range c.intents() {
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return c.recordsIn(ctx, keyRange{"i", "{"}, visit)
+}
+
+func (s *state) isUnconfirmed(p pair) bool {
+	return p.Key[:1] == partKeys && parse(s, p, codePartRecord).Unconfirmed
+}
+
+// intents returns the records that take the place of the unconfirmed parts. Their keys begin with "i".
+func (c *Catalog) intents() (records []catalog.Pair) {
+	for record := range c.ascending(under(uploadKeys)) {
+		bucket, _, _ := strings.Cut(record.Key[1:], "/")
+		u := parse(&c.state, record, codeUploadRecord)
+		content, _ := object.UploadContent(u.ID)
+		for _, p := range c.parts(content) {
+			if p.Unconfirmed {
+				records = append(records, catalog.PartIntent(catalog.CommandID{Seen: uint64(len(records))}, bucket, *u, p))
+			}
+		}
+	}
+	return records
+}
+
+func (c *Catalog) recordsIn(ctx context.Context, r keyRange, visit func(catalog.Pair) error) error {
+	for p := range c.ascending(r) {
 		// Receipts and fences are there for old commands that come again or late, and no leader can read those now.
-		if kind := p.Key[:1]; kind == receiptKeys || kind == beganKeys {
+		if kind := p.Key[:1]; kind == receiptKeys || kind == beganKeys || c.isUnconfirmed(p) {
 			continue
 		}
 		record := c.convert(p)

@@ -13,8 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 func must(t testing.TB, err error) {
@@ -129,5 +134,34 @@ func TestAVersionOfFormatFourLosesTheTimeAtItsEnd(t *testing.T) {
 	s := open(t)
 	if got, want := s.convert(record), catalog.VersionRecord("b", v); s.err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %q, want %q: %v", got, want, s.err)
+	}
+}
+
+// A gateway died with two parts announced. The bucket has the first, so that may have been acknowledged.
+func TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes(t *testing.T) {
+	ctx, s, bucket, ref := t.Context(), open(t), backingtest.New(), object.BucketRef{Name: "b"}
+	must(t, commitlog.Recover(ctx, catalog.New(memkv.New()), bucket, 1))
+	content := stripe.NewContentID()
+	u := object.Upload{Key: "k", ID: object.NewUploadID(time.Now(), content)}
+	must(t, s.perform(Command{Op: CreateBucket{object.Bucket{BucketRef: ref}}}))
+	must(t, s.perform(Command{Op: CreateUpload{ref, u}}))
+	var parts []object.Part
+	for number := 1; number <= 2; number++ {
+		part := object.Part{Number: number, Size: 9000, Blob: stripe.NewPart(content, number, 9000, storetest.Tier{}.PartShape(number, 9000))}
+		must(t, s.perform(Command{Op: AnnouncePart{Bucket: ref, Key: "k", ID: u.ID, Part: part}}))
+		parts = append(parts, part)
+	}
+	storetest.StoreZeros(bucket, parts[0].Blob)
+	at, err := s.Position()
+	must(t, err)
+	at.Number = 1000
+	must(t, commitlog.WriteCheckpoint(ctx, bucket, at, s.Records))
+
+	rebuilt := catalog.New(memkv.New())
+	must(t, commitlog.Recover(ctx, rebuilt, bucket, 2))
+	_, snapshot, err := rebuilt.Upload(ctx, ref, "k", u.ID)
+	must(t, err)
+	if got, err := snapshot.Parts(ctx, u, 0, 10); err != nil || !reflect.DeepEqual(got, parts[:1]) || snapshot.Head.Parts != 1 {
+		t.Errorf("the upload has the parts %+v, and the head counts %d: %v", got, snapshot.Head.Parts, err)
 	}
 }

@@ -1,0 +1,109 @@
+package agent
+
+// How a write outlives its gateway.
+//
+// The agent keeps a copy of the body while it passes. If the gateway fails, it sends the request again to another,
+// with the id that the first one told it when it asked whether the write was still wanted (protocol.WriteHeader).
+// By that id the log sees to it that the write takes effect once (store/repeat.go). A gateway that has not
+// asked has committed nothing, and never will, since the agent no longer replies to it.
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/route"
+)
+
+const (
+	// mostKept is the longest body that can be sent again: 64 MiB, and the signatures of its chunks.
+	mostKept = 65 << 20
+	// keptAtOnce is how much memory is borrowed at a time, so that a slow client holds little more than it has sent.
+	// It and mostTries are round numbers that were not measured.
+	keptAtOnce = 8 << 20
+	mostTries  = 4
+	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.
+	// If no gateway can write, the client then has its 503 within 10 s.
+	repeatWithin = 9500 * time.Millisecond
+)
+
+// mayRepeat reports whether a write that has failed at a gateway is safe and worth sending to another.
+func (u *upload) mayRepeat(failed string, view route.View) bool {
+	another := slices.ContainsFunc(view, func(g route.Gateway) bool { return g.Address != failed && !view.Abandons(g.Address) })
+	if !another || u.tries == mostTries || u.unrepeatable || u.overdue() || u.r.Context().Err() != nil || u.r.ContentLength > mostKept {
+		return false
+	}
+	if u.sending != nil {
+		<-u.sending // its connection is closed, so it ends with the client's next bytes
+	}
+	return u.clientErr == nil && !u.kept.incomplete
+}
+
+func (u *upload) overdue() bool {
+	arrived := u.arrived.Load()
+	return arrived != nil && time.Since(*arrived) > repeatWithin
+}
+
+func (u *upload) repeatHeader() string {
+	return fmt.Sprint(time.Since(u.began).Milliseconds(), " ", u.id)
+}
+
+// keptBody is the bytes of a body so far, as long as there is room for them all.
+type keptBody struct {
+	table      *blocks.Table
+	borrowed   [][]byte
+	filled     [][]byte // the bytes, in pieces
+	free       [][]byte // the room after them
+	size       int64
+	incomplete bool
+}
+
+// read returns the next bytes of a body whose length is total, or unknown if that is negative.
+// It keeps them if it can, and otherwise puts them into spare.
+func (k *keptBody) read(body io.Reader, total int64, spare []byte) ([]byte, error) {
+	if len(k.free) == 0 && !k.incomplete && k.size != total {
+		k.grow(total)
+	}
+	if len(k.free) == 0 {
+		n, err := body.Read(spare)
+		return spare[:n], err
+	}
+	n, err := body.Read(k.free[0])
+	piece := k.free[0][:n]
+	k.size += int64(n)
+	if last := len(k.filled) - 1; last >= 0 && len(k.filled[last]) < cap(k.filled[last]) {
+		k.filled[last] = k.filled[last][:len(k.filled[last])+n]
+	} else {
+		k.filled = append(k.filled, piece)
+	}
+	k.free[0] = k.free[0][n:]
+	if len(k.free[0]) == 0 {
+		k.free = k.free[1:]
+	}
+	return piece, err
+}
+
+func (k *keptBody) grow(total int64) {
+	switch {
+	case 0 < total && total <= smallBuffer: // a Complete or a small file must not depend on room in the table
+		k.free = [][]byte{make([]byte, total)}
+		return
+	case total < 0 && k.size < mostKept:
+		k.free = k.table.Borrow(min(k.size+1, keptAtOnce))
+	case 0 < total && total <= mostKept:
+		k.free = k.table.Borrow(min(total-k.size, keptAtOnce))
+	}
+	k.borrowed = append(k.borrowed, k.free...)
+	if len(k.free) == 0 {
+		k.release()
+	}
+}
+
+func (k *keptBody) release() {
+	if len(k.borrowed) > 0 {
+		k.table.Return(k.borrowed)
+	}
+	*k = keptBody{incomplete: true}
+}

@@ -1,0 +1,520 @@
+package catalog
+
+// How a write waits for the bucket once.
+//
+// A write needs two things to be durable: its bytes, and its entry in the log. A staged write sends both at
+// the same time. So the entry may exist although the bytes do not, and it holds only an intent: what the write
+// will change, if it is made. PUTs, parts, Completes and copies are all staged alike. The last two store
+// no bytes, but must look for those that earlier requests have stored.
+//
+//	 5 ms  The body has passed its checks. Its gateway sends the segments, and a command with Stage set.
+//	       The leader judges that like any other, but logs the changes as an intent. Readers ignore intents.
+//	75 ms  The intent's entry is durable and published.
+//	85 ms  The segments are durable, so the gateway asks the leader to resolve the intent. The leader
+//	       publishes the new version through raft alone, and the client is answered.
+//	later  The next entry settles the intent: it logs the version, and releases the one before.
+//
+// So an acknowledged write has its intent and its bytes in the bucket, and a rebuild that finds both makes it.
+// These rules keep that right. Package commitlog/intentmodel shows what goes wrong without each.
+//
+//  1. Any command that meets an unresolved intent cancels it, even one that changes nothing. So a write that
+//     was given up undoes no later one, and an intent's changes still fit when it is resolved. A command that
+//     asks to be staged gives way instead. A write that is cancelled or not staged is committed plainly.
+//  2. A resolution passes the entries that are on their way, so it writes only the intent's own records.
+//     Counts, shares and releases wait until it is settled, which comes before any later command is judged.
+//  3. Only the judge that staged an intent resolves it, since another's cancellation may be on its way. A new
+//     judge first changes the head, so that no earlier one can resolve. Then it settles or cancels what it finds.
+//  4. A rebuild cannot know which intents were resolved. It settles each whose bytes are there, cancels the
+//     others, and logs that before it serves (commitlog/intents.go).
+//  5. All commands of one write have the same Command.First, under which its success leaves a receipt. So a
+//     writer that does not know what became of its intent may always commit plainly.
+//
+// See journal/staged-writes.md.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// maxIntents lets one command cancel them all, and still make its own page of writes.
+	maxIntents = mostWrites - object.MaxPage - 100
+	// maxIntentBytes and maxIntentBlobs bound a rebuild's work. A larger write hardly notices one more trip.
+	maxIntentBytes = 128 << 10
+	maxIntentBlobs = 2000
+	// settleWithin is how long a resolution waits to share an entry with other commands.
+	settleWithin = 100 * time.Millisecond
+	// staleAfter is when an intent is cancelled, since its writer has probably died.
+	staleAfter = 10 * time.Second
+)
+
+// Intent is a write that has been judged, and has not taken effect in the log yet.
+type Intent struct {
+	ID, First CommandID // of its command
+	State     IntentState
+	// Bucket and Key are what it writes, for reports.
+	Bucket, Key string
+	// Blobs must be in the bucket, with this Encryption. Fresh says that the write stores them itself.
+	Blobs      []stripe.Blob
+	Encryption object.Encryption
+	Fresh      bool
+
+	// A resolution makes these changes.
+	clears []Range
+	writes []Pair
+
+	// Settling adds these.
+	result                Result
+	objects, bytes, parts int64
+	shares                bool          // Blobs gain a version
+	dropped               []stripe.Blob // these lose one
+	released              []stripe.Blob
+
+	// The rest is not stored, and is set only in the judge that staged it.
+	entry          uint64
+	due            time.Time // when it is worth an entry of its own
+	reads, changes []string
+}
+
+// IntentState says what is known of an intent's bytes.
+type IntentState uint8
+
+// The states, in the order in which they are reached.
+const (
+	Open     IntentState = iota
+	Claimed              // its writer has logged that they are stored; see Claim
+	Resolved             // readers have seen the write
+	// Doubtful is never stored. It is a rebuild's verdict on a write that lacks bytes, and may or may not have been acknowledged.
+	Doubtful
+)
+
+func intentKey(id CommandID) string { return intentKeys + ordered(id.Seen) + string(id.Nonce[:]) }
+
+func (in *Intent) record() Pair { return Pair{intentKey(in.ID), encode(*in, codeIntent)} }
+
+func codeIntent(c *coder, in *Intent) {
+	codeID(c, &in.ID)
+	codeID(c, &in.First)
+	number(c, &in.State)
+	c.text(&in.Bucket)
+	c.text(&in.Key)
+	codeEncryption(c, &in.Encryption)
+	c.flag(&in.Fresh)
+	list(c, &in.clears, codeRange)
+	list(c, &in.writes, codePair)
+	codeResult(c, &in.result)
+	number(c, &in.objects)
+	number(c, &in.bytes)
+	number(c, &in.parts)
+	c.flag(&in.shares)
+	for _, blobs := range []*[]stripe.Blob{&in.Blobs, &in.dropped, &in.released} {
+		some := len(*blobs) > 0
+		c.flag(&some)
+		if some {
+			packed := Release{Blobs: *blobs}
+			codeRelease(c, &packed)
+			set(c, blobs, packed.Blobs)
+		}
+	}
+}
+
+func codeEncryption(c *coder, e *object.Encryption) {
+	c.text(&e.Algorithm)
+	c.text(&e.KeyID)
+}
+
+// intents are those that a judge's last entry leaves, with an index of what they depend on.
+type intents struct {
+	all      []*Intent // the oldest first
+	byID     map[CommandID]*Intent
+	readers  map[string]map[*Intent]bool
+	changers map[string]*Intent
+}
+
+func newIntents() *intents {
+	return &intents{byID: map[CommandID]*Intent{}, readers: map[string]map[*Intent]bool{}, changers: map[string]*Intent{}}
+}
+
+func (t *intents) add(in *Intent) {
+	t.all = append(t.all, in)
+	t.byID[in.ID] = in
+	for _, key := range in.reads {
+		if t.readers[key] == nil {
+			t.readers[key] = map[*Intent]bool{}
+		}
+		t.readers[key][in] = true
+	}
+	for _, key := range in.changes {
+		t.changers[key] = in
+	}
+}
+
+func (t *intents) remove(in *Intent) {
+	at := slices.Index(t.all, in)
+	t.all = slices.Delete(t.all, at, at+1)
+	delete(t.byID, in.ID)
+	for _, key := range in.reads {
+		delete(t.readers[key], in)
+		if len(t.readers[key]) == 0 {
+			delete(t.readers, key)
+		}
+	}
+	for _, key := range in.changes {
+		delete(t.changers, key)
+	}
+}
+
+// metBy returns an intent that changes what an op reads, or that has read what it may change, or nil.
+func (t *intents) metBy(sc scope) *Intent {
+	for _, key := range sc.reads {
+		if in := t.changers[key]; in != nil {
+			return in
+		}
+	}
+	for _, key := range sc.changes {
+		for in := range t.readers[key] {
+			return in
+		}
+	}
+	return nil
+}
+
+// stage opens an intent for a command that would take effect. For any other it does nothing at all.
+func (s *state) stage(h hearing) Result {
+	declined := Result{Stage: Declined}
+	if h.Fence == nil || len(s.intents.all) >= maxIntents || s.intents.metBy(h.scope) != nil || s.mayBeLate(h) {
+		return declined
+	}
+	in := &Intent{
+		ID: h.ID, First: h.First, Bucket: h.bucket, Key: h.key, Blobs: h.brings, Encryption: h.Encryption, Fresh: len(h.brings) > 0,
+		entry: s.head.Number + 1, due: time.Now().Add(staleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
+	}
+	before := s.head
+	s.staging = in
+	err := h.Op.apply(s)
+	s.staging = nil
+	in.result = s.success(h)
+	in.objects = s.head.Objects - before.Objects
+	in.bytes = s.head.Bytes - before.Bytes
+	in.parts = s.head.Parts - before.Parts
+	s.head = before
+
+	record := in.record()
+	tooLarge := len(in.Blobs) > maxIntentBlobs || len(record.Value) > maxIntentBytes
+	if err != nil || len(in.Blobs) == 0 || tooLarge || slices.ContainsFunc(in.writes, isShared) {
+		return declined
+	}
+	// The fence hears of it now, but not as of a write that has replaced its key: nobody may give way to an intent.
+	s.noteOrigin(h)
+	s.raise(h.raised, recent{began: h.Fence.Began})
+	s.put(record.Key, record.Value)
+	s.intents.add(in)
+	staged := in.result
+	staged.Stage = Staged
+	return staged
+}
+
+// isShared reports whether commands on other keys could change a record, which a resolution must therefore not write.
+func isShared(p Pair) bool { return !strings.Contains(versionKeys+uploadKeys+partKeys, p.Key[:1]) }
+
+// cancelIntentsMetBy is rule 1.
+func (s *state) cancelIntentsMetBy(sc scope) {
+	for in := s.intents.metBy(sc); in != nil; in = s.intents.metBy(sc) {
+		s.endIntent(in)
+	}
+}
+
+// endIntent releases nothing, since the writer may go on to commit the same blobs.
+func (s *state) endIntent(in *Intent) {
+	s.put(intentKey(in.ID), nil)
+	s.intents.remove(in)
+}
+
+// settleIntents begins each entry. It also cancels the intents that are stale, or were inherited.
+// If it leaves any, the entry is full, and so no command is judged ahead of them.
+func (s *state) settleIntents() {
+	now := time.Now()
+	ending := slices.DeleteFunc(slices.Clone(s.intents.all), func(in *Intent) bool { return in.State != Resolved && now.Before(in.due) })
+	var shares []string
+	for _, in := range ending {
+		if in.shares {
+			shares = append(shares, shareKey(in.Blobs[0].Content))
+		}
+		if len(in.dropped) > 0 {
+			shares = append(shares, shareKey(in.dropped[0].Content))
+		}
+	}
+	s.prefetch(shares)
+	for _, in := range ending {
+		if s.size.full() {
+			return
+		}
+		s.endIntent(in)
+		switch in.State {
+		case Resolved:
+			s.settle(in)
+		case Doubtful:
+			s.settleInDoubt(in)
+		}
+	}
+}
+
+// settleInDoubt puts the intent's key in doubt, as salvage would, and keeps both its old version and the new one as
+// candidates. A part is simply cancelled: a Complete names each part's ETag, so it cannot take the old one for the new.
+func (s *state) settleInDoubt(in *Intent) {
+	key := versionKey(in.Bucket, in.Key)
+	at := slices.IndexFunc(in.writes, func(p Pair) bool { return p.Key == key })
+	if at < 0 {
+		return
+	}
+	next := parse(s, in.writes[at], codeVersion)
+	candidates := []*object.Version{next}
+	if old := load(s, key, codeVersion); old != nil {
+		candidates = []*object.Version{old, next}
+		in.bytes += old.Size
+		in.dropped = nil
+	}
+	in.objects += int64(len(candidates))
+	for n := 1; len(candidates) > 0 && s.err == nil; n++ {
+		if name := versionKey(in.Bucket, object.CandidatesOf(in.Key)+strconv.Itoa(n)); s.get(name) == nil {
+			candidates[0].ACL = ""
+			candidates[0].First = false
+			s.put(name, encode(*candidates[0], codeVersion))
+			candidates = candidates[1:]
+		}
+	}
+	placeholder := object.Placeholder(in.Key, next.Modified)
+	placeholder.Stamp = next.Stamp
+	in.bytes += placeholder.Size
+	in.writes[at].Value = encode(placeholder, codeVersion)
+	in.First = CommandID{} // so that nobody is told that it has succeeded
+	s.settle(in)
+}
+
+func (s *state) settle(in *Intent) {
+	s.head.Stamp++
+	for _, r := range in.clears {
+		s.clear(r)
+	}
+	for _, p := range in.writes {
+		s.put(p.Key, p.Value)
+	}
+	s.head.Objects += in.objects
+	s.head.Bytes += in.bytes
+	s.head.Parts += in.parts
+	if in.shares {
+		s.keep(in.Blobs[0].Content)
+	}
+	s.release(in.released)
+	s.drop(in.dropped)
+	s.conclude(in.First, in.result)
+}
+
+// conclude records that no further command of a write may take effect, and what any is told.
+func (s *state) conclude(first CommandID, result Result) {
+	if first != (CommandID{}) && !s.expired(first) { // an expired write is refused anyway, and no sweep would clear its receipt
+		s.put(first.receiptKey(), encode(result, codeResult))
+	}
+}
+
+// conclusion returns what conclude has recorded, or nil. A refusal is none, since its writer may mend the cause and try again.
+func (s *state) conclusion(first CommandID) *Result {
+	if first == (CommandID{}) {
+		return nil
+	}
+	if r := load(s, first.receiptKey(), codeResult); r != nil && r.Stage == 0 && (r.Refusal == 0 || r.Refusal == object.ErrSuperseded) {
+		return r
+	}
+	return nil
+}
+
+// inherit reads the intents that a new judge finds. Its first entry ends them.
+func (j *Judge) inherit(ctx context.Context) error {
+	if _, err := j.view.get(ctx, nil); err != nil {
+		return err
+	}
+	s := newState(ctx, j.view)
+	for _, p := range s.all(intentKeys) {
+		j.intents.add(parse(s, p, codeIntent))
+	}
+	return s.err
+}
+
+// TakeOver returns the Judge of a new leader, whose first entry ends the catalog's intents. It may change the head: see Judge.Head.
+func (c *Catalog) TakeOver(ctx context.Context, from Head) (*Judge, error) {
+	j := c.NewJudge(from)
+	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
+		return j, err
+	}
+	// An earlier judge may resolve one of them at any moment, until the head changes.
+	own := from
+	own.Takeovers++
+	if err := c.Move(ctx, from, own); err != nil {
+		return nil, err
+	}
+	j = c.NewJudge(own)
+	return j, j.inherit(ctx)
+}
+
+// Due returns when the judge needs an entry even if no command comes, if it does at all.
+func (j *Judge) Due() (due time.Time, ever bool) {
+	if len(j.intents.all) == 0 {
+		return time.Time{}, false
+	}
+	return slices.MinFunc(j.intents.all, func(a, b *Intent) int { return a.due.Compare(b.due) }).due, true
+}
+
+// Resolution is the changes that make a staged write visible.
+type Resolution struct{ changes Entry }
+
+// Resolve is told that an intent's bytes are in the bucket, and the last entry that has been applied. It returns false
+// if the intent cannot be resolved. Otherwise the caller must publish the resolution before any entry that
+// the judge makes afterwards, or else drop the judge.
+func (j *Judge) Resolve(id CommandID, applied uint64) (Resolution, bool) {
+	in := j.intents.byID[id]
+	if in == nil || in.entry == 0 || in.entry > applied || in.State == Resolved {
+		return Resolution{}, false
+	}
+	in.State = Resolved
+	in.due = time.Now().Add(settleWithin)
+	return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}, true
+}
+
+// PublishResolutions shows them to readers if the catalog has that head, and otherwise returns ErrConflict. The head stays.
+func (c *Catalog) PublishResolutions(ctx context.Context, at Head, resolutions []Resolution) error {
+	var changes []Entry
+	for _, r := range resolutions {
+		changes = append(changes, r.changes)
+	}
+	for len(changes) > 0 {
+		count := fitBatch(changes)
+		batch := Batch{If: at.guard(), Writes: []Pair{{headKey, at.record()}}} // members follow the head's revisions
+		for _, e := range changes[:count] {
+			batch.add(e)
+		}
+		if err := c.kv.Write(ctx, batch); err != nil {
+			return err
+		}
+		changes = changes[count:]
+	}
+	return nil
+}
+
+// EndIntents makes the next entry for a catalog that has no leader, or returns no bytes if that has no intents.
+// The entry settles those that decide marks as Resolved or Doubtful, and cancels the others. It may not have room for all.
+func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent) error) (Entry, []byte, error) {
+	j := c.NewJudge(at)
+	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
+		return Entry{}, nil, err
+	}
+	if err := decide(j.intents.all); err != nil {
+		return Entry{}, nil, err
+	}
+	return j.Decide(ctx, nil)
+}
+
+// Unsettled is the intents that a snapshot shows resolved. Their records are ahead of its log, its counts and its releases.
+type Unsettled []Intent
+
+// Unsettled reads them.
+func (s *Snapshot) Unsettled(ctx context.Context) (resolved Unsettled, _ error) {
+	err := visitAll(ctx, s, intentKeys, codeIntent, func(in Intent) error {
+		if in.State == Resolved {
+			resolved = append(resolved, in)
+		}
+		return nil
+	})
+	return resolved, err
+}
+
+// Changed returns a function that reports whether a record may differ from what the log alone makes of it.
+func (u Unsettled) Changed() func(key string) bool {
+	written := map[string]bool{}
+	var cleared []Range
+	for _, in := range u {
+		written[intentKey(in.ID)] = true
+		for _, p := range in.writes {
+			written[p.Key] = true
+		}
+		cleared = append(cleared, in.clears...)
+	}
+	return func(key string) bool { return written[key] || within(cleared, key) }
+}
+
+// records counts the versions and parts that the head does not count yet.
+func (u Unsettled) records() (more int64) {
+	for _, in := range u {
+		more += in.objects + in.parts
+	}
+	return more
+}
+
+// blobs returns those that may have left their records, and have not been released yet.
+func (u Unsettled) blobs() (blobs []stripe.Blob) {
+	for _, in := range u {
+		blobs = append(append(blobs, in.dropped...), in.released...)
+	}
+	return blobs
+}
+
+// PartIntent returns the record of an open intent for a part that its upload lacks. A migration
+// makes one of each part whose bytes may not have arrived, and leaves the verdict to the rebuild.
+func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pair {
+	in := Intent{
+		ID: id, Bucket: bucket, Key: u.Key, Blobs: BlobsOf(p), Encryption: u.Encryption(), Fresh: true,
+		writes: []Pair{PartRecord(p.Blob.Content, p)}, parts: 1,
+	}
+	return in.record()
+}
+
+// Claim logs that the writer of an intent has seen all its bytes stored. If a rebuild misses some, it then puts
+// the key in doubt, so that an acknowledged write never gives way to the version before.
+type Claim struct{ Intent CommandID }
+
+func (o Claim) code(c *coder) Op { codeID(c, &o.Intent); return o }
+func (o Claim) scope() scope     { return scope{} }
+
+func (o Claim) apply(s *state) error {
+	if in := s.intents.byID[o.Intent]; in != nil {
+		in.State = Claimed
+		return s.store(in.record())
+	}
+	return nil
+}
+
+// Withdraw cancels the intent of a write that has failed, unless it has been resolved. It only saves the wait for staleAfter.
+type Withdraw struct{ Intent CommandID }
+
+func (o Withdraw) code(c *coder) Op { codeID(c, &o.Intent); return o }
+func (o Withdraw) scope() scope     { return scope{} }
+
+func (o Withdraw) apply(s *state) error {
+	if in := s.intents.byID[o.Intent]; in != nil {
+		s.endIntent(in)
+	}
+	return nil
+}
+
+// Recall is the last command of the write that its Command.First names, and comes from another gateway than the rest. If the
+// write has taken effect, it gets that result. If not, the write never will, and it gets object.ErrSuperseded.
+type Recall struct{}
+
+func (o Recall) code(*coder) Op { return o }
+func (o Recall) scope() scope   { return scope{} }
+
+func (o Recall) apply(s *state) error {
+	for _, in := range slices.Clone(s.intents.all) {
+		if in.First == s.first {
+			s.endIntent(in)
+		}
+	}
+	s.conclude(s.first, Result{Refusal: object.ErrSuperseded})
+	return object.ErrSuperseded
+}

@@ -1,0 +1,258 @@
+package commitlog
+
+// This file carries out staged writes, whose protocol is told in catalog/intents.go: a gateway's
+// calls, the appender's resolutions, and what a rebuild makes of the intents that it finds.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/stripe"
+)
+
+// Staged is an intent that has been logged and published.
+type Staged struct {
+	// Result is the write's, if the intent is resolved.
+	Result catalog.Result
+
+	log     *Log
+	command catalog.Command
+	outcome catalog.Outcome
+}
+
+// Stage logs a client's command as an intent. It returns nil and no error if the leader declines to.
+// After an error there may be an intent all the same. In either case the command may still be committed plainly.
+func (l *Log) Stage(ctx context.Context, fence catalog.Fence, bytes Footing, draft catalog.Command) (*Staged, error) {
+	draft.Stage = true
+	bytes.lookAgain = func(context.Context) error { return errBytesOnTheirWay }
+	commands, outcome, err := l.send(ctx, &fence, bytes, []catalog.Command{draft})
+	if errors.Is(err, errBytesOnTheirWay) {
+		return nil, nil
+	}
+	if err != nil || outcome.Results[0].Stage != catalog.Staged {
+		return nil, err
+	}
+	result := outcome.Results[0]
+	result.Stage = 0
+	return &Staged{Result: result, log: l, command: commands[0], outcome: outcome}, nil
+}
+
+var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes cannot be looked for yet")
+
+// Resolve makes the write take effect, and must be called only once all its bytes are in the bucket. If it returns
+// false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
+//
+// In the witnessed way it first gathers the evidence of confirm.go, and calls witness, which must have the leader find
+// any bytes that the write has stored. It logs a claim meanwhile, since only S3 itself is trusted not to lose a segment.
+func (s *Staged) Resolve(ctx context.Context, witness func() error) (resolved bool, _ error) {
+	l := s.log
+	if !s.outcome.Direct {
+		if err := s.gatherEvidence(ctx, witness); err != nil {
+			return false, err
+		}
+	}
+	ctx, cancel := l.withCommitLimit(ctx)
+	defer cancel()
+	outcome, err := l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Resolve: s.command.ID}, Footing{})
+	return outcome.Resolved, err
+}
+
+func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error {
+	l := s.log
+	var evidence errgroup.Group
+	evidence.Go(func() error { return l.confirmFor(ctx, []catalog.Command{s.command}, s.outcome) })
+	claim := func() error {
+		_, err := l.Commit(ctx, catalog.Claim{Intent: s.command.ID})
+		return err
+	}
+	// A false claim can put its key in doubt. So a gateway whose bytes may be going to a copy of the bucket claims them only once they are found.
+	doubtful := l.unwitnessed.Load()
+	if !doubtful {
+		evidence.Go(claim)
+	}
+	err := witness()
+	if ctx.Err() == nil && catalog.BringsBytes(s.command.Op) {
+		l.unwitnessed.Store(err != nil)
+	}
+	if doubtful && err == nil {
+		err = claim()
+	}
+	return cmp.Or(err, evidence.Wait())
+}
+
+// resolvers are the gateways that wait for the appender to resolve an intent.
+type resolvers struct {
+	mu      sync.Mutex
+	waiting []*resolver
+}
+
+type resolver struct {
+	intent     catalog.CommandID
+	resolution catalog.Resolution // once the judge has made it
+	resolved   chan bool
+}
+
+func (a *appender) resolve(ctx context.Context, intent catalog.CommandID) (catalog.Outcome, error) {
+	r := &resolver{intent: intent, resolved: make(chan bool, 1)}
+	all := &a.resolvers
+	all.mu.Lock()
+	all.waiting = append(all.waiting, r)
+	all.mu.Unlock()
+	signal(a.wake)
+	select {
+	case resolved := <-r.resolved:
+		return catalog.Outcome{Resolved: resolved}, nil
+	case <-ctx.Done():
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.waiting = slices.DeleteFunc(all.waiting, func(other *resolver) bool { return other == r })
+		return catalog.Outcome{}, ctx.Err()
+	}
+}
+
+// take returns those whose intents the judge resolves, and answers the others.
+func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resolver) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range all.waiting {
+		var ok bool
+		if r.resolution, ok = judge.Resolve(r.intent, applied); ok {
+			taken = append(taken, r)
+		} else {
+			r.resolved <- false
+		}
+	}
+	all.waiting = nil
+	return taken
+}
+
+// intentsDueIn returns how long the judge's intents can wait for an entry. Nobody else may be using the judge.
+func (a *appender) intentsDueIn() time.Duration {
+	if a.judge != nil {
+		if due, ever := a.judge.Due(); ever {
+			return time.Until(due)
+		}
+	}
+	return time.Hour
+}
+
+func (a *appender) publishResolutions(ctx context.Context, at catalog.Head, taken []*resolver) error {
+	resolutions := make([]catalog.Resolution, len(taken))
+	for i, r := range taken {
+		resolutions[i] = r.resolution
+	}
+	err := a.catalog.PublishResolutions(ctx, at, resolutions)
+	answer(taken, err == nil)
+	return err
+}
+
+func answer(taken []*resolver, resolved bool) {
+	for _, r := range taken {
+		r.resolved <- resolved
+	}
+}
+
+// SettleIntents gives a catalog that has replayed the log, and that nobody else uses, the writes that a rebuild would
+// add to it. It only reads the bucket, and returns the new head. That lies beyond the log, so no entry may follow.
+func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucket backing.Bucket, logger *slog.Logger) (catalog.Head, error) {
+	for {
+		entry, data, err := verdicts{bucket: bucket, logger: logger}.entry(ctx, c, head)
+		if err != nil || data == nil {
+			return head, err
+		}
+		applied, err := c.Apply(ctx, head, []catalog.Entry{entry})
+		if err != nil {
+			return head, err
+		}
+		head = applied.Head
+	}
+}
+
+// logVerdicts reports whether the catalog, which has come to the log's end, has intents. If so, the log now goes on.
+//
+// The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
+// has taken the key of that number's copy (takeover.go), and mends it when it reads the entry back.
+func (r recovery) logVerdicts(ctx context.Context, head catalog.Head) (goesOn bool, _ error) {
+	entry, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
+	if err != nil || data == nil {
+		return false, err
+	}
+	return true, create(ctx, r.bucket, numbered(logPrefix, entry.Number), data, maxHedgeDelay)
+}
+
+// verdicts decides, from the bucket alone, which intents take effect.
+type verdicts struct {
+	bucket backing.Bucket
+	logger *slog.Logger
+	// plug makes a cancellation final. The catalog that is being replaced may still run, and needs no trip to the bucket to
+	// resolve an intent. So a segment that has not arrived must never arrive, and an empty object takes its key.
+	plug bool
+}
+
+func (v verdicts) entry(ctx context.Context, c *catalog.Catalog, head catalog.Head) (catalog.Entry, []byte, error) {
+	return c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+		looks, ctx := errgroup.WithContext(ctx)
+		looks.SetLimit(parallelLooks)
+		for _, in := range intents {
+			looks.Go(func() error { return v.decide(ctx, in) })
+		}
+		return looks.Wait()
+	})
+}
+
+func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
+	whole, err := v.isWhole(ctx, in)
+	if err == nil && !whole && in.State == catalog.Open && in.Fresh && v.plug {
+		if err = plug(ctx, v.bucket, in.Blobs[0]); err == nil {
+			whole, err = v.isWhole(ctx, in) // every missing segment may have beaten its plug
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case whole:
+	case in.State == catalog.Open:
+		v.logger.Warn("a write that was under way is cancelled, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
+		return nil
+	case in.State == catalog.Claimed: // either the bucket has lost them, or they went to a copy of it
+		v.logger.Error("the bucket lacks bytes of a write that may have been acknowledged, so its key is put in doubt, or its part dropped", "bucket", in.Bucket, "key", in.Key)
+		in.State = catalog.Doubtful
+		return nil
+	default:
+		v.logger.Error("an acknowledged write is kept, but cannot be read, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
+	}
+	in.State = catalog.Resolved
+	return nil
+}
+
+func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
+	lacking, err := backing.Lacking(backing.RequireEncryption(ctx, in.Encryption), v.bucket, in.Blobs, headsPerLook)
+	return len(lacking) == 0, err
+}
+
+// plug creates an empty object in the place of each segment that is missing.
+func plug(ctx context.Context, bucket backing.Bucket, blob stripe.Blob) error {
+	plugs, ctx := errgroup.WithContext(ctx)
+	plugs.SetLimit(headsPerLook)
+	for _, key := range blob.SegmentKeys() {
+		plugs.Go(func() error {
+			_, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (any, error) {
+				if err := bucket.Create(ctx, key); !errors.Is(err, backing.ErrExists) {
+					return nil, err
+				}
+				return nil, nil
+			})
+			return err
+		})
+	}
+	return plugs.Wait()
+}

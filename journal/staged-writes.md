@@ -1,0 +1,55 @@
+# Commit beside the bytes
+
+## The problem
+
+After [the direct way](direct-writes.md), a PUT still stored its segments and only then its entry: two trips to the bucket, and four if witnessed. A PUT of 12 kB took 2.8 times the bucket's time.
+Parts had a mechanism of their own, [announcing](parts-beside-their-commit.md), which made listings look in the bucket and covered only a first attempt. A Complete skipped its look for parts of the last half second.
+
+## The protocol
+
+[`catalog/intents.go`](../internal/metadata/catalog/intents.go) tells it. These were the other ways.
+
+| option | why not |
+| --- | --- |
+| Readers decide an intent, as in CockroachDB's parallel commits | The reader of a hand-off comes at once, finds the intent, and pays the trip that the writer saved. |
+| The bucket alone decides: a write is made if all its segments beat their plugs | No rule about leaders is needed. But whoever meets an intent must plug it, which is two trips, and a Complete has nothing to plug. |
+| A resolution is only a mark, and readers lay marked intents over the records | The catalog would stay a function of the log. But every kind of read and listing would need the overlay. |
+| An intent holds the command, and settling runs it again | An op's meaning would be stored format again. |
+
+Four things came out simpler than in the first design.
+
+- **Only the judge that staged an intent resolves it.** So no rule is needed about when a new leader may. An election costs the writes under way one more trip.
+- **A writer need not wait to hear that its intent is cancelled.** All its commands share an id, so it may always commit plainly. [Repeated writes](repeated-writes.md) rest on the same id.
+- **A stage that meets an intent gives way, and cancels nothing.** Of several writers of one key, the first stays quick. Copies of one source do not meet at all.
+- **A staged write never counts as having replaced its key** for Thomas's rule. A loser is asked again instead, which costs a commit in a rare race.
+
+## The witnessed way
+
+Only S3 is trusted not to lose a segment. Elsewhere a rebuild must tell "acknowledged, and its segment lost" from "never arrived", and the log must hold that before the answer.
+
+| option | trips | what is wrong |
+| --- | --- | --- |
+| log the resolution | 3 | the time |
+| put every open intent without bytes in doubt | 2 | each power cut under load would leave keys that cannot be read |
+| the gateway writes a marker object | 2 | a PUT for each write, and something more to collect |
+| **the gateway logs a claim, beside the leader's look** | 2 | a gateway that is led to a copy claims bytes that are not there |
+
+At first a rebuild settled every claimed intent. I knew that a false claim and a lost catalog, within the same 0.2 s, would then release the old version, and meant to call that a limit. The black-box trial `misled` lost four
+acknowledged objects so. Now the rebuild puts such a key in doubt, and keeps both versions. After one failed look, a gateway also claims only what the leader has found.
+
+## The model
+
+`commitlog/intentmodel` has PUTs, parts, Complete, copies, Abort, deletes, the sweep, claims and repeats. It was written before the product, and each of its 15 planted bugs gives a shortest wrong history.
+`go test ./internal/metadata/commitlog/intentmodel -more-faults 1` passes in 48 million states: every pair with one fault, and four pairs with two. It takes 8 GB and some minutes.
+
+It found one flaw of mine. I had a rebuild publish its verdicts without logging them, since a second rebuild would reach the same ones. With two faults that is false: the bucket loses the segment in between, and a write that readers saw is gone.
+Logging them is also less code, since one entry both decides and shuts out the old leader's.
+
+Not modelled: several segments, three clients, buckets, dates and encryption. The simulation runs the real code, with a script for each rule.
+
+## What else had to know
+
+- A catalog is now ahead of its log for up to 100 ms. The proof of a rebuild, the count of lost records and the list of named blobs allow for resolved intents.
+- Salvage takes every intent's version for a candidate, and drops the intents. One whose settling was lost would otherwise be made again, over later writes.
+- A migration turns announced parts into intents. So it stays a function of the old log, and the rebuild does the looking.
+- An intent is not made for over 2,000 blobs or 128 KiB, or while 900 are open. Such a write takes one more trip.
