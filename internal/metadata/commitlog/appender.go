@@ -67,7 +67,7 @@ func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *s
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		trail:  trail{bucket: bucket},
+		trail:  trail{bucket: bucket, readsBoth: true},
 		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }

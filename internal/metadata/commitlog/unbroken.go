@@ -41,7 +41,9 @@ var (
 
 // trail is how far a node has followed the log in the bucket.
 type trail struct {
-	bucket    backing.Bucket
+	bucket backing.Bucket
+	// readsBoth makes a search quicker than the entry beside which it runs, for twice the reads. Only the leader's is worth that, since it serves all gateways.
+	readsBoth bool
 	searches  singleflight.Group
 	readings  singleflight.Group // by the entry's key
 	latencies backing.Latencies  // of the readings
@@ -299,7 +301,11 @@ func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint
 func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
-	defer time.AfterFunc(readHedgeDelay(&t.latencies)*2/3, func() {
+	copyAfter := readHedgeDelay(&t.latencies) * 2 / 3
+	if t.readsBoth {
+		copyAfter = 0
+	}
+	defer time.AfterFunc(copyAfter, func() {
 		if s, _ := t.readShared(ctx, numbered(copyPrefix, number), number); s.entry != nil { // entryOrCopy reports failures
 			finish(errHasCopy)
 		}
