@@ -84,6 +84,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.s3.WatchUsers(ctx, g.config.Clients.UsersFile) })
+	parts.Go(func() error { return g.tier.WatchLoad(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
 	parts.Go(func() error { return g.audit.run(ctx) })

@@ -131,6 +131,9 @@ func (c *call) run() error {
 		if err := c.recallEarlierTry(); err != nil {
 			return err
 		}
+		if err := c.shedWrite(); err != nil {
+			return err
+		}
 	}
 	err := c.serveInScope(route)
 	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.

@@ -38,6 +38,9 @@ func (c *call) getObject() error {
 	if done || err != nil {
 		return err
 	}
+	if err := c.shedRead(part); err != nil {
+		return err
+	}
 	if err := c.checkKMS(reading); err != nil {
 		return err
 	}

@@ -75,8 +75,10 @@ type Config struct {
 	MemoryLimit int64
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
-	Users      []User
-	Region     string
+	// Sheds, if set, is asked before each large transfer. See datapath.Tier.Sheds.
+	Sheds  func(user string, write, begun bool) bool
+	Users  []User
+	Region string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
 	// "localhost" always is one.
 	Domains []string

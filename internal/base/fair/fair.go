@@ -57,9 +57,9 @@ type lane[T comparable] struct {
 }
 
 type entry[T comparable] struct {
-	item T
-	due  time.Time
-	cost int64
+	item       T
+	since, due time.Time
+	cost       int64
 }
 
 // Len is the number of items.
@@ -73,7 +73,7 @@ func (q *Queue[T]) Push(u User, item T, due time.Time, cost int64) {
 		q.lanes = append(q.lanes, l)
 	}
 	l.user = u // its weight may have changed
-	l.entries = bydue.Insert(l.entries, entry[T]{item, due, cost}, func(e entry[T]) time.Time { return e.due })
+	l.entries = bydue.Insert(l.entries, entry[T]{item, time.Now(), due, cost}, func(e entry[T]) time.Time { return e.due })
 	q.length++
 }
 
@@ -131,15 +131,17 @@ func (q *Queue[T]) shrink() {
 	}
 }
 
-// All yields every item, in no particular order.
-func (q *Queue[T]) All() iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for _, l := range q.lanes {
-			for _, e := range l.entries {
-				if !yield(e.item) {
-					return
-				}
-			}
+// Waits is how long each user's oldest work has waited, by the user's name.
+type Waits map[string]time.Duration
+
+// Add notes a piece of work that has waited since then.
+func (w Waits) Add(user string, since time.Time) { w[user] = max(w[user], time.Since(since)) }
+
+// AddWaits adds the queue's items.
+func (q *Queue[T]) AddWaits(to Waits) {
+	for _, l := range q.lanes {
+		if len(l.entries) > 0 {
+			to.Add(l.user.Name, slices.MinFunc(l.entries, func(a, b entry[T]) int { return a.since.Compare(b.since) }).since)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package fair
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +64,7 @@ func TestOneUsersItemsGoInOrderOfDueTimeAndThenOfArrival(t *testing.T) {
 	if !q.Remove("b") || q.Remove("b") {
 		t.Error("an item can be removed once, and only once")
 	}
-	if all := slices.Sorted(q.All()); len(all) != 4 || q.Peek() != "d" || take(&q, q.Len()) != "deac" {
-		t.Errorf("%v came in the wrong order", all)
+	if first, order := q.Peek(), take(&q, q.Len()); first != "d" || order != "deac" {
+		t.Errorf("%s was first, and the order was %s", first, order)
 	}
 }

@@ -185,3 +185,14 @@ func (l *Line) full() bool {
 	defer l.mu.Unlock()
 	return l.running >= l.width()
 }
+
+// AddWaits adds the steps of those kinds that wait for a turn.
+func (l *Line) AddWaits(to fair.Waits, kinds ...Work) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, kind := range kinds {
+		if waiting := l.waiting[int(kind)]; waiting != nil {
+			waiting.AddWaits(to)
+		}
+	}
+}

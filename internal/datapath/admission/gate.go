@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,6 +77,17 @@ func (g *Gate) Stats() Stats {
 	defer g.mu.Unlock()
 	q := g.queue
 	return Stats{HeldBytes: q.room.used, WindowBytes: q.limit(time.Now()), Waiting: len(q.room.waiting) + len(q.turns.waiting)}
+}
+
+// AddWaits adds the stripes that wait for memory or a turn. Those of slow senders wait by their own fault, and are left out.
+func (g *Gate) AddWaits(to fair.Waits) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, p := range slices.Concat(g.queue.room.waiting, g.queue.turns.waiting) {
+		if !p.slow {
+			to.Add(p.writer.job.client, p.since)
+		}
+	}
 }
 
 // Starved reports whether writers wait for memory though the bucket keeps up.

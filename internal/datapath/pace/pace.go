@@ -96,6 +96,13 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
+// AddWaits adds the turns that are waiting.
+func (l *Link) AddWaits(to fair.Waits) {
+	if l != nil {
+		l.update(func() { l.waiting.AddWaits(to) })
+	}
+}
+
 // Count takes note of bytes that use the link without waiting for a turn, up to countedShare of it.
 func (l *Link) Count(bytes int64) {
 	if l == nil {

@@ -1,0 +1,61 @@
+// Package overload decides when a gateway refuses new transfers because its cores or its link are full.
+//
+// A queue that comes and goes is a burst, and waiting is the best answer to it: some clients
+// never retry. A queue that stays means that more comes in than can go out. It would grow until
+// every request is slow and then fails. So a Judge has two states:
+//
+//  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds on end.
+//  2. Shedding. A new transfer is refused whenever work waits over a quarter of a second. That is enough
+//     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
+//
+// A gateway has a Judge for each user's reads, and one for each user's writes. Its queues are fair, so
+// only a user who asks for more than its share waits long. The package does no I/O and reads no clock.
+// See journal/overload.md.
+package overload
+
+import "time"
+
+// Period is how often a Judge must be told of the wait.
+const Period = 50 * time.Millisecond
+
+const (
+	longWait, longFor = time.Second, 3 * time.Second
+	targetWait        = 250 * time.Millisecond
+	// begunWait is the stall that clients are promised. Refusing a later part or range wastes the earlier ones, so that comes last.
+	begunWait = 3 * time.Second
+	// Shedding ends after calmAfter without a wait over the target, or later if under one in 1+relapseCost are.
+	calmAfter   = 5 * time.Second
+	relapseCost = 4
+)
+
+// Judge follows one kind of work. The zero value is calm.
+type Judge struct {
+	wait     time.Duration
+	longRun  time.Duration // for which the wait has been long
+	shedding time.Duration // that is left
+}
+
+// Note takes how long the oldest of the work in line has waited.
+func (j *Judge) Note(wait time.Duration) {
+	j.wait = wait
+	j.longRun += Period
+	if wait <= longWait {
+		j.longRun = 0
+	}
+	switch {
+	case j.longRun >= longFor:
+		j.shedding = calmAfter
+	case j.shedding > 0 && wait > targetWait:
+		j.shedding = min(calmAfter, j.shedding+relapseCost*Period)
+	case j.shedding > 0:
+		j.shedding -= Period
+	}
+}
+
+// Refuses reports whether to refuse a transfer now. With begun, it is a later part of an upload or a download.
+func (j Judge) Refuses(begun bool) bool {
+	if begun {
+		return j.shedding > 0 && j.wait > begunWait
+	}
+	return j.shedding > 0 && j.wait > targetWait
+}

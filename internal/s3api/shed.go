@@ -1,0 +1,30 @@
+package s3api
+
+import "github.com/versity/versitygw/s3err"
+
+// leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
+const leastShed = 256 << 10
+
+// shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.
+func (c *call) shed(bytes int64, write, begun bool) error {
+	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.user.Name, write, begun) {
+		return s3err.GetAPIError(s3err.ErrSlowDown)
+	}
+	return nil
+}
+
+// shedRead takes a range that does not begin the object for a later part of a download. A client that gives up
+// at the first range wastes little. One that was refused in the middle would waste all that it had got.
+func (c *call) shedRead(part span) error { return c.shed(part.length, false, part.offset > 0) }
+
+// shedWrite refuses an upload in parts as it is created, for the same reason.
+func (c *call) shedWrite() error {
+	switch c.served.Operation {
+	case "CreateMultipartUpload":
+		return c.shed(leastShed, true, false)
+	case "PutObject", "UploadPart":
+		promise, _ := c.promise() // whoever reads the body refuses a bad one
+		return c.shed(promise.Size, true, c.served.Operation == "UploadPart")
+	}
+	return nil
+}
