@@ -31,7 +31,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	t.cfg.Cores.Yield(ctx, d.due)
-	t.inbound.Wait(ctx, d.due, sizeOf(j.pieces))
+	t.inbound.Wait(ctx, d.due, t.inboundCost(j))
 
 	left := j.pieces
 	s := left[0].span.Stripe
@@ -47,7 +47,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 		location, miss = t.locate(ctx, s, d.peek)
 	}
 	j.origin.setLocated(miss == Absent)
-	if j.heavy {
+	if j.standing == heavy {
 		d.due = time.Now().Add(max(0, time.Until(d.due)) + heavySlack)
 	}
 	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all

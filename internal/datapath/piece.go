@@ -116,11 +116,11 @@ func sizeOf(pieces []*piece) (size int64) {
 
 // job is the pieces of one stripe that are fetched together.
 type job struct {
-	pieces []*piece
-	wanted int  // unfinished pieces that have a reader
-	heavy  bool // its user holds much of its share
-	cancel context.CancelFunc
-	origin *origin
+	pieces   []*piece
+	wanted   int      // unfinished pieces that have a reader
+	standing standing // of its user
+	cancel   context.CancelFunc
+	origin   *origin
 }
 
 // demand is how much a reader needs some pieces.

@@ -171,7 +171,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	}
 
 	_, standing := pt.shareOf(pt.readerOf(c.user))
-	j := &job{heavy: standing == heavy, origin: &origin{located: make(chan struct{})}}
+	j := &job{standing: standing, origin: &origin{located: make(chan struct{})}}
 	for i, p := range pieces {
 		if p == nil {
 			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, user: c.user}

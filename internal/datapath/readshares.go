@@ -21,6 +21,8 @@ const (
 	readerMemory = 10 * time.Second
 	// heavySlack is how long instances put off a heavy reader, since they know nothing of users.
 	heavySlack = time.Second
+	// coreRate is a little more than the bytes a second that one core can fetch and send on.
+	coreRate = 1.25e9
 )
 
 // reader is one user's part in the memory for reads. The table's lock guards it.
@@ -136,4 +138,14 @@ func (s *Stream) readAheadShare() int64 {
 	r := pt.readerOf(s.user)
 	share, _ := pt.shareOf(r)
 	return share / 2 / max(1, r.streams[s.class])
+}
+
+// inboundCost is what a job counts for on the link. If that is faster than the cores, it lets replies pile up in the
+// instances' sockets, where no user can pass another. So between users, fetches start no faster than the cores can follow.
+func (t *Tier) inboundCost(j *job) int64 {
+	size := sizeOf(j.pieces)
+	if j.standing == alone || t.cfg.Cores == nil {
+		return size
+	}
+	return int64(float64(size) * max(1, t.cfg.LinkRate/(coreRate*float64(t.cfg.Cores.Capacity()))))
 }

@@ -153,9 +153,13 @@ const (
 	Requesting
 )
 
+// Shared stands for work that carries many users' bytes in a fixed order, as an instance's socket does. A quiet
+// user's bytes cannot pass a flood's there, so no line may form, and such work has a large weight.
+func Shared() fair.User { return fair.User{Weight: 3} }
+
 // Do runs a step that handles so many bytes, and that waits for nothing. A small one takes no turn,
 // and neither does any on a nil Line. It is for work that cannot be put down to one user.
-func (l *Line) Do(kind Work, bytes int, step func()) { l.DoFor(fair.User{}, kind, bytes, step) }
+func (l *Line) Do(kind Work, bytes int, step func()) { l.DoFor(Shared(), kind, bytes, step) }
 
 // DoFor is Do for one user's work. Each user's steps of one kind run in order of arrival.
 func (l *Line) DoFor(user fair.User, kind Work, bytes int, step func()) {

@@ -66,7 +66,7 @@ type Stats struct {
 	Waiting     int
 }
 
-// NewGate returns a gate that lets writers hold that many bytes at most.
+// NewGate returns a gate that lets writers hold that many bytes, and an eighth more for clients that have few.
 func NewGate(memory int64) *Gate {
 	return &Gate{DiskHasRoom: func() bool { return true }, queue: newQueue(memory), jobs: map[string]*job{}}
 }

@@ -48,6 +48,18 @@ func (l *line) use(p *Pass, bytes int64) {
 	l.clients.add(p.writer.job.client, bytes)
 }
 
+// mayOverdraw reports whether a pass may go beyond a limit. A flood's stripes end in bunches, so a place can
+// be a long time coming. Clients that have next to nothing do not wait for that, up to an eighth of the limit in all.
+func (l *line) mayOverdraw(p *Pass, limit int64) bool {
+	overdraft := p.size
+	for client, bytes := range l.clients {
+		if bytes <= limit/8 || client == p.writer.job.client {
+			overdraft += bytes
+		}
+	}
+	return overdraft <= limit/8
+}
+
 // fullFor reports whether a client may add no more to the line. Once it is long, there is room only for those that have few in it.
 func (l *line) fullFor(client string) bool {
 	if len(l.waiting) < maxWaiting {
@@ -182,7 +194,7 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 	}
 	for {
 		p := q.choose(now, &q.turns, eligible)
-		if p == nil || q.turns.used > 0 && q.turns.used+p.size > limit {
+		if p == nil || q.turns.used > 0 && q.turns.used+p.size > limit && !q.turns.mayOverdraw(p, limit) {
 			return granted
 		}
 		q.turns.withdraw(p)
@@ -230,11 +242,11 @@ func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 	}
 	eligible := func(p *Pass) bool {
 		j := p.writer.job
-		return j.begun || q.room.clients[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open)
+		return j.begun || q.room.clients[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open || q.room.mayOverdraw(p, q.memory))
 	}
 	for {
 		p := q.choose(now, &q.room, eligible)
-		if p == nil || q.room.used > 0 && q.room.used+p.size > q.memory {
+		if p == nil || q.room.used > 0 && q.room.used+p.size > q.memory && !q.room.mayOverdraw(p, q.memory) {
 			return granted
 		}
 		q.room.withdraw(p)

@@ -62,7 +62,7 @@ func wrap(conn net.Conn, cores *turns.Line, writes turns.Work) net.Conn {
 		resendPromptly(raw)
 	}
 	c := &Conn{TCPConn: tcp, raw: raw, cores: cores, writes: writes}
-	c.user.Store(&fair.User{})
+	c.user.Store(new(turns.Shared()))
 	return c
 }
 
