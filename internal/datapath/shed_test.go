@@ -1,0 +1,61 @@
+package datapath
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/base/fair"
+	"mayfly/internal/base/turns"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/pace"
+)
+
+func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tier := &Tier{cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1), outbound: pace.New(100, 0)}
+		go tier.WatchLoad(t.Context())
+		ctx, stop := context.WithCancel(t.Context())
+		var senders sync.WaitGroup
+		send := func(user fair.User, clients int) (sent *atomic.Int64) {
+			sent = new(atomic.Int64)
+			for range clients {
+				senders.Go(func() {
+					for ; ctx.Err() == nil; sent.Add(1) {
+						tier.outbound.Wait(fair.WithUser(ctx, user), time.Now(), 1)
+					}
+				})
+			}
+			return sent
+		}
+		flood, few := send(fair.User{Name: "flood", Weight: 1}, 50), send(fair.User{Name: "few", Weight: 3}, 5)
+		time.Sleep(10 * time.Second)
+		if flood, few := flood.Load(), few.Load(); flood < 245 || few < 745 {
+			t.Errorf("of 1,000 turns, the weights 1 and 3 got %d and %d", flood, few)
+		}
+		if !tier.Sheds("flood", false, false) || !tier.Sheds("flood", true, false) || tier.Sheds("few", false, false) || tier.Sheds("idle", true, false) {
+			t.Errorf("the loads are %+v", *tier.loads.Load())
+		}
+		stop()
+		senders.Wait()
+		time.Sleep(time.Second)
+		if tier.Sheds("flood", false, false) {
+			t.Error("the flood is over, and its user is still refused")
+		}
+	})
+}
+
+func TestALineForMemoryOnAnIdleGatewayIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tier := &Tier{cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1)}
+		tier.pieces.waiting.Push(fair.User{Name: "reader"}, &pieceRequest{}, time.Now(), 1)
+		go tier.WatchLoad(t.Context())
+		time.Sleep(10 * time.Second)
+		if tier.Sheds("reader", false, false) {
+			t.Error("slow instances or a slow bucket get reads refused")
+		}
+	})
+}

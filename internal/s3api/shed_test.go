@@ -1,0 +1,34 @@
+package s3api_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mayfly/internal/s3api"
+)
+
+func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T) {
+	var full, overfull atomic.Bool
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Sheds = func(_ string, _, begun bool) bool { return overfull.Load() || full.Load() && !begun }
+	})
+	large := strings.Repeat("x", 1<<20)
+	c.do("PUT /bkt/large", large).is("200")
+	part := "PUT /bkt/parts?partNumber=1&uploadId=" + c.do("POST /bkt/parts?uploads", "").is("200").all("UploadId")
+
+	full.Store(true)
+	c.do("GET /bkt/large", "").is("503 SlowDown")
+	c.do("PUT /bkt/large", large+"y").is("503 SlowDown")
+	c.do("POST /bkt/parts?uploads", "").is("503 SlowDown")
+	c.do("GET /bkt/large", "", "Range: bytes=1-").is("206").holds(large[1:])
+	c.do(part, large).is("200")
+
+	overfull.Store(true)
+	c.do("GET /bkt/large", "", "Range: bytes=1-").is("503 SlowDown")
+	c.do(part, large).is("503 SlowDown")
+	c.do("GET /bkt/large", "", "Range: bytes=0-9").is("206")
+	c.do("HEAD /bkt/large", "").is("200")
+	c.do("PUT /bkt/small", "x").is("200")
+	c.do("DELETE /bkt/large", "").is("204")
+}
