@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/fair"
+	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/fleet"
@@ -344,7 +346,7 @@ func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
 		return true
 	}
 	f.decoded.Add(1)
-	f.coder.Rebuild(int(f.stripe.Data), columns)
+	f.cfg.Cores.DoFor(fair.UserOf(f.ctx), turns.Serving, length*len(missing), func() { f.coder.Rebuild(int(f.stripe.Data), columns) })
 	right := true
 	for _, column := range missing {
 		right = right && f.cfg.Key.Authentic(span, column, columns[column])

@@ -148,6 +148,10 @@ func (h *hashes) takeRoom() Headroom {
 
 func (h *hashes) start() {
 	h.own = make(Headroom, ownBlocks)
+	var cores *turns.Line
+	if h.lanes != nil {
+		cores = h.lanes.Cores
+	}
 	for _, one := range h.all {
 		if one == h.md5 {
 			h.inLanes = h.lanes.NewStream(one, h.user)
@@ -158,7 +162,7 @@ func (h *hashes) start() {
 		h.queues = append(h.queues, queue)
 		h.running.Go(func() {
 			for b := range queue {
-				one.Write(b.bytes[:])
+				cores.DoFor(h.user, turns.Coding, blockSize, func() { one.Write(b.bytes[:]) })
 				b.release()
 			}
 		})
