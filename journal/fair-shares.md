@@ -1,3 +1,38 @@
 # Fair shares of a gateway
 
-See the figures below.
+**The problem.** While one user flooded a gateway, a quiet user's p99 grew 12 to 27 times. Every queue served in order of arrival or of due time.
+
+| option | outcome |
+| --- | --- |
+| limit each user's requests at the door | not built. A limit that is tight enough wastes the gateway when clients or the bucket are slow |
+| give a busy user's bytes more slack | not built. It passes through every queue for free, but cannot give two floods their weights beside a quiet user |
+| **a lane for each user in every queue** | [`base/fair`](../internal/base/fair/fair.go). A user who is alone is served in the same order as before |
+
+The lanes are in the lines for the cores, both directions of the link, MD5, memory for reads, and the bucket's windows and rations. The gate for writes had shares already, which now go by account and weight.
+
+## Lanes were not enough
+
+`mayfly bench neighbours --rows flood`, changed to fit three cores: the gateway has one, its bulk steps are made twice as slow, and the quiet user asks for a quarter as much.
+Each cell is the quiet user's p99 in ms in a flood of GETs and of PUTs. These are single runs with few samples, on a busy machine.
+
+| | read of 1 MB | of 10 MB | write of 1 MB | of 10 MB |
+| --- | --- | --- | --- | --- |
+| calm | 24 to 32 | 35 to 54 | 170 to 189 | 224 to 248 |
+| lanes, and a quarter of the read memory for light users | 520, 219 | 514, 440 | 214, 1,477 | 376, 1,880 |
+| and fetches start no faster than the cores follow; shared sockets weigh 8 | 63, 361 | 138, 450 | 193, 1,575 | 347, 1,296 |
+| and they weigh 3, chunks wait before the socket, and a light writer may overdraw | 98, 232 | 122, 363 | 203, 442 | 349, 645 |
+
+- **An instance's socket is a queue too**, and has no lanes. So the line must form before it.
+- **A flood's uploads end in bunches**, so being first in line still meant waiting for a second.
+
+The unchanged benchmark, on ten cores of the same machine, in two runs. The figures are times the calm p99, where the goal is 3, or 25 ms more.
+
+| | HEAD | read of 1 MB | of 10 MB | write of 1 MB | of 10 MB |
+| --- | --- | --- | --- | --- | --- |
+| flood of GETs | **7.8, 7.0** | **3.1**, 2.6 | **5.6, 3.8** | 1.5, 1.7 | 1.7, 1.6 |
+| flood of PUTs | **9.2, 10.0** | **4.5, 4.9** | **4.1**, 3.0 | 1.7, 1.8 | 2.9, 2.3 |
+
+**So the goal is missed for lookups and most reads.** What remains are stalls of 50 to 100 ms of the whole gateway. Some fall on Go's garbage collections. In a flood of PUTs they come about twice a second,
+as batches leave for instances, whose invocations take no turns. That cause is a guess.
+
+An agent's link is not shared by user, since an agent serves one machine.

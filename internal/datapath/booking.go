@@ -32,6 +32,9 @@ func (s *Stream) nextBooking(wanted int64) int64 {
 func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	began := time.Now()
 	s.tier.cfg.Cores.Yield(s.ctx, due)
+	if s.slow && due.Before(began) {
+		due = began // it is late by its client's doing
+	}
 	s.tier.outbound.Wait(s.ctx, due, bytes)
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.booked += bytes

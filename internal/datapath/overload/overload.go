@@ -5,7 +5,7 @@
 // every request is slow and then fails. So a Judge has two states:
 //
 //  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds on end.
-//  2. Shedding. A new transfer is refused whenever work waits over a quarter of a second. That is enough
+//  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
 // A gateway has a Judge for each user's reads, and one for each user's writes. Its queues are fair, so
@@ -20,7 +20,7 @@ const Period = 50 * time.Millisecond
 
 const (
 	longWait, longFor = time.Second, 3 * time.Second
-	targetWait        = 250 * time.Millisecond
+	targetWait        = 500 * time.Millisecond
 	// begunWait is the stall that clients are promised. Refusing a later part or range wastes the earlier ones, so that comes last.
 	begunWait = 3 * time.Second
 	// Shedding ends after calmAfter without a wait over the target, or later if under one in 1+relapseCost are.

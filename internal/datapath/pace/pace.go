@@ -83,11 +83,11 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	if l == nil {
 		return
 	}
+	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
 	if earliest := time.Now().Add(-mostOverdue); due.Before(earliest) {
 		due = earliest
 	}
 	user := fair.UserOf(ctx)
-	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
 	l.update(func() { l.waiting.Push(user, t, due, bytes) })
 	select {
 	case <-t.given:
@@ -96,10 +96,16 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
-// AddWaits adds the turns that are waiting.
+// AddWaits adds the turns that are waiting. A download takes many turns, one after another,
+// so one that is overdue counts from when it was due.
 func (l *Link) AddWaits(to fair.Waits) {
 	if l != nil {
-		l.update(func() { l.waiting.AddWaits(to) })
+		l.update(func() {
+			l.waiting.AddWaits(to)
+			for user, next := range l.waiting.Heads() {
+				to.Add(user.Name, next.due)
+			}
+		})
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"mayfly/lab/cluster/labapi"
 )
 
-// slowEpisodes are aimed because the store does not pass a slow node by yet. See journal/slow-nodes-and-zones.md.
+// slowEpisodes are aimed because each takes half a minute, and its verdict needs a quiet machine. See journal/slow-nodes-and-zones.md.
 func slowEpisodes(agents int) []episode {
 	const (
 		// calm outlasts what the judge compares with, and length the 10 s that the store gets to notice.

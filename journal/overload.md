@@ -1,0 +1,34 @@
+# What a full gateway refuses
+
+**The problem.** A gateway took on all that came. At 1.5 times what its link carries, a read of 10 MB took 32 s at the median, and some failed after 8 s in line.
+
+## The rule
+
+[`datapath/overload`](../internal/datapath/overload/overload.go) follows how long each user's work waits for the cores and the link. After 3 s of waits over a second, new transfers get SlowDown
+whenever the wait is over half a second. That ends when such waits have become rare.
+
+- **Bursts are never refused.** htslib does not retry, and a crowd is over in a second or two.
+- **Only starts are refused**: a PUT, the creation of an upload, and a GET from the first byte. A refused part or later range wastes all the earlier ones, so those pass until the wait is 3 s.
+- **A wait for memory counts only while the cores or the link are full.** Slow instances or a slow bucket also use it up, and reads must then succeed.
+- The queues are [fair](fair-shares.md), so only the user who floods waits, and only that user is refused.
+
+| option, not built | why not |
+| --- | --- |
+| a fixed limit on requests or bytes | the right number depends on the clients' speed, and slow clients would use it up |
+| the share of the cores in use | full cores with a short line are the best case, not a fault |
+| a priority for each key, from its hash | all ranges would share one fate, but so would all retries |
+
+## Figures
+
+One gateway that is told of a link of 4 Gbit/s, on ten cores of a busy machine. Single runs of 30 s, at 1.5 times the link, by clients that never retry.
+A written byte takes the link 2.4 times, and the link carries 0.475 GB/s.
+
+    mayfly bench peak --against none --seed 1 --mix 10MB=2,100MB=1 --hot 1GB --read-rate 450MB --write-rate 110MB --duration 30s --up='--gateways=1 --gateway-flag=--network-gbit=4'
+
+| | read of 10 MB, p50 and p99 in ms | of 100 MB | useful GB/s on the link |
+| --- | --- | --- | --- |
+| 45033b0 | 32,445, 44,438 | 26,009, 39,349 | 0.46 |
+| the wait of one turn, and a target of 250 ms (another seed) | 62, 9,243 | 737, 10,814 | 0.43 |
+| and an overdue turn counts from when it was due | 48, 113 | 486, 818 | 0.42 |
+
+**A wrong guess.** I took the wait of one turn for the wait of a request. In a crowd a read of 10 MB takes ten turns, so shedding began when reads already took 9 s.
