@@ -17,6 +17,8 @@ It may not send the write again, since the first copy may have been applied.
 
 **What was tried.** All that was done for [the stalls](full-cores-stall-requests.md). A more patient agent would break the promise of 4 s, and was not tried.
 
+With [fair queues and shedding](../overload.md), and before agents repeated writes, no request failed in two of the test's three runs. In the third, 2 of 18,414 writes did. The one that was looked at got SlowDown, after 1.3 s.
+
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).

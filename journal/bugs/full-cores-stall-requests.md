@@ -9,6 +9,9 @@ With a whole cluster and its clients on three cores of a busy machine, it is up 
 
 **What was tried.** [The leader appends to the log](../full-cores.md), so that a full gateway delays only its own requests. [Small calls go first](../small-calls-first.md), and [a crowd gets no read-ahead](../four-failed-runs.md#a-crowd-on-an-agent-9718). Each shortened the stalls, and none bounds them.
 
+[Shedding](../overload.md) ends it where large transfers fill a gateway's own cores or link. It does not where 600 clients of small objects share three cores with every node, since that queue is in the kernel.
+The test's three runs then had stalls of up to 4.6, 13.0 and 8.2 s.
+
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:
