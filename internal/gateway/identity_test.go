@@ -43,11 +43,10 @@ func TestAStartingGatewayOutlivesAWrongAddressThatAnswersFirst(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer etcd.Close()
-		g := &gateway{etcd: etcd}
-		g.config.Links.Etcd = c.addresses
-		first := g.awaitCatalogStore(t.Context())
+		inquiry := identity.Inquiry{Members: etcd, Addresses: len(c.addresses)}
+		first := inquiry.AwaitCatalog(t.Context())
 		reachable.Store(true)
-		found, err := g.awaitCatalogOf(t.Context(), inBucket)
+		found, err := inquiry.AwaitCatalogOf(t.Context(), inBucket)
 		if first.Is(inBucket) || !errors.Is(err, c.want) || err == nil && !found.Is(inBucket) {
 			t.Errorf("with %v, first %v answered, and then %v: %v", c.addresses, first, found, err)
 		}
