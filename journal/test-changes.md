@@ -1675,6 +1675,6 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 | `TestAWriteThatTheAgentGaveUpCannotReviveADeletedKey` | the same | The agent now sends the second copy, and not the client. |
 | `TestAWriteThatNoGatewayAnsweredCountsAsOnTime` | the same | Its only gateway hangs up, since a second one would now answer the write. |
 
-`TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
+`TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` sends a HEAD, as the product does. `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
 
 Second reading: pending.

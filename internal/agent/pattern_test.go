@@ -59,7 +59,7 @@ type repeatingTier struct {
 	linked linkedKey
 }
 
-func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ string, body io.Reader) error {
+func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ store.Writer, body io.Reader) error {
 	t.hold.RLock()
 	defer t.hold.RUnlock()
 	block := make([]byte, min(blob.Size, period))

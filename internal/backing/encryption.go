@@ -1,7 +1,7 @@
 package backing
 
 // Mayfly encrypts nothing at rest. It can only find out what the bucket does, and hold the
-// bucket to that. Both travel in the context, so that they pass through every wrapper of a Bucket.
+// bucket to that. Within this package both travel in the context, so that they pass through every wrapper of a Bucket.
 
 import (
 	"context"
@@ -25,11 +25,26 @@ type (
 	answerKey   struct{}
 )
 
-// RequireEncryption returns a context in which a write asks the bucket for e, and succeeds only
-// if the bucket confirms it. GetRange and Head take an object that is stored otherwise for a missing one.
-// The zero Encryption requires nothing.
-func RequireEncryption(ctx context.Context, e object.Encryption) context.Context {
-	return context.WithValue(ctx, requiredKey{}, e)
+// WithEncryption returns a bucket whose Put asks for e, and succeeds only if the bucket confirms it.
+// Its Head takes an object that is stored otherwise for a missing one. The zero Encryption requires nothing.
+func WithEncryption(b Bucket, e object.Encryption) Bucket {
+	if e.Algorithm == "" {
+		return b
+	}
+	return encrypting{b, e}
+}
+
+type encrypting struct {
+	Bucket
+	required object.Encryption
+}
+
+func (b encrypting) Put(ctx context.Context, key string, body ...[]byte) error {
+	return b.Bucket.Put(context.WithValue(ctx, requiredKey{}, b.required), key, body...)
+}
+
+func (b encrypting) Head(ctx context.Context, key string) (int64, error) {
+	return b.Bucket.Head(context.WithValue(ctx, requiredKey{}, b.required), key)
 }
 
 func requiredEncryption(ctx context.Context) object.Encryption {

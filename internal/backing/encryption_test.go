@@ -26,7 +26,7 @@ func TestARequiredEncryptionIsAskedForAndMustBeConfirmed(t *testing.T) {
 			if got, err := backing.DefaultEncryption(t.Context(), bucket); got != applied || err != nil || asked != (object.Encryption{}) {
 				t.Errorf("the default is %v, but %v was found by asking for %v: %v", applied, got, asked, err)
 			}
-			err := bucket.Put(backing.RequireEncryption(t.Context(), required), "key", []byte("bytes"))
+			err := backing.WithEncryption(bucket, required).Put(t.Context(), "key", []byte("bytes"))
 			if asked != required || (err == nil) != (applied == required) || err != nil && !errors.Is(err, backing.ErrNotEncrypted) {
 				t.Errorf("a write asked for %v and got %v: %v", asked, applied, err)
 			}
@@ -40,14 +40,9 @@ func TestAnObjectThatLacksARequiredEncryptionCountsAsMissing(t *testing.T) {
 			if path.Base(r.URL.Path) == "encrypted" {
 				w.Header().Set(object.EncryptionHeader, "AES256")
 			}
-			w.WriteHeader(http.StatusPartialContent)
-			io.WriteString(w, "x")
 		})
 		for key, want := range map[string]error{"encrypted": nil, "plain": backing.ErrNotFound} {
-			body, err := bucket.GetRange(backing.RequireEncryption(t.Context(), object.Encryption{Algorithm: "AES256"}), key, 0, 1)
-			if err == nil {
-				body.Close()
-			}
+			_, err := backing.WithEncryption(bucket, object.Encryption{Algorithm: "AES256"}).Head(t.Context(), key)
 			if !errors.Is(err, want) {
 				t.Errorf("%s: %v", key, err)
 			}

@@ -35,7 +35,7 @@ const (
 	longestSilence = longestListing + time.Second/2
 )
 
-// Lacking returns those blobs that the bucket does not hold whole, with the encryption that ctx requires.
+// Lacking returns those blobs that the bucket does not hold whole, with any encryption that WithEncryption has made it require.
 // A segment's bytes need not be read, since the bucket has verified their checksum. Its size counts, because
 // earlier versions sent no checksums, and on some servers left segments that were cut short.
 //
@@ -51,7 +51,7 @@ func Lacking(ctx context.Context, b Bucket, blobs []stripe.Blob, width int) ([]s
 	defer s.silence.Stop()
 	left := soughtOf(blobs)
 	// A listing does not show an object's encryption.
-	if len(left) > mostRoundsUnlisted*width && requiredEncryption(ctx).Algorithm == "" {
+	if _, encrypted := b.(encrypting); len(left) > mostRoundsUnlisted*width && !encrypted {
 		left = s.list(ctx, byFolder(left))
 	}
 	if err := s.head(ctx, left); err != nil {

@@ -161,12 +161,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	if err != nil {
 		return nil, b.noteRefusal(classify("get", key, err))
 	}
-	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
-	b.noteKMS(stored)
-	if lacksEncryption(ctx, stored) {
-		out.Body.Close()
-		return nil, fmt.Errorf("get %s: %w", key, errStoredOtherwise)
-	}
+	b.noteKMS(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId))
 	return out.Body, nil
 }
 

@@ -40,7 +40,7 @@ func TestACrowdOfReadersTakesTurnsAtWholeStripes(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 		for i := range readers {
 			r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), size))
-			r.must(r.Write(t.Context(), r.blobs[i], "client", bytes.NewReader(make([]byte, size))))
+			r.must(r.Write(t.Context(), r.blobs[i], datapath.Writer{}, bytes.NewReader(make([]byte, size))))
 		}
 		r.settle()
 		before := r.directory.lookups.Load()

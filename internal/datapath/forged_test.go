@@ -22,7 +22,7 @@ func forgedRig(t *testing.T) (r *rig, genuine []byte) {
 	genuine[100]++
 	genuine[len(genuine)-1]++
 	honest := newRig(t, usual())
-	r.must(honest.Write(t.Context(), r.blobs[0], "client", bytes.NewReader(genuine)))
+	r.must(honest.Write(t.Context(), r.blobs[0], datapath.Writer{}, bytes.NewReader(genuine)))
 	for _, key := range honest.bucket.Keys() {
 		segment, err := honest.bucket.Get(t.Context(), key)
 		r.must(err)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"mayfly/internal/datapath"
 	"mayfly/internal/stripe"
 )
 
@@ -19,7 +20,7 @@ func TestAnOverloadedLinkCarriesNoCopiesForMemory(t *testing.T) {
 	var writing sync.WaitGroup
 	for range writers {
 		writing.Go(func() {
-			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), "client", bytes.NewReader(r.data)); err != nil {
+			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), datapath.Writer{}, bytes.NewReader(r.data)); err != nil {
 				t.Error(err)
 			}
 		})

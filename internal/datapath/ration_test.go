@@ -128,7 +128,7 @@ func newBucketRig(t *testing.T, rate float64) (*rig, *narrowBucket) {
 	rand.NewChaCha8([32]byte{}).Read(r.data)
 	for i := range coldReaders {
 		r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), coldSize))
-		r.must(r.Write(t.Context(), r.blobs[i], "client", bytes.NewReader(r.data[i*coldSize:])))
+		r.must(r.Write(t.Context(), r.blobs[i], datapath.Writer{}, bytes.NewReader(r.data[i*coldSize:])))
 	}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	return r, bucket

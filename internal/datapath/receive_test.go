@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mayfly/internal/datapath"
 	"mayfly/internal/stripe"
 )
 
@@ -22,9 +23,9 @@ func TestAShortWriteThatStallsOnTheDiskSendsTheBucketNothingUntilItHasArrived(t 
 	body := io.MultiReader(
 		bytes.NewReader(r.data[:1_000_000]), pause{&paused, first},
 		bytes.NewReader(r.data[1_000_000:6_000_000]), pause{&paused, second}, bytes.NewReader(r.data[6_000_000:]))
-	go func() { outcome <- r.Write(t.Context(), r.blobs[0], "client", body) }()
+	go func() { outcome <- r.Write(t.Context(), r.blobs[0], datapath.Writer{}, body) }()
 	r.eventually("it has stalled in its first stripe", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), "client", r.random))
+	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), datapath.Writer{}, r.random))
 	calls := r.bucket.Calls()
 	close(first)
 	r.eventually("it has stalled in its last stripe", func() bool { return paused.Load() == 2 })
@@ -50,9 +51,9 @@ func TestALongWriteThatStallsOnTheDiskSoonAfterItsFirstStripeSendsTheBucketNothi
 	body := io.MultiReader(
 		bytes.NewReader(r.data[:1_000_000]), pause{&paused, first},
 		bytes.NewReader(r.data[1_000_000:9_000_000]), pause{&paused, second}, bytes.NewReader(r.data[9_000_000:]))
-	go func() { outcome <- r.Write(t.Context(), r.blobs[0], "client", body) }()
+	go func() { outcome <- r.Write(t.Context(), r.blobs[0], datapath.Writer{}, body) }()
 	r.eventually("it has stalled in its first stripe", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), "client", r.random))
+	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), datapath.Writer{}, r.random))
 	calls := r.bucket.Calls()
 	close(first)
 	r.eventually("it has stalled in its fourth stripe", func() bool { return paused.Load() == 2 })

@@ -160,7 +160,7 @@ func (r *rig) write(sizes ...int64) {
 	for _, size := range sizes {
 		blob, b := r.NewBlob(stripe.NewContentID(), size), make([]byte, size)
 		r.random.Read(b)
-		r.must(r.Write(r.Context(), blob, "client", bytes.NewReader(b)))
+		r.must(r.Write(r.Context(), blob, datapath.Writer{}, bytes.NewReader(b)))
 		r.blobs, r.data = append(r.blobs, blob), append(r.data, b...)
 	}
 }

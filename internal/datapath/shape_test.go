@@ -41,7 +41,7 @@ func TestPartsOfBothShapesAreOneObject(t *testing.T) {
 			blob.Shape = full
 		}
 		r.random.Read(b)
-		r.must(r.Write(t.Context(), blob, "client", bytes.NewReader(b)))
+		r.must(r.Write(t.Context(), blob, datapath.Writer{}, bytes.NewReader(b)))
 		r.blobs, r.data = append(r.blobs, blob), append(r.data, b...)
 	}
 	r.settle()

@@ -183,7 +183,7 @@ func stallWriters(r *rig, writers int) (finish func() ([]stripe.Blob, []error)) 
 		at := i * (len(r.data) - 1) / (writers - 1)
 		body := io.MultiReader(bytes.NewReader(r.data[:at]), pause{&paused, resume}, bytes.NewReader(r.data[at:]))
 		blobs[i] = r.NewBlob(stripe.NewContentID(), int64(len(r.data)))
-		crowd.Go(func() { errs[i] = r.Write(r.Context(), blobs[i], "client", body) })
+		crowd.Go(func() { errs[i] = r.Write(r.Context(), blobs[i], datapath.Writer{}, body) })
 	}
 	r.eventually("all have stalled", func() bool { return paused.Load() == int64(writers) })
 	return func() ([]stripe.Blob, []error) {
@@ -199,7 +199,7 @@ func TestStalledWritersLetOthersPassAndThenStoreTheirBytes(t *testing.T) {
 	o.memory, o.slots = 50<<20, 0 // room for four stripes
 	r := newRig(t, o, 4_000_000)
 	finish := stallWriters(r, 20)
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), "client", r.random))
+	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, r.random))
 	if r.Stats().Spool.UsedBytes == 0 {
 		t.Error("nothing went to the disk")
 	}
@@ -220,9 +220,11 @@ func TestWithNoDiskAStalledWriterIsRefusedSoThatOthersPass(t *testing.T) {
 	var paused atomic.Int64
 	resume, outcome := make(chan struct{}), make(chan error)
 	body := io.MultiReader(bytes.NewReader(make([]byte, 900_000)), pause{&paused, resume}, bytes.NewReader(make([]byte, 100_000)))
-	go func() { outcome <- r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), "client", body) }()
+	go func() {
+		outcome <- r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), datapath.Writer{}, body)
+	}()
 	r.eventually("it has stalled", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), "client", r.random))
+	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), datapath.Writer{}, r.random))
 	close(resume)
 	if err := <-outcome; !errors.Is(err, datapath.ErrBusy) {
 		t.Errorf("the stalled write got %v", err)

@@ -138,7 +138,7 @@ func TestAWriteFailsIfAnyOfItsSegmentsDoes(t *testing.T) {
 		for n := 1; n <= 3; n++ {
 			r := newRig(t, usual())
 			r.bucket.SetHook(backingtest.Nth(n, fault))
-			err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), "client", r.random)
+			err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, r.random)
 			if !errors.Is(err, datapath.ErrUnavailable) && !errors.Is(err, datapath.ErrBusy) {
 				t.Fatalf("fault %v at call %d: got %v", fault, n, err)
 			}
@@ -150,7 +150,7 @@ func TestAWriteFailsIfAnyOfItsSegmentsDoes(t *testing.T) {
 func TestAShortBodyFailsTheWrite(t *testing.T) {
 	r := newRig(t, usual())
 	for _, sent := range []int64{0, 2_000_000, 5_999_999} {
-		err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), "client", io.LimitReader(r.random, sent))
+		err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, io.LimitReader(r.random, sent))
 		if !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("after %d bytes got %v", sent, err)
 		}
@@ -167,7 +167,7 @@ func TestNoWriteIsRefusedForWantOfInstances(t *testing.T) {
 	for range 12 {
 		writers.Go(func() {
 			const size = 2_500_000
-			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), "client", bytes.NewReader(make([]byte, size))); err != nil {
+			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), datapath.Writer{}, bytes.NewReader(make([]byte, size))); err != nil {
 				t.Error(err)
 			}
 		})

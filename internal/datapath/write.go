@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -28,14 +29,21 @@ const (
 	smallStripe = 1 << 20
 )
 
+// Writer is what is known of a blob's writer.
+type Writer struct {
+	Client string // whose share of a slow bucket it uses
+	// Encryption, if set, is what the bucket must confirm for each segment.
+	Encryption object.Encryption
+}
+
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
 // the bucket. It waits for no instance: see young.go. Writes share a slow bucket
 // fairly by client.
-func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
 	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
 		return fmt.Errorf("the blob was not shaped by this tier (%w)", ErrNothingSent)
 	}
-	w := &write{Tier: t, blob: blob, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(client, blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, bucket: backing.WithEncryption(t.cfg.Bucket, by.Encryption), body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(by.Client, blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 
@@ -58,10 +66,11 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, client string, body 
 // write is one call of Write.
 type write struct {
 	*Tier
-	blob stripe.Blob
-	gate *admission.Writer
-	ctx  context.Context
-	fail context.CancelCauseFunc // the first cause is the write's error
+	blob   stripe.Blob
+	bucket backing.Bucket
+	gate   *admission.Writer
+	ctx    context.Context
+	fail   context.CancelCauseFunc // the first cause is the write's error
 
 	body   io.Reader
 	unread int64         // bytes that are still with the client
@@ -147,7 +156,7 @@ func (w *write) upload(s stripe.Stripe, data grid) error {
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
 			w.outbound.Wait(together, due, int64((segment.To-segment.From)*s.ChunkSize()))
-			return w.cfg.Bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
+			return w.bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
 		})
 	}
 	err := g.Wait()

@@ -21,13 +21,13 @@ type heldTier struct {
 	outcome chan error
 }
 
-func (h heldTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+func (h heldTier) Write(ctx context.Context, blob stripe.Blob, by store.Writer, body io.Reader) error {
 	select {
 	case err := <-h.outcome:
 		if err != nil {
 			return err
 		}
-		return h.Tier.Write(ctx, blob, client, body)
+		return h.Tier.Write(ctx, blob, by, body)
 	case <-time.After(20 * time.Second):
 		return object.ErrUnavailable
 	}

@@ -127,9 +127,9 @@ func (s stallingTier) stall() {
 	}
 }
 
-func (s stallingTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+func (s stallingTier) Write(ctx context.Context, blob stripe.Blob, by store.Writer, body io.Reader) error {
 	s.stall()
-	return s.Tier.Write(ctx, blob, client, body)
+	return s.Tier.Write(ctx, blob, by, body)
 }
 
 func (s stallingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
@@ -144,7 +144,7 @@ type discardingTier struct {
 	had   *sync.WaitGroup
 }
 
-func (d discardingTier) Write(_ context.Context, _ stripe.Blob, _ string, body io.Reader) error {
+func (d discardingTier) Write(_ context.Context, _ stripe.Blob, _ store.Writer, body io.Reader) error {
 	_, _ = io.CopyN(io.Discard, body, d.after) // the next read fails too
 	d.had.Done()
 	_, err := io.Copy(io.Discard, body)

@@ -82,7 +82,7 @@ type bottomless struct {
 	bucket *backingtest.Fake
 }
 
-func (b bottomless) Write(_ context.Context, blob stripe.Blob, _ string, _ io.Reader) error {
+func (b bottomless) Write(_ context.Context, blob stripe.Blob, _ store.Writer, _ io.Reader) error {
 	storetest.StoreZeros(b.bucket, blob)
 	return nil
 }

@@ -67,12 +67,12 @@ type hookedTier struct {
 	open       atomic.Pointer[opener]
 }
 
-func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+func (h *hookedTier) Write(ctx context.Context, blob stripe.Blob, by store.Writer, body io.Reader) error {
 	h.writes.Add(1)
 	if err := h.writeError.Load(); err != nil {
 		return *err
 	}
-	return h.Tier.Write(ctx, blob, client, body)
+	return h.Tier.Write(ctx, blob, by, body)
 }
 
 func (h *hookedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {

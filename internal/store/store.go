@@ -30,7 +30,7 @@ type Tier interface {
 	// AtHome returns a fresh attempt at the same blob, whose first stripe has its home on this gateway if any can.
 	AtHome(blob stripe.Blob) stripe.Blob
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
-	Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error
+	Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error
 	// Confirm has the last word on whether a blob that was written is in the right bucket.
 	Confirm(ctx context.Context, blob stripe.Blob) error
 	// Open returns a range of the blobs laid end to end.

@@ -15,6 +15,9 @@ import (
 // Intent is what is known of the client of a read. The zero value is an ordinary client.
 type Intent = datapath.Intent
 
+// Writer is what is known of a blob's writer.
+type Writer = datapath.Writer
+
 // IntentOf describes a client that asks for length bytes of an object. skim says that it
 // will probably hang up early.
 func IntentOf(objectSize, length int64, skim bool) Intent {
@@ -29,8 +32,8 @@ type MemoryTier struct {
 }
 
 // Write implements Tier.
-func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
-	return translate(m.Tier.Write(ctx, blob, client, body))
+func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
+	return translate(m.Tier.Write(ctx, blob, by, body))
 }
 
 // Confirm implements Tier.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"sync"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -136,7 +135,7 @@ func (c *commit) receive(ctx context.Context, part object.Part, body Body, opOf 
 				return opOf(whole), err
 			})
 		}}
-		err = c.store.tier.Write(backing.RequireEncryption(ctx, body.Encryption), part.Blob, body.Client, watched)
+		err = c.store.tier.Write(ctx, part.Blob, Writer{Client: body.Client, Encryption: body.Encryption}, watched)
 	} else if body.Size > 0 {
 		part.Inline = make([]byte, body.Size)
 		_, err = io.ReadFull(body.Reader, part.Inline)

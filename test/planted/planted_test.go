@@ -53,12 +53,12 @@ func TestTheCheckerCatches(t *testing.T) {
 		rule  validate.Rule
 	}{
 		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
-			"func (m MemoryTier) Write(", `func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, client string, body io.Reader) error {
+			"func (m MemoryTier) Write(", `func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
 				kept := make([]byte, blob.Size)
 				if _, err := io.ReadFull(body, kept); err != nil { return err }
 				later, sender := io.Pipe()
 				go func() { sender.Write(kept); sender.Close() }()
-				go func() { m.writeLater(context.WithoutCancel(ctx), blob, client, later); later.Close() }()
+				go func() { m.writeLater(context.WithoutCancel(ctx), blob, by, later); later.Close() }()
 				return nil
 			}
 			func (m MemoryTier) writeLater(`},

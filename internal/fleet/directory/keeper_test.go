@@ -150,7 +150,7 @@ func (c *cluster) write(g *gateway) {
 	rand.NewChaCha8([32]byte{}).Read(c.data)
 	c.blob = g.tier.NewBlob(stripe.ContentID{1}, int64(len(c.data)))
 	c.blob.Attempt = 1
-	c.must(g.tier.Write(c.Context(), c.blob, "test", bytes.NewReader(c.data)))
+	c.must(g.tier.Write(c.Context(), c.blob, datapath.Writer{}, bytes.NewReader(c.data)))
 	c.awaitColumns(g, 6)
 }
 
@@ -342,7 +342,7 @@ func TestAWriteThatItsOwnerMissedStillReachesMemory(t *testing.T) {
 	if _, err := a.Stat(t.Context(), c.blob.Stripe(0)); err == nil { // after this, nothing is sent to it
 		t.Fatal("a silent owner answered")
 	}
-	c.must(a.tier.Write(t.Context(), c.blob, "test", bytes.NewReader(make([]byte, c.blob.Size))))
+	c.must(a.tier.Write(t.Context(), c.blob, datapath.Writer{}, bytes.NewReader(make([]byte, c.blob.Size))))
 	b.unresponsive.Store(false)
 	c.awaitColumns(b, 6)
 }

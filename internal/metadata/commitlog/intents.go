@@ -235,7 +235,7 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 }
 
 func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
-	lacking, err := backing.Lacking(backing.RequireEncryption(ctx, in.Encryption), v.bucket, in.Blobs, headsPerLook)
+	lacking, err := backing.Lacking(ctx, backing.WithEncryption(v.bucket, in.Encryption), in.Blobs, headsPerLook)
 	return len(lacking) == 0, err
 }
 

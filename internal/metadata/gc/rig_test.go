@@ -172,7 +172,7 @@ func (r *rig) orphan(key string) (commit func() error) {
 	blob := tier.NewBlob(stripe.NewContentID(), int64(len(data())))
 	head, err := r.Catalog.Head(r.t.Context())
 	r.must(err)
-	r.must(tier.Write(r.t.Context(), blob, "", bytes.NewReader(data())))
+	r.must(tier.Write(r.t.Context(), blob, store.Writer{}, bytes.NewReader(data())))
 	return func() error {
 		v := object.Version{Key: key, Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}
 		_, err := r.CommitLog.Commit(r.t.Context(), catalog.Put{Bucket: r.bucket, Version: v, Began: head.Number})

@@ -143,7 +143,7 @@ func (Tier) PartShape(number int, size int64) stripe.Shape {
 }
 
 // Write implements store.Tier.
-func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ string, body io.Reader) error {
+func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ datapath.Writer, body io.Reader) error {
 	data := make([]byte, blob.Size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return err
