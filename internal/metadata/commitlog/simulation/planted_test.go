@@ -24,7 +24,7 @@ var plantedBugs = []plantedBug{
 	{"take a try that failed for one that won", "../entries.go",
 		"return err == nil, err\n	}\n	found", "return true, nil\n	}\n	found"},
 	{"send a commit again under a new id", "../deliver.go",
-		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); offer.Commands[0].ID.Nonce[0]++; if !sleep.For(ctx, pause) {"},
+		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); for i := range offer.Commands { offer.Commands[i].ID.Nonce[9]++; offer.Commands[i].First = offer.Commands[i].ID }; if !sleep.For(ctx, pause) {"},
 	{"apply an entry that has no copy", "../entries.go",
 		"case !p.copy.exists:", "case !p.copy.exists && p.number > 0: return nil; case false:"},
 	{"refuse a write of unknown fate", "../log.go",
