@@ -85,6 +85,7 @@ type Command struct {
 	AgentFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
 	SchedulerFlag []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
 	Product       string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs, mayfly and mayfly-sandbox, from another build's folder."`
+	FunctionsAt   string   `hidden:"" help:"Endpoints that gateways invoke in place of the scheduler. mayfly-lab control sets it."`
 	Machines      Machines `hidden:"" help:"Where each node runs, as JSON. mayfly-lab peak sets it."`
 }
 

@@ -186,7 +186,7 @@ func (l *layout) addGateway(i int) {
 		filepath.Join(l.product, "mayfly"), "gateway", "--s3-listen", s3.String(), "--admin-listen", admin.String(),
 		"--peer-listen", peer.String(), "--peer-advertise", exposedPeer.String(),
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),
-		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", l.description.Lambda,
+		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", cmp.Or(l.flags.FunctionsAt, l.description.Lambda),
 		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab,
 		"--network-gbit", loopbackGbit)
 	if _, ownMachine := l.flags.Machines[name]; !ownMachine {

@@ -14,6 +14,7 @@ import (
 
 	"mayfly/internal/base/version"
 	"mayfly/lab/bench"
+	"mayfly/lab/bench/control"
 	"mayfly/lab/bench/daysim"
 	"mayfly/lab/bench/fullcatalog"
 	"mayfly/lab/bench/peak"
@@ -29,17 +30,20 @@ import (
 type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Up           cluster.Command     `cmd:"" help:"Run a whole cluster on this machine, in the foreground."`
-	FullCatalog  fullcatalog.Command `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
-	Objectserver fakes3.Command      `cmd:"" help:"Run the stand-in for S3."`
-	Bench        bench.Command       `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
-	Peak         peak.Command        `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
-	PeakLoad     peak.LoadCommand    `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
-	PeakReport   peak.ReportCommand  `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
-	Check        check.Command       `cmd:"" help:"Check the store's promises under load and faults."`
-	LoseRecords  faults.LoseRecords  `cmd:"" help:"Delete records from a lab cluster's catalog, as a bug might."`
-	Simulate     daysim.Command      `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
-	Scheduler    fakelambda.Command  `cmd:"" help:"Run the stand-in for Lambda."`
+	Up            cluster.Command       `cmd:"" help:"Run a whole cluster on this machine, in the foreground."`
+	FullCatalog   fullcatalog.Command   `cmd:"" help:"Measure a catalog of millions of objects against an empty one."`
+	Objectserver  fakes3.Command        `cmd:"" help:"Run the stand-in for S3."`
+	Bench         bench.Command         `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
+	Peak          peak.Command          `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
+	PeakLoad      peak.LoadCommand      `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
+	PeakReport    peak.ReportCommand    `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
+	Control       control.Command       `cmd:"" help:"Measure the control traffic of thousands of agents and instances."`
+	ControlFleet  control.FleetCommand  `cmd:"" hidden:""`
+	ControlAgents control.AgentsCommand `cmd:"" hidden:""`
+	Check         check.Command         `cmd:"" help:"Check the store's promises under load and faults."`
+	LoseRecords   faults.LoseRecords    `cmd:"" help:"Delete records from a lab cluster's catalog, as a bug might."`
+	Simulate      daysim.Command        `cmd:"" help:"Play a full-size day against the pool's code, with bytes and time modelled."`
+	Scheduler     fakelambda.Command    `cmd:"" help:"Run the stand-in for Lambda."`
 }
 
 func main() {
