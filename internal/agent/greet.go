@@ -46,6 +46,9 @@ func (p *pool) greet(ctx context.Context, c *conn, rested time.Duration) (status
 	challenge := rand.Text()
 	greeting := p.signer.greeting(c.address, challenge, key)
 	greeting.header.Set(protocol.RestedHeader, strconv.FormatInt(rested.Milliseconds(), 10))
+	if edition := p.edition.Load(); edition != nil {
+		greeting.header.Set(protocol.EditionHeader, *edition)
+	}
 	header, body, err := c.call(ctx, greeting)
 	if err != nil {
 		return status, err

@@ -172,6 +172,7 @@ func (m *monitor) update(change func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change()
+	m.pool.edition.Store(new(m.table.Edition()))
 	before, after := m.view(), m.table.View()
 	m.current.Store(&after)
 	for _, g := range after {

@@ -42,6 +42,7 @@ type pool struct {
 	signer  *signer
 	store   atomic.Value           // the Cluster of the first status that was proved
 	zone    atomic.Pointer[string] // the agent's; nil while it is unknown
+	edition atomic.Pointer[string] // for protocol.EditionHeader
 	dialer  net.Dialer
 	tls     *tls.Config // nil for plain HTTP
 	batches buffer.Pool // for the records of uploads

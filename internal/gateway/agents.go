@@ -3,11 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/stripe"
@@ -48,27 +52,48 @@ func (g *gateway) agentConfig() s3api.AgentConfig {
 
 func (g *gateway) agentStatus() protocol.Status {
 	g.firstAgent.CompareAndSwap(nil, new(time.Now()))
-	status := protocol.Status{Address: g.config.s3Address(), Draining: g.draining.Load()}
+	status := g.listGateways()
+	status.Address = g.config.s3Address()
+	status.Draining = g.draining.Load()
 	if tag := g.storeTag.Load(); tag != 0 {
 		status.Cluster = strconv.FormatUint(tag, 16)
 	}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
-	homes := map[string][][2]int{}
-	for _, sharing := range g.keeper.Sharings() {
-		for _, home := range sharing.Homes {
-			homes[home.Gateway.Name] = append(homes[home.Gateway.Name], [2]int{home.From, home.To})
-		}
-	}
-	status.Roles = map[string]protocol.Role{}
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
 			status.Slow = member.Slow
 		}
+	}
+	return status
+}
+
+// gatewayList is what agents are told of all gateways.
+type gatewayList struct {
+	status   protocol.Status
+	madeFrom *ownership.Sharing
+}
+
+// listGateways returns a status that has only the list. It is made anew when the sharings are, which is at every change of the roster.
+func (g *gateway) listGateways() protocol.Status {
+	sharings := g.keeper.Sharings()
+	if list := g.gatewayList.Load(); list != nil && list.madeFrom == &sharings[0] {
+		return list.status
+	}
+	homes := map[string][][2]int{}
+	for _, sharing := range sharings {
+		for _, home := range sharing.Homes {
+			homes[home.Gateway.Name] = append(homes[home.Gateway.Name], [2]int{home.From, home.To})
+		}
+	}
+	status := protocol.Status{Roles: map[string]protocol.Role{}}
+	for _, member := range g.roster.Members() {
 		if member.S3 != "" && !member.Draining {
 			status.Gateways = append(status.Gateways, member.S3)
 			status.Roles[member.S3] = protocol.Role{Zone: member.Zone, Home: homes[member.Name], Unfit: member.Slow || member.NoBucket}
 		}
 	}
+	status.Edition = strconv.FormatUint(xxhash.Sum64String(fmt.Sprint(status.Roles)), 16) // fmt sorts a map's keys
+	g.gatewayList.Store(&gatewayList{status, &sharings[0]})
 	return status
 }
 

@@ -59,7 +59,8 @@ type gateway struct {
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
 	// firstAgent is when an agent first asked for this gateway's status, or nil.
-	firstAgent atomic.Pointer[time.Time]
+	firstAgent  atomic.Pointer[time.Time]
+	gatewayList atomic.Pointer[gatewayList]
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
 	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.

@@ -77,6 +77,10 @@ func (c *call) tellStatus() error {
 	c.store.HeardFrom(c.agentName(), time.Duration(rested)*time.Millisecond)
 	status := c.config.Agents.Status()
 	status.Holder = c.holder()
+	if status.Edition != "" && status.Edition == c.header(protocol.EditionHeader) {
+		status.Gateways = nil
+		status.Roles = nil
+	}
 	text, err := json.Marshal(status)
 	if err == nil {
 		c.set(protocol.ProofHeader, protocol.Proof(c.secret, c.query.Get(protocol.ChallengeParameter), text))

@@ -59,6 +59,8 @@ const (
 	// RestedHeader comes with a probe. It is for how many milliseconds the agent has been running, and could
 	// have renewed its leases, since it last probed this gateway.
 	RestedHeader = HeaderPrefix + "Rested"
+	// EditionHeader comes with a probe, and holds the Status.Edition that the agent knows.
+	EditionHeader = HeaderPrefix + "Edition"
 	// ZoneHeader names the agent's zone, if it knows that.
 	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.
@@ -163,6 +165,8 @@ type Status struct {
 	Gateways []string `json:"gateways"`
 	// Roles has an entry for each of Gateways.
 	Roles map[string]Role `json:"roles,omitempty"`
+	// Edition changes whenever Gateways or Roles do. Both are left out for an agent that knows it already.
+	Edition string `json:"edition,omitempty"`
 	// Holder is what the agent that asked should send in HolderHeader. It stays the same when
 	// an expiring key is renewed.
 	Holder string `json:"holder,omitempty"`

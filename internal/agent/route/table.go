@@ -60,7 +60,8 @@ type Table struct {
 	Zone string
 
 	gateways map[string]*record
-	heard    bool // some gateway has answered since the last tick
+	edition  string // of the latest list
+	heard    bool   // some gateway has answered since the last tick
 }
 
 type record struct {
@@ -103,12 +104,17 @@ func (t *Table) readList(status protocol.Status) (probe []string) {
 		if t.gateways[address] == nil {
 			r := &record{address: address, lot: rand.Uint64(), role: new(status.Roles[address]), listed: true}
 			t.gateways[address] = r
-			probe = r.probe(probe)
+			if t.foreign(r) { // it will probably never be needed
+				r.answers = answers{known: true, status: protocol.Status{InTouch: status.InTouch && !r.role.Unfit}}
+			} else {
+				probe = r.probe(probe)
+			}
 		}
 	}
 	if !status.InTouch || len(status.Roles) == 0 {
 		return probe // the list may be stale
 	}
+	t.edition = status.Edition
 	for address, r := range t.gateways {
 		role, listed := status.Roles[address]
 		if listed != r.listed || listed && role.Unfit != r.role.Unfit {
@@ -168,6 +174,9 @@ func (t *Table) Awaited(address string) {
 	}
 }
 
+// Edition is that of the list which the table has.
+func (t *Table) Edition() string { return t.edition }
+
 // Rested returns for how long the agent has been running, and in touch with others, without probing a gateway.
 func (t *Table) Rested(address string) time.Duration {
 	if r := t.gateways[address]; r != nil {
@@ -193,6 +202,7 @@ func (t *Table) Tick() (probe []string) {
 		case r.probing:
 		case mayForget && r.silent >= forgottenTicks:
 			delete(t.gateways, r.address)
+			t.edition = "" // the list may still have it
 		case i < informants || awaited || recheck:
 			probe = r.probe(probe)
 		case zoneServes && t.foreign(r):
