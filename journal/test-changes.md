@@ -1677,4 +1677,7 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 
 `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` sends a HEAD, as the product does. `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
 
+## `TestALoadedStripeGoesToInstancesOnceItIsRead`
+
+It called `Tier.Load`, which is now a call between gateways. The case `cache` of `TestAnotherZoneLoadsANewStripeAndSendsItToInstances` makes the same three demands of a second zone.
 Second reading: pending.

@@ -123,18 +123,14 @@ func (pt *pieceTable) setYoung(pieces []*piece, young bool) {
 // let go of the hottest stripes. If they lack the stripe, this also has it sent to them. The caller holds the table's lock.
 func (t *Tier) noteUse(pieces []*piece) {
 	now := time.Now()
-	if !slices.ContainsFunc(pieces, func(p *piece) bool { return p.cached && now.Sub(p.noted) >= noteUseEvery }) {
+	if !slices.ContainsFunc(pieces, func(p *piece) bool { return p.unread || p.cached && now.Sub(p.noted) >= noteUseEvery }) {
 		return
 	}
 	for _, p := range pieces {
 		p.noted = now
+		p.unread = false
 	}
 	go t.locate(context.Background(), pieces[0].span.Stripe, false)
-}
-
-// Load reads a stripe into this gateway's cache. It goes to instances only once a client reads it.
-func (t *Tier) Load(ctx context.Context, s stripe.Stripe) error {
-	return t.withStripe(ctx, s, false, func(grid) error { return nil })
 }
 
 // EvictAt takes a stripe out of the young generation and the cache of the gateway at a peer address.

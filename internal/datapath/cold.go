@@ -26,11 +26,13 @@ const (
 	Late
 	// OverBudget means that the budget for instances was used up.
 	OverBudget
+	// Loaded means that no client had asked yet: the stripe was just written in another zone.
+	Loaded
 	misses
 )
 
 func (m Miss) String() string {
-	return [misses]string{"absent", "unlocated", "lost", "late", "budget"}[m]
+	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded"}[m]
 }
 
 // noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket

@@ -55,6 +55,9 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all
 		location.Holders, miss = nil, OverBudget
 	}
+	if d.load {
+		miss = Loaded
+	}
 	t.fetchFromHolders(ctx, left, location.Holders, miss, d)
 }
 

@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath/trace"
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -200,7 +201,7 @@ func (t *Tier) take(ctx context.Context, request *takeRequest) (*struct{}, error
 		t.pieces.release(pieces...)
 		return nil, ErrBusy
 	}
-	y := t.beginYoung(context.Background(), pieces)
+	y := t.beginYoung(context.Background(), pieces, fleet.Written)
 	if y == nil {
 		return nil, ErrBusy
 	}

@@ -26,6 +26,7 @@ type piece struct {
 
 	// Guarded by the table's lock.
 	private bool      // it is neither in the table nor in the cache
+	unread  bool      // it was loaded from another zone, and no client has read it
 	noted   time.Time // when the directory last heard of its use
 	readers int
 	job     *job          // nil once ready
@@ -127,6 +128,7 @@ type job struct {
 type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
 	due  time.Time // see due.go
+	load bool      // see load.go
 	peek bool      // it is not a client, so this is not a use of the stripe
 	// forPeer means that another gateway has asked for them, so this one does not ask their home.
 	forPeer bool

@@ -179,6 +179,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 			pieces[i] = p
 			p.private = c.private
 			p.guest = c.guest
+			p.unread = c.load
 			if !c.peek {
 				p.noted = time.Now() // by its fetch
 			}

@@ -25,16 +25,17 @@ import (
 
 // directory puts column i of every stripe on instance i, and never learns of a loss.
 type directory struct {
-	mu        sync.Mutex
-	instances []wire.Instance
-	parity    int
-	placed    map[stripe.ID]bool
-	refilling map[stripe.ID]bool
-	reports   map[fleet.Trouble][]uint8
-	home      atomic.Pointer[string] // of every stripe, if set
-	unplaced  atomic.Int64
-	lookups   atomic.Int64
-	stuck     bool // no instance ever starts
+	otherHomes []string
+	mu         sync.Mutex
+	instances  []wire.Instance
+	parity     int
+	placed     map[stripe.ID]bool
+	refilling  map[stripe.ID]bool
+	reports    map[fleet.Trouble][]uint8
+	home       atomic.Pointer[string] // of every stripe, if set
+	unplaced   atomic.Int64
+	lookups    atomic.Int64
+	stuck      bool // no instance ever starts
 }
 
 func (d *directory) holders(s stripe.Stripe) (holders []fleet.Holder) {
@@ -57,6 +58,8 @@ func (d *directory) Locate(_ context.Context, s stripe.Stripe, peek bool) (fleet
 }
 
 func (d *directory) Home(stripe.ID) (string, bool) { return "", true }
+
+func (d *directory) OtherHomes(stripe.ID) []string { return d.otherHomes }
 
 func (d *directory) Guard(ctx context.Context, _ string, call func(context.Context) error) error {
 	return call(ctx)
@@ -119,6 +122,7 @@ type options struct {
 	diskDir       string
 	linkRate      float64
 	linked        datapath.Linked
+	fill          datapath.ZoneFill
 	batches       bool // otherwise new stripes leave for instances at once, which keeps tests quick
 }
 
@@ -139,7 +143,11 @@ type rig struct {
 }
 
 func newRig(t *testing.T, o options, sizes ...int64) *rig {
-	r := &rig{T: t, platform: linktest.New(t, 64<<20), bucket: backingtest.New(), random: rand.NewChaCha8([32]byte{1})}
+	return newRigOn(t, backingtest.New(), o, sizes...)
+}
+
+func newRigOn(t *testing.T, bucket *backingtest.Fake, o options, sizes ...int64) *rig {
+	r := &rig{T: t, platform: linktest.New(t, 64<<20), bucket: bucket, random: rand.NewChaCha8([32]byte{1})}
 	r.directory = &directory{parity: o.parity, placed: map[stripe.ID]bool{}, refilling: map[stripe.ID]bool{}, reports: map[fleet.Trouble][]uint8{}}
 	r.options = o
 	first := r.addGateway()
@@ -183,7 +191,7 @@ func (r *rig) addGateway() gateway {
 	hub, _ := r.platform.NewHub()
 	o := r.options
 	g := gateway{hub: hub, address: peers.Address, Tier: datapath.New(datapath.Config{
-		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, Key: o.key,
+		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, ZoneFill: o.fill, Key: o.key,
 		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	if !o.batches {

@@ -47,6 +47,7 @@ type Config struct {
 	Peers     Peers
 	Shape     stripe.Shape
 	Key       stripe.Key
+	ZoneFill  ZoneFill
 	WideParts int // see Shapes
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
 	// keep bytes between requests.
@@ -85,6 +86,7 @@ type Tier struct {
 	// slowRestores bounds the restores that read a bucket which is behind.
 	slowRestores *semaphore.Weighted
 
+	unread    unreadLoads
 	usualWake atomic.Int64 // a moving average, in nanoseconds
 
 	streams     atomic.Int64
@@ -153,6 +155,7 @@ func New(cfg Config) *Tier {
 	}
 	t.young.timer = time.AfterFunc(time.Hour, t.sendDueBatch)
 	t.young.timer.Stop()
+	loadMethod.Handle(cfg.Peers.Server, t.startLoad)
 	piecesMethod.Handle(cfg.Peers.Server, t.sendPieces)
 	takeMethod.Handle(cfg.Peers.Server, t.take)
 	evictMethod.Handle(cfg.Peers.Server, t.evictHere)

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/bydue"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/stripe"
@@ -58,6 +59,7 @@ type youngGeneration struct {
 type youngStripe struct {
 	stripe stripe.Stripe
 	pieces []*piece
+	why    fleet.Reason
 	born   time.Time
 	ctx    context.Context // ends after YoungLife
 	cancel context.CancelFunc
@@ -66,13 +68,14 @@ type youngStripe struct {
 
 // keep makes a stripe young that this gateway has just made durable. It takes over the buffers, and does not block.
 func (t *Tier) keep(ctx context.Context, s stripe.Stripe, data grid) {
+	t.tellOtherZones(s, fair.UserOf(ctx))
 	home, here := t.cfg.Directory.Home(s.ID)
 	pieces := t.pieces.insert(s, data, !here)
 	if !t.cfg.Directory.Expect(s) {
 		t.pieces.release(pieces...)
 		return
 	}
-	switch y := t.beginYoung(context.WithoutCancel(ctx), pieces); {
+	switch y := t.beginYoung(context.WithoutCancel(ctx), pieces, fleet.Written); {
 	case y == nil:
 		t.leftToRecovery.Add(1)
 		t.cfg.Directory.Unplaced(s)
@@ -84,7 +87,7 @@ func (t *Tier) keep(ctx context.Context, s stripe.Stripe, data grid) {
 }
 
 // beginYoung takes over all the pieces of a stripe. If there is no room, it releases them and returns nil.
-func (t *Tier) beginYoung(ctx context.Context, pieces []*piece) *youngStripe {
+func (t *Tier) beginYoung(ctx context.Context, pieces []*piece, why fleet.Reason) *youngStripe {
 	s := pieces[0].span.Stripe
 	g := &t.young
 	g.mu.Lock()
@@ -93,7 +96,7 @@ func (t *Tier) beginYoung(ctx context.Context, pieces []*piece) *youngStripe {
 		t.pieces.release(pieces...)
 		return nil
 	}
-	y := &youngStripe{stripe: s, pieces: pieces, born: time.Now(), ended: make(chan struct{})}
+	y := &youngStripe{stripe: s, pieces: pieces, why: why, born: time.Now(), ended: make(chan struct{})}
 	y.ctx, y.cancel = context.WithTimeout(ctx, YoungLife)
 	g.stripes[s.ID] = y
 	g.bytes += weight(s)
@@ -165,7 +168,7 @@ func (t *Tier) promote(y *youngStripe, b batch) {
 	if !t.cfg.Hub.Affords(link.Placing) {
 		return
 	}
-	_ = t.distribute(y.ctx, y.stripe, gridOf(y.pieces), fleet.Written, b) // the directory has heard of whatever failed
+	_ = t.distribute(y.ctx, y.stripe, gridOf(y.pieces), y.why, b) // the directory has heard of whatever failed
 	if y.ctx.Err() != nil {
 		t.leftToRecovery.Add(1)
 	}

@@ -184,23 +184,3 @@ func TestAnEvictionReachesYoungAndCachedStripes(t *testing.T) {
 		}
 	}
 }
-
-func TestALoadedStripeGoesToInstancesOnceItIsRead(t *testing.T) {
-	o := usual()
-	o.cache = 64 << 20
-	r := newRig(t, o, sharedSize)
-	s := r.blobs[0].Stripe(0)
-	inInstances := func() bool {
-		location, _ := r.directory.Locate(t.Context(), s, true)
-		return location.Holders != nil
-	}
-	r.Forget(r.blobs)
-	r.EmptyCache()
-	r.must(r.Load(t.Context(), s))
-	if inInstances() {
-		t.Fatal("it is in instances before any read")
-	}
-	r.breakBucket()
-	r.must(r.readAll())
-	r.eventually("it is in instances", inInstances)
-}

@@ -20,6 +20,8 @@ import (
 type Directory interface {
 	// Home returns the peer address of the gateway at which a stripe's readers meet. It does not block.
 	Home(id stripe.ID) (address string, here bool)
+	// OtherHomes returns those of its homes in the other zones. It does not block.
+	OtherHomes(id stripe.ID) (addresses []string)
 	// Locate returns a stripe's holders, those whose puts are still under way
 	// included, and counts as a use of the stripe unless it is only a peek.
 	Locate(ctx context.Context, s stripe.Stripe, peek bool) (Location, error)
@@ -71,6 +73,8 @@ const (
 	Written Reason = iota
 	// Restored is data read back from the bucket or rebuilt from parity.
 	Restored
+	// Loaded is new data of another zone, which may never be read in this one.
+	Loaded
 )
 
 // Trouble is what a gateway saw of a holder.

@@ -281,7 +281,7 @@ func (c *cluster) capFlows(ctx context.Context) error {
 }
 
 func (c *cluster) floorAlive(context.Context) error {
-	if alive := c.stats().Instances.Alive; alive < int64(c.flags.MinInstances) {
+	if alive := c.stats().Instances.Alive; alive < int64(c.flags.MinInstances) && c.flags.FunctionsAt == "" {
 		return fmt.Errorf("only %d of %d instances are alive", alive, c.flags.MinInstances)
 	}
 	return nil

@@ -52,7 +52,7 @@ type Totals struct {
 
 func (v Vitals) totals() Totals {
 	return Totals{
-		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes),
+		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes - v.Tier.MissedBytes[datapath.Loaded]),
 		Invocations: float64(v.Links.Invocations - v.Links.Busy - v.Links.Limited),
 		GBSeconds:   v.Links.Awake.Seconds() * float64(v.InstanceMemory) / (1 << 30),
 	}

@@ -5,6 +5,7 @@ package directory
 
 import (
 	"context"
+	"slices"
 
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/wire"
@@ -17,6 +18,16 @@ func (k *Keeper) Home(id stripe.ID) (address string, here bool) {
 	return home.Address, home.Name == k.name || home.Name == ""
 }
 
+// OtherHomes implements fleet.Directory.
+func (k *Keeper) OtherHomes(id stripe.ID) (addresses []string) {
+	for zone, sharing := range k.Sharings() {
+		if home := sharing.HomeOf(id.Position()); zone != k.zone && home.Name != "" {
+			addresses = append(addresses, home.Address)
+		}
+	}
+	return addresses
+}
+
 // Guard runs a call to another gateway, and ends it if that gateway stops answering. One whose
 // port refuses is taken for dead, and its stripes have other homes a moment later.
 func (k *Keeper) Guard(ctx context.Context, address string, call func(context.Context) error) error {
@@ -26,10 +37,17 @@ func (k *Keeper) Guard(ctx context.Context, address string, call func(context.Co
 // Sharings says how each zone's gateways share its work, in the order of the fleet's zones. Do not change the result.
 func (k *Keeper) Sharings() []ownership.Sharing { return *k.sharings.Load() }
 
-// Links returns the addresses to which a slot's instance should keep sockets.
-func (k *Keeper) Links(wire.Slot) (addresses []string) {
+// Links returns the addresses to which a slot's instance should keep sockets: those of its shard's homes.
+func (k *Keeper) Links(slot wire.Slot) (addresses []string) {
+	zone, shard := k.cfg.Fleet.Split(slot.Shard())
+	var names []string
+	for _, home := range k.Sharings()[zone].Homes {
+		if home.Shard == shard {
+			names = append(names, home.Gateway.Name)
+		}
+	}
 	for _, m := range k.cfg.Roster.Members() {
-		if m.Zone == k.cfg.Fleet.ZoneName(k.zone) {
+		if slices.Contains(names, m.Name) {
 			addresses = append(addresses, m.Link)
 		}
 	}

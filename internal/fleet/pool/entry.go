@@ -20,6 +20,8 @@ type entry struct {
 	queue        queueID
 	newer, older *entry
 	lastUse      time.Duration
+	loaded       bool          // from another zone, so one read ends its probation
+	read         bool          // by any client
 	firstMiss    time.Duration // when it became a ghost, or went on probation
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then

@@ -50,7 +50,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 		return nil, false
 	}
 	var chosen []*instance
-	if why == fleet.Written {
+	if why != fleet.Restored {
 		chosen = p.dealInBatch(e, open, len(columns))
 	} else {
 		chosen = p.deal(s.ID.Content, open, len(columns))
@@ -116,16 +116,17 @@ func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
 	if e == nil {
 		e = p.newEntry(s)
 	}
-	if expected := why == fleet.Written && e.refillUntil > 0; expected {
+	if expected := why != fleet.Restored && e.refillUntil > 0; expected {
 		e.refillUntil = 0 // and its bytes have been counted
 	} else {
 		p.want(int64(s.Size))
 	}
-	if why == fleet.Written || p.cfg.TrialShare == 0 {
+	if why == fleet.Written || why == fleet.Loaded && e.read || p.cfg.TrialShare == 0 {
 		p.use(e, e.protectedQueue())
 	} else {
 		p.use(e, probation)
 	}
+	e.loaded = why == fleet.Loaded
 	// If its gateway is told to wait, and never gets targets, recovery must hear of it.
 	p.puts = append(p.puts, awaited{e, p.now + putTimeout})
 	for len(p.stripes)-p.queues[ghosts].len > maxStripes {

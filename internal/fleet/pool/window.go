@@ -30,12 +30,13 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	case e == nil:
 		e = p.newEntry(s)
 		p.addGhost(e)
-	case (e.queue == ghosts || e.queue == probation) && p.now-e.firstMiss >= oneRead:
+	case (e.queue == ghosts || e.queue == probation) && (e.loaded || p.now-e.firstMiss >= oneRead):
 		p.use(e, e.protectedQueue())
 	default:
 		p.use(e, e.queue)
 	}
 	e.fromInventory = false
+	e.read = true
 	p.noteRead(e)
 	return e
 }

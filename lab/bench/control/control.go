@@ -77,10 +77,12 @@ func (c *Command) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, up.Stop()) }()
+	started := time.Since(began)
 	if err := c.awaitFleet(ctx, up); err != nil {
 		return err
 	}
-	fmt.Printf("Slowed %d times. %d gateways in %d zones had %d instances after %.0f s.\n", slowmotion.Factor, c.Gateways, c.Zones, c.Instances, time.Since(began).Seconds())
+	fmt.Printf("Slowed %d times. %d gateways in %d zones served after %.0f s, and had %d instances after %.0f.\n",
+		slowmotion.Factor, c.Gateways, c.Zones, started.Seconds(), c.Instances, time.Since(began).Seconds())
 	if err := c.watch(ctx, up, "No agents", time.Now().Add(c.Idle)); err != nil {
 		return err
 	}

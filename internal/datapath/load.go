@@ -1,0 +1,119 @@
+package datapath
+
+// This file brings new stripes into the other zones before anybody reads them there.
+//
+// Bytes that cross between zones cost 80 times as much as reading them from the bucket. But a reader who
+// has to wait for the bucket gains nothing from Mayfly. So as soon as a stripe is durable, its writer
+// tells the stripe's home in each other zone, and that home reads it from the bucket. The rest of the upload
+// hides most of that time. The stripe is then young there, as if it had been written there.
+//
+// The fleet has no room for three copies of everything. So the pool keeps a loaded stripe on
+// probation until a client of that zone reads it. See journal/zones.md.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"mayfly/internal/base/fair"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/fleet"
+	"mayfly/internal/stripe"
+)
+
+// ZoneFill is how a zone gets the stripes that were written in another.
+type ZoneFill string
+
+const (
+	// FillEarly loads them at once, and sends them on to instances.
+	FillEarly ZoneFill = "early"
+	// FillCache loads them at once into the cache. Only those that are read go on to instances.
+	FillCache ZoneFill = "cache"
+	// FillAtFirstRead leaves them in the bucket until they are read.
+	FillAtFirstRead ZoneFill = "first-read"
+)
+
+// These are round numbers that were not measured.
+const (
+	// mostUnread is how many bytes a gateway loads while no client reads anything from it. It is about
+	// half a minute's worth at the peak. So a zone in which no pipeline runs soon costs nothing.
+	mostUnread  = 16e9
+	loadTimeout = 2 * time.Second
+
+	loadMethod rpc.Method[loadRequest, struct{}] = "LoadStripe"
+)
+
+type loadRequest struct {
+	Stripe stripe.Stripe
+	Writer fair.User // whose share of the gateway the load uses
+}
+
+// tellOtherZones has a stripe loaded that has just become durable. It does not block.
+func (t *Tier) tellOtherZones(s stripe.Stripe, writer fair.User) {
+	if t.cfg.ZoneFill == FillAtFirstRead {
+		return
+	}
+	for _, home := range t.cfg.Directory.OtherHomes(s.ID) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
+			defer cancel()
+			_ = t.cfg.Directory.Guard(ctx, home, func(ctx context.Context) error { // failing that, its first reader there loads it
+				_, err := loadMethod.Call(ctx, t.cfg.Peers.Client, home, &loadRequest{s, writer})
+				return err
+			})
+		}()
+	}
+}
+
+// startLoad answers tellOtherZones. No client waits for a load, so it is left out if anything that it needs is short.
+func (t *Tier) startLoad(_ context.Context, request *loadRequest) (*struct{}, error) {
+	s := request.Stripe
+	if !s.Valid() {
+		return nil, errBadSpans
+	}
+	unread := t.unread.add(int64(s.Size), t.served.Load())
+	if unread <= mostUnread && !t.pieces.scarce() && !t.Backlogged() && !t.bucketIsBehind(s, request.Writer) {
+		go t.load(fair.WithUser(context.Background(), request.Writer), s)
+	}
+	return &struct{}{}, nil
+}
+
+func (t *Tier) load(ctx context.Context, s stripe.Stripe) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	// The last part of the young generation is for this gateway's own writes.
+	forInstances := t.cfg.ZoneFill == FillEarly && t.young.usage() < t.young.limit*3/4 && t.cfg.Directory.Expect(s)
+	if !forInstances && t.cfg.CacheSize == 0 {
+		return
+	}
+	pieces, _ := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{due: time.Now().Add(handOverSlack), peek: true, load: true}) // only waiting can fail
+	whole := pieces != nil
+	for _, p := range pieces {
+		whole = whole && t.awaitUnlessHeldUp(ctx, p) == nil
+	}
+	if !whole || !forInstances {
+		t.pieces.release(pieces...)
+		return
+	}
+	if y := t.beginYoung(context.WithoutCancel(ctx), pieces, fleet.Loaded); y != nil {
+		t.enqueue(y)
+	}
+}
+
+// unreadLoads counts the bytes that a gateway was asked to load since it last served any.
+type unreadLoads struct {
+	mu            sync.Mutex
+	bytes, served int64
+}
+
+// add returns the new count. served is all that the gateway has given to readers so far.
+func (u *unreadLoads) add(bytes, served int64) int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if served > u.served {
+		u.served = served
+		u.bytes = 0
+	}
+	u.bytes += bytes
+	return u.bytes
+}
