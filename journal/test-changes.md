@@ -1681,3 +1681,8 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 
 It called `Tier.Load`, which is now a call between gateways. The case `cache` of `TestAnotherZoneLoadsANewStripeAndSendsItToInstances` makes the same three demands of a second zone.
 Second reading: pending.
+
+## `TestABlockGoesToItsHomeThenToItsZoneThenToItsHomeInAnother`
+
+An agent now uses another zone only once a gateway there has answered. So each step lets one tick pass, and then demands the same gateways as before. For the same reason an agent's page of
+readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere. Second reading: pending.

@@ -136,7 +136,7 @@ func TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest(t *testing.T) {
 	exited := restartOnEC2(t, c, labapi.RoleGateway, "gateway-2", ec2, "--spot-notices")
 	restartOnEC2(t, c, labapi.RoleAgent, "agent-0", ec2)
 	labtest.Eventually(t, patience, func() error {
-		if _, page := fetch(c.Agents[0] + agent.ReadyPath); strings.Count(page, ": ready") != 3 || strings.Count(page, "in another zone") != 1 {
+		if _, page := fetch(c.Agents[0] + agent.ReadyPath); strings.Count(page, ": ready") != 2 || strings.Count(page, "in another zone") != 1 {
 			return fmt.Errorf("the agent sees %q", page)
 		}
 		return nil

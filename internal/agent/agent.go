@@ -207,7 +207,7 @@ func (a *Agent) tellReadiness(w http.ResponseWriter) {
 	}
 	for _, g := range view {
 		if g.Foreign {
-			fmt.Fprintf(w, "%s, in another zone: %v\n", g.Address, g.Health)
+			fmt.Fprintf(w, "%s: in another zone\n", g.Address)
 		} else {
 			fmt.Fprintf(w, "%s: %v\n", g.Address, g.Health)
 		}

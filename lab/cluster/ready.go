@@ -66,11 +66,16 @@ func votes(web *http.Client, statusURL string) probe {
 	}
 }
 
-// follows waits until an agent has found every gateway ready.
+// GatewaysFound counts the gateways that an agent's page of readiness shows as ready, or as in another zone.
+func GatewaysFound(page []byte) int {
+	return strings.Count(string(page), ": ready\n") + strings.Count(string(page), ": in another zone\n")
+}
+
+// follows waits until an agent has found every gateway.
 func follows(readyURL string, gateways int) probe {
 	return func(ctx context.Context) error {
 		body, err := get(ctx, http.DefaultClient, readyURL)
-		if err == nil && strings.Count(string(body), ": ready\n") < gateways {
+		if err == nil && GatewaysFound(body) < gateways {
 			err = fmt.Errorf("it has found only %q", body)
 		}
 		return err

@@ -34,6 +34,8 @@ const (
 	// an election, and then once in recheckTicks.
 	eagerTicks   = 8
 	recheckTicks = 4
+	// An answer is fresh until the probe after it would be overdue.
+	freshTicks = 1
 )
 
 // informants is how many gateways are probed at every tick, for their news of the others.
@@ -52,7 +54,11 @@ const informants = 2
 //  2. the gateways that a request is waiting for, or has just failed at. So a request learns
 //     of a failure as soon as it would if all were probed;
 //  3. the gateways that are not ready;
-//  4. one of the others, in turn. Each must hear from the agent now and then to let its leases run out.
+//  4. one of the others, in turn. Each must hear from the agent now and then to let its leases run out;
+//  5. one in each other zone, while the agent's own has none ready.
+//
+// A zone or the catalog takes many gateways with it when it fails. So an old answer of "ready"
+// counts only while some gateway of the same zone has just given that answer too.
 //
 // See journal/control-traffic.md.
 type Table struct {
@@ -87,6 +93,7 @@ type answers struct {
 
 	silent   int // ticks since it should have answered
 	troubled int // ticks since it should have been in touch
+	stale    int // ticks since its last answer
 }
 
 // Seeded takes the status that one of the operator's addresses gave. It returns the
@@ -105,7 +112,7 @@ func (t *Table) readList(status protocol.Status) (probe []string) {
 			r := &record{address: address, lot: rand.Uint64(), role: new(status.Roles[address]), listed: true}
 			t.gateways[address] = r
 			if t.foreign(r) { // it will probably never be needed
-				r.answers = answers{known: true, status: protocol.Status{InTouch: status.InTouch && !r.role.Unfit}}
+				r.answers = answers{known: true, stale: freshTicks + 1, status: protocol.Status{InTouch: status.InTouch && !r.role.Unfit}}
 			} else {
 				probe = r.probe(probe)
 			}
@@ -187,30 +194,37 @@ func (t *Table) Rested(address string) time.Duration {
 
 // Tick advances time, and returns the gateways to probe.
 func (t *Table) Tick() (probe []string) {
+	for _, r := range t.gateways {
+		r.age(t.heard)
+	}
+	t.heard = false
 	records := slices.SortedFunc(maps.Values(t.gateways), func(a, b *record) int {
 		return cmp.Or(compareBools(a.health() == Silent, b.health() == Silent), compareBools(t.foreign(a), t.foreign(b)), cmp.Compare(a.lot, b.lot))
 	})
 	// An agent that has lost them all keeps every address, in case any comes back.
 	mayForget := slices.ContainsFunc(records, func(r *record) bool { return r.health() == Ready })
-	zoneServes := slices.ContainsFunc(records, func(r *record) bool { return r.health() == Ready && !t.foreign(r) })
+	serving := t.servingZones()
+	zoneServes := serving[t.Zone] || serving[""]
+	seen := map[string]bool{}
 	var next *record // whose turn it is
 	for i, r := range records {
 		awaited := r.awaited
-		r.age(t.heard)
+		r.awaited = false
+		scout := !zoneServes && !seen[r.role.Zone]
+		seen[r.role.Zone] = true
 		recheck := r.doubted > 0 && (r.doubted <= eagerTicks || r.doubted%recheckTicks == 0)
 		switch {
 		case r.probing:
 		case mayForget && r.silent >= forgottenTicks:
 			delete(t.gateways, r.address)
 			t.edition = "" // the list may still have it
-		case i < informants || awaited || recheck:
+		case i < informants || awaited || recheck || scout:
 			probe = r.probe(probe)
 		case zoneServes && t.foreign(r):
 		case next == nil || r.rested > next.rested:
 			next = r
 		}
 	}
-	t.heard = false
 	if next != nil {
 		probe = next.probe(probe)
 	}
@@ -232,7 +246,18 @@ func (r *record) age(anyAnswered bool) {
 	if r.health() == Ready {
 		r.doubted = 0
 	}
-	r.awaited = false
+	r.stale++
+}
+
+// servingZones returns the zones in which some gateway has just said that it is ready.
+func (t *Table) servingZones() map[string]bool {
+	serving := map[string]bool{}
+	for _, r := range t.gateways {
+		if r.health() == Ready && r.stale <= freshTicks {
+			serving[r.role.Zone] = true
+		}
+	}
+	return serving
 }
 
 func (t *Table) foreign(r *record) bool { return r.role.Zone != "" && r.role.Zone != t.Zone }
@@ -249,13 +274,18 @@ func (t *Table) Zones() (zones []string) {
 
 // View returns the gateways that may be used, by address.
 func (t *Table) View() (view View) {
+	serving := t.servingZones()
 	for _, address := range slices.Sorted(maps.Keys(t.gateways)) {
 		if r := t.gateways[address]; r.known {
 			failing := r.silent >= silentTicks || r.troubled >= troubledTicks
 			lost := r.silent >= lostTicks
 			finishing := r.closed && r.silent < forgottenTicks
+			health := r.health()
+			if !serving[r.role.Zone] {
+				health = max(health, Unready)
+			}
 			view = append(view, Gateway{
-				Address: address, Health: r.health(), Foreign: t.foreign(r), role: r.role,
+				Address: address, Health: health, Foreign: t.foreign(r), role: r.role,
 				failing: failing && !finishing, lost: lost && !finishing,
 			})
 		}

@@ -39,9 +39,9 @@ type Gateway struct {
 }
 
 // unfitness puts a gateway that has been failing for seconds behind one that is merely
-// busy, and so was late with a probe.
+// busy, and so was late with a probe. So it does one in another zone that is not known to be ready.
 func (g Gateway) unfitness() Health {
-	if g.failing {
+	if g.failing || g.Foreign && g.Health != Ready {
 		return g.Health + Silent
 	}
 	return g.Health

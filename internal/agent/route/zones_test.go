@@ -32,7 +32,7 @@ func keyAt(object int, p stripe.Position) Key {
 }
 
 func TestABlockGoesToItsHomeThenToItsZoneThenToItsHomeInAnother(t *testing.T) {
-	_, table := zoned(3)
+	status, table := zoned(3)
 	chosen := func() (all []string) {
 		for object := range 100 {
 			all = append(all, table.View().Rank(keyAt(object, 1))[0].Address)
@@ -41,10 +41,15 @@ func TestABlockGoesToItsHomeThenToItsZoneThenToItsHomeInAnother(t *testing.T) {
 		return slices.Compact(all)
 	}
 	for _, step := range []struct{ lost, want []string }{
-		{nil, []string{"a1"}}, {[]string{"a1"}, []string{"a0", "a2"}}, {[]string{"a0", "a2"}, []string{"b1", "c1"}},
+		{nil, []string{"a1"}}, {[]string{"a1"}, []string{"a0", "a2"}}, {[]string{"a0", "a1", "a2"}, []string{"b1", "c1"}},
 	} {
 		for _, address := range step.lost {
 			table.Unanswered(address, true)
+		}
+		for _, address := range table.Tick() {
+			if !slices.Contains(step.lost, address) {
+				table.Answered(address, status)
+			}
 		}
 		if got := chosen(); !slices.Equal(got, step.want) {
 			t.Errorf("after the loss of %v, blocks go to %v, want %v", step.lost, got, step.want)
@@ -106,5 +111,39 @@ func TestTimeWithoutAnyAnswerDoesNotCountTowardsLeases(t *testing.T) {
 		if rested := table.Rested(address); rested > Tick {
 			t.Errorf("%s would be told of %v", address, rested)
 		}
+	}
+}
+
+// When the leader's zone is cut off, the other zones' gateways are out of touch for an election. Agents once sent
+// their writes to the zone that was lost, since its gateways had been ready when they were last heard of.
+func TestAnotherZoneIsUsedOnlyOnceItHasAnswered(t *testing.T) {
+	for _, each := range []int{2, 24} {
+		status, table := zoned(each)
+		tick := func(inC protocol.Status) {
+			for _, address := range table.Tick() {
+				switch address[0] {
+				case 'a':
+					table.Answered(address, protocol.Status{})
+				case 'c':
+					table.Answered(address, inC)
+				}
+			}
+		}
+		expect := func(zone string) {
+			for object := range 50 {
+				if g := table.View().Rank(keyAt(object, 1))[0]; g.zone() != zone {
+					t.Fatalf("with %d gateways a zone, a block goes to %s, want zone %s", each, g.Address, zone)
+				}
+			}
+		}
+		for range troubledTicks + 1 {
+			tick(protocol.Status{})
+			expect("a")
+		}
+		if table.View().AnyReady() {
+			t.Error("writes would be abandoned, although no gateway is known to do better")
+		}
+		tick(status)
+		expect("c")
 	}
 }

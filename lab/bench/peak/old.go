@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/agent"
 	"mayfly/lab/bench/slowmotion"
+	"mayfly/lab/cluster"
 	"mayfly/lab/cluster/labapi"
 )
 
@@ -107,5 +108,5 @@ func saysReady(web *http.Client, url string, readyGateways int) bool {
 	}
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)
-	return err == nil && response.StatusCode == http.StatusOK && strings.Count(string(page), ": ready\n") >= readyGateways
+	return err == nil && response.StatusCode == http.StatusOK && cluster.GatewaysFound(page) >= readyGateways
 }
