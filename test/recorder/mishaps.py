@@ -310,7 +310,7 @@ def doubled(c):
     batch = lambda i: s3.delete_objects(Bucket="own", Delete={"Objects": [{"Key": f"tmp/{i}/{j}"} for j in range(1000)], "Quiet": True})
     each(batch, range(19), 2)
     held, release = threading.Event(), threading.Event()
-    s.ways[1].look = lambda data: re.match(rb"GET [^ ]*prefix=[0-9a-f]{2}%2F", data) and (held.set(), release.wait()) and None
+    s.ways[1].look = lambda data: re.match(rb"HEAD /mayfly/[0-9a-f]{2}/", data) and (held.set(), release.wait()) and None
     with ThreadPoolExecutor(5) as pool:
         losers = [pool.submit(status, slow.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}) for _, _, at, parts in cases]
         held.wait(10), time.sleep(.3)
@@ -338,6 +338,7 @@ def doubled(c):
     s.members = [Node(c, *m.args[1:]) for m in s.members]
     within(90, lambda: any("whole history" in open(m.log).read() for m in s.members)), time.sleep(1)
     print(*s.tool("salvage", "--accept-loss"), flush=True), s.start()
+    wanted |= {"resent": 403, ".salvaged/resent/1": wanted["resent"]}  # it was written after the lost entry
     demand("P133 salvage carries none of them out", s.serves() and not s.differing(wanted), s.differing(wanted))
     demand("P92 fsck passes", (said := s.tool("fsck"))[0] == 0, said)
 
