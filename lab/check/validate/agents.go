@@ -12,6 +12,8 @@ const (
 	agentMemory = 256e6
 	// agentRefusalLimit is the time of docs/guide/agent.md in which a write gets its 503 if its gateway is silent.
 	agentRefusalLimit = 4 * time.Second
+	// largestRepeated is the longest body that an agent must be able to send again.
+	largestRepeated = 64e6
 )
 
 // addForAgents notes what a gateway's fault may do to requests through agents.
@@ -35,10 +37,18 @@ func (w *activeFaults) addForAgents(f history.Fault, served history.Time) {
 	}
 }
 
-// excusesWrite reports whether an agent answered 503 to a write, and named a faulty gateway as the one that had it.
+// excusesWrite reports whether an agent answered 503 to a write that it need not repeat, and named a faulty gateway as the one that had it.
 func (w *activeFaults) excusesWrite(op *history.Op) bool {
-	sentOnce := !op.Kind.Reads() || op.Kind == history.AssumeRole
-	return op.Agent && sentOnce && refused(op) && w.writeAtRisk[op.Via].touch(op)
+	return op.Agent && refused(op) && w.writeAtRisk[op.Via].touch(op) && !w.mustRepeat(op)
+}
+
+// mustRepeat reports whether an agent owes its client a second try on another gateway.
+func (w *activeFaults) mustRepeat(op *history.Op) bool {
+	if op.Kind.Reads() {
+		return op.Kind != history.AssumeRole
+	}
+	// A slow bucket fills the agent's buffer. A gateway that has lost only the bucket has its own row of the table.
+	return !op.Linked() && op.Bytes <= largestRepeated && !w.throttled.touch(op) && !w.withoutBucket[op.Via].touch(op)
 }
 
 // refusedLate reports whether such a write waited too long for its 503. The limit counts from the fault, if the

@@ -14,6 +14,13 @@ func viaAgent(gateway string, op history.Op) history.Op {
 	return op
 }
 
+// hugePut is too large for an agent to repeat.
+func hugePut(from, to float64, status int) history.Op {
+	op := put(from, to, status)
+	op.Bytes = largestRepeated + 1
+	return op
+}
+
 func TestAGatewaysFaultExcusesLittleAndOnlyUntilItServes(t *testing.T) {
 	errorInBody := put(101, 102, 200)
 	errorInBody.Outcome, errorInBody.Code = history.Failed, "InternalError"
@@ -29,11 +36,12 @@ func TestAGatewaysFaultExcusesLittleAndOnlyUntilItServes(t *testing.T) {
 		"503 while it recovers":           {put(116, 118, 503), ""},
 		"503 after it has served":         {put(118, 119, 503), RuleWritesSucceed},
 		"a stall after it has served":     {put(118, 122, 200), RuleStall},
-		"an agent's 503 in time":          {viaAgent("gateway-0", put(101, 104.9, 503)), ""},
-		"an agent's 503 too late":         {viaAgent("gateway-0", put(101, 105.1, 503)), RuleAgentGivesUp},
-		"an agent's 503 after all served": {viaAgent("gateway-0", put(118, 119, 503)), RuleWritesSucceed},
-		"an agent's 503 for another":      {viaAgent("gateway-1", put(101, 102, 503)), RuleWritesSucceed},
-		"an agent's 503 for nobody":       {viaAgent("", put(101, 102, 503)), RuleWritesSucceed},
+		"an agent's 503 for a small PUT":  {viaAgent("gateway-0", put(101, 102, 503)), RuleWritesSucceed},
+		"an agent's 503 in time":          {viaAgent("gateway-0", hugePut(101, 104.9, 503)), ""},
+		"an agent's 503 too late":         {viaAgent("gateway-0", hugePut(101, 105.1, 503)), RuleAgentGivesUp},
+		"an agent's 503 after all served": {viaAgent("gateway-0", hugePut(118, 119, 503)), RuleWritesSucceed},
+		"an agent's 503 for another":      {viaAgent("gateway-1", hugePut(101, 102, 503)), RuleWritesSucceed},
+		"an agent's 503 for nobody":       {viaAgent("", hugePut(101, 102, 503)), RuleWritesSucceed},
 	} {
 		h := run(fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), c.op)
 		h.Phases = append(h.Phases, history.Phase{Kind: history.Recovery, From: at(115), To: at(117)})
@@ -47,10 +55,10 @@ func TestAnAgentsTimeToRefuseAnOlderWriteCountsFromTheFault(t *testing.T) {
 		op   history.Op
 		want Rule
 	}{
-		"in time":                   {put(98, 103.9, 503), ""},
-		"too late":                  {put(99.9, 104.1, 503), RuleAgentGivesUp},
-		"after a long stall before": {put(95, 102.1, 503), RuleAgentGivesUp},
-		"as the fault is undone":    {put(113, 117.1, 503), RuleAgentGivesUp},
+		"in time":                   {hugePut(98, 103.9, 503), ""},
+		"too late":                  {hugePut(99.9, 104.1, 503), RuleAgentGivesUp},
+		"after a long stall before": {hugePut(95, 102.1, 503), RuleAgentGivesUp},
+		"as the fault is undone":    {hugePut(113, 117.1, 503), RuleAgentGivesUp},
 	} {
 		wantRule(t, name, run(fault(labapi.RoleGateway, labapi.Pause, "gateway-0"), viaAgent("gateway-0", c.op)), c.want)
 	}
