@@ -1601,6 +1601,7 @@ that under 2 MB cross while every zone has a gateway, and checks the count with 
 The checker excused any linked download that broke off while its key was written, and `TestTheTableForALinkedBucket` pinned that. P52 no longer allows it. That row now expects a violation.
 What is left is the documented limit: a download through an agent, across both an overwrite and a gateway's fault. `TestALinkedDownloadMayBreakOnlyIfBothItsVersionAndItsGatewayAreLost` has the three cases.
 Every history that failed before still fails. The recorder's judge had no such excuse, and now also drops its excuse for an agent's 503 in an own bucket.
+The checker has since dropped that excuse too. Its tests of an agent's 503 now use a body of over 64 MB, and two new rows demand a violation for a smaller one.
 ## A balanced relay tree
 
 - `ACrowdFormsAShallowTreeWithoutCycles` pinned two children for each source, which let one agent send 24 blocks for its 12. It now plays twelve blocks, allows 20, keeps the depth of 7, and looks for a cycle after every agent has asked again, not one.
