@@ -68,6 +68,8 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [salvage](salvage.md) | What may be served after an entry is lost? |
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [catalog-on-pebble](catalog-on-pebble.md) | How does the catalog hold more objects than etcd can? |
+| [checkpoints-of-tables](checkpoints-of-tables.md) | How does a catalog of any size answer within seconds of losing every disk? |
+| [sweeps-by-the-minute](sweeps-by-the-minute.md) | How does upkeep cost what was written, and not what is stored? |
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |

@@ -1677,6 +1677,13 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 | `TestAWriteThatNoGatewayAnsweredCountsAsOnTime` | the same | Its only gateway hangs up, since a second one would now answer the write. |
 
 `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` sends a HEAD, as the product does. `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
+`TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
+## Checkpoints of tables
+
+| old | new | why it is as strict |
+| --- | --- | --- |
+| `TestSalvageTrustsTheRightCheckpointWithoutItsManifests` | the same | The last object of a folder was a third part, and is now the draft. A newer draft without its tables is a further case. |
+| the helper `checkpointWithoutBuckets` | the same | Every table now has a part `000000`, so it loses the first key in place of all keys of that name. That is still just the bucket's record. |
 
 ## `TestALoadedStripeGoesToInstancesOnceItIsRead`
 

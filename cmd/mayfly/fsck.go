@@ -16,9 +16,9 @@ import (
 type fsckCommand struct {
 	durableFlags
 	MinAge time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
-	// SkipRebuild saves the time and memory of the trial rebuild; neither was measured on a large store. It is off because only that step proves
-	// that the bucket alone is enough. Turn it on if the machine cannot hold the catalog. See journal/lost-history.md.
-	SkipRebuild bool `xor:"history" help:"Leave out the trial rebuild, which needs about as much memory as the catalog is large."`
+	// SkipRebuild saves reading the checkpoint three times. It is off because only that step proves that the bucket
+	// alone is enough. Turn it on to check just the segments. See journal/lost-history.md.
+	SkipRebuild bool `xor:"history" help:"Leave out the trial rebuild, which downloads the catalog three times."`
 	// Repair gains a log that can be rebuilt from again, with nothing lost. It is off so that a check changes nothing. Turn it on when fsck has
 	// reported a fault in the log or a checkpoint, while the catalog still runs. Nothing was measured. See journal/lost-history.md.
 	Repair bool `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
@@ -43,7 +43,7 @@ type findings struct {
 func (*fsckCommand) Help() string {
 	return `Is safe on a busy cluster, and changes nothing unless you pass --repair.
 
-First it rebuilds a catalog in memory from the bucket alone, and compares that with
+First it reads the catalog from the bucket alone, and compares that with
 the live one, record by record. It fails if they differ, or if any object of the log
 or the checkpoint is missing or damaged.
 
@@ -112,7 +112,7 @@ func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *f
 	// The bucket has been proved to be the catalog's, and the members append only to one that they have vetted.
 	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
 	log := commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members})
-	if err := log.Repair(ctx); err != nil {
+	if err := log.Repair(ctx, proof.Faults...); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}
 	found.Repaired = true

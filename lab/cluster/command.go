@@ -78,9 +78,12 @@ type Command struct {
 	HTTPS bool `name:"https" help:"Serve the S3 and admin ports over HTTPS. cluster.json names the authority to trust."`
 	// FlowGbit gains single flows that are as slow as EC2's, where loopback would flatter them. It is off because a local cluster should be as
 	// quick as it can. Set it for benchmarks of one stream. It is no gain in speed; journal/agent.md has runs with it.
-	FlowGbit      float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`
-	CutBy         string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
-	GatewayFlag   []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
+	FlowGbit    float64  `placeholder:"N" help:"Hold every flow that would cross machines to N Gbit/s, as EC2 does at 5: those to the gateways, from clients, agents and each other."`
+	CutBy       string   `default:"auto" enum:"auto,filters,relays,none" help:"How the cut fault parts nodes: filters need privilege, relays slow all traffic, auto takes filters where it may."`
+	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway, as in --gateway-flag=--stripe=4+2. Repeatable."`
+	// LoneMember saves two thirds of the catalog's disk. It is off because any fault of that member stops the store.
+	// Turn it on to measure a very large catalog. See journal/checkpoints-of-tables.md.
+	LoneMember    bool     `help:"Run one catalog member, and not three."`
 	CatalogFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
 	AgentFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
 	SchedulerFlag []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`

@@ -149,7 +149,11 @@ func (l *layout) addScheduler() {
 
 func (l *layout) addCatalog() {
 	var members []string
-	for i := range catalogMembers {
+	count := catalogMembers
+	if l.flags.LoneMember {
+		count = 1
+	}
+	for i := range count {
 		name := fmt.Sprintf("catalog-%d", i)
 		ip := l.host(name, firstCatalogHost+i)
 		client, exposedClient := l.internal(ip, catalogClientPort)

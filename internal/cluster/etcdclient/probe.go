@@ -52,6 +52,13 @@ func SaySlow(probe context.Context, name string) {
 	_ = grpc.SetTrailer(probe, metadata.Pairs(slowTrailer, name)) // it fails only if the caller has gone
 }
 
+const leadsTrailer = "mayfly-leads"
+
+// SayLeads marks the answer to the probe that the leader is handling.
+func SayLeads(probe context.Context) {
+	_ = grpc.SetTrailer(probe, metadata.Pairs(leadsTrailer, "yes")) // it fails only if the caller has gone
+}
+
 // probe keeps a connection to the member, and tells the router whenever the
 // member has answered a linearizable read on it, and named the right store.
 func (e endpoint) probe(ctx context.Context, r *router, stores *storeCheck) {
@@ -87,7 +94,7 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 			}
 			if admitted {
 				e.answered.Store(new(time.Now()))
-				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked, slow: len(slowName) > 0})
+				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked, slow: len(slowName) > 0, leads: len(trailer[leadsTrailer]) > 0})
 			} else {
 				r.drop(conn)
 			}

@@ -30,6 +30,7 @@ type proof struct {
 	term    uint64
 	asked   time.Time
 	slow    bool // by the member's own verdict
+	leads   bool
 }
 
 // supersedes reports whether calls should leave the member that last gave old.
@@ -65,7 +66,7 @@ type router struct {
 	current *route // nil while no member is usable
 	latest  proof  // of the current route
 	found   chan struct{}
-	spare   proof // of another member, for bulk
+	spare   proof // of another member, for bulk; never the leader, whose cores every commit needs
 }
 
 // aside returns the spare member's connection, or else the router itself.
@@ -95,7 +96,7 @@ func (r *router) passed(p proof) {
 		r.latest.slow = p.slow
 		return
 	default:
-		if p.conn == r.spare.conn || r.spare.conn == nil || p.supersedes(r.spare) {
+		if !p.leads && (p.conn == r.spare.conn || r.spare.conn == nil || p.supersedes(r.spare)) {
 			r.spare = p
 		}
 		return

@@ -61,3 +61,17 @@ func TestASlowMemberIsUsedOnlyIfNoOtherAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkScansSpareTheLeader(t *testing.T) {
+	r, now := newRouter(t.Context()), time.Now()
+	inUse, leader, third := &grpc.ClientConn{}, &grpc.ClientConn{}, &grpc.ClientConn{}
+	r.passed(proof{conn: inUse, asked: now})
+	r.passed(proof{conn: leader, asked: now, leads: true})
+	if r.aside() != r {
+		t.Error("a scan has left a follower for the leader")
+	}
+	r.passed(proof{conn: third, asked: now})
+	if r.aside() != third {
+		t.Error("a scan does not go to the idle follower")
+	}
+}

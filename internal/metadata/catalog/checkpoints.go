@@ -4,9 +4,29 @@ package catalog
 
 import "context"
 
+// Opener is a KV that keeps its records in tables, and can read those of a checkpoint where they are.
+type Opener interface {
+	// OpenCheckpoint is Write, but first replaces all keys by the records of the checkpoint in a folder of the bucket.
+	OpenCheckpoint(ctx context.Context, folder string, b Batch) error
+}
+
+// KV returns what holds the records.
+func (c *Catalog) KV() KV { return c.kv }
+
+// AllRecords is the keys that a checkpoint must hold.
+func AllRecords() Range { return allRecords() }
+
+// ParseHead decodes the value of HeadKey.
+func ParseHead(record []byte) (Head, error) { return parseHead(record) }
+
 // SwapHead returns the batch that replaces the head from with to.
 func SwapHead(from, to Head) Batch {
 	return Batch{If: from.guard(), Writes: []Pair{{headKey, to.record()}}}
+}
+
+// RecordsIn is Records, for a range.
+func (s *Snapshot) RecordsIn(ctx context.Context, r Range, visit func(Pair) error) error {
+	return s.each(ctx, r, visit)
 }
 
 // Page returns up to limit records, which are all that a range has before end. It is for upkeep.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // A listing shows what is lost, but only reading shows what is damaged. A rebuild is content with
@@ -31,13 +31,13 @@ type item struct {
 	damage func(context.Context, backing.Bucket) ([]string, error)
 }
 
-// itemsUpTo returns all that a rebuild from this checkpoint up to an entry reads.
-func (m manifest) itemsUpTo(last uint64) (items []item) {
-	if m != (manifest{}) {
-		items = append(items, checkpointItem(1, numbered(manifestPrefix, m.Position.Number), parseManifest))
+// itemsUpTo returns all that a rebuild from a checkpoint up to an entry reads.
+func itemsUpTo(m manifest, last uint64) (items []item) {
+	for _, o := range m.Manifests() {
+		items = append(items, checkpointItem(1, o))
 	}
-	for i := range m.Parts {
-		items = append(items, checkpointItem(partWeight, m.partKey(i), parsePart))
+	for _, o := range m.Parts() {
+		items = append(items, checkpointItem(1+partWeight*o.Size/checkpoint.PartSize, o))
 	}
 	for number := m.Position.Number + 1; number <= last && len(items) < maxSurveyed; number++ {
 		items = append(items, entryItem(number))
@@ -45,22 +45,22 @@ func (m manifest) itemsUpTo(last uint64) (items []item) {
 	return items
 }
 
-func checkpointItem[T any](weight int, key string, parse func([]byte) (T, error)) item {
+func checkpointItem(weight int, o checkpoint.Object) item {
 	return item{weight, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
-		keys := [2]string(bothCopies(key))
+		keys := [2]string(checkpoint.BothCopies(o.Key))
 		damage, failures, err := readTwins(ctx, keys, func(key string) (damage, err error) {
 			data, err := bucket.Get(ctx, key)
 			switch {
 			case errors.Is(err, backing.ErrNotFound):
 				return nil, nil // the survey knows whether it should be there
 			case err == nil:
-				_, damage = parse(data)
+				damage = o.Check(data)
 			}
 			return damage, err
 		})
 		for i, key := range keys {
 			if fault := cmp.Or(damage[i], failures[i]); fault != nil {
-				faults = append(faults, unreadable(key, fault))
+				faults = append(faults, checkpoint.Unreadable(key, fault))
 			}
 		}
 		return faults, err
@@ -73,7 +73,7 @@ func entryItem(number uint64) item {
 		keys := entryKeys(number)
 		for i, s := range []stored{p.original, p.copy} {
 			if s.damage != nil {
-				faults = append(faults, unreadable(keys[i], s.damage))
+				faults = append(faults, checkpoint.Unreadable(keys[i], s.damage))
 			}
 		}
 		if p.differs() {
@@ -82,8 +82,6 @@ func entryItem(number uint64) item {
 		return faults, err
 	}}
 }
-
-func unreadable(key string, err error) string { return fmt.Sprintf("%s is unreadable (%v)", key, err) }
 
 // inspect reads items, and says what is damaged.
 func inspect(ctx context.Context, bucket backing.Bucket, items []item) ([]string, error) {

@@ -2,9 +2,10 @@ package commitlog
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // Where the log keeps things in the bucket. People leave other objects there, such as notes,
@@ -14,22 +15,16 @@ const (
 	copyPrefix     = "log-copies/"
 	markPrefix     = "marks/"
 	startPrefix    = "epoch-starts/"
-	manifestPrefix = "checkpoints/"
-	partPrefix     = "checkpoint-parts/"
-	// Salvage keeps its parts apart, because those under partPrefix show that their number was applied.
-	salvagePrefix = "salvage-parts/"
+	manifestPrefix = checkpoint.ManifestPrefix
+	partPrefix     = checkpoint.PartPrefix
+	salvagePrefix  = checkpoint.SalvagePrefix
 	// appliedPrefix sorts before every other key of the store. See whole.go.
 	appliedPrefix = "-applied/"
 	// wholePrefix sorts after every other key of the store. See whole.go.
 	wholePrefix = "whole/"
-	// Every object of a checkpoint is stored twice, so that losing any one costs nothing.
-	copySuffix = ".copy"
 
 	numberDigits = 20
 )
-
-// partName is what follows the number in the key of a checkpoint's part.
-var partName = regexp.MustCompile(`^/[A-Z2-7]+/[0-9]{6}(\.copy)?$`)
 
 func numbered(prefix string, number uint64) string {
 	return fmt.Sprintf("%s%0*d", prefix, numberDigits, number)
@@ -50,9 +45,10 @@ func numberIn(key, prefix string) (uint64, bool) {
 	number, rest, ok := cutNumber(key, prefix)
 	switch prefix {
 	case partPrefix, salvagePrefix:
-		return number, ok && partName.MatchString(rest)
+		_, number, ok = checkpoint.FolderOf(key)
+		return number, ok
 	case manifestPrefix:
-		return number, ok && (rest == "" || rest == copySuffix)
+		return number, ok && (rest == "" || rest == checkpoint.CopySuffix)
 	}
 	return number, ok && rest == ""
 }

@@ -321,7 +321,8 @@ func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
 			suffix string // of the keys that are there
 		}{
 			"the start of an older one, which a paused gateway wrote":     {older, "/000000"},
-			"the end of an older one, which truncation has yet to delete": {older, "/000002"},
+			"the end of an older one, which truncation has yet to delete": {older, "/manifest"},
+			"the end of a newer one, whose writer is deleting it":         {unfinished, "/manifest"},
 			"a whole older one, with its manifests":                       {older, ""},
 			"the start of a newer one, whose writer died":                 {unfinished, "/000000"},
 		} {

@@ -1,19 +1,24 @@
 package commitlog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
+	"slices"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/memkv"
 )
 
-// proofRounds is how often Prove tries to bring its trial catalog level with a busy one.
-// It is a round number that was not measured.
-const proofRounds = 10
+// These are round numbers that were not measured.
+const (
+	// proofRounds is how often in a row Prove may fail to bring its view level with a busy catalog.
+	proofRounds = 10
+	// Prove compares proofPages of proofPage records each, and then takes a newer snapshot.
+	proofPage  = 10_000
+	proofPages = 100
+)
 
 // Proof is the outcome of a trial rebuild.
 type Proof struct {
@@ -26,8 +31,8 @@ type Proof struct {
 	Faults []string `json:"faults"`
 }
 
-// Prove rebuilds a catalog in memory, as Recover would, and compares it with live, record by
-// record. It changes nothing, and may run beside traffic. An error means that it could not tell.
+// Prove compares a View of the bucket with live, record by record, and a large catalog piece by piece, each
+// at an entry of its own. It changes nothing, and may run beside traffic. An error means that it could not tell.
 func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (Proof, error) {
 	snapshot, err := live.Snapshot(ctx)
 	if err != nil {
@@ -50,63 +55,81 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 var errDiffers = errors.New("the bucket gives another catalog than the live one")
 
 func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) error {
-	trial := catalog.New(memkv.NewWithoutHistory())
-	// The first round may take longer than a snapshot lasts, so only the later ones compare. They
-	// can miss if a new checkpoint overtakes the snapshot, or it shows a large entry half applied.
-	for round := uint64(1); ; round++ {
+	view, err := newView(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	misses := 0
+	for rest := catalog.AllRecords(); rest.From < rest.To; {
 		want, err := live.Snapshot(ctx)
 		if err != nil {
 			return err
 		}
-		if err := (recovery{catalog: trial, bucket: bucket, epoch: round, last: want.Head.Number, trial: true}).run(ctx); err != nil {
+		if err := view.advanceTo(ctx, want.Head.Number); err != nil {
 			return err
 		}
-		got, err := trial.Snapshot(ctx)
-		switch {
-		case err != nil:
+		got, err := view.Snapshot(ctx)
+		if err != nil {
 			return err
-		case round > 1 && got.Head.Position == want.Head.Position:
+		}
+		from := rest.From
+		level := got.Head.Position == want.Head.Position
+		if level {
 			p.Entry = want.Head.Number
-			return p.compare(ctx, want, got)
-		case round == proofRounds:
-			return fmt.Errorf("%w: it ends at entry %d after %d commands, and the live one at entry %d after %d",
+			err = p.compare(ctx, want, got, &rest)
+		} else {
+			err = fmt.Errorf("%w: it ends at entry %d after %d commands, and the live one at entry %d after %d",
 				errDiffers, got.Head.Number, got.Head.Stamp, want.Head.Number, want.Head.Stamp)
 		}
+		misses++
+		if rest.From != from {
+			misses = 0
+		}
+		// A new checkpoint may have overtaken the snapshot, or replaced a table of the view.
+		excusable := !level || errors.Is(err, ErrIncomplete)
+		if err != nil && (!excusable || misses == proofRounds) {
+			return err
+		}
 	}
+	return nil
 }
 
-func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot) error {
+// compare takes one piece off the start of rest.
+func (p *Proof) compare(ctx context.Context, live, trial *catalog.Snapshot, rest *catalog.Range) error {
 	unsettled, err := live.Unsettled(ctx)
 	if err != nil {
 		return err
 	}
 	aheadOfLog := unsettled.Changed()
-	next, stop := iter.Pull(func(yield func(catalog.Pair) bool) {
-		// A KV in memory cannot fail, so the only error is our own.
-		_ = trial.Records(ctx, func(record catalog.Pair) error {
-			if !aheadOfLog(record.Key) && !yield(record) {
-				return errDiffers
+	for page := 0; page < proofPages && rest.From < rest.To; page++ {
+		want, end, err := live.Page(ctx, *rest, proofPage)
+		if err != nil {
+			return err
+		}
+		want = slices.DeleteFunc(want, func(p catalog.Pair) bool { return aheadOfLog(p.Key) })
+		count := int64(len(want))
+		err = trial.RecordsIn(ctx, catalog.Range{From: rest.From, To: end}, func(got catalog.Pair) error {
+			if aheadOfLog(got.Key) {
+				return nil
 			}
+			if len(want) == 0 || got.Key < want[0].Key {
+				return fmt.Errorf("%w, with the further record %q", errDiffers, got.Key)
+			}
+			if got.Key != want[0].Key || !bytes.Equal(got.Value, want[0].Value) {
+				return fmt.Errorf("%w, at the record %q", errDiffers, want[0].Key)
+			}
+			want = want[1:]
 			return nil
 		})
-	})
-	defer stop()
-	err = live.Records(ctx, func(want catalog.Pair) error {
-		if aheadOfLog(want.Key) {
-			return nil
+		if err != nil {
+			return err
 		}
-		got, _ := next()
-		if got.Key != want.Key || string(got.Value) != string(want.Value) {
-			return fmt.Errorf("%w, at or before the record %q", errDiffers, want.Key)
+		if len(want) > 0 {
+			return fmt.Errorf("%w, without the record %q", errDiffers, want[0].Key)
 		}
-		p.Records++
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if extra, more := next(); more {
-		return fmt.Errorf("%w, with the further record %q", errDiffers, extra.Key)
+		p.Records += count
+		rest.From = end
 	}
 	return nil
 }

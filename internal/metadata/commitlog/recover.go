@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // Replay fetches this many entries at once, starting small for the usual short tail.
@@ -23,7 +24,7 @@ const (
 )
 
 // ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.
-var ErrIncomplete = errors.New("the bucket does not hold the store's whole history")
+var ErrIncomplete = checkpoint.ErrIncomplete
 
 // Recover brings a catalog to the end of the log, and makes it ready under
 // epoch, which counts from 1. The catalog may be empty, half built or out of date.
@@ -120,16 +121,13 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 }
 
 func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error {
-	err := m.load(ctx, r.bucket, r.catalog, head)
+	err := load(ctx, r.bucket, m, r.catalog, head, r.headAt(m.Position))
 	if errors.Is(err, ErrIncomplete) {
 		if replaced, err := covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {
 			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return r.catalog.Move(ctx, head, r.headAt(m.Position))
+	return err
 }
 
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {

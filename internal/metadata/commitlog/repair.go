@@ -9,15 +9,16 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // objectsPerCheckPeriod and maxFaults are round numbers that were not measured.
 const (
-	// The leading gateway looks for lost objects this often. The log that it lists grows with
+	// The leading gateway looks for lost objects this often. The checkpoint that it lists grows with
 	// the catalog, so the period grows by as much again for every objectsPerCheckPeriod.
 	// See journal/lost-history.md.
 	checkEvery            = 10 * time.Second
-	objectsPerCheckPeriod = 500_000
+	objectsPerCheckPeriod = 20_000_000
 
 	// maxFaults bounds the list of what is lost.
 	maxFaults = 20
@@ -57,25 +58,25 @@ func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
 		return l.repairLoss(ctx, faults)
 	}
 	l.atRisk.Store(false)
-	return m.finish(ctx, l.cfg.Bucket)
+	return finish(ctx, l.cfg.Bucket, m)
 }
 
 // unfinished reports whether the log still holds the last entry that a checkpoint covers. Truncation
 // deletes that entry after everything else is written, so the writer is still at work, or has died.
-func (m manifest) unfinished(ctx context.Context, bucket backing.Bucket) (bool, error) {
-	if m == (manifest{}) {
+func unfinished(ctx context.Context, bucket backing.Bucket, m manifest) (bool, error) {
+	if !m.Exists() {
 		return false, nil
 	}
 	return exists(ctx, bucket, numbered(logPrefix, m.Position.Number))
 }
 
 // finish does what a gateway left undone if it died just after it wrote a manifest.
-func (m manifest) finish(ctx context.Context, bucket backing.Bucket) error {
-	unfinished, err := m.unfinished(ctx, bucket)
+func finish(ctx context.Context, bucket backing.Bucket, m manifest) error {
+	unfinished, err := unfinished(ctx, bucket, m)
 	if err != nil || !unfinished {
 		return err
 	}
-	if err := m.write(ctx, bucket); err != nil {
+	if err := m.Publish(ctx, bucket); err != nil {
 		return err
 	}
 	return truncate(ctx, bucket, m.Position)
@@ -90,15 +91,16 @@ func exists(ctx context.Context, bucket backing.Bucket, key string) (bool, error
 func (l *Log) repairLoss(ctx context.Context, faults []string) error {
 	l.atRisk.Store(true)
 	l.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
-	if err := l.Repair(ctx); err != nil {
+	if err := l.Repair(ctx, faults...); err != nil {
 		return err
 	}
 	l.repairs.Add(1)
 	return nil
 }
 
-// Repair writes a checkpoint, after which no rebuild needs anything that the bucket held before.
-func (l *Log) Repair(ctx context.Context) error {
+// Repair writes a checkpoint, after which no rebuild needs an earlier entry, or an object that one of the faults names.
+// It stores again only the tables that are hurt.
+func (l *Log) Repair(ctx context.Context, faults ...string) error {
 	if err := writeLastKeys(ctx, l.cfg.Bucket); err != nil {
 		return err
 	}
@@ -106,11 +108,19 @@ func (l *Log) Repair(ctx context.Context) error {
 	if _, err := l.Commit(ctx, catalog.Collected{}); err != nil {
 		return err
 	}
+	base, err := newestCheckpoint(ctx, l.cfg.Bucket)
+	if err != nil && !errors.Is(err, ErrIncomplete) {
+		return err
+	}
 	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	return l.checkpoint(ctx, snapshot, func(context.Context) error { return nil })
+	_, err = l.checkpoint(ctx, snapshot, base, faults, func(context.Context) error { return nil })
+	if errors.Is(err, errOvertaken) { // the newer checkpoint may share the same tables
+		return l.Repair(ctx, faults...)
+	}
+	return err
 }
 
 // survey returns the newest checkpoint, and says what is missing of it and of the entries
@@ -126,7 +136,7 @@ func survey(ctx context.Context, bucket backing.Bucket, last uint64, choose func
 		}
 		if err == nil {
 			var damaged []string
-			damaged, err = inspect(ctx, bucket, choose(m.itemsUpTo(last)))
+			damaged, err = inspect(ctx, bucket, choose(itemsUpTo(m, last)))
 			faults = append(faults, damaged...)
 		}
 		if err != nil || len(faults) == 0 {
@@ -141,39 +151,46 @@ func survey(ctx context.Context, bucket backing.Bucket, last uint64, choose func
 }
 
 func missingSince(ctx context.Context, bucket backing.Bucket, m manifest, last uint64) (faults []string, err error) {
-	var entries, copies, parts, manifests []string
+	var entries, copies, manifests []string
 	for number := m.Position.Number + 1; number <= last && len(entries) < maxSurveyed; number++ {
 		entries = append(entries, numbered(logPrefix, number))
 		copies = append(copies, numbered(copyPrefix, number))
 	}
-	for i := range m.Parts {
-		parts = append(parts, bothCopies(m.partKey(i))...)
-	}
 	// A manifest's copy is not lost if it was never written. This is asked before the
 	// manifests are listed, because the writer may finish in between.
-	unfinished, err := m.unfinished(ctx, bucket)
+	unfinished, err := unfinished(ctx, bucket, m)
 	if err != nil {
 		return nil, err
 	}
-	if m != (manifest{}) && !unfinished {
-		manifests = bothCopies(numbered(manifestPrefix, m.Position.Number))
+	if m.Exists() && !unfinished {
+		manifests = checkpoint.BothCopies(m.Key())
 	}
+	parts, err := m.Missing(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	faults = describeMissing(partPrefix, parts)
 	for _, group := range []struct {
 		prefix string
 		keys   []string
-	}{{manifestPrefix, manifests}, {m.Folder + "/", parts}, {logPrefix, entries}, {copyPrefix, copies}, {wholePrefix, lastKeys()}} {
+	}{{manifestPrefix, manifests}, {logPrefix, entries}, {copyPrefix, copies}, {wholePrefix, lastKeys()}} {
 		missing, err := absent(ctx, bucket, group.prefix, group.keys)
 		if err != nil {
 			return nil, err
 		}
-		for _, key := range missing[:min(len(missing), maxFaults)] {
-			faults = append(faults, key+" is missing")
-		}
-		if len(missing) > maxFaults {
-			faults = append(faults, fmt.Sprintf("more objects under %s are missing", group.prefix))
-		}
+		faults = append(faults, describeMissing(group.prefix, missing)...)
 	}
 	return faults, nil
+}
+
+func describeMissing(prefix string, keys []string) (faults []string) {
+	for _, key := range keys[:min(len(keys), maxFaults)] {
+		faults = append(faults, key+" is missing")
+	}
+	if len(keys) > maxFaults {
+		faults = append(faults, fmt.Sprintf("more objects under %s are missing", prefix))
+	}
+	return faults
 }
 
 // maxSurveyed bounds a survey's memory. A checkpoint is due long before the log is that long.

@@ -17,6 +17,8 @@ const (
 	checkpointPoll = 2 * time.Second
 	// entryWeight is what fetching an entry costs a replay, in commands.
 	entryWeight = 8
+	// longestReplay, in commands, is replayed within a few seconds. See journal/checkpoints-of-tables.md.
+	longestReplay = 50_000
 	// Deletes count against the same request limit as appends, so they go slowly.
 	deleteBatch = 200
 	deletePause = 200 * time.Millisecond
@@ -53,10 +55,10 @@ func (l *Log) keepCheckpoints(ctx context.Context) {
 	}
 }
 
-// due spaces checkpoints by the catalog's size, so that their cost per commit is constant.
+// due spaces the checkpoints of a large catalog further, since fewer tables are then stored that a compaction soon replaces.
 func (l *Log) due(last, now catalog.Position) bool {
 	work := now.Stamp - last.Stamp + entryWeight*(now.Number-last.Number)
-	return now.Number > last.Number && work >= max(l.cfg.CheckpointEvery, uint64(now.Objects)/4)
+	return now.Number > last.Number && work >= max(l.cfg.CheckpointEvery, min(uint64(now.Objects)/4, longestReplay))
 }
 
 // checkpointIfDue returns the position of the newest checkpoint.
@@ -75,30 +77,37 @@ func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
 	if err := l.CheckNotPutBack(ctx); err != nil {
 		return newest.Position, err
 	}
-	if err := l.checkpoint(ctx, snapshot, l.CheckNotPutBack); err != nil {
-		return newest.Position, err
-	}
-	return snapshot.Head.Position, nil
+	return l.checkpoint(ctx, snapshot, newest, nil, l.CheckNotPutBack)
 }
 
-// checkpoint gives up if lastLook fails. That comes after the parts, which can take minutes.
-func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, lastLook func(context.Context) error) error {
-	at := snapshot.Head.Position
+var errOvertaken = errors.New("another checkpoint was written meanwhile")
+
+// checkpoint returns the position of the newest checkpoint that it knows.
+// It gives up if lastLook fails. That comes after the tables, which can take minutes.
+func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base manifest, faults []string, lastLook func(context.Context) error) (catalog.Position, error) {
 	start := time.Now()
-	m, err := prepareCheckpoint(ctx, l.cfg.Bucket, partPrefix, at, snapshot.Records)
+	m, err := l.draft(ctx, snapshot, base, faults)
 	if err != nil {
-		return err
+		return base.Position, err
 	}
-	if err := lastLook(ctx); err != nil {
+	// The newer checkpoint's collector may have missed our draft, and may delete the tables that we share with base.
+	overtaken, err := covered(ctx, l.cfg.Bucket, base.Position.Number+1)
+	if overtaken && base.Exists() {
+		err = errOvertaken
+	}
+	if err == nil {
+		err = lastLook(ctx)
+	}
+	if err != nil {
 		// In a bucket that was put back, the parts would make a rebuild refuse.
-		return errors.Join(err, deleteRange(ctx, l.cfg.Bucket, m.Folder+"/", "", m.Folder+"/~", nil))
+		return base.Position, errors.Join(err, deleteRange(ctx, l.cfg.Bucket, m.Folder+"/", "", m.Folder+"/~", nil))
 	}
-	if err := m.write(ctx, l.cfg.Bucket); err != nil {
-		return err
+	if err := m.Publish(ctx, l.cfg.Bucket); err != nil {
+		return base.Position, err
 	}
 	l.atRisk.Store(false)
-	l.cfg.Logger.Info("checkpoint written", "entry", at.Number, "objects", at.Objects, "took", time.Since(start))
-	return truncate(ctx, l.cfg.Bucket, at)
+	l.cfg.Logger.Info("checkpoint written", "entry", m.Position.Number, "objects", m.Position.Objects, "new_bytes", m.NewBytes(), "took", time.Since(start))
+	return m.Position, truncate(ctx, l.cfg.Bucket, m.Position)
 }
 
 // truncate deletes what a checkpoint makes useless. That includes what paused
@@ -113,12 +122,13 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 	if err != nil {
 		return err
 	}
+	if err := deleteOldTables(ctx, bucket); err != nil {
+		return err
+	}
 	for _, r := range []catalog.Range{
 		{From: copyPrefix, To: numbered(copyPrefix, at.Number+1)},
 		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
-		{From: partPrefix, To: numbered(partPrefix, at.Number)},
 		{From: appliedPrefix, To: numbered(appliedPrefix, at.Number)},
-		{From: salvagePrefix, To: numbered(salvagePrefix, at.Number)},
 		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
 	} {
 		if err := deleteRange(ctx, bucket, r.From, "", r.To, taken); err != nil {
@@ -126,6 +136,29 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 		}
 	}
 	return deleteRange(ctx, bucket, markPrefix, kept.key(), markPrefix+"~", nil) // older marks sort later
+}
+
+// deleteOldTables goes by the manifest that is published, which is another writer's if that one was first with the number.
+func deleteOldTables(ctx context.Context, bucket backing.Bucket) error {
+	newest, err := newestCheckpoint(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	garbage, err := newest.Garbage(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	return deleteSlowly(ctx, bucket, garbage)
+}
+
+func deleteSlowly(ctx context.Context, bucket backing.Bucket, keys []string) error {
+	for batch := range slices.Chunk(keys, deleteBatch) {
+		if err := bucket.Delete(ctx, batch...); err != nil {
+			return err
+		}
+		sleep.For(ctx, deletePause)
+	}
+	return nil
 }
 
 // deleteRange deletes the keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.
@@ -148,11 +181,8 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 				}
 			}
 		}
-		for batch := range slices.Chunk(keys, deleteBatch) {
-			if err := bucket.Delete(ctx, batch...); err != nil {
-				return err
-			}
-			sleep.For(ctx, deletePause)
+		if err := deleteSlowly(ctx, bucket, keys); err != nil {
+			return err
 		}
 		if !page.More || after >= end {
 			return nil

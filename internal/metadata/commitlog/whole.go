@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // Tools copy a bucket in the order of its keys. A copy that has not ended lacks the log's last entries, and
@@ -16,7 +17,7 @@ import (
 // and the sync brings that before the entries that it lacks. The mark itself still sorts after the log,
 // where it shows that a copy of a running store has missed entries.
 
-func lastKeys() []string { return bothCopies(wholePrefix + "end") }
+func lastKeys() []string { return checkpoint.BothCopies(wholePrefix + "end") }
 
 func writeLastKeys(ctx context.Context, bucket backing.Bucket) error {
 	for _, key := range lastKeys() {

@@ -109,11 +109,13 @@ func (l *incarnation) run(ctx context.Context) error {
 	defer giveUp(nil)
 	s.member = l.member
 	s.records = l.newReplica(ctx, s)
+	s.saver = &saver{Replica: s.records, alive: ctx, incarnation: l, server: s}
+	duties.Go(s.saver.wait)
 	duties.Go(func() { giveUp(s.records.Run()) })
 	duties.Go(func() { l.yieldWithoutTables(ctx, s) })
 	duties.Go(func() { l.measure(ctx, s) })
 	etcdclient.HandleRecords(s.rpc, func(ctx context.Context, request []byte) ([]byte, error) {
-		return remotekv.Serve(ctx, s.records, request)
+		return remotekv.Serve(ctx, s.saver, request)
 	})
 	if appender := l.member.cfg.Appender; appender != nil {
 		etcdclient.HandleCommits(s.rpc, appender.Commit)

@@ -159,6 +159,7 @@ func New(cfg Config) (*Member, error) {
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
 	m.witness = m.witnessServer()
 	copyCall.Handle(m.witness, m.sendTables)
+	saveCall.Handle(m.witness, m.saveForFellow)
 	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}

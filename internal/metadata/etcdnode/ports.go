@@ -71,7 +71,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch strings.TrimPrefix(r.URL.Path, rpc.PathPrefix) {
-	case string(witnessCall), string(leaderCall), string(copyCall):
+	case string(witnessCall), string(leaderCall), string(copyCall), string(saveCall):
 		m.witness.ServeHTTP(w, r)
 		return
 	}

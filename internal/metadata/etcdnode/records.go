@@ -6,10 +6,10 @@ package etcdnode
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,15 +43,20 @@ type copyRequest struct {
 }
 
 func (l *incarnation) newReplica(ctx context.Context, s *server) *replica.Replica {
+	var copies atomic.Int32 // that were begun; if one fails, the next is from another member
 	return replica.New(ctx, replica.Config{
 		Etcd: s.etcd, Dir: s.etcd.Cfg.DataDir + ".tables", Space: l.member.leastRoom, Logger: l.logger,
-		Source: func() (func(context.Context, tables.Request) (io.ReadCloser, error), bool) {
-			others := slices.DeleteFunc(slices.Clone(*l.member.polled.Load()), func(o Status) bool { return o.Epoch != l.epoch || o.Space == nil })
+		Bucket: l.member.checkpointBucket(),
+		Source: func(whole bool) (func(context.Context, tables.Request) (io.ReadCloser, error), bool) {
+			others := slices.DeleteFunc(l.withTables(*l.member.polled.Load()), func(o Status) bool { return whole && o.Space.Missing > 0 })
 			if len(others) == 0 {
 				return nil, false
 			}
-			address := l.member.cfg.Members[others[rand.IntN(len(others))].Name]
+			address := l.member.cfg.Members[others[int(copies.Load())%len(others)].Name]
 			return func(ctx context.Context, round tables.Request) (io.ReadCloser, error) {
+				if round.Origin == "" {
+					copies.Add(1)
+				}
 				return copyCall.Open(ctx, l.member.calls, address, &copyRequest{Cluster: uint64(s.etcd.Cluster().ID()), Round: round})
 			}, true
 		},
@@ -59,9 +64,9 @@ func (l *incarnation) newReplica(ctx context.Context, s *server) *replica.Replic
 }
 
 func (m *Member) sendTables(request *copyRequest, to io.Writer) error {
-	s := m.incarnation.Load().running()
-	if s == nil || uint64(s.etcd.Cluster().ID()) != request.Cluster {
-		return errors.New("this member is in another epoch")
+	s, err := m.serverOf(request.Cluster)
+	if err != nil {
+		return err
 	}
 	return s.records.Send(request.Round, to)
 }
@@ -72,6 +77,9 @@ func (s *server) probeRecords(ctx context.Context, request any, _ *grpc.UnarySer
 	if read, isRead := request.(*pb.RangeRequest); isRead && string(read.Key) == identity.CatalogKey {
 		if err := s.records.Sync(ctx); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		if s.leads() {
+			etcdclient.SayLeads(ctx)
 		}
 		if s.member.slow.Load() {
 			etcdclient.SaySlow(ctx, s.member.cfg.Name)
@@ -94,6 +102,13 @@ func (l *incarnation) yieldWithoutTables(ctx context.Context, s *server) {
 type Space struct {
 	Used  int64 `json:"used"`
 	Limit int64 `json:"limit"`
+	// Missing is what the member has yet to download of the checkpoint that it began with. Used includes it.
+	Missing int64 `json:"missing,omitempty"`
+
+	// These choose who saves the next checkpoint. Saved is etcd's revision when the member last began to.
+	Saved       int64 `json:"saved,omitempty"`
+	FailedSaves int64 `json:"failed_saves,omitempty"`
+	Leads       bool  `json:"leads,omitempty"`
 }
 
 // measure keeps s.space fresh, and nil while the member has no tables.
@@ -105,11 +120,12 @@ func (l *incarnation) measure(ctx context.Context, s *server) {
 		}
 		used := s.records.Size()
 		free, reserve := l.member.disk()
-		limit := used + max(0, free-reserve)
+		missing := s.records.Missing()
+		limit := used + max(0, free-reserve-missing)
 		if l.member.cfg.DiskLimit > 0 {
 			limit = min(limit, l.member.cfg.DiskLimit)
 		}
-		s.space.Store(&Space{Used: used, Limit: limit})
+		s.space.Store(&Space{Used: used, Limit: limit, Missing: missing, Saved: s.saver.saved.Load(), FailedSaves: s.saver.failures.Load(), Leads: s.leads()})
 	}
 }
 

@@ -16,9 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // recordLoad is load for the records. Its counter is the head, and each increment also
@@ -277,4 +279,20 @@ func TestFlippedBitsInEtcdsFilesCostNothing(t *testing.T) {
 	}
 	keys, value := l.store(20)
 	c.expectRecords(follower, keys, value)
+}
+
+func (f folder) Head(context.Context, string) (int64, error) { return 0, backing.ErrNotFound }
+
+func TestEveryMemberPassesASaveOnAndNoneWritesToAnotherBucket(t *testing.T) {
+	c := startCluster(t)
+	for i := range c.nodes {
+		c.await("the member has tables", func() bool { return c.status(i).Space != nil })
+	}
+	time.Sleep(500 * time.Millisecond) // until they know that of each other, each would save by itself
+	for i := range c.nodes {
+		_, err := remotekv.New(c.client(i)).Save(t.Context(), checkpoint.Request{Token: checkpoint.NewToken()})
+		if err == nil || !strings.Contains(err.Error(), "does not find") {
+			t.Errorf("through member %d: %v", i, err)
+		}
+	}
 }

@@ -125,6 +125,7 @@ type server struct {
 	open    atomic.Bool // to clients
 	member  *Member
 	records *replica.Replica
+	saver   *saver
 	space   atomic.Pointer[Space]
 }
 

@@ -12,10 +12,14 @@ import (
 
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labapi"
 )
+
+// readingGateways is how many gateways the lookups and listings stand for. Each has its own connections, and packs its own lookups.
+const readingGateways = 8
 
 // measureMembers calls the members as a gateway would, so that no S3 client or gateway takes the cores.
 // Each kind of call runs by itself: first from one caller, and then from enough of them to fill the members.
@@ -32,18 +36,27 @@ func (s *site) measureMembers(ctx context.Context) error {
 	log := commitlog.New(commitlog.Config{
 		Catalog: s.catalog, Bucket: s.bucket, Members: commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }},
 	})
+	var readers [readingGateways]*catalog.Catalog
+	for i := range readers {
+		members, err := etcdclient.New(etcdclient.Config{Endpoints: s.lab.Etcd})
+		if err != nil {
+			return err
+		}
+		defer members.Close()
+		readers[i] = catalog.New(remotekv.New(members))
+	}
 	fmt.Printf("%d objects, the members alone\n", s.Objects)
 	for _, kind := range []struct {
 		name    string
 		callers int
 		do      func(key string) error
 	}{
-		{"lookups", 256, func(key string) error {
-			_, err := s.catalog.Lookup(ctx, bucket.BucketRef, key)
+		{"lookups", 1024, func(key string) error {
+			_, err := readers[rand.IntN(len(readers))].Lookup(ctx, bucket.BucketRef, key)
 			return err
 		}},
-		{"listings of 100", 32, func(key string) error {
-			_, err := s.catalog.List(ctx, bucket.BucketRef, object.Query{After: key, Limit: 100, Summary: true})
+		{"listings of 100", 64, func(key string) error {
+			_, err := readers[rand.IntN(len(readers))].List(ctx, bucket.BucketRef, object.Query{After: key, Limit: 100, Summary: true})
 			return err
 		}},
 		{"commits", 4000, func(key string) error {

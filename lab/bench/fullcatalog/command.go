@@ -9,9 +9,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -20,22 +23,18 @@ import (
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 )
 
-const (
-	few = 2000 // enough objects to fill a page of a listing
-	// Beyond this many objects, loading the checkpoint dwarfs replaying the log.
-	replayUpTo = 1_000_000
-)
+const few = 2000 // enough objects to fill a page of a listing
 
 // Command is `mayfly-lab full-catalog`.
 type Command struct {
-	Objects  int           `default:"10000000" help:"Objects in the full catalog. Ten million take about 15 GB of --scratch and 6 GB of memory besides."`
+	Objects  int           `default:"10000000" help:"Objects in the full catalog. Ten million take 2 GB of --scratch for each member, and 4 for the bucket; with one part, a third of that."`
 	Parts    int           `default:"24" help:"Parts of each object. The AWS CLI cuts 200 MB into 24."`
+	Mix      bool          `help:"Make nine of ten objects a task's small files, most of which are stored in the catalog itself."`
 	Lookups  int           `default:"5000" help:"HEAD requests a second."`
 	Commits  int           `default:"1000" help:"Tiny PUTs a second, at the same time."`
 	Duration time.Duration `default:"5s" help:"How long one turn of load lasts."`
@@ -74,8 +73,10 @@ func (c Command) Run(ctx context.Context) error {
 	if err := full.measureMembers(ctx); err != nil {
 		return err
 	}
-	if err := full.timeRejoining(ctx); err != nil {
-		return err
+	if len(full.lab.Etcd) > 1 {
+		if err := full.timeRejoining(ctx); err != nil {
+			return err
+		}
 	}
 	return full.timeUpkeep(ctx)
 }
@@ -139,6 +140,7 @@ type site struct {
 	catalog *catalog.Catalog
 	bucket  backing.Bucket
 	clients clients
+	began   time.Time
 }
 
 func (s *site) open(ctx context.Context, dir string) (err error) {
@@ -152,6 +154,7 @@ func (s *site) connect(ctx context.Context, c labapi.Cluster) (err error) {
 	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: c.Etcd}); err != nil {
 		return err
 	}
+	s.began = time.Now()
 	s.kv = remotekv.New(s.etcd)
 	s.catalog, s.clients = catalog.New(s.kv), newClients(c)
 	s.bucket = backing.WithRetry(backing.NewS3(backing.Config{
@@ -173,10 +176,10 @@ func (s *site) close() {
 // fill gives the catalog its objects, by losing it once their checkpoint is written.
 func (s *site) fill(ctx context.Context) error {
 	fmt.Printf("%d objects\n", s.Objects)
-	if err := s.seed(ctx, s.Objects); err != nil {
+	if err := timed("generating", func() error { return s.seed(ctx, s.Objects) }); err != nil {
 		return err
 	}
-	if err := timed("rebuild from the bucket", func() error { return s.wipe(ctx) }); err != nil {
+	if err := s.timeRebuild(ctx); err != nil {
 		return err
 	}
 	return errors.Join(s.printUsage(ctx), s.printMemory(ctx))
@@ -199,7 +202,7 @@ func (s *site) wipe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Minute)
 	defer cancel()
 	for gateway := range s.clients {
-		for s.clients.head(ctx, gateway, keyOf(0)) != nil && ctx.Err() == nil {
+		for s.clients.head(ctx, gateway, keyOf(rand.IntN(s.Objects))) != nil && ctx.Err() == nil {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
@@ -218,12 +221,64 @@ func (s *site) timeUpkeep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.Objects <= replayUpTo {
-		return timed("rebuild, with a log tail", func() error { return s.wipe(ctx) })
+	if err := s.printLog("gateway-*", "checkpoint written"); err != nil {
+		return err
 	}
-	return timed("checkpoint", func() error {
-		return commitlog.WriteCheckpoint(ctx, s.bucket, snapshot.Head.Position, snapshot.Records)
+	return errors.Join(s.timeRebuild(ctx), s.printMemory(ctx))
+}
+
+// timeRebuild loses every member's disk, and looks up random keys while the members download the checkpoint.
+func (s *site) timeRebuild(ctx context.Context) error {
+	const done = "downloaded the checkpoint"
+	before, err := s.logged("catalog-*", done)
+	if err != nil {
+		return err
+	}
+	if err := timed("first answer, every disk lost", func() error { return s.wipe(ctx) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Minute)
+	defer cancel()
+	cold := &stream{}
+	err = timed("then, until a majority has it", func() error {
+		for ctx.Err() == nil {
+			if now, err := s.logged("catalog-*", done); err != nil || len(now) >= len(before)+len(s.lab.Etcd)/2+1 {
+				return err
+			}
+			began := time.Now()
+			err := s.clients.head(ctx, 0, keyOf(rand.IntN(s.Objects)))
+			cold.record(time.Since(began), err)
+		}
+		return ctx.Err()
 	})
+	slices.Sort(cold.waits)
+	fmt.Printf("  %-30s %v\n", "HEAD meanwhile", cold)
+	return err
+}
+
+// logged returns what follows a message in the logs of the nodes whose names match a pattern.
+func (s *site) logged(nodes, message string) (details []string, _ error) {
+	logs, err := filepath.Glob(filepath.Join(s.lab.Dir, "logs", nodes+".log"))
+	for _, name := range logs {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		for line := range strings.Lines(string(text)) {
+			if _, rest, found := strings.Cut(line, strconv.Quote(message)); found {
+				details = append(details, strings.TrimSpace(rest))
+			}
+		}
+	}
+	return details, err
+}
+
+func (s *site) printLog(nodes, message string) error {
+	details, err := s.logged(nodes, message)
+	for _, detail := range details {
+		fmt.Printf("  %-30s %s\n", message, detail)
+	}
+	return err
 }
 
 func timed(name string, do func() error) error {

@@ -2,8 +2,13 @@ package fullcatalog
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,9 +21,20 @@ import (
 )
 
 const (
-	bucketName = "larkspur"
-	objectSize = 200_000_000
+	bucketName    = "larkspur"
+	objectSize    = 200_000_000
+	recordsAtOnce = 100_000
 )
+
+// taskFiles are the sizes of what one Nextflow task leaves: scripts, logs, an exit code, an index and its output. They are our guess.
+var taskFiles = [10]int64{500, 12_000, 0, 300, 150, 150, 250, 1, 1_000_000, objectSize}
+
+func (s *site) sizeOf(i int) int64 {
+	if s.Mix {
+		return taskFiles[i%len(taskFiles)]
+	}
+	return objectSize
+}
 
 // keyOf gives keys of 58 bytes, in order: ten to a sample, a thousand to a pipeline.
 func keyOf(i int) string {
@@ -36,16 +52,26 @@ func (s *site) seed(ctx context.Context, objects int) error {
 		return err
 	}
 	now := snapshot.Head
-	at := catalog.Position{Number: now.Number + 100, Stamp: now.Stamp + uint64(objects), Objects: int64(objects), Bytes: int64(objects) * objectSize}
+	at := now.Position
+	at.Number += 100
+	at.Stamp += uint64(objects)
+	at.Objects = int64(objects)
+	for i := range objects {
+		at.Bytes += s.sizeOf(i)
+	}
 	var segments []string
+	for i := 0; i < objects && len(segments) < s.Segments; i++ {
+		for _, blob := range s.version(i, now.Stamp).Blobs {
+			segments = append(segments, blob.SegmentKeys()...)
+		}
+	}
 	err = commitlog.WriteCheckpoint(ctx, s.bucket, at, func(_ context.Context, visit func(catalog.Pair) error) error {
 		err := visit(catalog.BucketRecord(bucket))
-		for i := 0; i < objects && err == nil; i++ {
-			v := s.version(keyOf(i), now.Stamp+uint64(i))
-			for j := 0; j < len(v.Blobs) && len(segments) < s.Segments; j++ {
-				segments = append(segments, v.Blobs[j].SegmentKeys()...)
+		for from := 0; from < objects && err == nil; from += recordsAtOnce {
+			records := s.records(from, min(from+recordsAtOnce, objects), now.Stamp)
+			for i := 0; i < len(records) && err == nil; i++ {
+				err = visit(records[i])
 			}
-			err = visit(catalog.VersionRecord(bucketName, v))
 		}
 		return err
 	})
@@ -53,6 +79,22 @@ func (s *site) seed(ctx context.Context, objects int) error {
 		return err
 	}
 	return s.putEmpty(ctx, segments)
+}
+
+// records makes those of some objects, on all cores.
+func (s *site) records(from, to int, firstStamp uint64) []catalog.Pair {
+	records := make([]catalog.Pair, to-from)
+	cores := runtime.GOMAXPROCS(0)
+	var making sync.WaitGroup
+	for core := range cores {
+		making.Go(func() {
+			for i := from + core; i < to; i += cores {
+				records[i-from] = catalog.VersionRecord(bucketName, s.version(i, firstStamp))
+			}
+		})
+	}
+	making.Wait()
+	return records
 }
 
 func (s *site) putEmpty(ctx context.Context, keys []string) error {
@@ -64,20 +106,39 @@ func (s *site) putEmpty(ctx context.Context, keys []string) error {
 	return group.Wait()
 }
 
-func (s *site) version(key string, stamp uint64) object.Version {
+// version is the same in every call. The objects were written one after another, during the last year.
+func (s *site) version(i int, firstStamp uint64) object.Version {
+	random := rand.NewPCG(uint64(i), uint64(i)*0x9e3779b97f4a7c15)
+	noise := func(size int64) (data []byte) {
+		for int64(len(data)) < size {
+			data = binary.BigEndian.AppendUint64(data, random.Uint64())
+		}
+		return data[:size]
+	}
+	const year = 365 * 24 * time.Hour
 	v := object.Version{
-		Key: key, Size: objectSize, Modified: time.Now(), Stamp: stamp, Content: stripe.NewContentID(),
-		Digest:     object.Digest{ETag: fmt.Sprintf("%s-%d", stripe.NewContentID(), s.Parts)},
+		Key: keyOf(i), Size: s.sizeOf(i), Stamp: firstStamp + uint64(i),
+		Modified:   s.began.Add(-year / time.Duration(s.Objects) * time.Duration(s.Objects-i)),
+		Digest:     object.Digest{ETag: hex.EncodeToString(noise(16))},
 		Attributes: object.Attributes{Headers: map[string]string{"Content-Type": "binary/octet-stream"}},
-		Parts:      make([]object.Part, s.Parts), Blobs: make([]stripe.Blob, s.Parts),
+	}
+	v.Content = stripe.ContentID(noise(16)).In(stripe.MinuteAt(v.Modified))
+	if v.Size <= object.MaxInline {
+		v.Inline = noise(v.Size)
+		return v
+	}
+	parts := int64(1)
+	if v.Size == objectSize {
+		parts = int64(s.Parts)
+		v.ETag += "-" + strconv.Itoa(s.Parts)
 	}
 	shapes := datapath.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}
-	for i := range s.Parts {
-		size := int64(objectSize/s.Parts + 1)
-		size = min(size, objectSize-int64(i)*size)
-		v.Parts[i] = object.Part{Number: i + 1, Size: size}
+	for number, left := 1, v.Size; left > 0; number++ {
+		size := min(v.Size/parts+1, left)
+		left -= size
 		// As stripe.NewPart, from a faster source.
-		v.Blobs[i] = stripe.Blob{Content: v.Content, Attempt: rand.Uint64()>>24<<16 | uint64(i+1), Size: size, Shape: shapes.Of(i+1, size)}
+		v.Blobs = append(v.Blobs, stripe.Blob{Content: v.Content, Attempt: random.Uint64()>>24<<16 | uint64(number), Size: size, Shape: shapes.Of(number, size)})
+		v.Parts = append(v.Parts, object.Part{Number: number, Size: size})
 	}
 	return v
 }

@@ -40,7 +40,7 @@ func TestAListingIsOneCallThatCarriesNoBodies(t *testing.T) {
 		v := object.Version{Key: key, Size: 4000, Inline: make([]byte, 4000), Stamp: uint64(i), Modified: time.Unix(int64(i), 0)}
 		filling.Writes = append(filling.Writes, catalog.VersionRecord("b", v))
 	}
-	member, model := &counted{kv: tablestest.New(t, 1)[0]}, memkv.New() // the model skips no groups
+	member, model := &counted{kv: tablestest.New(t, nil, 1)[0]}, memkv.New() // the model skips no groups
 	must(t, member.kv.Write(t.Context(), filling))
 	must(t, model.Write(t.Context(), filling))
 	for _, delimiter := range []string{"", "/", "--", "\xff"} {

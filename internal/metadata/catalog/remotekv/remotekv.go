@@ -76,6 +76,7 @@ const (
 	scanCall
 	writeCall
 	usageCall
+	saveCall
 	listCall
 )
 
@@ -184,6 +185,11 @@ func Serve(ctx context.Context, kv catalog.KV, encoded []byte) ([]byte, error) {
 	case usageCall:
 		used, quota, err := kv.Usage(ctx)
 		return message{}.number(used).number(quota), err
+	case saveCall:
+		if member, saves := kv.(SavePoller); saves {
+			return serveSave(ctx, member, request)
+		}
+		fallthrough
 	default:
 		return nil, fmt.Errorf("this member does not know the call %d", kind)
 	}

@@ -34,9 +34,11 @@ var errMissed = errors.New("etcd no longer has a batch that this member has miss
 func (r *Replica) Run() error {
 	t, err := tables.Open(r.cfg.Dir)
 	for err == nil {
-		err = r.use(t)
-		if r.alive.Err() == nil {
-			t, err = r.copy(err)
+		old := t
+		t, err = r.use(old)
+		r.announce(t)
+		if closing := old.Close(); t == nil && r.alive.Err() == nil {
+			t, err = r.copy(errors.Join(err, closing))
 		}
 	}
 	r.giveUp(err)
@@ -45,20 +47,30 @@ func (r *Replica) Run() error {
 	return context.Cause(r.alive)
 }
 
-// use serves from t for as long as it can, and closes it.
-func (r *Replica) use(t *tables.Tables) error {
+// use serves from t for as long as it can. It returns the tables that replace t, if a batch has named a checkpoint.
+func (r *Replica) use(t *tables.Tables) (*tables.Tables, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(r.alive)
-	var tidying sync.WaitGroup
-	tidying.Go(func() { r.tidy(ctx, t) })
+	defer cancel()
+	background.Go(func() { r.tidy(ctx, t) })
+	background.Go(func() { r.download(ctx, t) })
 	r.announce(t)
 	var err error
 	for err == nil {
 		err = r.follow(ctx, t)
 	}
+	if named, found := errors.AsType[checkpointNamed](err); found {
+		var next *tables.Tables
+		if next, err = r.open(ctx, named); err == nil {
+			r.announce(next)
+			t.Fail(named)
+			return next, nil
+		}
+	}
 	r.announce(nil)
-	cancel()
-	tidying.Wait()
-	return errors.Join(err, t.Close())
+	t.Fail(err) // which ends its downloads
+	return nil, err
 }
 
 // follow applies batches. It returns nil if etcd has dropped the history that it was reading.
@@ -114,8 +126,12 @@ func (r *Replica) apply(t *tables.Tables, published *mvccpb.KeyValue) error {
 		return errMissed
 	}
 	b, err := remotekv.DecodeBatch(published.Value)
+	next := tables.Position{Count: published.Version, Revision: published.ModRevision}
 	if err == nil {
-		err = t.Apply(b, tables.Position{Count: published.Version, Revision: published.ModRevision})
+		err = stopAtCheckpoint(b, next)
+	}
+	if err == nil {
+		err = t.Apply(b, next)
 	}
 	if err == nil {
 		r.announce(t)
@@ -129,7 +145,7 @@ func (r *Replica) copy(reason error) (*tables.Tables, error) {
 	began := time.Now()
 	err := errors.New("no other member has them")
 	for try := 0; try < copyTries && sleep.For(r.alive, retryPause); try++ {
-		ask, found := r.cfg.Source()
+		ask, found := r.cfg.Source(false)
 		if !found {
 			continue
 		}

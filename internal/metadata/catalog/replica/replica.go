@@ -11,6 +11,8 @@
 //
 // etcd keeps that history for seconds only. A member that has missed a batch for good, or whose
 // tables have failed, throws them away and copies another member's. It answers nothing meanwhile.
+//
+// A rebuild publishes one batch that names a checkpoint, and every member then opens that by itself (checkpoints.go).
 package replica
 
 import (
@@ -29,6 +31,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
@@ -60,7 +63,10 @@ type Config struct {
 	// Dir is a new directory for the tables.
 	Dir string
 	// Source returns a way to call Send on another member of the same etcd cluster, if one has tables.
-	Source func() (ask func(context.Context, tables.Request) (io.ReadCloser, error), found bool)
+	// With whole, only one counts that has nothing left to download.
+	Source func(whole bool) (ask func(context.Context, tables.Request) (io.ReadCloser, error), found bool)
+	// Bucket holds the checkpoints.
+	Bucket backing.Bucket
 	// Space is the room that the catalog has, for Usage.
 	Space  func() (used, quota int64)
 	Logger *slog.Logger

@@ -7,7 +7,6 @@ package tables
 import (
 	"archive/tar"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +15,6 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // These are round numbers that were not measured.
@@ -43,34 +39,17 @@ func (t *Tables) Send(request Request, to io.Writer) error {
 	if request.Origin != "" && request.Origin != t.id {
 		return errors.New("the tables have been replaced since the copy began")
 	}
-	frozen := t.dir + ".send-" + rand.Text()
+	frozen, names, err := t.freeze()
 	defer os.RemoveAll(frozen)
-	err := t.use(func() error {
-		flushed, err := t.db.AsyncFlush()
-		if err != nil {
-			return err
-		}
-		select {
-		case <-flushed:
-			return t.db.Checkpoint(frozen)
-		case <-t.Failed(): // Pebble would go on trying for ever
-			return t.Err()
-		}
-	})
-	if err != nil {
-		t.fail(err) // nothing else reads the manifest back, so its damage shows only here
-		return err
-	}
-	files, err := os.ReadDir(frozen)
 	archive := tar.NewWriter(to)
-	for i := 0; i < len(files) && err == nil; i++ {
-		name := files[i].Name()
+	for i := 0; i < len(names) && err == nil; i++ {
+		name := names[i]
 		header := &tar.Header{Name: name, PAXRecords: map[string]string{originRecord: t.id}}
 		if request.Has[name] {
 			header.Typeflag = tar.TypeLink
 			err = archive.WriteHeader(header)
-		} else if err = t.verify(filepath.Join(frozen, name)); err == nil {
-			err = sendFile(archive, header, filepath.Join(frozen, name))
+		} else {
+			err = t.sendFile(archive, header, filepath.Join(frozen, name))
 		}
 	}
 	if err != nil {
@@ -82,49 +61,16 @@ func (t *Tables) Send(request Request, to io.Writer) error {
 	return archive.Close()
 }
 
-// verify fails the tables if a file is a damaged table. Otherwise a block that nobody reads would
-// reach every member as they restart in turn, and the first read of it would cost a rebuild.
-func (t *Tables) verify(path string) (err error) {
-	if !strings.HasSuffix(path, ".sst") {
-		return nil
-	}
-	defer func() {
-		if err != nil {
-			t.fail(err)
-		}
-	}()
-	file, err := vfs.Default.Open(path)
+func (t *Tables) sendFile(archive *tar.Writer, header *tar.Header, path string) error {
+	data, err := t.readSound(path)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := t.options()
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(t.alive, readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
-}
-
-func sendFile(archive *tar.Writer, header *tar.Header, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	header.Size = info.Size()
+	header.Size = int64(len(data))
 	if err := archive.WriteHeader(header); err != nil {
 		return err
 	}
-	_, err = io.Copy(archive, file)
+	_, err = archive.Write(data)
 	return err
 }
 

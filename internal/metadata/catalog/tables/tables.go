@@ -8,7 +8,7 @@
 //   - after any error from the disk, a block that fails its checksum included, every call fails.
 //
 // Nothing here is durable. The files mean something only to the process that wrote
-// them, or that has just fetched them from another (copy.go).
+// them, or that has just fetched them from another (copy.go) or from a checkpoint (lazy.go).
 package tables
 
 import (
@@ -29,8 +29,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // See journal/catalog-on-pebble.md for cacheSize and memTableSize. The rest are round numbers that were not measured.
@@ -38,6 +41,11 @@ const (
 	cacheSize     = 512 << 20
 	memTableSize  = 32 << 20
 	baseLevelSize = 256 << 20
+	tableSize     = 32 << 20
+	// Every checkpoint carries Pebble's manifest, which would otherwise grow to 128 MB before it is rewritten.
+	manifestSize = 64 << 10
+	// coldReads is how many keys of one call are read at once while tables are still in the bucket.
+	coldReads = 64
 	// maxScanBytes ends a page early.
 	maxScanBytes = 4 << 20
 	// A cleared range of up to fewKeys is deleted key by key. Pebble sorts all the range
@@ -64,6 +72,11 @@ type Tables struct {
 	id    string // see Request.Origin
 	dir   string
 	db    *pebble.DB
+	files *lazyFS
+	// opened is the checkpoint that they began as, if any.
+	opened checkpoint.Manifest
+	// saved has the tables of the last checkpoint that was opened or saved here.
+	saved atomic.Pointer[[]checkpoint.Table]
 	alive context.Context // its cause is the first failure
 	fail  context.CancelCauseFunc
 	// inUse is held for reading by every call, since Pebble panics if it is closed under one.
@@ -75,8 +88,7 @@ type Tables struct {
 
 // Open opens the tables in dir, which is absent or has just been filled by Fetch.
 func Open(dir string) (*Tables, error) {
-	t := &Tables{id: rand.Text(), dir: dir}
-	t.alive, t.fail = context.WithCancelCause(context.Background())
+	t := newTables(context.Background(), dir)
 	var err error
 	if t.db, err = pebble.Open(dir, t.options()); err != nil {
 		return nil, err
@@ -94,23 +106,75 @@ func Open(dir string) (*Tables, error) {
 	return t, nil
 }
 
-func (t *Tables) options() *pebble.Options {
-	o := &pebble.Options{
-		FS: unsynced{vfs.Default}, DisableWAL: true, FormatMajorVersion: format, Logger: quiet{},
-		CacheSize: cacheSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: 4, MaxOpenFiles: 8000,
-		L0StopWritesThreshold: 100, LBaseMaxBytes: baseLevelSize,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
-		EventListener: &pebble.EventListener{
-			FlushEnd:        func(pebble.FlushInfo) { t.unflushed.Store(0) },
-			BackgroundError: t.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
-		},
+// OpenCheckpoint opens a checkpoint in the new directory dir, and reads none of its tables.
+// They have no head and no position until a batch is applied. Call Download to bring them to full speed.
+func OpenCheckpoint(ctx context.Context, dir string, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+	t := newTables(ctx, dir)
+	return t.openCheckpoint(t.options(), bucket, m)
+}
+
+func newTables(ctx context.Context, dir string) *Tables {
+	t := &Tables{id: rand.Text(), dir: dir}
+	t.alive, t.fail = context.WithCancelCause(ctx)
+	t.files = &lazyFS{FS: unsynced{vfs.Default}, alive: t.alive, turns: make(chan struct{}, parallelFetches)}
+	t.saved.Store(&t.opened.Tables)
+	return t
+}
+
+func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+	t.opened = m
+	t.files.bucket = bucket
+	o.ErrorIfNotExists = m.Exists()
+	err := t.files.lay(t.dir, m)
+	if err == nil {
+		t.db, err = pebble.Open(t.dir, o)
 	}
+	if err != nil {
+		t.fail(err)
+		return nil, errors.Join(err, os.RemoveAll(t.dir))
+	}
+	// What sorts before the records, such as the head, belonged to the catalog that saved them.
+	err = t.db.DeleteRange([]byte(positionKey), []byte(catalog.AllRecords().From), pebble.NoSync)
+	t.views.add(&view{snapshot: t.db.NewSnapshot()})
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+// baseOptions decide what the files look like.
+func baseOptions() *pebble.Options {
+	o := &pebble.Options{DisableWAL: true, FormatMajorVersion: format, Logger: quiet{}, MaxManifestFileSize: manifestSize}
 	for level := range o.Levels {
 		o.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-		o.TargetFileSizes[level] = 64 << 20
+		o.TargetFileSizes[level] = tableSize
 	}
 	return o
+}
+
+func (t *Tables) options() *pebble.Options {
+	o := baseOptions()
+	o.FS = t.files
+	o.CacheSize = cacheSize
+	o.MemTableSize = memTableSize
+	o.MemTableStopWritesThreshold = 4
+	o.MaxOpenFiles = 8000
+	o.L0StopWritesThreshold = 100
+	o.LBaseMaxBytes = baseLevelSize
+	o.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
+	o.EventListener = &pebble.EventListener{
+		FlushEnd:        func(pebble.FlushInfo) { t.unflushed.Store(0) },
+		BackgroundError: t.failUnlessFetching,
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
+	}
+	return o
+}
+
+// failUnlessFetching takes any error for the disk's, unless it is the bucket's.
+func (t *Tables) failUnlessFetching(err error) {
+	if err != nil && !errors.Is(err, errNotFetched) {
+		t.fail(err)
+	}
 }
 
 // quiet drops Pebble's log, since every error that matters also reaches the EventListener.
@@ -128,6 +192,9 @@ func (t *Tables) Close() error {
 	t.views.closeAll()
 	return errors.Join(t.db.Close(), os.RemoveAll(t.dir))
 }
+
+// Fail makes every later call return reason.
+func (t *Tables) Fail(reason error) { t.fail(reason) }
 
 // Failed is closed when the tables are good for nothing any more.
 func (t *Tables) Failed() <-chan struct{} { return t.alive.Done() }
@@ -198,7 +265,10 @@ func (t *Tables) clear(batch *pebble.Batch, r catalog.Range) error {
 		}
 		_ = batch.Delete(keys.Key(), nil)
 	}
-	return keys.Close()
+	if err := keys.Close(); !errors.Is(err, errNotFetched) {
+		return err
+	}
+	return batch.DeleteRange([]byte(r.From), []byte(r.To), nil)
 }
 
 func within(r catalog.Range) *pebble.IterOptions {
@@ -214,10 +284,9 @@ func (t *Tables) read(revision int64, o *pebble.IterOptions, visit func(*pebble.
 			return err
 		}
 		refusal := visit(records, v)
-		if err := records.Close(); err != nil {
-			t.fail(err)
-		}
-		return cmp.Or(t.Err(), refusal)
+		err = records.Close()
+		t.failUnlessFetching(err)
+		return cmp.Or(t.Err(), err, refusal)
 	})
 }
 
@@ -227,16 +296,11 @@ func (t *Tables) Get(keys ...string) (values [][]byte, revision int64, err error
 	// Many of the keys that a command is judged by are absent, so the filters of the last level pay.
 	err = t.read(0, &pebble.IterOptions{UseL6Filters: true}, func(records *pebble.Iterator, v *view) error {
 		revision = v.Revision
-		for i, key := range keys {
-			switch {
-			case key == catalog.HeadKey && v.head != nil:
-				values[i] = v.head
-			case records.SeekPrefixGE([]byte(key)):
-				values[i] = bytes.Clone(records.Value())
-			}
-			if records.Error() != nil { // the next seek would forget it
-				break
-			}
+		if missing, _ := t.Missing(); missing > 0 {
+			return t.getSideBySide(records, v, keys, values)
+		}
+		for i := 0; i < len(keys) && records.Error() == nil; i++ { // the next seek would forget an error
+			values[i] = v.get(records, keys[i])
 		}
 		return nil
 	})
@@ -244,6 +308,34 @@ func (t *Tables) Get(keys ...string) (values [][]byte, revision int64, err error
 		return nil, 0, err
 	}
 	return values, revision, nil
+}
+
+func (v *view) get(records *pebble.Iterator, key string) []byte {
+	if key == catalog.HeadKey && v.head != nil {
+		return v.head
+	}
+	if !records.SeekPrefixGE([]byte(key)) {
+		return nil
+	}
+	return bytes.Clone(records.Value())
+}
+
+// getSideBySide is for keys each of which may wait for the bucket.
+func (t *Tables) getSideBySide(records *pebble.Iterator, v *view, keys []string, values [][]byte) error {
+	var reads errgroup.Group
+	reads.SetLimit(coldReads)
+	for i, key := range keys {
+		own, err := records.Clone(pebble.CloneOptions{})
+		reads.Go(func() error {
+			if err == nil {
+				values[i] = v.get(own, key)
+				err = own.Close()
+			}
+			t.failUnlessFetching(err)
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // Scan is catalog.KV's. It returns ErrNotKept for a revision that is too old, or is still to come.

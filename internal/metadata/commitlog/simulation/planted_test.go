@@ -92,6 +92,17 @@ var plantedUploadBugs = []plantedBug{
 		"return all(BlobsOf(p))", "return nil"},
 }
 
+var plantedCheckpointBugs = []plantedBug{
+	{"publish a checkpoint whose base has been replaced", "../truncate.go",
+		"overtaken && base.Exists() {", "overtaken && false {"},
+	{"delete a table that a newer draft names", "../../checkpoint/collect.go",
+		"append(folders, m.Folder)", "append(folders[:0], m.Folder)"},
+}
+
+func TestPlantedCheckpointBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedCheckpointBugs, "^TestRivalCheckpointsKeepEachOthersTables$")
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedBugs, "^(TestSeeds|TestACheckpointOvertakesARebuild)$")
 }

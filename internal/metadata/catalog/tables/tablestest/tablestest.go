@@ -8,19 +8,22 @@ import (
 	"sync"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // Member is a catalog.KV. A write to one member reaches all its fellows.
 type Member struct {
 	Tables  *tables.Tables
+	bucket  backing.Bucket
 	fellows []*Member
 	writing *sync.RWMutex
 }
 
 // New returns so many empty members, which last until the test ends.
-func New(t testing.TB, count int) []*Member {
+func New(t testing.TB, bucket backing.Bucket, count int) []*Member {
 	members, writing := make([]*Member, count), new(sync.RWMutex)
 	for i := range members {
 		own, err := tables.Open(t.TempDir() + "/tables")
@@ -28,7 +31,7 @@ func New(t testing.TB, count int) []*Member {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { own.Close() })
-		members[i] = &Member{own, members, writing}
+		members[i] = &Member{own, bucket, members, writing}
 	}
 	return members
 }
@@ -69,4 +72,13 @@ func (m *Member) Write(_ context.Context, b catalog.Batch) error {
 // Usage implements catalog.KV.
 func (m *Member) Usage(context.Context) (used, quota int64, err error) {
 	return m.Tables.Size(), math.MaxInt64, nil
+}
+
+// Upload is a real member's. With the draft that it returns, a test can make a checkpoint.Saver.
+func (m *Member) Upload(ctx context.Context, request checkpoint.Request) (checkpoint.Manifest, error) {
+	reusable, err := request.Reusable(ctx, m.bucket)
+	if err != nil {
+		return checkpoint.Manifest{}, err
+	}
+	return m.Tables.Save(ctx, m.bucket, reusable)
 }

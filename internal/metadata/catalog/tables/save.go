@@ -1,0 +1,201 @@
+package tables
+
+// This file turns tables into a checkpoint.
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
+)
+
+// parallelUploads is how many tables are in memory, on their way to the bucket. It is a round number that was not measured.
+const parallelUploads = 4
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// Save stores the tables in the bucket, as they are after the last batch, or a later one. Those
+// whose hash is among stored are only named. It returns a manifest that is yet to be written.
+func (t *Tables) Save(ctx context.Context, bucket backing.Bucket, stored []checkpoint.Table) (m checkpoint.Manifest, err error) {
+	frozen, names, err := t.freeze()
+	defer os.RemoveAll(frozen)
+	if err != nil {
+		return m, err
+	}
+	files := map[string][]byte{}
+	for _, name := range names {
+		if !isTable(name) && !strings.HasPrefix(name, "OPTIONS") {
+			if files[name], err = t.readSound(filepath.Join(frozen, name)); err != nil {
+				return m, err
+			}
+		}
+	}
+	head, err := t.headOf(frozen)
+	if err != nil {
+		return m, err
+	}
+	m = checkpoint.New(checkpoint.PartPrefix, head.Position)
+	m.Files = files
+	m.Tables, err = t.upload(ctx, bucket, m.Folder, frozen, slices.DeleteFunc(names, func(name string) bool { return !isTable(name) }), stored)
+	return m, err
+}
+
+func (t *Tables) upload(ctx context.Context, bucket backing.Bucket, folder, frozen string, names []string, stored []checkpoint.Table) ([]checkpoint.Table, error) {
+	byHash := map[string]checkpoint.Table{}
+	for _, table := range stored {
+		byHash[table.Hash] = table
+	}
+	hashes := map[string]string{} // which spare reading the tables that have not changed
+	for _, table := range *t.saved.Load() {
+		hashes[table.Name] = table.Hash
+	}
+	tables := make([]checkpoint.Table, len(names))
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(parallelUploads)
+	for i, name := range names {
+		uploads.Go(func() (err error) {
+			table, found := byHash[hashes[name]]
+			if !found && ctx.Err() == nil {
+				data, err := t.readSound(filepath.Join(frozen, name))
+				if err != nil {
+					return err
+				}
+				if table, found = byHash[checkpoint.HashOf(data)]; !found {
+					if table, err = checkpoint.Upload(ctx, bucket, folder, name, data); err != nil {
+						return err
+					}
+				}
+			}
+			table.Name = name
+			tables[i] = table
+			return ctx.Err()
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return nil, err
+	}
+	t.saved.Store(&tables)
+	return tables, nil
+}
+
+// freeze links the files, as they are after the last batch or a later one, into a new directory, which the caller removes.
+func (t *Tables) freeze() (dir string, names []string, err error) {
+	dir = t.dir + ".frozen-" + rand.Text()
+	err = t.use(func() error {
+		flushed, err := t.db.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+			return t.db.Checkpoint(dir)
+		case <-t.Failed(): // Pebble would go on trying for ever
+			return t.Err()
+		}
+	})
+	if err == nil {
+		names, err = t.files.List(dir)
+	}
+	if err != nil {
+		t.fail(err) // nothing else reads Pebble's manifest back, so its damage shows only here
+	}
+	slices.Sort(names)
+	return dir, names, err
+}
+
+// headOf reads the head from the frozen files themselves, since batches were being applied meanwhile.
+func (t *Tables) headOf(frozen string) (head catalog.Head, err error) {
+	o := t.options()
+	o.ReadOnly = true
+	o.DisableTableStats = true
+	o.CacheSize = 1 << 20
+	db, err := pebble.Open(frozen, o)
+	if err != nil {
+		t.failUnlessFetching(err)
+		return head, err
+	}
+	defer db.Close()
+	record, closer, err := db.Get([]byte(catalog.HeadKey))
+	if err != nil {
+		return head, err
+	}
+	defer closer.Close()
+	head, err = catalog.ParseHead(bytes.Clone(record))
+	if err == nil && !head.Ready {
+		err = catalog.ErrNotReady
+	}
+	return head, err
+}
+
+// readSound returns a file that is to leave this member, and fails the tables if it is damaged. Otherwise a block
+// that nobody reads would reach the checkpoint, and every member as they restart in turn.
+func (t *Tables) readSound(path string) ([]byte, error) {
+	data, err := t.readFile(path)
+	switch {
+	case err != nil:
+	case isTable(path):
+		err = t.checkTable(data)
+	case strings.HasPrefix(filepath.Base(path), "MANIFEST"):
+		err = checkManifest(data)
+	}
+	if err != nil {
+		t.failUnlessFetching(err)
+		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return data, nil
+}
+
+func (t *Tables) readFile(path string) ([]byte, error) {
+	file, err := t.files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = file.ReadAt(data, 0)
+	return data, err
+}
+
+func (t *Tables) checkTable(data []byte) error {
+	options := t.options()
+	options.EnsureDefaults()
+	table, err := sstable.NewMemReader(data, options.MakeReaderOptions())
+	if err != nil {
+		return err
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+func checkManifest(data []byte) error {
+	for records := record.NewReader(bytes.NewReader(data), 0); ; {
+		next, err := records.Next()
+		if err == io.EOF {
+			return nil
+		}
+		if err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package tables
+
+// This file reads checkpoints outside a member.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
+)
+
+// These are round numbers that were not measured.
+const (
+	// recentParts holds a part and an index for each level that a scan merges.
+	recentParts      = 48
+	scratchCacheSize = 128 << 20
+	recordsPerPage   = 10_000
+)
+
+// Scratch is a private catalog.KV that reads a checkpoint straight from the bucket, in a few hundred megabytes
+// of memory at any size. Only what is written to it takes room in the temporary directory.
+// It keeps no state but the latest. Reads may run side by side, but not beside a write.
+type Scratch struct {
+	ctx    context.Context
+	bucket backing.Bucket
+	tables atomic.Pointer[Tables]
+}
+
+// NewScratch returns an empty KV, which works until ctx ends or it is closed.
+func NewScratch(ctx context.Context, bucket backing.Bucket) (*Scratch, error) {
+	s := &Scratch{ctx: ctx, bucket: bucket}
+	t, err := openScratch(ctx, bucket, checkpoint.Manifest{})
+	s.tables.Store(t)
+	return s, err
+}
+
+func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+	dir, err := os.MkdirTemp("", "mayfly-catalog-")
+	if err != nil {
+		return nil, err
+	}
+	t := newTables(ctx, dir)
+	t.files.recent, _ = lru.New[string, []byte](recentParts) // fails only for a size of 0
+	o := t.options()
+	o.CacheSize = scratchCacheSize
+	// These would read the whole checkpoint.
+	o.DisableAutomaticCompactions = true
+	o.DisableTableStats = true
+	o.L0StopWritesThreshold = math.MaxInt32
+	o.DisableConsistencyCheck = true // see WithoutLost
+	return t.openCheckpoint(o, bucket, m)
+}
+
+// Close removes the files.
+func (s *Scratch) Close() error { return s.tables.Load().Close() }
+
+// Get implements catalog.KV.
+func (s *Scratch) Get(_ context.Context, keys ...string) ([][]byte, int64, error) {
+	return s.tables.Load().Get(keys...)
+}
+
+// Peek implements catalog.KV.
+func (s *Scratch) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return s.Get(ctx, keys...)
+}
+
+// Scan implements catalog.KV.
+func (s *Scratch) Scan(_ context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	return s.tables.Load().Scan(q)
+}
+
+// Write implements catalog.KV, for a batch whose condition is the head.
+func (s *Scratch) Write(_ context.Context, b catalog.Batch) error {
+	next, err := s.admit(b)
+	if err != nil {
+		return err
+	}
+	t := s.tables.Load()
+	defer t.Forget(-1)
+	return t.Apply(b, next)
+}
+
+func (s *Scratch) admit(b catalog.Batch) (next Position, err error) {
+	at, head := s.tables.Load().Latest()
+	if !bytes.Equal(head, b.If.Value) {
+		return at, catalog.ErrConflict
+	}
+	return Position{Count: at.Count + 1, Revision: at.Revision + 1}, nil
+}
+
+// OpenCheckpoint implements catalog.Opener.
+func (s *Scratch) OpenCheckpoint(ctx context.Context, folder string, b catalog.Batch) error {
+	next, err := s.admit(b)
+	if err != nil {
+		return err
+	}
+	m, err := checkpoint.InFolder(ctx, s.bucket, folder)
+	if err != nil {
+		return err
+	}
+	t, err := openScratch(s.ctx, s.bucket, m)
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.Apply(b, next), s.tables.Swap(t).Close())
+}
+
+// Usage implements catalog.KV.
+func (s *Scratch) Usage(context.Context) (used, quota int64, err error) {
+	return 0, math.MaxInt64, nil
+}
+
+// Read visits the records of a checkpoint in the order of their keys, a page at a time.
+func Read(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, visit func([]catalog.Pair) error) error {
+	if len(m.Tables) == 0 {
+		return nil
+	}
+	t, err := openScratch(ctx, bucket, m)
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+	for q := (catalog.Query{Range: catalog.AllRecords(), Limit: recordsPerPage}); ; {
+		page, more, err := t.Scan(q)
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil || !more {
+			return err
+		}
+		q.From = page[len(page)-1].Key + "\x00"
+	}
+}
+
+// WithoutLost reads all of a checkpoint, and returns one for Read in which each table that cannot be read is empty.
+// What such a table recorded is undone: its keys are absent, or have the values that older tables give them.
+func WithoutLost(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (left checkpoint.Manifest, losses []error, _ error) {
+	var empty objstorage.MemObj
+	if err := newTableWriter(&empty).Close(); err != nil {
+		return m, nil, err
+	}
+	left = m
+	left.Files = maps.Clone(m.Files)
+	left.Tables = nil
+	for _, table := range m.Tables {
+		switch err := table.Verify(ctx, bucket); {
+		case errors.Is(err, checkpoint.ErrIncomplete):
+			losses = append(losses, err)
+			left.Files[table.Name] = empty.Data()
+		case err != nil:
+			return m, nil, err
+		default:
+			left.Tables = append(left.Tables, table)
+		}
+	}
+	return left, losses, nil
+}
