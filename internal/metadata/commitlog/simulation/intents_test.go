@@ -3,10 +3,6 @@ package simulation
 // These tests lead staged writes through the sequences of events that each rule of catalog/intents.go is for.
 
 import (
-	"math/rand/v2"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,78 +10,6 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 )
-
-// script is a history in which a test holds up single calls. Key 0 holds the value 1 at its start.
-type script struct {
-	*history
-	gates   atomic.Pointer[[]*gate]
-	clients sync.WaitGroup
-}
-
-// gate holds up the calls of one kind that a process makes, after it has let some pass.
-type gate struct {
-	process, call   string
-	toPass          atomic.Int64
-	reach           func()
-	reached, opened chan struct{}
-	fault           fault // of those that it held up
-}
-
-func runScript(t *testing.T, steps func(*script)) {
-	for _, way := range []way{direct, witnessed} {
-		h, err := inBubble(t, func() (*history, error) {
-			s := &script{history: newHistory(newWorld(1, settings{Way: way}))}
-			defer s.close()
-			s.do(0, request{put, 0, 1})
-			time.Sleep(time.Second)
-			s.gates.Store(new([]*gate))
-			s.inject(s.judge)
-			steps(s)
-			s.clients.Wait()
-			s.do(2, request{verb: get})
-			return s.history, s.finish()
-		})
-		if err != nil {
-			t.Fatalf("violation in the %v way: %v\n%v", way, err, h)
-		}
-	}
-}
-
-func (s *script) judge(p *process, call string, _ *rand.Rand) fault {
-	for _, g := range *s.gates.Load() {
-		select {
-		case <-g.opened:
-			continue
-		default:
-		}
-		if p.name == g.process && strings.HasPrefix(call, g.call) && g.toPass.Add(-1) < 0 {
-			g.reach()
-			<-g.opened
-			return g.fault
-		}
-	}
-	return none
-}
-
-func (s *script) hold(process, call string, toPass int64) *gate {
-	g := &gate{process: process, call: call, reached: make(chan struct{}), opened: make(chan struct{})}
-	g.reach = sync.OnceFunc(func() { close(g.reached) })
-	g.toPass.Store(toPass)
-	s.gates.Store(new(append(*s.gates.Load(), g)))
-	return g
-}
-
-func (g *gate) open(f fault) {
-	g.fault = f
-	close(g.opened)
-}
-
-func (s *script) begin(gateway int, in request) { s.clients.Go(func() { s.do(gateway, in) }) }
-
-func (s *script) rebuild() {
-	s.replaceCatalog()
-	time.Sleep(3 * time.Second)
-}
 
 func TestIntentIsResolvedAheadOfADeleteOfACopy(t *testing.T) {
 	runScript(t, func(s *script) {

@@ -104,7 +104,7 @@ func TestPlantedCheckpointBugsAreCaught(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	expectCaught(t, plantedBugs, "^(TestSeeds|TestACheckpointOvertakesARebuild)$")
+	expectCaught(t, plantedBugs, "^(TestALeaderDiesWithAnEntryBeyondAGap|TestSeeds|TestACheckpointOvertakesARebuild)$")
 }
 
 func TestPlantedUploadBugsAreCaught(t *testing.T) {
