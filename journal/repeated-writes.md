@@ -22,6 +22,8 @@ and the first try could still take effect afterwards. The model has that as a pl
 
 **A gateway's own 503 is followed by one repeat at most**, and no repeat is awaited beyond 9.5 s after the body's end. So an outage of the bucket at most doubles the load, and its 503 still comes within 10 s.
 
+**A write that can be repeated leaves a silent gateway after about a second**, where others wait two. With the longer wait, a write through a paused gateway took 2.56 to 2.85 s in four runs, and 3 s are promised.
+
 ## What still gets 503
 
 A body over 64 MiB or without room, a linked bucket, a copy whose answer has begun, a receipt that is over 2,048 entries old, and a DeleteObjects that loses a second gateway after the first had deleted some of its keys.

@@ -32,13 +32,13 @@ const (
 // mayRepeat reports whether a write that has failed at a gateway is safe and worth sending to another.
 func (u *upload) mayRepeat(failed string, view route.View) bool {
 	another := slices.ContainsFunc(view, func(g route.Gateway) bool { return g.Address != failed && !view.Abandons(g.Address) })
-	if !another || u.tries == mostTries || u.unrepeatable || u.overdue() || u.r.Context().Err() != nil || u.r.ContentLength > mostKept {
+	if !another || u.tries == mostTries || u.unrepeatable.Load() || u.overdue() || u.r.Context().Err() != nil {
 		return false
 	}
 	if u.sending != nil {
 		<-u.sending // its connection is closed, so it ends with the client's next bytes
 	}
-	return u.clientErr == nil && !u.kept.incomplete
+	return u.clientErr == nil && !u.unrepeatable.Load()
 }
 
 func (u *upload) overdue() bool {

@@ -35,7 +35,9 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 			return response, err
 		}
 		u.id = response.Header.Get(protocol.WriteHeader)
-		u.unrepeatable = u.unrepeatable || u.id == ""
+		if u.id == "" {
+			u.unrepeatable.Store(true)
+		}
 		if err := u.replyWaiting(c, u.sendAhead); err != nil {
 			return nil, err
 		}
@@ -65,7 +67,7 @@ func (u *upload) replyWaiting(c *conn, probe func() error) error {
 		err = network.AwaitAcknowledgement(u.client(), askLimit)
 	}
 	if err != nil {
-		u.unrepeatable = true
+		u.unrepeatable.Store(true)
 		return fmt.Errorf("the client may have given up: %w", err)
 	}
 	_, err = c.Write([]byte{protocol.Waiting})

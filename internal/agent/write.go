@@ -63,7 +63,12 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	defer cancel(nil)
 	keepOpen := context.AfterFunc(ctx, c.close)
 	isRepeat := u.tries > 1
-	go a.watchWrite(ctx, c.address, func() bool { return isRepeat && u.overdue() }, cancel)
+	go a.watchWrite(ctx, c.address, cancel, func(view route.View) bool {
+		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
+			return u.overdue()
+		}
+		return view.Leaves(c.address) && !u.unrepeatable.Load() && !u.overdue()
+	})
 
 	earlier := u.id
 	response, err := u.exchange(c, request, a.buffers)
@@ -99,6 +104,8 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 }
 
 func (u *upload) relay(c *conn, response *http.Response) {
+	u.unrepeatable.Store(true)
+	u.arrived.Store(nil)                                                    // an answer that has begun, as that of a long copy, has no deadline
 	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
 	u.prepareAnswer()
 	copyHeaders(u.w, response)
@@ -134,7 +141,7 @@ func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
 }
 
 // watchWrite gives up on a write whose gateway has failed without closing its connections.
-func (a *Agent) watchWrite(ctx context.Context, address string, overdue func() bool, abandon context.CancelCauseFunc) {
+func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.CancelCauseFunc, sooner func(route.View) bool) {
 	ticker := time.NewTicker(lookAgain)
 	defer ticker.Stop()
 	for {
@@ -144,7 +151,7 @@ func (a *Agent) watchWrite(ctx context.Context, address string, overdue func() b
 		case <-ticker.C:
 		}
 		a.monitor.await(address)
-		if a.monitor.view().Abandons(address) || overdue() {
+		if view := a.monitor.view(); view.Abandons(address) || sooner(view) {
 			abandon(errAbandoned)
 		}
 	}
@@ -175,7 +182,7 @@ type upload struct {
 	// These are for repeats.
 	tries        int
 	id           string // from the last question
-	unrepeatable bool
+	unrepeatable atomic.Bool
 	began        time.Time
 	arrived      atomic.Pointer[time.Time] // when the body ended
 
@@ -190,6 +197,7 @@ type upload struct {
 
 func newUpload(w http.ResponseWriter, r *http.Request) *upload {
 	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0, began: time.Now()}
+	u.unrepeatable.Store(r.ContentLength > mostKept)
 	if u.ended {
 		u.arrived.Store(&u.began)
 	}
@@ -263,6 +271,9 @@ func (u *upload) copyBody(to io.Writer, buffer []byte) error {
 	}
 	for !u.ended && u.clientErr == nil {
 		piece, _ := u.kept.read(u, u.r.ContentLength, buffer) // Read notes the error
+		if u.kept.incomplete {
+			u.unrepeatable.Store(true)
+		}
 		if _, err := to.Write(piece); err != nil {
 			return err
 		}

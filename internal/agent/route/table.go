@@ -26,6 +26,8 @@ const (
 	// troubledTicks is the same for a gateway that is out of touch with the catalog.
 	// It outlasts an election, which a write should sit out.
 	troubledTicks = 5
+	// falteringTicks takes the place of both for a write that can be repeated, which loses little by leaving too soon.
+	falteringTicks = 2
 	// lostTicks leaves time to answer 503 within 10 s.
 	lostTicks = 12
 	// forgottenTicks is when a silent gateway is dropped. It returns once it is listed again.
@@ -286,7 +288,8 @@ func (t *Table) View() (view View) {
 			}
 			view = append(view, Gateway{
 				Address: address, Health: health, Foreign: t.foreign(r), role: r.role,
-				failing: failing && !finishing, lost: lost && !finishing,
+				faltering: max(r.silent, r.troubled) >= falteringTicks && !finishing,
+				failing:   failing && !finishing, lost: lost && !finishing,
 			})
 		}
 	}

@@ -33,9 +33,10 @@ type Gateway struct {
 	Health  Health
 	Foreign bool // it is in another zone than the agent
 
-	role    *protocol.Role
-	failing bool // it has been silent or out of touch for longer than an election takes
-	lost    bool // it has been silent for so long that waiting is pointless
+	role      *protocol.Role
+	faltering bool // it has been silent or out of touch for about a second
+	failing   bool // it has been silent or out of touch for longer than an election takes
+	lost      bool // it has been silent for so long that waiting is pointless
 }
 
 // unfitness puts a gateway that has been failing for seconds behind one that is merely
@@ -144,6 +145,9 @@ func (v View) Find(address string) Gateway {
 	}
 	return Gateway{Address: address, Health: Silent}
 }
+
+// Leaves reports whether a write that can be repeated should go to another gateway, before Abandons says so.
+func (v View) Leaves(address string) bool { return v.Find(address).faltering && v.AnyReady() }
 
 // Abandons reports whether to stop waiting for a write that a gateway has, and to
 // answer 503. That is so if the client's next try would fare better elsewhere, or if
