@@ -137,6 +137,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
 | [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
 | [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
+| [scaling-measurements](scaling-measurements.md) | What did the early runs on many machines, and with 5,000 instances, measure? |
 | [soak](soak.md) | What did long runs under faults find? |
 | [final-check](final-check.md) | Do the promises hold after the last fix? |
 | [second-round-check](second-round-check.md) | Do the promises still hold after the second round's changes? |

@@ -10,3 +10,20 @@
 
 Polls had a second job: a lease runs out only while its gateway hears from the agent. With a poll every 11 s, a lease of 30 s would have lasted 5 minutes.
 So a poll says for how long the agent has run since the last, counting only time in which some gateway answered it.
+
+With 72 gateways the list is about 7 kB, and every new connection begins with a status. So the list has an edition, and is left out for an agent that has it. That gain was not measured by itself.
+[Homes](homes.md) brought an instance's sockets down from one for each gateway to 1.45.
+
+## Measured
+
+[docs/results.md](../docs/results.md#control-traffic) has the one run of `mayfly-lab control`. Its first trial seemed to need two minutes to warm 3,000 instances. That was `mayfly up`, which waited for them in a scheduler that had none.
+
+What it leaves:
+
+- **Gateways poll the catalog**, for the roster, the claims and readiness: about 15 calls a second each. That takes 3.1 of the members' cores with 72 gateways, and 0.9 with 18. Asking only whether anything has changed would be the next step.
+- **A poll costs a gateway 0.4 ms** (12.3 cores for 30,000 a second), which is far more than its signature and its JSON. Waking an idle process is the likely rest.
+- **Under the load, waits were long**, with nothing failed: a median of 777 ms for a PUT. Gateways and members had cores to spare by their own count, but the load lasted only 7 s, began on cold
+  connections, and shared 32 cores with all agents, instances and the object server. The cause was not found. The run predates staged writes and the log of outcomes.
+
+With few polls, `mayfly check --seed=7 --clients=24 --rate=100 --small --up=--agents=3` passed once for each of two plans, on four cores. With seven gateways in one zone and
+`--only '^gateway-(pause|kill|cut)$'`, the longest stall through an agent was 2.23 s. With twelve in three zones and `--only '^zone-'` it was 0.81 s, and 1.00 s on another gateway.

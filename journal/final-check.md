@@ -90,7 +90,7 @@ With this seed, a cache and `--settings`, the slow bucket's 70 % has no slack. T
 The soak [above](#after-the-lookahead) is the first after that removal (c12c401). A short run had passed, without `backlog`: seed 906177580, `--duration 200s --settings`, a cache,
 148,445 operations. A reviewer's (`--seed 875279586 --duration 90s`) was ended by a time limit before its audit, and so **failed**; it reported no wrong answer. Run to its end by the author, it passed.
 
-None of this shows the 3 s on gateways that are short of CPU. There [it is missed](../docs/guide/scaling.md#faults-between-machines), even with no fault.
+None of this shows the 3 s on gateways that are short of CPU. There [it is missed](scaling-measurements.md#faults-between-machines), even with no fault.
 
 ## The second round
 

@@ -1,6 +1,6 @@
 # Scaling out, and what broke
 
-The figures are in [docs/guide/scaling.md](../docs/guide/scaling.md). This is how they were got.
+The figures are in [scaling-measurements.md](scaling-measurements.md). This is how they were got.
 
 ## An object server on several machines
 

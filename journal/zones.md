@@ -7,3 +7,47 @@ Shards are numbered across all zones, so a delete, an eviction and a pin reach e
 
 `--zones` lists the zones, and without it nothing changes. Taking zones from the roster alone would have needed no list, but a gateway that learnt its zone
 from EC2 after an upgrade would have called functions that do not exist, and the size of each zone's fleet would have depended on who is alive.
+
+## When to fill a zone
+
+All three were built, and are the values of `--zone-fill`. One run of each, on a quiet machine of 32 cores, slowed four times, with 0.3 to 3.8 % of the cores withheld:
+
+    make peak PEAK='--reads 0 --seed 31 --gateways 6 --machines 21 --duration 12s --old 0 --cache 7GB --zones 3 --gateway-flag=--zone-fill=…'
+
+| p50/p99, ms | one zone | `first-read` | `cache` | `early` |
+| --- | --- | --- | --- | --- |
+| small reads, written in the zone | | 35/183 | 41/157 | 43/140 |
+| elsewhere, under 1 s ago | | 110/474 | 45/149 | 49/174 |
+| elsewhere, 1 to 5 s ago | | 96/462 | 33/172 | 35/191 |
+| small p99: one stream, ten ranges, the CLI | 198, 165, 167 | 281, 480, 474 | 147, 199, 146 | 222, 147, 174 |
+| medium p99 | 1,112, 530, 889 | 1,534, 1,503, 1,509 | 1,270, 950, 1,257 | 1,054, 994, 1,247 |
+| small uploads | 329/657 | 368/3,075 | 367/759 | 438/1,117 |
+| bytes across zones | | 0.02 % | 0.02 % | 0.02 % |
+| $ an hour: instances, calls, GETs | 11.4, 2.8, 2.4 | 34.7, 10.8, 13.9 | 25.6, 10.4, 15.1 | 35.7, 6.8, 16.1 |
+| the whole bill | 86 | 129 | 120 | 128 |
+| the host's busiest second | 92 % | 70 % | 78 % | 95 % |
+
+Each p99 rests on 140 to 240 reads, or 50 medium ones, so `cache` and `early` cannot be told apart. The host was nearly full in two of the runs. All of them predate staged writes, and the fix
+for short ranges that missed the cache, which put the median in ten ranges at 70 ms even in one zone. A fifth of the peak overstates the log's PUTs by $14 or more.
+
+- **Wrong guess: that filling at the first read is the cheap way.** A file has four readers, so two zones in three read it anyway, and a refill wakes an instance for each chunk, where a batch shares them.
+- **`early` is the default**, although `cache` is $8 cheaper here. This load reads every file within 5 s. Ten gateways cache 70 GB, which is 12 s of writes, and on a batch service readers come later than that.
+- **Three copies do not fit**, so a loaded stripe is on probation until its zone reads it. In a full pool those share 5 % of the room, about 90 GB a zone. By arithmetic that is 22 s of
+  other zones' writes if none is read, and a minute if two thirds are. A unit test shows that they displace nothing else; no run has filled memory.
+
+**The goal of $100 is missed.** Not tried: reading a load by segments and not by columns (2 GETs for 5, about $8, and 28 ms later); no parity for loaded stripes until they are read (about $3); and sending
+them to instances only when they leave the cache. The last would look free in this benchmark, which deletes each file after its readers, and would not be for users.
+
+## Losing a zone
+
+The same run with `--fault zone-cut` cuts off the leader's zone, and kills a tenth of the other agents. No read failed on the other machines.
+Small reads had a p99 of 108 ms before it. The slowest took 1,657 ms in the next 3 s, and 199 in the 3 s after those. The slowest small upload that succeeded took 2,157.
+
+**Five uploads got 503, and 1.01 % of the bytes crossed.** Agents did not repeat writes yet, but none should have needed it. During the election every gateway says that it is out of touch. An agent
+does not poll other zones, so it still took their gateways for ready, the lost zone's among them. Now an old "ready" counts only while some gateway of the same zone has just said so.
+`TestAnotherZoneIsUsedOnlyOnceItHasAnswered` failed before that. That this caused all five is inferred from the addresses in their errors.
+
+## Smaller decisions
+
+- Spot notices are polled only with a flag. The default would call the metadata service from every machine, EC2's or not. For the same reason an agent asks for its zone only once the store turns out to have zones.
+- The stack has one Auto Scaling group for all zones, which EC2 keeps even, so `gateways_wanted` is three times what the busiest zone needs. A group for each zone would save gateways when pipelines are lopsided.

@@ -410,6 +410,9 @@ func (d *download) renewAt(ctx context.Context, address string) error {
 	r := d.signer.own(http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
 	r.header.Set(protocol.ProlongHeader, "1")
 	header, err := d.pool.call(ctx, address, r)
+	if err != nil {
+		d.monitor.await(address)
+	}
 	if prolonged := header.Get(protocol.TicketHeader); err == nil && prolonged != "" {
 		d.ticket.Store(&prolonged)
 	}

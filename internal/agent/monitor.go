@@ -51,6 +51,12 @@ func (m *monitor) await(addresses ...string) {
 	}
 }
 
+// awaitedHealth returns the health of a gateway that a request is waiting for.
+func (m *monitor) awaitedHealth(address string) route.Health {
+	m.await(address)
+	return m.view().Find(address).Health
+}
+
 func (m *monitor) setZone(zone string) {
 	m.pool.zone.Store(&zone)
 	m.update(func() { m.table.Zone = zone })

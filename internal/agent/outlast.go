@@ -74,7 +74,7 @@ func (d *download) openSpare(ctx context.Context, at int64) (spare.GET, error) {
 	b := d.newBlock(ctx, route.AnyKey(), at, d.length)
 	b.secured = protocol.AsSpare
 	b.impatient = true
-	lost := func() bool { return d.monitor.view().Find(b.source.address).Health == route.Silent }
+	lost := func() bool { return d.monitor.awaitedHealth(b.source.address) == route.Silent }
 	return spare.GET{ReadCloser: spareBlock{b}, Lost: lost}, b.Open()
 }
 

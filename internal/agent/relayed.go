@@ -118,7 +118,7 @@ func (b *sharedBlock) nextHash() ([]byte, error) {
 			return hash, nil
 		}
 		quiet := errors.Is(err, os.ErrDeadlineExceeded) && b.ctx.Err() == nil
-		if !quiet || time.Since(began) >= hashWait || b.monitor.view().Find(b.hashes.address).Health != route.Ready {
+		if !quiet || time.Since(began) >= hashWait || b.monitor.awaitedHealth(b.hashes.address) != route.Ready {
 			return nil, errNoHash
 		}
 	}

@@ -1,6 +1,6 @@
 # On full cores, requests stall for longer than the promised 3 s
 
-**State:** open. **Found by:** the checker, in seeds [10021, 10012](../fourth-round-check.md) and [9718](../promise-checks.md), and [on overloaded gateways](../../docs/guide/scaling.md#full-gateways). No answer was wrong.
+**State:** open. **Found by:** the checker, in seeds [10021, 10012](../fourth-round-check.md) and [9718](../promise-checks.md), and [on overloaded gateways](../scaling-measurements.md#full-gateways). No answer was wrong.
 
 **How it showed.** Requests stalled for up to 6.2 s under one fault, and for over 3 s with none. Beside 1,000 slow clients on an agent with 8 cores, others stalled for 3 to 4.8 s.
 With a whole cluster and its clients on three cores of a busy machine, it is up to 13 s.
