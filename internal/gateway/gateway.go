@@ -180,7 +180,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	self := membership.Gateway{
 		Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(),
-		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat,
+		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat, Level: catalog.Level,
 	}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)

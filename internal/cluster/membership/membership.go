@@ -47,6 +47,7 @@ type Gateway struct {
 	Draining bool   `json:"draining,omitempty"`
 	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
 	Format   int    `json:"format,omitempty"`    // of the store, as far as it knows them; 0 before format 4
+	Level    uint64 `json:"level,omitempty"`     // its build's catalog.Level
 	// Slow means that it answers, but far later than its peers. It should own no shard, and get no work that another can do.
 	Slow bool `json:"slow,omitempty"`
 }
@@ -195,7 +196,7 @@ func (r *Roster) refresh(ctx context.Context) error {
 	if err := r.renewLease(ctx); err != nil {
 		return err
 	}
-	members, leased, err := r.list(ctx)
+	members, leased, err := list(ctx, r.etcd, r.lease)
 	if err == nil {
 		err = checkName(self, members)
 	}
@@ -205,7 +206,7 @@ func (r *Roster) refresh(ctx context.Context) error {
 			prompt(r.rejoined)
 		}
 		if err == nil {
-			members, _, err = r.list(ctx)
+			members, _, err = list(ctx, r.etcd, r.lease)
 		}
 	}
 	if err != nil {
@@ -251,9 +252,15 @@ func (r *Roster) register(ctx context.Context, self Gateway) error {
 	return err
 }
 
-// list also reports whether an entry hangs on this gateway's current lease.
-func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err error) {
-	response, err := r.etcd.Get(ctx, prefix, clientv3.WithPrefix())
+// List returns the registered gateways, for a node that is not one.
+func List(ctx context.Context, etcd clientv3.KV) ([]Gateway, error) {
+	members, _, err := list(ctx, etcd, clientv3.NoLease)
+	return members, err
+}
+
+// list also reports whether an entry hangs on a lease.
+func list(ctx context.Context, etcd clientv3.KV, lease clientv3.LeaseID) (members []Gateway, leased bool, err error) {
+	response, err := etcd.Get(ctx, prefix, clientv3.WithPrefix())
 	if err != nil {
 		return nil, false, err
 	}
@@ -262,7 +269,7 @@ func (r *Roster) list(ctx context.Context) (members []Gateway, leased bool, err 
 		if err := json.Unmarshal(entry.Value, &members[i]); err != nil {
 			return nil, false, err
 		}
-		leased = leased || clientv3.LeaseID(entry.Lease) == r.lease
+		leased = leased || clientv3.LeaseID(entry.Lease) == lease
 	}
 	return members, leased, nil
 }

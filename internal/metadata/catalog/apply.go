@@ -65,6 +65,9 @@ func (c *Catalog) publish(ctx context.Context, done *Applied, entries []Entry) e
 		}
 		head.Position = head.After(e)
 	}
+	if err := checkLevel(head.Level); err != nil {
+		return err
+	}
 	batch.Writes = append(batch.Writes, Pair{headKey, head.record()})
 	if err := c.kv.Write(ctx, batch); err != nil {
 		return err

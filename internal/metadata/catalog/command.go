@@ -51,12 +51,12 @@ type scope struct {
 	oversize bool
 }
 
-// opKinds numbers the ops on the wire. Nodes of two builds talk in a rolling upgrade, so a new kind goes at the end.
+// opKinds numbers the ops on the wire. Nodes of two builds talk in a rolling upgrade, so a new kind goes at the end, and needs a new level.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
 	Put{}, Copy{}, SetObject{}, Delete{}, Redate{},
 	CreateUpload{}, PutPart{}, Complete{}, Abort{}, ExpireUpload{}, DropUpload{},
-	Collected{}, Condemn{}, Horizon{},
+	Collected{}, Condemn{}, Horizon{}, RaiseLevel{},
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
 	Claim{}, Withdraw{}, Recall{},
 }

@@ -63,7 +63,7 @@ func everyOp() (commands []Command) {
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
 		Claim{CommandID{Seen: 3}}, Withdraw{CommandID{Seen: 4}}, Recall{},
-		Redate{ref, "k", at}, ExpireUpload{Abort{ref, "k", id}, 4},
+		Redate{ref, "k", at}, RaiseLevel{3}, ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}

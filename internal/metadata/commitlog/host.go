@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -137,6 +138,14 @@ func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error)
 	stop := context.AfterFunc(t.over, cancel)
 	defer stop()
 	return t.appender.append(ctx, offer)
+}
+
+// RaiseLevel gives the store this build's level, if this member leads the catalog that has had head.
+func (h *Host) RaiseLevel(ctx context.Context, head catalog.Head) error {
+	command := catalog.Command{ID: catalog.CommandID{Seen: head.Number}, Op: catalog.RaiseLevel{To: catalog.Level}}
+	rand.Read(command.ID.Nonce[:])
+	_, err := h.Append(ctx, Offer{Store: head.Store, Commands: []catalog.Command{command}})
+	return err
 }
 
 // Admit tells the Host which store its bucket holds, and that the bucket honours conditional writes.

@@ -143,6 +143,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })
+		duties.Go(func() { l.watchLevel(ctx, s, appender) })
 		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
 	}
 	s.open.Store(true)

@@ -1,0 +1,27 @@
+package catalog_test
+
+import (
+	"errors"
+	"testing"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+)
+
+func TestNothingOfALaterLevelIsAppliedReadOrRaisedTo(t *testing.T) {
+	c, head := readyCatalog(t, memkv.New())
+	e, _, err := c.NewJudge(head).Decide(t.Context(), []catalog.Command{{Op: catalog.RaiseLevel{To: catalog.Level + 1}}})
+	if err != nil || e.Verdicts[0].Result.Err() == nil || e.Totals.Level != 0 {
+		t.Errorf("the judge has made %+v: %v", e, err)
+	}
+	e.Totals.Level = catalog.Level + 1
+	if applied, err := c.Apply(t.Context(), head, []catalog.Entry{e}); !errors.Is(err, catalog.ErrLaterLevel) || applied.Head != head {
+		t.Errorf("applying gives %+v: %v", applied.Head, err)
+	}
+	later := head
+	later.Level = catalog.Level + 1
+	must(t, c.Move(t.Context(), head, later))
+	if _, err := c.Bucket(t.Context(), "b"); !errors.Is(err, catalog.ErrLaterLevel) {
+		t.Errorf("reading gives %v", err)
+	}
+}
