@@ -61,7 +61,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func readyCatalog(t *testing.T, kv catalog.KV) (*catalog.Catalog, catalog.Head) {
+func readyCatalog(t testing.TB, kv catalog.KV) (*catalog.Catalog, catalog.Head) {
 	c, head := catalog.New(kv), catalog.Head{Epoch: 1, Ready: true}
 	if err := c.Move(t.Context(), catalog.Head{}, head); err != nil {
 		t.Fatal(err)
@@ -250,33 +250,25 @@ func TestEntriesSentAfterALostOneAreVoid(t *testing.T) {
 	}
 }
 
-type countingKV struct {
-	catalog.KV
-	gets int
-}
-
-func (kv *countingKV) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
-	kv.gets++
-	return kv.KV.Peek(ctx, keys...)
-}
-
 // A read for each command would make a slow catalog slower: the longer one batch
 // takes, the larger is the next.
 func TestABatchOfOverwritesIsReadForInTwoRounds(t *testing.T) {
-	kv := &countingKV{KV: memkv.New()}
-	c, head := readyCatalog(t, kv)
-	log := newChainOn(c, head)
-	var puts []catalog.Command
-	for i := range 100 {
-		blob := stripe.Blob{Content: stripe.ContentID{1, byte(i)}, Size: 1}
-		puts = append(puts, log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: fmt.Sprint(i % 8), Content: blob.Content, Blobs: []stripe.Blob{blob}}}))
-	}
-	kv.gets = 0
-	log.add(puts...)
-	applied, err := c.Apply(t.Context(), head, log.entries)
-	if err != nil || len(applied.Released) != 92 || kv.gets > 2 {
-		t.Errorf("%d blobs released, in %d reads: %v", len(applied.Released), kv.gets, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		kv := newRounds()
+		c, head := readyCatalog(t, kv)
+		log := newChainOn(c, head)
+		var puts []catalog.Command
+		for i := range 100 {
+			blob := stripe.Blob{Content: stripe.ContentID{1, byte(i)}, Size: 1}
+			puts = append(puts, log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: fmt.Sprint(i % 8), Content: blob.Content, Blobs: []stripe.Blob{blob}}}))
+		}
+		clear(kv.bytes)
+		log.add(puts...)
+		applied, err := c.Apply(t.Context(), head, log.entries)
+		if err != nil || len(applied.Released) != 92 || len(kv.bytes) > 2 {
+			t.Errorf("%d blobs released, in %d rounds: %v", len(applied.Released), len(kv.bytes), err)
+		}
+	})
 }
 
 // distantKV takes a second over each scan.

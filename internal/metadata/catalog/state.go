@@ -108,16 +108,11 @@ func (s *state) sharesOf(keys []string) (shares []string) {
 func (s *state) prefetch(keys []string) {
 	var unknown []string
 	for _, key := range keys {
-		if _, known := s.stored[key]; known {
-			continue
-		}
-		value, changed := s.view.changed(key)
-		s.stored[key] = value
-		if !changed {
+		if _, known := s.stored[key]; !known {
+			s.stored[key] = nil // so that it is asked for once
 			unknown = append(unknown, key)
 		}
 	}
-	slices.Sort(unknown)
 	s.fetch(unknown)
 }
 

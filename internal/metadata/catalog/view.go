@@ -4,6 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Judging is serial, and most of its time would go on reading. See journal/outcomes-in-the-log.md.
+const (
+	keysPerRead   = 128
+	parallelReads = 16
 )
 
 // view is the catalog as it will be once a judge's entries are applied: the KV, overlaid with those entries.
@@ -53,22 +61,51 @@ func (v *view) changed(key string) (value []byte, changed bool) {
 	return value, changed
 }
 
-// get reads keys that the entries do not change.
+// get reorders keys, and returns their values.
 func (v *view) get(ctx context.Context, keys []string) ([][]byte, error) {
-	values, revision, err := v.kv.Peek(ctx, append(slices.Clip(keys), headKey)...)
-	if err != nil {
+	values := make([][]byte, len(keys))
+	readers := slices.Repeat([]view{*v}, 1+len(keys)/keysPerRead)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelReads)
+	for i := range readers {
+		from, to := i*len(keys)/len(readers), (i+1)*len(keys)/len(readers)
+		reads.Go(func() error { return readers[i].read(ctx, keys[from:to], values[from:to]) })
+	}
+	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	head, err := parseHead(values[len(keys)])
+	*v = readers[0]
+	return values, nil
+}
+
+func (v *view) read(ctx context.Context, keys []string, values [][]byte) error {
+	slices.Sort(keys)
+	var unchanged []string
+	var places []int
+	for i, key := range keys {
+		var changed bool
+		if values[i], changed = v.changed(key); !changed {
+			unchanged = append(unchanged, key)
+			places = append(places, i)
+		}
+	}
+	stored, revision, err := v.kv.Peek(ctx, append(unchanged, headKey)...)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	for i, place := range places {
+		values[place] = stored[i]
+	}
+	head, err := parseHead(stored[len(places)])
+	if err != nil {
+		return err
 	}
 	if !v.leadsThrough(head) {
-		return nil, ErrConflict
+		return ErrConflict
 	}
 	v.seen = head
 	v.revision = revision
-	return values[:len(keys)], nil
+	return nil
 }
 
 // scan returns the first pairs that the KV holds of a range, for overlay. Several may run at once.

@@ -41,7 +41,7 @@ var plantedBugs = []plantedBug{
 	{"judge without the entries that are on their way", "../../catalog/view.go",
 		"i >= 0 && !changed;", "i >= 0 && false;"},
 	{"judge on a catalog that is being rebuilt", "../../catalog/view.go",
-		"return nil, ErrConflict", "return values[:len(keys)], nil"},
+		"return ErrConflict", "return nil"},
 	{"apply the outcomes of a void entry", "../../catalog/apply.go",
 		"if e.Previous == head.Hash {", "if true {"},
 	{"read a half-built catalog", "../../catalog/read.go",
