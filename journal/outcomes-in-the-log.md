@@ -45,6 +45,22 @@ that the old leader had left beyond a gap. Judging on top of inherited entries b
 The second allows a witnessed commit a p99 of 260 ms while one request in a hundred is slow. At 150 commits a second it went from 257 to 267. A commit searched about seven entries for a gap, any of which could be the slow one.
 A search now leaves to the one before what that is still reading (263), and asks for the copy of an entry that is not prompt (253; the other rates fell by 10 to 16 ms). That p99 rests on about forty commits which met two slow requests, so it still has little slack.
 
+## The judge's time
+
+`BenchmarkAClientsPut` judges fenced PUTs of new keys on real tables, with 200 to an entry and eight entries on their way. On four cores of an overloaded machine, 600,000 took 60 µs each: 24 in Pebble, and 15 in searching the
+entries that are on their way. That allows 17,000 a second. Both now run in pieces of 128 keys side by side. In turns, at 150,000, a command took 43 and 37 µs before, and 24 and 25 after. Applying takes 5 to 8.
+An entry holds 290 bytes a PUT while the signatures' table is empty, and 460 on average over the first 600,000. The size of the pieces was not varied.
+
+## The level
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Who raises it? | The catalog's leader, which polls the members and holds the roster. | The operator would forget. The leading gateway does not see the members' builds. |
+| When? | An hour after the last node knows it. | At once, no upgrade could be taken back. |
+| A gateway that is away? | It is not waited for. Every read includes the head, so it refuses when it returns. | A list of all gateways that ever were. |
+
+Nothing needs a level above 0 yet. `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` builds a program of level 1, whose PUT also sets metadata.
+
 ## The fixtures
 
 Each release was built, and run with `mayfly up`. Eight boto3 clients raced on four hot keys and forty others: conditional writes, copies, tags, ACLs, uploads that are completed, aborted or left open, and buckets that are made and deleted.

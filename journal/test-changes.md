@@ -1639,7 +1639,7 @@ Second reading: pending.
 | `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | the same; a date may be one second beyond the fastest clock | Its commands have no fence, and so got the rule of format 2. Clients' commands have had this bound since format 3. |
 | `TestNoReplayAppliesAWriteThatWasOvertaken`, `TestSalvageLetsNoRefusedCreationReplaceABucketWhoseRecordIsLost` | the same | A write that was overtaken is now not even a candidate, and a refused creator is not named. |
 | `TestSalvageGivesNoCandidateToAnotherOwner` | the same | The stranger had no candidate. It must now have exactly the version that it did copy. |
-| `TestALogWithHugeUploadIDsReplays`, `FuzzEntry`, and the tests that count or bound a replay's reads | `TestCommandsWithHugeUploadIDsStopNothing`, `FuzzEntriesAndCommands`; the same bounds on the judge's reads | Applying reads nothing, which `TestApplyingReadsNothing` pins. |
+| `TestALogWithHugeUploadIDsReplays`, `FuzzEntry`, and the tests that count or bound a replay's reads | `TestCommandsWithHugeUploadIDsStopNothing`, `FuzzEntriesAndCommands`; the same bounds on the judge's reads | Applying reads nothing, which `TestApplyingReadsNothing` pins. Reads that run at once count as one round, and their bytes are added. |
 
 The Go cases of the outside list that build a `catalog.Entry` from commands no longer compile. They need `NewJudge(head).Decide` before `Apply`.
 ## Read-ahead across ranges has moved to the agent, and guesses are gone
