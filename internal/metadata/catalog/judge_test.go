@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables/tablestest"
 	"mayfly/internal/object"
@@ -14,7 +15,7 @@ import (
 // BenchmarkAClientsPut times the two serial steps of a commit on real tables, with entries as full and as far ahead as at 20,000 a second.
 func BenchmarkAClientsPut(b *testing.B) {
 	const perEntry, onTheirWay = 200, 8
-	c, head := readyCatalog(b, tablestest.New(b, 1)[0])
+	c, head := readyCatalog(b, tablestest.New(b, backingtest.New(), 1)[0])
 	log := newChainOn(c, head)
 	var judging, applying time.Duration
 	size := 0
