@@ -301,15 +301,16 @@ func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint
 func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
-	copyAfter := readHedgeDelay(&t.latencies) * 2 / 3
-	if t.readsBoth {
-		copyAfter = 0
-	}
-	defer time.AfterFunc(copyAfter, func() {
+	readCopy := func() {
 		if s, _ := t.readShared(ctx, numbered(copyPrefix, number), number); s.entry != nil { // entryOrCopy reports failures
 			finish(errHasCopy)
 		}
-	}).Stop()
+	}
+	if t.readsBoth {
+		go readCopy()
+	} else {
+		defer time.AfterFunc(readHedgeDelay(&t.latencies)*2/3, readCopy).Stop()
+	}
 	e, err := t.entryOrCopy(ctx, number)
 	return e != nil || context.Cause(ctx) == errHasCopy, err
 }
