@@ -17,6 +17,7 @@ import (
 
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -164,7 +165,7 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	if direct(t, c, c.Etcd, &found, "fsck") == nil || found.History.Rebuilds {
 		t.Errorf("fsck says %+v", found)
 	}
-	var salvaged commitlog.Salvaged
+	var salvaged salvage.Salvaged
 	if direct(t, c, c.Etcd, &salvaged, "salvage", "--accept-loss") == nil {
 		t.Error("a loss was accepted beside a catalog that serves")
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -230,7 +230,7 @@ func TestAKeyInDoubtIsRefusedUntilItsOwnerPicks(t *testing.T) {
 		lose(t, c, lost, strings.Replace(lost, "log/", "log-copies/", 1))
 	}
 	must(t, c.API.Heal(ctx))
-	var report commitlog.Salvaged
+	var report salvage.Salvaged
 	labtest.Eventually(t, patience, func() error { return direct(t, c, c.Etcd, &report, "salvage", "--accept-loss") })
 	if got := fmt.Sprint(report.Doubts); got != "[{pipeline k [.salvaged/k/1 .salvaged/k/2]} {pipeline unwanted [.salvaged/unwanted/1]}]" {
 		t.Fatalf("the doubts are %s", got)

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/stripe"
 )
 
@@ -17,7 +17,7 @@ func TestSalvageNamesAllThatTheSweepWillDelete(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	salvaged, err := commitlog.Salvage(ctx, bucket)
+	salvaged, err := salvage.Read(ctx, bucket)
 	if err != nil {
 		t.Fatal(err)
 	}

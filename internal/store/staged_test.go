@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -150,7 +151,7 @@ func TestSalvageKeepsTheVersionsOfIntentsAsCandidates(t *testing.T) {
 		left := copyOf(f.t, f.Backing)
 		f.want(left.Delete(ctx, fmt.Sprintf("log/%020d", settling.Number), fmt.Sprintf("log-copies/%020d", settling.Number)), nil)
 
-		salvaged, err := commitlog.Salvage(ctx, left)
+		salvaged, err := salvage.Read(ctx, left)
 		f.want(err, nil)
 		doubts := salvaged.Doubts
 		f.want(salvaged.Accept(ctx, func() error { return nil }), nil)

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -65,7 +66,7 @@ type appender struct {
 
 func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
 	return &appender{
-		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, defaultDepth),
+		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, history.MaxDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		trail:  trail{bucket: bucket, readsBoth: true},
 		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
@@ -93,8 +94,8 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	applied := a.marker.newest()
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
-	outcome.Number = applied.number
-	outcome.Hash = applied.hash
+	outcome.Number = applied.Number
+	outcome.Hash = applied.Hash
 	outcome.Released = a.released
 	if opening := a.opening.Load(); opening != nil {
 		outcome.Opening = *opening
@@ -125,7 +126,7 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
-	a.marker.note(markAt(snapshot.Head.Position)) // so that a new leader's search for gaps goes up to there
+	a.marker.note(history.MarkAt(snapshot.Head.Position)) // so that a new leader's search for gaps goes up to there
 	opening := snapshot.Head.Opening
 	if opening.Lacks(offer.Seen) {
 		return catalog.Outcome{}, errEarlierState
@@ -185,7 +186,7 @@ func (a *appender) drain(ctx context.Context, surprised bool) {
 }
 
 func contended(err error) bool {
-	return errors.Is(err, errTaken) || errors.Is(err, catalog.ErrConflict)
+	return errors.Is(err, history.ErrTaken) || errors.Is(err, catalog.ErrConflict)
 }
 
 // jitter keeps rival appenders out of step. It draws on the clock, so a simulation replays.
@@ -221,7 +222,7 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 	}
 	head := snapshot.Head
 	a.opening.Store(new(head.Opening))
-	a.marker.note(markAt(head.Position)) // an earlier appender may have died before it wrote its mark
+	a.marker.note(history.MarkAt(head.Position)) // an earlier appender may have died before it wrote its mark
 	if head.Number != a.lastOwn {
 		a.inherited.Store(head.Number)
 	}
@@ -256,7 +257,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && gapEnds == nil
 		if forIntents || mayLaunch && a.anyDue() {
 			a.spareTheBucket(ctx)
-			requests := a.take(maxBatch, maxBatchBytes)
+			requests := a.take(history.MaxCommands, maxBatchBytes)
 			if forIntents || len(requests) > 0 {
 				judging = a.launch(ctx, p, requests)
 				gapEnds = time.After(spacing)
@@ -324,7 +325,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 			a.putBack(requests[judged:])
 		}
 		close(f.sealed)
-		f.err = createEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)
+		f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)
 	}()
 	return f.sealed
 }
@@ -374,7 +375,7 @@ func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
 
 func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := a.catalog.Apply(ctx, from, entries)
-	a.marker.note(markAt(applied.Head.Position))
+	a.marker.note(history.MarkAt(applied.Head.Position))
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	room := catalog.MaxReleased - len(a.released)
@@ -419,34 +420,34 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 //
 // Every commit waits for this, so it spares trips. A new leader's first call reads whatever the last one may
 // have sent. Later calls often find the bucket in trouble, so they read only what is listed. The look for a
-// later epoch must follow the first sight of the entries (takeover.go), and runs beside whatever comes after that.
+// later epoch must follow the first sight of the entries (history/takeover.go), and runs beside whatever comes after that.
 func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) (_ []catalog.Entry, err error) {
 	var replaced error
 	var checking sync.WaitGroup
-	check := sync.OnceFunc(func() { checking.Go(func() { replaced = checkNotReplaced(ctx, a.bucket, head.Epoch) }) })
+	check := sync.OnceFunc(func() { checking.Go(func() { replaced = history.CheckNotReplaced(ctx, a.bucket, head.Epoch) }) })
 	verdict := func() error {
 		checking.Wait()
 		return replaced
 	}
 	count := a.depth + 1
 	if a.hasFetched {
-		count, err = countListed(ctx, a.bucket, head.Number+1, count)
+		count, err = history.CountListed(ctx, a.bucket, head.Number+1, count)
 		if err != nil || count == 0 {
 			return nil, err
 		}
 		check()
 	}
 	a.hasFetched = true
-	run, err := fetch(ctx, a.bucket, head.Number+1, count, head.Number)
-	run.bridge()
-	if err == nil && len(run.entries) == 0 {
+	run, err := history.Fetch(ctx, a.bucket, head.Number+1, count, head.Number)
+	run.Bridge()
+	if err == nil && len(run.Entries) == 0 {
 		return nil, nil
 	}
 	if err == nil {
 		check()
-		err = run.mend(ctx, a.bucket, head.Number, verdict)
+		err = run.Mend(ctx, a.bucket, head.Number, verdict)
 	}
-	return run.entries, cmp.Or(verdict(), err)
+	return run.Entries, cmp.Or(verdict(), err)
 }
 
 func (a *appender) collectReceipts(ctx context.Context) error {
@@ -461,7 +462,7 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 	results, head, err := a.catalog.Receipts(ctx, ids)
 	// The last leader may have applied them since this one read the head, and
 	// their senders look for them only up to the head that they are told.
-	a.marker.note(markAt(head.Position))
+	a.marker.note(history.MarkAt(head.Position))
 	a.putBack(settle(requests, results))
 	return err
 }

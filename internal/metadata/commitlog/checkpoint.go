@@ -4,7 +4,6 @@ package commitlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,33 +12,25 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
 )
 
 type manifest = checkpoint.Manifest
 
 // WriteCheckpoint stores the records that a catalog had at a position.
 func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Position, records tables.Records) error {
-	m, err := prepareCheckpoint(ctx, bucket, partPrefix, at, records)
+	m, err := history.PrepareCheckpoint(ctx, bucket, history.PartPrefix, at, records)
 	if err != nil {
 		return err
 	}
 	return m.Publish(ctx, bucket)
 }
 
-// prepareCheckpoint stores tables and a draft under prefix, and returns the manifest that is yet to be published.
-func prepareCheckpoint(ctx context.Context, bucket backing.Bucket, prefix string, at catalog.Position, records tables.Records) (manifest, error) {
-	m := checkpoint.New(prefix, at)
-	if err := tables.Build(ctx, bucket, &m, records); err != nil {
-		return m, err
-	}
-	return m, m.WriteDraft(ctx, bucket)
-}
-
 // draft prepares a checkpoint that holds at least the snapshot. It shares the tables of base that are named in none of the faults.
 func (l *Log) draft(ctx context.Context, snapshot *catalog.Snapshot, base manifest, faults []string) (manifest, error) {
 	member, hasTables := l.cfg.Catalog.KV().(checkpoint.Saver)
 	if !hasTables {
-		return prepareCheckpoint(ctx, l.cfg.Bucket, partPrefix, snapshot.Head.Position, snapshot.Records)
+		return history.PrepareCheckpoint(ctx, l.cfg.Bucket, history.PartPrefix, snapshot.Head.Position, snapshot.Records)
 	}
 	request := checkpoint.Request{Token: checkpoint.NewToken(), Base: base.Folder}
 	for _, table := range base.Tables {
@@ -82,35 +73,4 @@ func load(ctx context.Context, bucket backing.Bucket, m manifest, c *catalog.Cat
 		return err
 	}
 	return c.Move(ctx, from, to)
-}
-
-// newestKey returns the key of the newest manifest, or "". An old manifest is
-// deleted only after a newer exists, and that sorts later, so a listing cannot miss both.
-// An empty object is no manifest: see callOffSalvage.
-func newestKey(ctx context.Context, bucket backing.Bucket) (key string, err error) {
-	err = backing.Walk(ctx, bucket, manifestPrefix, "", func(e backing.Entry) error {
-		if number, ok := numberIn(e.Key, manifestPrefix); ok && e.Size > 0 {
-			key = numbered(manifestPrefix, number)
-		}
-		return nil
-	})
-	return key, err
-}
-
-// newestCheckpoint returns the zero manifest if the bucket has none.
-func newestCheckpoint(ctx context.Context, bucket backing.Bucket) (m manifest, err error) {
-	for tried := ""; ; {
-		key, listErr := newestKey(ctx, bucket)
-		switch {
-		case listErr != nil, key == "":
-			return manifest{}, listErr
-		case key == tried:
-			return manifest{}, err
-		}
-		m, err = checkpoint.ReadEither(ctx, bucket, key, checkpoint.Parse)
-		if !errors.Is(err, ErrIncomplete) {
-			return m, err
-		}
-		tried = key // a newer one may have replaced it since the listing
-	}
 }

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 )
 
@@ -46,7 +47,7 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 
 // submitDirect is submit in the direct way. It also fills in whether the appender vouches for the commands.
 func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outcome, error) {
-	last := a.marker.newest().number
+	last := a.marker.newest().Number
 	for _, c := range offer.Commands {
 		if c.Fence != nil {
 			last = max(last, c.Fence.Wanted) // a new leader may not have read the head yet
@@ -111,8 +112,8 @@ func (l *Log) find(ctx context.Context, sought map[catalog.CommandID]uint64, num
 
 // checkTruncated returns nil if a checkpoint has taken the place of an entry.
 func (l *Log) checkTruncated(ctx context.Context, number uint64) error {
-	newest, err := newestKey(ctx, insistent{l.cfg.Bucket})
-	if err == nil && newest < numbered(manifestPrefix, number) {
+	newest, err := history.NewestKey(ctx, history.Insistent{Bucket: l.cfg.Bucket})
+	if err == nil && newest < history.Numbered(history.ManifestPrefix, number) {
 		return errNotInBucket
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 )
 
@@ -89,7 +90,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.O
 			err = l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})
 		}
 		if err == nil {
-			l.spareMarker.note(mark{number: outcome.Number, hash: outcome.Hash})
+			l.spareMarker.note(history.Mark{Number: outcome.Number, Hash: outcome.Hash})
 			l.cfg.OnRelease(outcome.Released)
 			return outcome, nil
 		}

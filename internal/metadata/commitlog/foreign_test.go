@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/store/storetest"
 )
 
@@ -17,7 +17,7 @@ func TestForeignObjectsStopNoRebuild(t *testing.T) {
 				bucket := without(t, r)
 				must(t, bucket.Put(t.Context(), folder+name, []byte("Do not delete these.")))
 				same(t, r.Catalog, rebuilt(t, bucket))
-				if salvaged, err := commitlog.Salvage(t.Context(), bucket); err != nil || len(salvaged.Lost) > 0 {
+				if salvaged, err := salvage.Read(t.Context(), bucket); err != nil || len(salvaged.Lost) > 0 {
 					t.Errorf("beside %s%s: %+v, %v", folder, name, salvaged, err)
 				}
 			}

@@ -51,7 +51,7 @@ type HostConfig struct {
 	Bucket backing.Bucket
 	Others OtherMembers
 	Logger *slog.Logger
-	// Depth is the most entries on their way to the bucket at once. Zero is the default, and the most that is safe (see takeover.go).
+	// Depth is the most entries on their way to the bucket at once. Zero is the default, and the most that is safe (see history/takeover.go).
 	Depth int
 	// Direct says that Bucket is reached at S3 itself. See confirm.go.
 	Direct bool

@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/stripe"
 )
 
@@ -186,7 +187,7 @@ func (r recovery) logVerdicts(ctx context.Context, head catalog.Head) (goesOn bo
 	if err != nil || data == nil {
 		return false, err
 	}
-	return true, create(ctx, r.bucket, numbered(logPrefix, entry.Number), data, maxHedgeDelay)
+	return true, history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, entry.Number), data, history.MaxHedgeDelay)
 }
 
 // verdicts decides, from the bucket alone, which intents take effect.
@@ -245,7 +246,7 @@ func plug(ctx context.Context, bucket backing.Bucket, blob stripe.Blob) error {
 	plugs.SetLimit(headsPerLook)
 	for _, key := range blob.SegmentKeys() {
 		plugs.Go(func() error {
-			_, err := insist(ctx, maxHedgeDelay, func(ctx context.Context) (any, error) {
+			_, err := history.Insist(ctx, history.MaxHedgeDelay, func(ctx context.Context) (any, error) {
 				if err := bucket.Create(ctx, key); !errors.Is(err, backing.ErrExists) {
 					return nil, err
 				}

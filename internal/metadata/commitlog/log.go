@@ -4,13 +4,13 @@
 // effect when it is applied to the catalog. The package guarantees that
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
-//     entry that the bucket holds twice is ever applied (see entries.go);
+//     entry that the bucket holds twice is ever applied (see history/entries.go);
 //   - a client's commit is acknowledged only once that entry is known to be in the right bucket, with no gap before it (see confirm.go);
-//   - a catalog that has been replaced commits nothing more (see takeover.go);
+//   - a catalog that has been replaced commits nothing more (see history/takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
 //   - a commit that ends in an error may still take effect, whole, later;
 //   - the newest checkpoint and the entries after it rebuild the catalog;
-//   - a rebuild refuses to serve if the bucket shows that something is lost (see marks.go),
+//   - a rebuild refuses to serve if the bucket shows that something is lost (see history/marks.go),
 //     and the leading gateway repairs such a loss while it still has the catalog.
 //
 // Gateways pass their commits to one appender so as not to race for numbers. It runs
@@ -34,11 +34,12 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// See journal/metadata-and-commits.md for defaultDepth. See journal/checkpoints.md for defaultCheckpointEvery.
+// See journal/checkpoints.md for defaultCheckpointEvery.
 // commitLimit and seenFor are round numbers that were not measured.
 const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
@@ -49,7 +50,6 @@ const (
 	// command ids. An older one is safe too, but leaves less of catalog.CommandLife.
 	seenFor = time.Second
 
-	defaultDepth           = 12
 	defaultCheckpointEvery = 20_000
 )
 
@@ -89,7 +89,7 @@ type Log struct {
 	unwitnessed atomic.Bool // the leader did not find the bytes of the last staged write
 	atRisk      atomic.Bool
 	repairs     atomic.Int64
-	rotation    rotation
+	rotation    history.Rotation
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -221,7 +222,7 @@ func TestProve(t *testing.T) {
 
 func acceptLoss(t *testing.T, bucket *backingtest.Fake, stuck *catalog.Catalog, naming string) *catalog.Snapshot {
 	t.Helper()
-	salvaged, err := commitlog.Salvage(t.Context(), bucket)
+	salvaged, err := salvage.Read(t.Context(), bucket)
 	if err != nil || len(salvaged.Lost) != 1 || !strings.Contains(salvaged.Lost[0], naming) {
 		t.Fatalf("without %s: %+v, %v", naming, salvaged, err)
 	}
@@ -337,7 +338,7 @@ func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
 			if len(bucket.Keys()) == len(without(t, r, "checkpoints/").Keys()) {
 				t.Fatalf("the bucket does not hold %s", what)
 			}
-			salvaged, err := commitlog.Salvage(t.Context(), bucket)
+			salvaged, err := salvage.Read(t.Context(), bucket)
 			if err != nil || len(salvaged.Doubts) != 10 || salvaged.Objects != now.Head.Objects+10 || len(salvaged.Lost) != 1 {
 				t.Errorf("beside %s: %d of %d objects are left, without %v: %v", what, salvaged.Objects, now.Head.Objects, salvaged.Lost, err)
 			}
@@ -350,16 +351,23 @@ func TestSalvageKeepsTheObjectsOfABucketWhoseRecordIsLost(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 20_000)
 		bucket := without(t, r, under(r, "checkpoint-parts/")[0]) // buckets sort first
-		salvaged, err := commitlog.Salvage(t.Context(), bucket)
+		salvaged, err := salvage.Read(t.Context(), bucket)
 		must(t, err)
 		if salvaged.Accept(t.Context(), func() error { return nil }) == nil {
 			t.Fatal("the loss was accepted, although nobody could reach the bucket")
 		}
 		must(t, salvaged.GiveBuckets(t.Context(), toHeir))
 		must(t, salvaged.Accept(t.Context(), func() error { return nil }))
-		values, _ := contents(t, rebuilt(t, bucket))
-		if values["b/"] != "heir" || len(values) < 10_000 {
-			t.Errorf("%q owns the bucket, and it has %d keys", values["b/"], len(values)-1)
+		c := rebuilt(t, bucket)
+		b, err := c.Bucket(t.Context(), "b")
+		must(t, err)
+		s, err := c.Snapshot(t.Context())
+		must(t, err)
+		if lost, err := s.LostRecords(t.Context()); lost != 0 || err != nil {
+			t.Fatalf("the head counts %d records too many: %v", lost, err)
+		}
+		if keys := keysOf(t, s, "b"); b.Owner != "heir" || len(keys) < 10_000 {
+			t.Errorf("%q owns the bucket, and it has %d keys", b.Owner, len(keys))
 		}
 	})
 }
@@ -385,3 +393,5 @@ func TestADeathBetweenAManifestAndItsCopyRaisesNoAlarm(t *testing.T) {
 		}
 	})
 }
+
+func toHeir(string) string { return "heir" }

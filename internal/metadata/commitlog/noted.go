@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // Noted is a member's word that the log was applied up to an entry. It is like a mark, but outlasts a restore of the bucket.
@@ -30,7 +31,7 @@ func checkNoted(notes []Noted, from catalog.Position, entries []catalog.Entry, e
 		if ended && last < n.Number {
 			return fmt.Errorf("%w: its log ends at entry %d, but member %s has seen entry %d", ErrLacksNoted, last, n.Member, n.Number)
 		}
-		if n.Number == from.Number && n.Hash != from.Hash || (mark{number: n.Number, hash: n.Hash}).contradicts(from, entries) != nil {
+		if n.Number == from.Number && n.Hash != from.Hash || (history.Mark{Number: n.Number, Hash: n.Hash}).Contradicts(from, entries) != nil {
 			return fmt.Errorf("%w, and on from there: its entry %d is not the one that member %s has seen", ErrLacksNoted, n.Number, n.Member)
 		}
 	}

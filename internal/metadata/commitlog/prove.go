@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // These are round numbers that were not measured.
@@ -38,7 +39,7 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 	if err != nil {
 		return Proof{}, err
 	}
-	_, faults, err := survey(ctx, bucket, snapshot.Head.Number, func(all []item) []item { return all })
+	_, faults, err := history.Survey(ctx, bucket, snapshot.Head.Number, func(all []history.Item) []history.Item { return all })
 	if err != nil {
 		return Proof{}, err
 	}

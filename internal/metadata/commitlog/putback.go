@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -119,7 +120,7 @@ func (r *recentVersions) lacking(ctx context.Context, bucket backing.Bucket) ([]
 
 // lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.
 func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
-	m, err := newestCheckpoint(ctx, l.cfg.Bucket)
+	m, err := history.NewestCheckpoint(ctx, l.cfg.Bucket)
 	if errors.Is(err, ErrIncomplete) {
 		return m, 0, nil // no earlier state of the bucket was like that
 	}
@@ -130,7 +131,7 @@ func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint
 	if err != nil || lost == 0 {
 		return m, 0, err
 	}
-	if truncated, err := covered(ctx, l.cfg.Bucket, lost); truncated || err != nil {
+	if truncated, err := history.Covered(ctx, l.cfg.Bucket, lost); truncated || err != nil {
 		return m, 0, err
 	}
 	return m, lost, nil

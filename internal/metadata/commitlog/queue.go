@@ -9,11 +9,10 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxQueued, maxQueuedBytes, maxBatch and maxBatchBytes are round numbers that were not measured.
+// maxQueued, maxQueuedBytes and maxBatchBytes are round numbers that were not measured.
 const (
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20
-	maxBatch       = 1000
 	maxBatchBytes  = 256 << 10 // passed by one command at most
 )
 

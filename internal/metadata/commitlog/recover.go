@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
 )
 
 // Replay fetches this many entries at once, starting small for the usual short tail.
@@ -30,7 +31,7 @@ var ErrIncomplete = checkpoint.ErrIncomplete
 // epoch, which counts from 1. The catalog may be empty, half built or out of date.
 //
 // The caller has marked the epoch as opened, so no catalog of an earlier one can append once
-// this has returned (see takeover.go). Every step is a compare-and-swap on the head, so several callers may
+// this has returned (see history/takeover.go). Every step is a compare-and-swap on the head, so several callers may
 // work at once, and any may crash. After an error, call it again.
 //
 // After ErrIncomplete the catalog stays unready, until the missing objects are
@@ -44,7 +45,7 @@ func RecoverAloud(ctx context.Context, logger *slog.Logger, c *catalog.Catalog, 
 	if epoch == 0 {
 		return errors.New("catalog epochs count from 1")
 	}
-	r := recovery{catalog: c, bucket: insistent{bucket}, epoch: epoch, last: math.MaxUint64, notes: notes, logger: logger}
+	r := recovery{catalog: c, bucket: history.Insistent{Bucket: bucket}, epoch: epoch, last: math.MaxUint64, notes: notes, logger: logger}
 	return r.run(ctx)
 }
 
@@ -102,7 +103,7 @@ func (r recovery) headAt(p catalog.Position) catalog.Head {
 // step moves the head on by one stage: emptied, loaded, replayed. The checkpoint
 // is looked up after the head was read, so nobody goes back to an older one.
 func (r recovery) step(ctx context.Context, head catalog.Head) error {
-	newest, err := newestCheckpoint(ctx, r.bucket)
+	newest, err := history.NewestCheckpoint(ctx, r.bucket)
 	if err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error {
 	err := load(ctx, r.bucket, m, r.catalog, head, r.headAt(m.Position))
 	if errors.Is(err, ErrIncomplete) {
-		if replaced, err := covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {
+		if replaced, err := history.Covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {
 			return err
 		}
 	}
@@ -137,15 +138,15 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	}
 	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
-		run, err := fetch(ctx, r.bucket, head.Number+1, count, known.number)
+		run, err := history.Fetch(ctx, r.bucket, head.Number+1, count, known.Number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return err
 		}
-		entries := run.entries
+		entries := run.Entries
 		ended := len(entries) < count
-		loss := cmp.Or(err, known.contradicts(head.Position, entries))
+		loss := cmp.Or(err, known.Contradicts(head.Position, entries))
 		if loss == nil && ended {
-			loss = checkEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+			loss = history.CheckEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
 		}
 		if loss == nil {
 			loss = checkNoted(r.notes, head.Position, entries, ended)
@@ -155,7 +156,7 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		}
 		// If a checkpoint has covered these numbers by now, a missing or empty entry may have
 		// been truncated, and one that is there may be a paused gateway's forgery.
-		if covered, err := covered(ctx, r.bucket, head.Number+1); covered || err != nil {
+		if covered, err := history.Covered(ctx, r.bucket, head.Number+1); covered || err != nil {
 			return err
 		}
 		if loss != nil {
@@ -190,39 +191,35 @@ func (r recovery) open(ctx context.Context, head catalog.Head) error {
 }
 
 // prepare sees to it that the bucket is whole and says so, and returns its newest mark.
-func (r recovery) prepare(ctx context.Context) (known mark, err error) {
+func (r recovery) prepare(ctx context.Context) (known history.Mark, err error) {
 	var requests errgroup.Group
 	requests.Go(func() (err error) {
-		known, err = newestMark(ctx, r.bucket)
+		known, err = history.NewestMark(ctx, r.bucket)
 		return err
 	})
 	requests.Go(func() error {
-		hasBoth, err := checkWhole(ctx, r.bucket)
+		hasBoth, err := history.CheckWhole(ctx, r.bucket)
 		if err != nil || hasBoth || r.trial {
 			return err
 		}
-		return writeLastKeys(ctx, r.bucket)
+		return history.WriteLastKeys(ctx, r.bucket)
 	})
 	err = requests.Wait()
 	return known, err
 }
 
 // secure makes a run of entries, which ends at last, fit to be applied. If the log has ended there, it keeps it so.
-func (r recovery) secure(ctx context.Context, run fetched, known mark, last uint64, ended bool) error {
-	err := run.mend(ctx, r.bucket, known.number, func() error { return nil })
+func (r recovery) secure(ctx context.Context, run history.Fetched, known history.Mark, last uint64, ended bool) error {
+	err := run.Mend(ctx, r.bucket, known.Number, func() error { return nil })
 	if err != nil || !ended {
 		return err
 	}
 	var requests errgroup.Group
 	if r.epoch > 1 {
-		requests.Go(func() error { return stopOlderAppenders(ctx, r.bucket, last+1) })
+		requests.Go(func() error { return history.StopOlderAppenders(ctx, r.bucket, last+1) })
 	}
-	requests.Go(func() error { return create(ctx, r.bucket, numbered(startPrefix, last+1), nil, maxHedgeDelay) })
+	requests.Go(func() error {
+		return history.Create(ctx, r.bucket, history.Numbered(history.StartPrefix, last+1), nil, history.MaxHedgeDelay)
+	})
 	return requests.Wait()
-}
-
-// covered reports whether a checkpoint includes the entry of that number.
-func covered(ctx context.Context, bucket backing.Bucket, number uint64) (bool, error) {
-	key, err := newestKey(ctx, bucket)
-	return key >= numbered(manifestPrefix, number), err
 }

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 )
 
 func TestTheKeysOfABarrierDoNotHideATruncationFromSalvage(t *testing.T) {
@@ -14,7 +14,7 @@ func TestTheKeysOfABarrierDoNotHideATruncationFromSalvage(t *testing.T) {
 		ctx, r := t.Context(), checkpointed(t)
 		part := under(r, "checkpoint-parts/")[0]
 		objects := func(bucket backing.Bucket) int64 {
-			salvaged, err := commitlog.Salvage(ctx, bucket)
+			salvaged, err := salvage.Read(ctx, bucket)
 			must(t, err)
 			return salvaged.Objects
 		}

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // See journal/checkpoints.md for deleteBatch and deletePause. checkpointPoll and entryWeight are round numbers that were
@@ -63,7 +64,7 @@ func (l *Log) due(last, now catalog.Position) bool {
 
 // checkpointIfDue returns the position of the newest checkpoint.
 func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
-	newest, err := newestCheckpoint(ctx, l.cfg.Bucket)
+	newest, err := history.NewestCheckpoint(ctx, l.cfg.Bucket)
 	if errors.Is(err, ErrIncomplete) {
 		return catalog.Position{}, l.repairLoss(ctx, []string{err.Error()})
 	}
@@ -91,7 +92,7 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base m
 		return base.Position, err
 	}
 	// The newer checkpoint's collector may have missed our draft, and may delete the tables that we share with base.
-	overtaken, err := covered(ctx, l.cfg.Bucket, base.Position.Number+1)
+	overtaken, err := history.Covered(ctx, l.cfg.Bucket, base.Position.Number+1)
 	if overtaken && base.Exists() {
 		err = errOvertaken
 	}
@@ -114,11 +115,11 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base m
 // gateways have written since the last truncation under old numbers.
 func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) error {
 	// One mark stays, so that a rebuild knows of the history even if the whole checkpoint is lost.
-	kept := markAt(at)
-	if err := kept.write(ctx, bucket); err != nil {
+	kept := history.MarkAt(at)
+	if err := kept.Write(ctx, bucket); err != nil {
 		return err
 	}
-	taken, err := keptTaken(ctx, bucket)
+	taken, err := history.KeptTaken(ctx, bucket)
 	if err != nil {
 		return err
 	}
@@ -126,21 +127,21 @@ func truncate(ctx context.Context, bucket backing.Bucket, at catalog.Position) e
 		return err
 	}
 	for _, r := range []catalog.Range{
-		{From: copyPrefix, To: numbered(copyPrefix, at.Number+1)},
-		{From: manifestPrefix, To: numbered(manifestPrefix, at.Number)},
-		{From: appliedPrefix, To: numbered(appliedPrefix, at.Number)},
-		{From: logPrefix, To: numbered(logPrefix, at.Number+1)},
+		{From: history.CopyPrefix, To: history.Numbered(history.CopyPrefix, at.Number+1)},
+		{From: history.ManifestPrefix, To: history.Numbered(history.ManifestPrefix, at.Number)},
+		{From: history.AppliedPrefix, To: history.Numbered(history.AppliedPrefix, at.Number)},
+		{From: history.LogPrefix, To: history.Numbered(history.LogPrefix, at.Number+1)},
 	} {
 		if err := deleteRange(ctx, bucket, r.From, "", r.To, taken); err != nil {
 			return err
 		}
 	}
-	return deleteRange(ctx, bucket, markPrefix, kept.key(), markPrefix+"~", nil) // older marks sort later
+	return deleteRange(ctx, bucket, history.MarkPrefix, kept.Key(), history.MarkPrefix+"~", nil) // older marks sort later
 }
 
 // deleteOldTables goes by the manifest that is published, which is another writer's if that one was first with the number.
 func deleteOldTables(ctx context.Context, bucket backing.Bucket) error {
-	newest, err := newestCheckpoint(ctx, bucket)
+	newest, err := history.NewestCheckpoint(ctx, bucket)
 	if err != nil {
 		return err
 	}

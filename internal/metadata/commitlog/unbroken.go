@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // entriesPerListing fit one page, and the others are round numbers that were not measured.
@@ -205,14 +206,14 @@ func (t *trail) follow(ctx context.Context, first, last uint64, lastMissing func
 	missing, err := lastMissing(ctx, first, last)
 	whole := missing == 0
 	if err == nil && !whole {
-		whole, err = covered(ctx, insistent{t.bucket}, missing)
+		whole, err = history.Covered(ctx, history.Insistent{Bucket: t.bucket}, missing)
 	}
 	switch {
 	case err != nil:
 		return err
 	case !whole:
 		t.fallBack(missing)
-		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", numbered(logPrefix, missing))
+		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", history.Numbered(history.LogPrefix, missing))
 	}
 	t.reach(first, last)
 	return nil
@@ -239,8 +240,8 @@ func (t *trail) lastUnread(ctx context.Context, first, last uint64) (uint64, err
 	}
 	// At a slow bucket a write cannot wait for an entry, then for its copy, and only then for the checkpoint.
 	late := time.AfterFunc(lateStep, func() {
-		newest, err := newestKey(ctx, t.bucket)
-		for number := first; err == nil && number <= last && newest >= numbered(manifestPrefix, number); number++ {
+		newest, err := history.NewestKey(ctx, t.bucket)
+		for number := first; err == nil && number <= last && newest >= history.Numbered(history.ManifestPrefix, number); number++ {
 			giveUp[number-first](errCovered)
 		}
 	})
@@ -258,7 +259,7 @@ func (t *trail) lastUnlisted(ctx context.Context, first, last uint64) (uint64, e
 		for i := 0; i < width && last >= first; i++ {
 			from, to := last-min(last-first, entriesPerListing-1), last
 			listings.Go(func() (err error) {
-				missing[i], err = lastUnlistedIn(ctx, insistent{t.bucket}, from, to)
+				missing[i], err = lastUnlistedIn(ctx, history.Insistent{Bucket: t.bucket}, from, to)
 				return err
 			})
 			last = from - 1
@@ -273,14 +274,14 @@ func (t *trail) lastUnlisted(ctx context.Context, first, last uint64) (uint64, e
 
 func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint64) (uint64, error) {
 	listed := map[uint64]bool{}
-	for _, prefix := range []string{logPrefix, copyPrefix} {
-		for after, more := numbered(prefix, first-1), true; more && after < numbered(prefix, last); {
+	for _, prefix := range []string{history.LogPrefix, history.CopyPrefix} {
+		for after, more := history.Numbered(prefix, first-1), true; more && after < history.Numbered(prefix, last); {
 			page, err := bucket.List(ctx, prefix, after)
 			if err != nil {
 				return 0, err
 			}
 			for _, e := range page.Entries {
-				if number, ok := numberIn(e.Key, prefix); ok && e.Size > 0 {
+				if number, ok := history.NumberIn(e.Key, prefix); ok && e.Size > 0 {
 					listed[number] = true
 				}
 				after = e.Key
@@ -302,14 +303,14 @@ func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
 	readCopy := func() {
-		if s, _ := t.readShared(ctx, numbered(copyPrefix, number), number); s.entry != nil { // entryOrCopy reports failures
+		if s, _ := t.readShared(ctx, history.Numbered(history.CopyPrefix, number), number); s.Entry != nil { // entryOrCopy reports failures
 			finish(errHasCopy)
 		}
 	}
 	if t.readsBoth {
 		go readCopy()
 	} else {
-		defer time.AfterFunc(readHedgeDelay(&t.latencies)*2/3, readCopy).Stop()
+		defer time.AfterFunc(history.ReadHedgeDelay(&t.latencies)*2/3, readCopy).Stop()
 	}
 	e, err := t.entryOrCopy(ctx, number)
 	return e != nil || context.Cause(ctx) == errHasCopy, err
@@ -317,10 +318,10 @@ func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 
 // entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.
 func (t *trail) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
-	for _, key := range entryKeys(number) {
+	for _, key := range history.EntryKeys(number) {
 		s, err := t.readShared(ctx, key, number)
-		if s.entry != nil {
-			return s.entry, nil
+		if s.Entry != nil {
+			return s.Entry, nil
 		}
 		failure = cmp.Or(failure, err)
 	}
@@ -328,14 +329,14 @@ func (t *trail) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entr
 }
 
 // readShared reads an object once for all the commits that are answered together.
-func (t *trail) readShared(ctx context.Context, key string, number uint64) (stored, error) {
-	read, err := outlast(ctx, &t.readings, key, requestLimit, func(ctx context.Context) (any, error) {
+func (t *trail) readShared(ctx context.Context, key string, number uint64) (history.Stored, error) {
+	read, err := outlast(ctx, &t.readings, key, history.RequestLimit, func(ctx context.Context) (any, error) {
 		began := time.Now()
 		defer func() { t.latencies.Note(time.Since(began)) }()
-		return readStored(ctx, t.bucket, key, number, readHedgeDelay(&t.latencies))
+		return history.ReadStored(ctx, t.bucket, key, number, history.ReadHedgeDelay(&t.latencies))
 	})
 	if err != nil {
-		return stored{}, err
+		return history.Stored{}, err
 	}
-	return read.(stored), nil
+	return read.(history.Stored), nil
 }

@@ -222,7 +222,7 @@ func TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt(t *testing.T) {
 func TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence(t *testing.T) {
 	storetest.InBothWays(t, func(t *testing.T, direct bool) {
 		ctx, w := t.Context(), gapBehind(t, direct)
-		_, err := w.Commit(ctx, creation("owner"))
+		_, err := w.Commit(ctx, catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "a"}, Owner: "owner"}})
 		must(t, err)
 		must(t, w.commitForAClient())
 		b, err := w.catalog.Bucket(ctx, "a")

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // watchEvery is a round number that was not measured.
@@ -74,17 +75,17 @@ func (w *Watchdog) examine(ctx context.Context) error {
 		return nil
 	}
 	_ = w.log.cfg.Catalog.NoteStall(ctx, after) // the next round notes it again
-	return fmt.Errorf("commits are stuck: %s cannot be written or applied", numbered(logPrefix, after.Number+1))
+	return fmt.Errorf("commits are stuck: %s cannot be written or applied", history.Numbered(history.LogPrefix, after.Number+1))
 }
 
 // position returns the catalog's head, if both the catalog and the bucket answer.
 func (w *Watchdog) position(ctx context.Context) (head catalog.Head, answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	ctx, cancel := context.WithTimeout(ctx, history.RequestLimit)
 	defer cancel()
 	snapshot, err := w.log.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return head, false
 	}
-	_, err = w.log.cfg.Bucket.Get(ctx, numbered(logPrefix, snapshot.Head.Number+1))
+	_, err = w.log.cfg.Bucket.Get(ctx, history.Numbered(history.LogPrefix, snapshot.Head.Number+1))
 	return snapshot.Head, err == nil || errors.Is(err, backing.ErrNotFound)
 }

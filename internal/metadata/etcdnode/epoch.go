@@ -31,7 +31,7 @@ import (
 //     that were not in the last epoch first leave a challenge in the bucket, and wait. A live
 //     catalog's members and gateways delete every challenge that they see, and then the founders exit.
 //  3. A catalog that was paused or cut off misses the challenge. When it comes back it finds
-//     that a later epoch has been opened, and exits. Until then it can commit nothing (commitlog/takeover.go).
+//     that a later epoch has been opened, and exits. Until then it can commit nothing (history/takeover.go).
 //
 // For example, staging is started with production's bucket. If its members have other
 // addresses, they exit at once (1). If it is an exact copy in a network of its own, it writes

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
 )
 
@@ -67,11 +68,11 @@ type finding struct {
 
 // examine takes two trips in the usual case, which every rebuild waits for.
 func examine(ctx context.Context, bucket backing.Bucket) (f finding, err error) {
-	prefixes := [...]string{logPrefix, copyPrefix, startPrefix}
+	prefixes := [...]string{history.LogPrefix, history.CopyPrefix, history.StartPrefix}
 	var pages [len(prefixes)]backing.Page
 	var listings errgroup.Group
 	listings.Go(func() (err error) {
-		f.newest, err = newestManifest(ctx, bucket)
+		f.newest, err = history.NewestKey(ctx, bucket)
 		return err
 	})
 	for i, prefix := range prefixes {
@@ -96,7 +97,14 @@ func examine(ctx context.Context, bucket backing.Bucket) (f finding, err error) 
 		f.damage = err
 	}
 	f.age, err = ageOf(ctx, bucket, entries)
-	if f.age == blank && (len(starts) > 0 || f.newest != "") {
+	if err != nil || f.age != blank {
+		return f, err
+	}
+	checkpointed, err := newestParts(ctx, bucket)
+	switch {
+	case checkpointed > 0:
+		f.age = old
+	case len(starts) > 0, f.newest != "":
 		f.age = current
 	}
 	return f, err

@@ -6,7 +6,7 @@
 //  1. It loads the old checkpoint, and replays the old log to its end (oldlog.go).
 //  2. It takes the log's next number with a seal, which no earlier release can read. Their catalogs
 //     never get beyond it, so they can neither commit nor sweep.
-//  3. It notes a start there, so that truncation leaves the numbers up to the seal taken (commitlog/takeover.go).
+//  3. It notes a start there, so that truncation leaves the numbers up to the seal taken (history/takeover.go).
 //  4. It writes the records as a checkpoint, some way beyond the seal. The manifest commits the move.
 //
 // The seal fixes what the old log holds, so whoever repeats these steps, after a crash or at the same
@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -109,7 +110,7 @@ func (l *oldLog) seal(ctx context.Context) error {
 			}
 		}
 		clear(l.due)
-		err := create(ctx, l.bucket, numbered(logPrefix, l.last+1), []byte(seal))
+		err := create(ctx, l.bucket, history.Numbered(history.LogPrefix, l.last+1), []byte(seal))
 		l.sealed = err == nil
 		if errors.Is(err, errMoved) { // an old appender is still at work
 			err = l.replay(ctx)
@@ -123,22 +124,20 @@ func (l *oldLog) seal(ctx context.Context) error {
 		return err
 	}
 	end := l.last + 1
-	if err := create(ctx, l.bucket, numbered(copyPrefix, end), []byte(seal)); err != nil && !errors.Is(err, errMoved) {
+	if err := create(ctx, l.bucket, history.Numbered(history.CopyPrefix, end), []byte(seal)); err != nil && !errors.Is(err, errMoved) {
 		return err
 	}
-	for _, key := range lastKeys {
-		if err := l.bucket.Put(ctx, key); err != nil {
-			return err
-		}
+	if err := history.WriteLastKeys(ctx, l.bucket); err != nil {
+		return err
 	}
 	// Truncation keeps the copies' keys up to each start, which stops an appender of format 3 or later. An earlier one
 	// knows no copies, and its rebuilds noted no start. It is stopped by the originals' keys before the first start.
-	starts, err := listNumbers(ctx, l.bucket, startPrefix, 1)
+	starts, err := history.ListNumbers(ctx, l.bucket, history.StartPrefix, 1)
 	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(starts, func(start uint64) bool { return start <= end }) {
 		end++
 	}
-	return l.bucket.Put(ctx, numbered(startPrefix, end))
+	return l.bucket.Put(ctx, history.Numbered(history.StartPrefix, end))
 }

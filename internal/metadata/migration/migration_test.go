@@ -24,6 +24,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -110,7 +111,7 @@ func (f fixture) remove(prefixes ...string) (restore func()) {
 // entries returns both keys of the entries that lie so far before the last.
 func (f fixture) entries(back ...uint64) (keys []string) {
 	for _, n := range back {
-		keys = append(keys, numbered(logPrefix, f.want.Position.Number-n), numbered(copyPrefix, f.want.Position.Number-n))
+		keys = append(keys, history.Numbered(history.LogPrefix, f.want.Position.Number-n), history.Numbered(history.CopyPrefix, f.want.Position.Number-n))
 	}
 	return keys
 }
@@ -268,7 +269,7 @@ func TestOldEntriesThatLandBeyondTheSealDoNoHarm(t *testing.T) {
 	late, err := f.Get(t.Context(), f.entries(0)[0])
 	must(t, err)
 	for n := range uint64(12) {
-		must(t, f.Create(t.Context(), numbered(logPrefix, f.want.Position.Number+2+n), late))
+		must(t, f.Create(t.Context(), history.Numbered(history.LogPrefix, f.want.Position.Number+2+n), late))
 	}
 	f.expectWhole()
 }
@@ -277,7 +278,7 @@ func TestAnOldStoreThatHasLostOneOfEachPairOpensWhole(t *testing.T) {
 	for _, twin := range []int{0, 1} {
 		f := load(t, "45033b0")
 		for _, key := range f.Keys() {
-			isCopy := strings.HasSuffix(key, ".copy") || strings.HasPrefix(key, copyPrefix)
+			isCopy := strings.HasSuffix(key, ".copy") || strings.HasPrefix(key, history.CopyPrefix)
 			if (strings.HasPrefix(key, "log") || strings.HasPrefix(key, "checkpoint")) && isCopy == (twin == 1) {
 				must(t, f.Delete(t.Context(), key))
 			}
@@ -290,15 +291,16 @@ func TestAnOldStoreThatHasLostOneOfEachPairOpensWhole(t *testing.T) {
 
 func TestADamagedOldStoreIsLeftToItsOwnRelease(t *testing.T) {
 	for name, damage := range map[string]func(f fixture){
-		"the last entry is lost":           func(f fixture) { f.remove(append(f.entries(0), appliedPrefix)...) },
-		"so are the marks":                 func(f fixture) { f.remove(append(f.entries(0), markPrefix)...) },
-		"only later entries show the loss": func(f fixture) { f.remove(append(f.entries(40), markPrefix, appliedPrefix)...) },
-		"the manifests are lost":           func(f fixture) { f.remove(manifestPrefix) },
+		"the last entry is lost":           func(f fixture) { f.remove(append(f.entries(0), history.AppliedPrefix)...) },
+		"so are the marks":                 func(f fixture) { f.remove(append(f.entries(0), history.MarkPrefix)...) },
+		"only later entries show the loss": func(f fixture) { f.remove(append(f.entries(40), history.MarkPrefix, history.AppliedPrefix)...) },
+		"the manifests are lost":           func(f fixture) { f.remove(history.ManifestPrefix) },
+		"only the parts are left":          func(f fixture) { f.remove(history.ManifestPrefix, "log") },
 		"a part is lost":                   func(f fixture) { f.remove(partPrefix) },
 		"it is half copied":                func(f fixture) { f.remove("whole/") },
 		"another history has left a mark": func(f fixture) {
-			f.remove(markPrefix)
-			must(t, f.Put(t.Context(), fmt.Sprintf("%s-%032x-1800000000000", numbered(markPrefix, ^f.want.Position.Number), 1)))
+			f.remove(history.MarkPrefix)
+			must(t, f.Put(t.Context(), fmt.Sprintf("%s-%032x-1800000000000", history.Numbered(history.MarkPrefix, ^f.want.Position.Number), 1)))
 		},
 	} {
 		f := load(t, "45033b0")
@@ -335,9 +337,9 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 			if slices.Contains(releases, release) {
 				f = load(t, release)
 			}
-			prefix := logPrefix
+			prefix := history.LogPrefix
 			if slices.Index(releases, release) >= 2 { // it must win both keys
-				prefix = copyPrefix
+				prefix = history.CopyPrefix
 			}
 			must(t, f.migrate())
 			synctest.Test(t, func(t *testing.T) {
@@ -347,7 +349,7 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 				must(t, log.Repair(ctx)) // which truncates
 				last := f.want.Position.Number
 				for number := last + 1 - min(last, 12); number <= last+1; number++ {
-					if data, err := f.Get(ctx, numbered(prefix, number)); err != nil || len(data) > 0 {
+					if data, err := f.Get(ctx, history.Numbered(prefix, number)); err != nil || len(data) > 0 {
 						t.Fatalf("after a log of %d entries, number %d holds %q: %v", last, number, data, err)
 					}
 				}
@@ -378,12 +380,12 @@ func writeOldCheckpoint(t *testing.T, bucket backing.Bucket, versions []object.V
 		}
 	}
 	must(t, packer.Close())
-	m := manifest{Format: 1, Folder: numbered(partPrefix, 1) + "/A", Parts: 1}
+	m := manifest{Format: 1, Folder: history.Numbered(partPrefix, 1) + "/A", Parts: 1}
 	m.Position.Number = 1
 	data, _ := json.Marshal(m)
 	m.CRC = crc32.ChecksumIEEE(data)
 	data, _ = json.Marshal(m)
-	must(t, errors.Join(bucket.Put(t.Context(), m.Folder+"/000000", part.Bytes()), bucket.Put(t.Context(), numbered(manifestPrefix, 1), data)))
+	must(t, errors.Join(bucket.Put(t.Context(), m.Folder+"/000000", part.Bytes()), bucket.Put(t.Context(), history.Numbered(history.ManifestPrefix, 1), data)))
 }
 
 func TestASmallStoreWithoutLabelsShowsThatItHasASecondServer(t *testing.T) {

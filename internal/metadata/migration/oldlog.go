@@ -13,25 +13,19 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
 )
 
 // This file reads a bucket as the rebuild of format 6 did, and refuses what that refused.
 
 const (
-	logPrefix      = "log/"
-	copyPrefix     = "log-copies/" // from format 3 on
-	markPrefix     = "marks/"
-	appliedPrefix  = "-applied/"
-	startPrefix    = "epoch-starts/"
-	manifestPrefix = "checkpoints/"
-	partPrefix     = "checkpoint-parts/"
+	partPrefix = "checkpoint-parts/"
 
 	// A salvage that was begun has left a void entry with this in place of its predecessor's hash.
 	claimed = "salvage's claim."
@@ -43,9 +37,7 @@ const (
 )
 
 var (
-	lastKeys = [...]string{"whole/end", "whole/end.copy"}
-	// numberedKey matches the keys of entries, starts, manifests and parts.
-	numberedKey = regexp.MustCompile(`^[a-z-]+/([0-9]{20})(/[A-Z2-7]+/[0-9]{6})?(\.copy)?$`)
+	partKey = regexp.MustCompile(`^checkpoint-parts/([0-9]{20})/[A-Z2-7]+/[0-9]{6}(\.copy)?$`)
 	// markKey may end in a time, in formats 5 and 6.
 	markKey = regexp.MustCompile(`^marks/([0-9]{20})-([0-9a-f]{32})(-[1-9][0-9]*)?$`)
 
@@ -82,7 +74,10 @@ func (l *oldLog) read(ctx context.Context, dir string, use func(*oldLog) error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, l.catalog.Close()) }()
-	for _, step := range []func(context.Context) error{l.checkWhole, l.readMark, l.load, l.replay} {
+	if _, err := history.CheckWhole(ctx, l.bucket); err != nil {
+		return err
+	}
+	for _, step := range []func(context.Context) error{l.readMark, l.load, l.replay} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -90,21 +85,8 @@ func (l *oldLog) read(ctx context.Context, dir string, use func(*oldLog) error) 
 	return use(l)
 }
 
-// checkWhole refuses a copy of the bucket that has not ended.
-func (l *oldLog) checkWhole(ctx context.Context) error {
-	starts, err := listNumbers(ctx, l.bucket, startPrefix, 1)
-	if err != nil || len(starts) == 0 {
-		return err
-	}
-	page, err := l.bucket.List(ctx, lastKeys[0], "")
-	if err != nil || len(page.Entries) > 0 {
-		return err
-	}
-	return lost("%s is missing, as in a copy of the bucket that has not ended", lastKeys[0])
-}
-
 func (l *oldLog) readMark(ctx context.Context) error {
-	return backing.Walk(ctx, l.bucket, markPrefix, "", func(e backing.Entry) error {
+	return backing.Walk(ctx, l.bucket, history.MarkPrefix, "", func(e backing.Entry) error {
 		if fields := markKey.FindStringSubmatch(e.Key); fields != nil && l.marked == 0 { // the newest sorts first
 			countdown, _ := strconv.ParseUint(fields[1], 10, 64) // one that is too large gives 0 below
 			l.marked = math.MaxUint64 - countdown
@@ -169,11 +151,11 @@ func (l *oldLog) replay(ctx context.Context) error {
 				l.sealed = true
 				return l.checkNotesAtEnd()
 			case e == nil && s.original.exists:
-				return lost("%s is unreadable", numbered(logPrefix, l.last+1))
+				return lost("%s is unreadable", history.Numbered(history.LogPrefix, l.last+1))
 			case e == nil:
 				return cmp.Or(l.checkEnd(ctx), l.checkNotesAtEnd())
 			case !s.original.exists: // the copy tries for the number, like any entry
-				l.due[numbered(logPrefix, e.Number)] = s.copy.data
+				l.due[history.Numbered(history.LogPrefix, e.Number)] = s.copy.data
 			}
 			if err := l.apply(*e); err != nil {
 				return err
@@ -188,10 +170,10 @@ func (l *oldLog) apply(e oldcatalog.Entry) error {
 		l.hash = e.Hash
 	}
 	if string(e.Previous[:]) == claimed { // an empty object in the place of its manifest calls that salvage off
-		l.due[numbered(manifestPrefix, e.Number-1+oldcatalog.CommandLife)] = nil
+		l.due[history.Numbered(history.ManifestPrefix, e.Number-1+oldcatalog.CommandLife)] = nil
 	}
 	if l.last == l.marked && fmt.Sprintf("%x", l.hash) != l.markedHash {
-		return lost("an entry up to %s is not the one that was applied", numbered(logPrefix, l.last))
+		return lost("an entry up to %s is not the one that was applied", history.Numbered(history.LogPrefix, l.last))
 	}
 	return cmp.Or(l.checkNotes(), l.catalog.Apply(e))
 }
@@ -219,14 +201,18 @@ func (l *oldLog) checkNotesAtEnd() error {
 func (l *oldLog) checkEnd(ctx context.Context) error {
 	missing := l.last + 1
 	listed := map[string][]uint64{}
-	for _, prefix := range []string{partPrefix, appliedPrefix, logPrefix, copyPrefix} {
+	for _, prefix := range []string{history.AppliedPrefix, history.LogPrefix, history.CopyPrefix} {
 		var err error
-		if listed[prefix], err = listNumbers(ctx, l.bucket, prefix, missing); err != nil {
+		if listed[prefix], err = history.ListNumbers(ctx, l.bucket, prefix, missing); err != nil {
 			return err
 		}
 	}
-	applied := slices.Max(slices.Concat(listed[partPrefix], listed[appliedPrefix], []uint64{l.marked}))
-	later := slices.Compact(slices.Sorted(slices.Values(append(listed[logPrefix], listed[copyPrefix]...))))
+	checkpointed, err := newestParts(ctx, l.bucket)
+	if err != nil {
+		return err
+	}
+	applied := slices.Max(append(listed[history.AppliedPrefix], checkpointed, l.marked))
+	later := slices.Compact(slices.Sorted(slices.Values(append(listed[history.LogPrefix], listed[history.CopyPrefix]...))))
 	for _, number := range later[max(0, len(later)-witnesses):] {
 		var s slot
 		if err := s.read(ctx, l.bucket, number, applied); err != nil {
@@ -240,15 +226,15 @@ func (l *oldLog) checkEnd(ctx context.Context) error {
 		}
 	}
 	// If the entry is there by now, an old appender is still at work. The seal will find that out.
-	if applied < missing || slices.Contains(listed[logPrefix], missing) {
+	if applied < missing || slices.Contains(listed[history.LogPrefix], missing) {
 		return nil
 	}
-	return lost("%s is missing, but the log was applied up to entry %d", numbered(logPrefix, missing), applied)
+	return lost("%s is missing, but the log was applied up to entry %d", history.Numbered(history.LogPrefix, missing), applied)
 }
 
 // checkStillNewest returns errMoved if the bucket has got another checkpoint.
 func (l *oldLog) checkStillNewest(ctx context.Context) error {
-	newest, err := newestManifest(ctx, l.bucket)
+	newest, err := history.NewestKey(ctx, l.bucket)
 	if err == nil && newest != l.start.newest {
 		return errMoved
 	}
@@ -266,11 +252,11 @@ type stored struct {
 
 // read does without an original that the server cannot read only if the log was applied up to there. Otherwise the copy may be a rival's.
 func (s *slot) read(ctx context.Context, bucket backing.Bucket, number, applied uint64) error {
-	failure := s.original.read(ctx, bucket, logPrefix, number)
+	failure := s.original.read(ctx, bucket, history.LogPrefix, number)
 	if s.original.entry != nil {
 		return nil
 	}
-	err := s.copy.read(ctx, bucket, copyPrefix, number)
+	err := s.copy.read(ctx, bucket, history.CopyPrefix, number)
 	if s.copy.entry != nil && number <= applied {
 		return nil
 	}
@@ -278,7 +264,7 @@ func (s *slot) read(ctx context.Context, bucket backing.Bucket, number, applied 
 }
 
 func (s *stored) read(ctx context.Context, bucket backing.Bucket, prefix string, number uint64) (err error) {
-	s.data, err = bucket.Get(ctx, numbered(prefix, number))
+	s.data, err = bucket.Get(ctx, history.Numbered(prefix, number))
 	if errors.Is(err, backing.ErrNotFound) {
 		return nil
 	}
@@ -303,37 +289,15 @@ func readEither[T any](ctx context.Context, bucket backing.Bucket, key string, p
 	return value, cmp.Or(failure, lost("%s is missing or unreadable, and so is its copy", key))
 }
 
-// newestManifest returns "" if there is none. An empty object is no manifest.
-func newestManifest(ctx context.Context, bucket backing.Bucket) (key string, err error) {
-	err = backing.Walk(ctx, bucket, manifestPrefix, "", func(e backing.Entry) error {
-		if number, ok := numberIn(e.Key); ok && e.Size > 0 {
-			key = numbered(manifestPrefix, number)
+// newestParts returns the number of the last old checkpoint that has any parts, or 0.
+func newestParts(ctx context.Context, bucket backing.Bucket) (newest uint64, _ error) {
+	err := backing.Walk(ctx, bucket, partPrefix, "", func(e backing.Entry) error {
+		if fields := partKey.FindStringSubmatch(e.Key); fields != nil {
+			newest, _ = strconv.ParseUint(fields[1], 10, 64) // no number that was written is too large
 		}
 		return nil
 	})
-	return key, err
-}
-
-func listNumbers(ctx context.Context, bucket backing.Bucket, prefix string, from uint64) (numbers []uint64, err error) {
-	err = backing.Walk(ctx, bucket, prefix, numbered(prefix, from-1), func(e backing.Entry) error {
-		if number, ok := numberIn(e.Key); ok && number >= from {
-			numbers = append(numbers, number)
-		}
-		return nil
-	})
-	return numbers, err
-}
-
-func numbered(prefix string, number uint64) string { return fmt.Sprintf("%s%020d", prefix, number) }
-
-// numberIn ignores the keys that other people have left in the bucket.
-func numberIn(key string) (uint64, bool) {
-	fields := numberedKey.FindStringSubmatch(key)
-	if fields == nil || (fields[2] != "") != strings.HasPrefix(key, partPrefix) || fields[3] != "" && !strings.HasPrefix(key, "checkpoint") {
-		return 0, false
-	}
-	number, err := strconv.ParseUint(fields[1], 10, 64)
-	return number, err == nil
+	return newest, err
 }
 
 // create returns errMoved if the key holds anything else.

@@ -233,7 +233,7 @@ func (m *model) logSteps(s *state, i int, next next) {
 		e := t.leaders[i].sent.pop()
 		t.logged.append(e)
 		t.catalogs[0].unpublished.push(e)
-		if l.catalog == 1 && !s.catalogs[0].ready { // see commitlog/takeover.go
+		if l.catalog == 1 && !s.catalogs[0].ready { // see history/takeover.go
 			t.catalogs[1].unpublished.push(e)
 		}
 		t.takeNumber(i)

@@ -1,4 +1,4 @@
-package commitlog_test
+package salvage_test
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package commitlog_test
+package salvage_test
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -258,7 +259,7 @@ func (h *history) mark() {
 }
 
 // examine loses entries, and returns a salvage that is not accepted yet.
-func (h *history) examine(lost ...uint64) (*commitlog.Salvaged, *backingtest.Fake) {
+func (h *history) examine(lost ...uint64) (*salvage.Salvaged, *backingtest.Fake) {
 	ctx, bucket := h.t.Context(), backingtest.New()
 	for key, data := range h.objects {
 		must(h.t, bucket.Put(ctx, key, data))
@@ -266,7 +267,7 @@ func (h *history) examine(lost ...uint64) (*commitlog.Salvaged, *backingtest.Fak
 	for _, number := range lost {
 		must(h.t, bucket.Delete(ctx, entryKey(number)))
 	}
-	salvaged, err := commitlog.Salvage(ctx, bucket)
+	salvaged, err := salvage.Read(ctx, bucket)
 	must(h.t, err)
 	return salvaged, bucket
 }
@@ -274,13 +275,15 @@ func (h *history) examine(lost ...uint64) (*commitlog.Salvaged, *backingtest.Fak
 func toHeir(string) string { return "heir" }
 
 // salvage accepts that loss, and returns the report and the catalog that is rebuilt.
-func (h *history) salvage(lost ...uint64) (commitlog.Salvaged, *catalog.Catalog) {
+func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	ctx := h.t.Context()
 	salvaged, bucket := h.examine(lost...)
 	report := *salvaged
 	must(h.t, salvaged.GiveBuckets(ctx, toHeir))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
-	return report, rebuilt(h.t, bucket)
+	c := catalog.New(memkv.New())
+	must(h.t, commitlog.Recover(ctx, c, bucket, 1))
+	return report, c
 }
 
 // contents returns what clients can find under each name, and the blobs that keys and uploads have.
@@ -310,7 +313,7 @@ func contents(t *testing.T, c *catalog.Catalog) (values map[string]string, blobs
 type outcome struct {
 	*history
 	lost       []uint64
-	report     commitlog.Salvaged
+	report     salvage.Salvaged
 	got, want  map[string]string
 	kept       map[stripe.Blob]bool
 	candidates map[string][]string // the ETags of those of each key in doubt
@@ -643,5 +646,14 @@ func (s script) checkpointWithoutBuckets() {
 			s.objects[key], err = bucket.Get(ctx, key)
 			must(s.t, err)
 		}
+	}
+}
+
+func entryKey(number uint64) string { return fmt.Sprintf("log/%020d", number) }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -1,4 +1,4 @@
-package commitlog
+package history
 
 import (
 	"context"
@@ -16,9 +16,9 @@ const (
 	// The delay starts at firstHedgeDelay, and stays between the other two.
 	firstHedgeDelay = 100 * time.Millisecond
 	minHedgeDelay   = 10 * time.Millisecond
-	maxHedgeDelay   = 250 * time.Millisecond
+	MaxHedgeDelay   = 250 * time.Millisecond
 
-	requestLimit = 5 * time.Second
+	RequestLimit = 5 * time.Second
 )
 
 // hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed, so
@@ -28,25 +28,25 @@ func hedgeDelay(entries *backing.Latencies) time.Duration {
 	if !known {
 		return firstHedgeDelay
 	}
-	return min(max(usual, minHedgeDelay), maxHedgeDelay)
+	return min(max(usual, minHedgeDelay), MaxHedgeDelay)
 }
 
-// readHedgeDelay is hedgeDelay for the reads that a commit waits for. It is a quarter longer, so that
+// ReadHedgeDelay is hedgeDelay for the reads that a commit waits for. It is a quarter longer, so that
 // a bucket without slow requests is asked nothing twice.
-func readHedgeDelay(reads *backing.Latencies) time.Duration {
-	return min(hedgeDelay(reads)*5/4, maxHedgeDelay)
+func ReadHedgeDelay(reads *backing.Latencies) time.Duration {
+	return min(hedgeDelay(reads)*5/4, MaxHedgeDelay)
 }
 
-// insist is backing.Insist, for requestLimit at most.
-func insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+// Insist is backing.Insist, for RequestLimit at most.
+func Insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestLimit)
 	defer cancel()
 	return backing.Insist(ctx, delay, request)
 }
 
-// insistent is a bucket whose listings are hedged, for those on which every request waits.
-type insistent struct{ backing.Bucket }
+// Insistent is a bucket whose listings are hedged, for those on which every request waits.
+type Insistent struct{ backing.Bucket }
 
-func (b insistent) List(ctx context.Context, prefix, after string) (backing.Page, error) {
-	return insist(ctx, maxHedgeDelay, func(ctx context.Context) (backing.Page, error) { return b.Bucket.List(ctx, prefix, after) })
+func (b Insistent) List(ctx context.Context, prefix, after string) (backing.Page, error) {
+	return Insist(ctx, MaxHedgeDelay, func(ctx context.Context) (backing.Page, error) { return b.Bucket.List(ctx, prefix, after) })
 }

@@ -1,4 +1,8 @@
-package commitlog
+// Package salvage makes a store of what is left, after the bucket has lost part of its history.
+//
+// It changes nothing until the operator accepts the loss, and it never guesses: a key whose version is
+// not certain is put in doubt, and every version that it may have held is kept.
+package salvage
 
 import (
 	"cmp"
@@ -13,9 +17,14 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
+
+// parallelReads is a round number that was not measured.
+const parallelReads = 256
 
 // Salvaged is a catalog, in memory, made of what is left of the store's history. The log is applied only as far as a
 // rebuild would apply it. The keys that later entries name are in doubt: see catalog.Salvager.
@@ -34,12 +43,12 @@ type Salvaged struct {
 	claims   []catalog.Entry // of earlier salvages
 }
 
-// Salvage reads all that is left of the checkpoints and the log, and changes nothing.
+// Read reads all that is left of the checkpoints and the log, and changes nothing.
 // What a lost entry did is undone: a write is gone, and a deleted key is back.
-func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
-	m, err := newestCheckpoint(ctx, bucket)
+func Read(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
+	m, err := history.NewestCheckpoint(ctx, bucket)
 	lost := []string{}
-	if errors.Is(err, ErrIncomplete) {
+	if errors.Is(err, checkpoint.ErrIncomplete) {
 		lost = append(lost, "the newest checkpoint's manifest, which is unreadable")
 	} else if err != nil {
 		return nil, err
@@ -60,7 +69,7 @@ func Salvage(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 	return salvageFrom(ctx, bucket, guessed, []string{note})
 }
 
-func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []string) (*Salvaged, error) {
+func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, lost []string) (*Salvaged, error) {
 	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
 	head, err := s.load(ctx, m)
 	if err != nil {
@@ -70,8 +79,8 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m manifest, lost []
 	if err != nil {
 		return nil, err
 	}
-	if _, err := checkWhole(ctx, bucket); errors.Is(err, ErrIncomplete) {
-		s.Lost = append(s.Lost, lastKeys()[0]+", and perhaps the log's last entries: if the bucket is being copied, let that end")
+	if _, err := history.CheckWhole(ctx, bucket); errors.Is(err, checkpoint.ErrIncomplete) {
+		s.Lost = append(s.Lost, history.LastKeys()[0]+", and perhaps the log's last entries: if the bucket is being copied, let that end")
 	} else if err != nil {
 		return nil, err
 	}
@@ -112,7 +121,7 @@ func (s *Salvaged) Catalog() *catalog.Catalog { return s.catalog }
 // GiveBuckets gives each Ownerless bucket to the account that owner names for it, unless that is "".
 func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) string) error {
 	// That lies beyond the old history's stamps, and not beyond the one that the new history begins after.
-	incarnation := salvagedAt(s.number+1) * maxBatch
+	incarnation := history.SalvagedAt(s.number+1) * history.MaxCommands
 	var left []catalog.Ownerless
 	for _, b := range s.Ownerless {
 		if owner(b.Bucket) == "" {
@@ -125,7 +134,7 @@ func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) st
 	return nil
 }
 
-func (s *Salvaged) load(ctx context.Context, m manifest) (catalog.Head, error) {
+func (s *Salvaged) load(ctx context.Context, m checkpoint.Manifest) (catalog.Head, error) {
 	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
 	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
 		return head, err
@@ -141,7 +150,7 @@ func (s *Salvaged) load(ctx context.Context, m manifest) (catalog.Head, error) {
 // to, and nothing shows that the bucket mixes two histories. Those may have parted long before they show.
 func (s *Salvaged) readLog(ctx context.Context, from catalog.Position) (trusted, distrusted []catalog.Entry, _ error) {
 	exact := len(s.Lost) == 0
-	applied, err := lastKnownApplied(ctx, s.bucket, from.Number+1)
+	applied, err := history.LastKnownApplied(ctx, s.bucket, from.Number+1)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,11 +158,11 @@ func (s *Salvaged) readLog(ctx context.Context, from catalog.Position) (trusted,
 	if err != nil {
 		return nil, nil, err
 	}
-	marks, err := listMarks(ctx, s.bucket)
+	marks, err := history.ListMarks(ctx, s.bucket)
 	if err != nil {
 		return nil, nil, err
 	}
-	s.claims = claimsAmong(entries)
+	s.claims = history.ClaimsAmong(entries)
 	hashes := map[uint64]catalog.Hash{from.Number: from.Hash} // of the catalog, after each entry up to the first gap
 	unbroken := 0
 	for hash := from.Hash; unbroken < len(entries) && entries[unbroken].Number == from.Number+uint64(unbroken)+1; unbroken++ {
@@ -163,8 +172,8 @@ func (s *Salvaged) readLog(ctx context.Context, from catalog.Position) (trusted,
 		hashes[entries[unbroken].Number] = hash
 	}
 	for _, m := range marks {
-		if hash, known := hashes[m.number]; exact && known && hash != m.hash {
-			s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", numbered(logPrefix, m.number)))
+		if hash, known := hashes[m.Number]; exact && known && hash != m.Hash {
+			s.Lost = append(s.Lost, fmt.Sprintf("an entry up to %s, in whose place there is another", history.Numbered(history.LogPrefix, m.Number)))
 			exact = false
 		}
 	}
@@ -185,14 +194,14 @@ func (s *Salvaged) readLog(ctx context.Context, from catalog.Position) (trusted,
 
 // mayBeMixed looks for a second history among the entries behind a gap. It shows as two marks for one number,
 // or as a chain of hashes that leads back from a mark and ends although the entry before is there.
-func mayBeMixed(entries []catalog.Entry, marks []mark) bool {
+func mayBeMixed(entries []catalog.Entry, marks []history.Mark) bool {
 	broken := map[catalog.Hash]bool{} // of each entry, whether its chain ends so
 	for i, e := range entries {
 		before, chained := broken[e.Previous]
 		broken[e.Hash] = before || !chained && i > 0 && entries[i-1].Number == e.Number-1
 	}
 	for i, m := range marks {
-		if broken[m.hash] || i > 0 && marks[i-1].number == m.number && marks[i-1].hash != m.hash {
+		if broken[m.Hash] || i > 0 && marks[i-1].Number == m.Number && marks[i-1].Hash != m.Hash {
 			return true
 		}
 	}
@@ -201,16 +210,16 @@ func mayBeMixed(entries []catalog.Entry, marks []mark) bool {
 
 // survivors returns the readable entries after the checkpoint, in order, and the copies that hold another entry than their original.
 func (s *Salvaged) survivors(ctx context.Context, applied uint64) (entries, rivals []catalog.Entry, _ error) {
-	numbers, err := listEntries(ctx, s.bucket, s.number+1)
+	numbers, err := history.ListEntries(ctx, s.bucket, s.number+1)
 	if err != nil {
 		return nil, nil, err
 	}
-	pairs := make([]pair, len(numbers))
+	pairs := make([]history.Pair, len(numbers))
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxReplayBatch)
+	reads.SetLimit(parallelReads)
 	for i, number := range numbers {
 		reads.Go(func() (err error) {
-			pairs[i], err = readPair(ctx, s.bucket, number, applied)
+			pairs[i], err = history.ReadPair(ctx, s.bucket, number, applied)
 			return err
 		})
 	}
@@ -219,16 +228,16 @@ func (s *Salvaged) survivors(ctx context.Context, applied uint64) (entries, riva
 	}
 	s.taken = map[uint64]bool{}
 	for _, p := range pairs {
-		e, damage := p.entry()
-		s.taken[p.number] = e != nil || damage != nil
+		e, damage := p.Entry()
+		s.taken[p.Number] = e != nil || damage != nil
 		if damage != nil {
-			s.Lost = append(s.Lost, numbered(logPrefix, p.number)+", which is unreadable")
+			s.Lost = append(s.Lost, history.Numbered(history.LogPrefix, p.Number)+", which is unreadable")
 		}
 		if e != nil {
 			entries = append(entries, *e)
 		}
-		if p.differs() {
-			rivals = append(rivals, *p.copy.entry)
+		if p.Differs() {
+			rivals = append(rivals, *p.Copy.Entry)
 		}
 	}
 	return entries, rivals, nil
@@ -237,9 +246,9 @@ func (s *Salvaged) survivors(ctx context.Context, applied uint64) (entries, riva
 func (s *Salvaged) noteLostUpTo(number uint64) {
 	switch first := s.number + 1; {
 	case number == first:
-		s.Lost = append(s.Lost, numbered(logPrefix, first))
+		s.Lost = append(s.Lost, history.Numbered(history.LogPrefix, first))
 	case number > first:
-		s.Lost = append(s.Lost, numbered(logPrefix, first)+" to "+numbered(logPrefix, number))
+		s.Lost = append(s.Lost, history.Numbered(history.LogPrefix, first)+" to "+history.Numbered(history.LogPrefix, number))
 	}
 	s.number = max(s.number, number)
 }

@@ -1,4 +1,4 @@
-package commitlog
+package history
 
 import (
 	"cmp"
@@ -24,15 +24,15 @@ const (
 	parallelItems = 16
 )
 
-// item is an entry, a manifest or a part, with its copy.
-type item struct {
+// Item is an entry, a manifest or a part, with its copy.
+type Item struct {
 	weight int
 	// damage says what is wrong with those of its objects that exist.
 	damage func(context.Context, backing.Bucket) ([]string, error)
 }
 
 // itemsUpTo returns all that a rebuild from a checkpoint up to an entry reads.
-func itemsUpTo(m manifest, last uint64) (items []item) {
+func itemsUpTo(m checkpoint.Manifest, last uint64) (items []Item) {
 	for _, o := range m.Manifests() {
 		items = append(items, checkpointItem(1, o))
 	}
@@ -45,8 +45,8 @@ func itemsUpTo(m manifest, last uint64) (items []item) {
 	return items
 }
 
-func checkpointItem(weight int, o checkpoint.Object) item {
-	return item{weight, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
+func checkpointItem(weight int, o checkpoint.Object) Item {
+	return Item{weight, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
 		keys := [2]string(checkpoint.BothCopies(o.Key))
 		damage, failures, err := readTwins(ctx, keys, func(key string) (damage, err error) {
 			data, err := bucket.Get(ctx, key)
@@ -67,16 +67,16 @@ func checkpointItem(weight int, o checkpoint.Object) item {
 	}}
 }
 
-func entryItem(number uint64) item {
-	return item{1, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
-		p, err := readPair(ctx, bucket, number, number)
-		keys := entryKeys(number)
-		for i, s := range []stored{p.original, p.copy} {
+func entryItem(number uint64) Item {
+	return Item{1, func(ctx context.Context, bucket backing.Bucket) (faults []string, err error) {
+		p, err := ReadPair(ctx, bucket, number, number)
+		keys := EntryKeys(number)
+		for i, s := range []Stored{p.original, p.Copy} {
 			if s.damage != nil {
 				faults = append(faults, checkpoint.Unreadable(keys[i], s.damage))
 			}
 		}
-		if p.differs() {
+		if p.Differs() {
 			faults = append(faults, keys[0]+" differs from "+keys[1])
 		}
 		return faults, err
@@ -84,7 +84,7 @@ func entryItem(number uint64) item {
 }
 
 // inspect reads items, and says what is damaged.
-func inspect(ctx context.Context, bucket backing.Bucket, items []item) ([]string, error) {
+func inspect(ctx context.Context, bucket backing.Bucket, items []Item) ([]string, error) {
 	found := make([][]string, len(items))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelItems)
@@ -101,13 +101,13 @@ func inspect(ctx context.Context, bucket backing.Bucket, items []item) ([]string
 	return faults[:min(len(faults), maxFaults)], nil
 }
 
-// rotation is a round of reading. It ends with the items that there were at its start, so that a growing log cannot prolong it.
-type rotation struct{ done, total int }
+// Rotation is a round of reading. It ends with the items that there were at its start, so that a growing log cannot prolong it.
+type Rotation struct{ done, total int }
 
-// next returns the items whose turn it is.
-func (r *rotation) next(all []item) []item {
+// Next returns the items whose turn it is.
+func (r *Rotation) Next(all []Item) []Item {
 	if r.done >= min(r.total, len(all)) {
-		*r = rotation{total: len(all)}
+		*r = Rotation{total: len(all)}
 	}
 	first := r.done
 	for weight := 0; r.done < len(all) && weight < weightPerCheck; r.done++ {

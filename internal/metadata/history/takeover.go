@@ -1,4 +1,4 @@
-package commitlog
+package history
 
 import (
 	"context"
@@ -17,50 +17,53 @@ import (
 //  1. Before it applies an entry that it did not win outright, an appender looks for a later epoch.
 //  2. A rebuild, which follows the opening of its epoch, takes the copy's key of the first free number.
 //     So no older appender wins that number outright, and none gets beyond it.
-//  3. An appender sends at most defaultDepth entries beyond its head, so an older one needs that number
+//  3. An appender sends at most MaxDepth entries beyond its head, so an older one needs that number
 //     next, or one of those just before. Truncation leaves the copies' keys of all these taken.
 //
 // If the first rebuild that noted its start found a log there already, that log's writer may know none of
 // these rules (see package migration). So truncation also leaves the originals' keys before that start taken.
 
+// MaxDepth is the most entries that may be on their way at once. See journal/metadata-and-commits.md.
+const MaxDepth = 12
+
 var errReplaced = errors.New("this catalog has been replaced, and may append no more")
 
-// checkNotReplaced is rule 1. It must come after the entries were seen to exist.
-func checkNotReplaced(ctx context.Context, bucket backing.Bucket, epoch uint64) error {
-	epochs, err := identity.ListEpochs(ctx, insistent{bucket})
+// CheckNotReplaced is rule 1. It must come after the entries were seen to exist.
+func CheckNotReplaced(ctx context.Context, bucket backing.Bucket, epoch uint64) error {
+	epochs, err := identity.ListEpochs(ctx, Insistent{bucket})
 	if err == nil && epochs.Opened > epoch {
 		return fmt.Errorf("%w: it is in epoch %d, and epoch %d has been opened", errReplaced, epoch, epochs.Opened)
 	}
 	return err
 }
 
-// stopOlderAppenders is rule 2. It returns errTaken if an entry has come to have that number.
-func stopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64) error {
-	key := numbered(copyPrefix, free)
-	err := create(ctx, bucket, key, nil, maxHedgeDelay)
-	if errors.Is(err, errTaken) {
-		var taken stored
-		taken, err = readStored(ctx, bucket, key, free, maxHedgeDelay)
-		if taken.entry != nil {
-			return errTaken
+// StopOlderAppenders is rule 2. It returns ErrTaken if an entry has come to have that number.
+func StopOlderAppenders(ctx context.Context, bucket backing.Bucket, free uint64) error {
+	key := Numbered(CopyPrefix, free)
+	err := Create(ctx, bucket, key, nil, MaxHedgeDelay)
+	if errors.Is(err, ErrTaken) {
+		var taken Stored
+		taken, err = ReadStored(ctx, bucket, key, free, MaxHedgeDelay)
+		if taken.Entry != nil {
+			return ErrTaken
 		}
 	}
 	return err
 }
 
-// keptTaken returns the keys that truncation leaves taken. Each rebuild notes its first free number under startPrefix.
-func keptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
-	starts, err := listNumbers(ctx, bucket, startPrefix, 1)
+// KeptTaken returns the keys that truncation leaves taken. Each rebuild notes its first free number under StartPrefix.
+func KeptTaken(ctx context.Context, bucket backing.Bucket) (map[string]bool, error) {
+	starts, err := ListNumbers(ctx, bucket, StartPrefix, 1)
 	if len(starts) == 0 {
 		return nil, err
 	}
 	keys := map[string]bool{}
-	for back := range min(starts[0]-1, defaultDepth+1) {
-		keys[numbered(logPrefix, starts[0]-1-back)] = true
+	for back := range min(starts[0]-1, MaxDepth+1) {
+		keys[Numbered(LogPrefix, starts[0]-1-back)] = true
 	}
 	for _, start := range starts {
-		for back := range min(start, defaultDepth+1) {
-			keys[numbered(copyPrefix, start-back)] = true
+		for back := range min(start, MaxDepth+1) {
+			keys[Numbered(CopyPrefix, start-back)] = true
 		}
 	}
 	return keys, err
