@@ -3,6 +3,7 @@ package commitlog
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 
 	"mayfly/internal/backing"
@@ -14,9 +15,6 @@ import (
 // It is checked as a rebuild would check it, but needs no cluster, and writes nothing to the bucket.
 // It reads tables only as they are needed, in a few hundred megabytes of memory at any size.
 //
-// It gives no verdicts on intents. So a staged write that was acknowledged a moment ago, or just
-// before the store stopped, may show only in Snapshot.Unsettled.
-//
 // A running store deletes the tables that it has replaced, and a read that needs one fails with
 // ErrIncomplete. Then call Advance, and go on from the key that was reached. If the head has not moved, the table is really lost.
 type View struct {
@@ -25,9 +23,11 @@ type View struct {
 	kv     *tables.Scratch
 	bucket backing.Bucket
 	rounds uint64
+	// judged is the head after verdicts of the view's own, which the log may not share. It is zero if there were none.
+	judged catalog.Head
 }
 
-// OpenView returns a view of all that was logged before the call. It works until ctx ends, and must be closed.
+// OpenView returns a view of all that was acknowledged before the call. It works until ctx ends, and must be closed.
 func OpenView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 	v, err := newView(ctx, bucket)
 	if err != nil {
@@ -45,7 +45,29 @@ func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 }
 
 // Advance moves the view to the present end of the log. Earlier snapshots of it can no longer be read.
-func (v *View) Advance(ctx context.Context) error { return v.advanceTo(ctx, math.MaxUint64) }
+// Like a rebuild, it commits each staged write whose bytes are in the bucket, since that may have been acknowledged.
+func (v *View) Advance(ctx context.Context) error {
+	if v.judged != (catalog.Head{}) {
+		if err := v.Move(ctx, v.judged, catalog.Head{Loading: "nothing yet"}); err != nil { // so the rebuild starts over
+			return err
+		}
+		v.judged = catalog.Head{}
+	}
+	if err := v.advanceTo(ctx, math.MaxUint64); err != nil {
+		return err
+	}
+	head, err := v.Head(ctx)
+	if err != nil {
+		return err
+	}
+	entry, data, err := verdicts{bucket: v.bucket, logger: slog.New(slog.DiscardHandler)}.entry(ctx, v.Catalog, head)
+	if err != nil || data == nil {
+		return err
+	}
+	applied, err := v.Apply(ctx, head, []catalog.Entry{entry})
+	v.judged = applied.Head
+	return err
+}
 
 // advanceTo stops after the entry last, unless a checkpoint is beyond that.
 func (v *View) advanceTo(ctx context.Context, last uint64) error {
