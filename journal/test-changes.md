@@ -1695,3 +1695,10 @@ Second reading: pending.
 An agent now uses another zone only once a gateway there has answered. So each step lets one tick pass, and then demands the same gateways as before. For the same reason an agent's page of
 readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere. Second reading: pending.
 Second reading: as strict about what takes effect, by the changed assertions. Two counts of commits are looser, and both concern only time: the crowd's, and a race's whose intent was cancelled.
+
+## A rebuild behind batch deletes
+
+`TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` was an expected failure, and is now a plain test with the same bound. It counts the records that the rebuild writes, no longer those that the catalog then has, since a
+checkpoint's records are not loaded any more. It also waits 3 s for the checkpoint that is due: its 20 batches take no simulated time, where the bug's 500 take 40 s. The trial `cleanup` is unchanged, and waits for nothing.
+
+Second reading: pending.

@@ -1,6 +1,6 @@
 # Right behind many batch deletes, a rebuild takes longer than the promised 20 s
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 **How it showed.** `test/recorder/trials.py OUT SEED cleanup` loses every node right behind 500 batches of 1,000 keys. The empty store was back after 38.3 s on overloaded cores (seed 271700849),
 and after 21.1 s on quiet ones (493714441), against 7 s before the batches. Only time was lost.
@@ -11,4 +11,6 @@ An idle log [is moved on](batch-deletes-fill-a-small-catalog.md) until they go, 
 **What was tried.** Only that fix, which ends the delay for later rebuilds. A rebuild cannot just leave the records out, since they decide how a repeated or late command is applied.
 One record for a whole batch might do, and would change the stored format.
 
-**Test.** `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` in `internal/store` is expected to fail. It counts the records after 20 batches. Only the trial measures the time.
+**How it ended.** A rebuild now [opens the checkpoint's tables](../checkpoints-of-tables.md), and stores only what the log's tail holds. The trial with the second seed took 10.0 s, against 6.4 before the batches, on four cores of a busy machine.
+
+**Test.** `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` in `internal/store` counts the records that a rebuild stores after 20 batches. Only the trial measures the time.

@@ -40,7 +40,7 @@ func OpenView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 }
 
 func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
-	kv, err := tables.NewScratch(ctx, bucket)
+	kv, err := tables.NewScratch(ctx, bucket, manifest{})
 	return &View{Catalog: catalog.New(kv), kv: kv, bucket: bucket}, err
 }
 

@@ -231,6 +231,7 @@ func (r *Report) sum(books ledger) {
 			r.Live.add(a.stored)
 		case a.namedBefore, a.namedAfter:
 			r.Released.add(a.stored)
+		case a.stored.Segments == 0: // only plugs
 		case a.recent:
 			r.Recent.add(a.stored)
 		default:

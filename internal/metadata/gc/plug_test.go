@@ -16,7 +16,7 @@ func TestAPlugIsNotSweptAndNotReportedAsALeak(t *testing.T) {
 	r.sweep()
 	r.expectSegments(1)
 	got, err := Audit(t.Context(), r.Catalog, r.Backing, time.Now())
-	if err != nil || got.DamagedCount != 0 || got.Leaked.Segments != 0 {
+	if err != nil || got.DamagedCount != 0 || got.Leaked.Segments != 0 || len(got.Leaks) > 0 {
 		t.Errorf("%+v, %v", got, err)
 	}
 }

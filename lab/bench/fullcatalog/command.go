@@ -211,20 +211,16 @@ func (s *site) wipe(ctx context.Context) error {
 
 func (s *site) timeUpkeep(ctx context.Context) error {
 	fmt.Printf("%d objects\n", s.Objects)
+	if err := errors.Join(s.printLog("gateway-*", "checkpoint written"), s.timeRebuild(ctx), s.printMemory(ctx)); err != nil {
+		return err
+	}
 	snapshot, err := s.catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	err = timed("garbage pass, catalog side", func() error {
+	return timed("garbage pass, catalog side", func() error {
 		return snapshot.Blobs(ctx, func(stripe.Blob) error { return nil })
 	})
-	if err != nil {
-		return err
-	}
-	if err := s.printLog("gateway-*", "checkpoint written"); err != nil {
-		return err
-	}
-	return errors.Join(s.timeRebuild(ctx), s.printMemory(ctx))
 }
 
 // timeRebuild loses every member's disk, and looks up random keys while the members download the checkpoint.

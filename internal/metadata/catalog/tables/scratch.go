@@ -34,14 +34,20 @@ type Scratch struct {
 	ctx    context.Context
 	bucket backing.Bucket
 	tables atomic.Pointer[Tables]
+
+	forgetContext func() bool
 }
 
-// NewScratch returns an empty KV, which works until ctx ends or it is closed.
-func NewScratch(ctx context.Context, bucket backing.Bucket) (*Scratch, error) {
+// NewScratch returns a KV that has a checkpoint's records, and no head. It is closed when ctx ends, if not before.
+func NewScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (*Scratch, error) {
+	t, err := openScratch(ctx, bucket, m)
+	if err != nil {
+		return nil, err
+	}
 	s := &Scratch{ctx: ctx, bucket: bucket}
-	t, err := openScratch(ctx, bucket, checkpoint.Manifest{})
 	s.tables.Store(t)
-	return s, err
+	s.forgetContext = context.AfterFunc(ctx, func() { _ = s.tables.Load().Close() }) // a later Close returns the error
+	return s, nil
 }
 
 func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
@@ -62,7 +68,10 @@ func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 }
 
 // Close removes the files.
-func (s *Scratch) Close() error { return s.tables.Load().Close() }
+func (s *Scratch) Close() error {
+	s.forgetContext()
+	return s.tables.Load().Close()
+}
 
 // Get implements catalog.KV.
 func (s *Scratch) Get(_ context.Context, keys ...string) ([][]byte, int64, error) {
@@ -142,7 +151,7 @@ func Read(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, vis
 	}
 }
 
-// WithoutLost reads all of a checkpoint, and returns one for Read in which each table that cannot be read is empty.
+// WithoutLost reads all of a checkpoint, and returns one for NewScratch in which each table that cannot be read is empty.
 // What such a table recorded is undone: its keys are absent, or have the values that older tables give them.
 func WithoutLost(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (left checkpoint.Manifest, losses []error, _ error) {
 	var empty objstorage.MemObj

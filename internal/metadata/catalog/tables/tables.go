@@ -83,6 +83,7 @@ type Tables struct {
 	inUse sync.RWMutex
 	// unflushed is about how many bytes of batches are only in memory.
 	unflushed atomic.Int64
+	closeOnce func() error
 	views
 }
 
@@ -118,6 +119,7 @@ func newTables(ctx context.Context, dir string) *Tables {
 	t.alive, t.fail = context.WithCancelCause(ctx)
 	t.files = &lazyFS{FS: unsynced{vfs.Default}, alive: t.alive, turns: make(chan struct{}, parallelFetches)}
 	t.saved.Store(&t.opened.Tables)
+	t.closeOnce = sync.OnceValue(t.close)
 	return t
 }
 
@@ -184,8 +186,10 @@ func (quiet) Infof(string, ...any)              {}
 func (quiet) Errorf(string, ...any)             {}
 func (quiet) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
-// Close waits for the calls under way, and removes the files.
-func (t *Tables) Close() error {
+// Close waits for the calls under way, and removes the files. Further calls only return the same.
+func (t *Tables) Close() error { return t.closeOnce() }
+
+func (t *Tables) close() error {
 	t.fail(errClosed)
 	t.inUse.Lock()
 	defer t.inUse.Unlock()
