@@ -183,7 +183,6 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [not-modified-since-a-time-of-the-clients-own](bugs/not-modified-since-a-time-of-the-clients-own.md) | A client that quotes the time of its download can get a stale 304 |
 | [old-kernel-stalls-a-reader](bugs/old-kernel-stalls-a-reader.md) | Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s |
 | [reads-beyond-a-very-slow-bucket](bugs/reads-beyond-a-very-slow-bucket.md) | Reads get SlowDown if the bucket cannot send each of them one row within 28 s |
-| [rebuild-right-behind-batch-deletes](bugs/rebuild-right-behind-batch-deletes.md) | Right behind many batch deletes, a rebuild takes longer than the promised 20 s |
 | [repair-lists-every-object](bugs/repair-lists-every-object.md) | After the loss of an entry with its copy, writes waited for a look at every recent object in turn |
 | [restart-after-the-return-from-a-copy](bugs/restart-after-the-return-from-a-copy.md) | If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator |
 | [restart-ends-a-pin](bugs/restart-ends-a-pin.md) | A restart of the gateways ended every pin |
@@ -518,3 +517,4 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [write-that-gives-way-is-told-a-wrong-date](bugs/write-that-gives-way-is-told-a-wrong-date.md) | A write that gave way was told a date for which the other version was "not modified" |
 | [writes-without-checksums](bugs/writes-without-checksums.md) | A body that was cut short or changed on its way to the bucket was stored, and acknowledged |
 | [wrong-list-on-every-node](bugs/wrong-list-on-every-node.md) | With another number of servers on every node, the store acknowledged writes that could not be read afterwards |
+| [rebuild-right-behind-batch-deletes](bugs/rebuild-right-behind-batch-deletes.md) | Right behind many batch deletes, a rebuild takes longer than the promised 20 s |

@@ -75,5 +75,5 @@ func (v *View) advanceTo(ctx context.Context, last uint64) error {
 	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true}.run(ctx)
 }
 
-// Close removes the view's temporary files.
+// Close frees the view's memory.
 func (v *View) Close() error { return v.kv.Close() }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
+	t.Setenv("TMPDIR", "/absent") // as in the image
 	synctest.Test(t, func(t *testing.T) {
 		r := checkpointed(t)
 		b, err := r.Bucket(t.Context(), "b")

@@ -113,22 +113,13 @@ func (b *builder) cut(ctx context.Context, records Records, emit func(name strin
 
 // ingest empties the file afterwards. Pebble never reads it again, since no later table overlaps it.
 func (b *builder) ingest(data []byte) error {
-	if err := b.write("next", data); err != nil {
+	if err := writeFile(b.fs, "next", data); err != nil {
 		return err
 	}
 	if err := b.db.Ingest(context.Background(), []string{"next"}); err != nil {
 		return err
 	}
-	return b.write(b.lastName, nil)
-}
-
-func (b *builder) write(name string, data []byte) error {
-	file, err := b.fs.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, 0) // Write may scramble its argument
-	return errors.Join(err, file.Close())
+	return writeFile(b.fs, b.lastName, nil)
 }
 
 func (b *builder) smallFiles(files map[string][]byte) error {

@@ -50,7 +50,7 @@ type lazyFS struct {
 	tables  map[string]*lazyTable // by name
 	fetches singleflight.Group
 	turns   chan struct{} // holds a value for each fetch under way
-	// recent, if set, holds the parts that were read last, and none is written to the disk.
+	// recent, if set, holds the parts that were read last, and the files stay empty.
 	recent *lru.Cache[string, []byte]
 	// missing is the bytes that Download has yet to see to.
 	missing atomic.Int64
@@ -64,32 +64,37 @@ type lazyTable struct {
 
 // lay fills the new directory dir with a checkpoint's small files, and a sparse file for each table.
 func (fs *lazyFS) lay(dir string, m checkpoint.Manifest) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
 	for name, data := range m.Files {
-		if err := root.WriteFile(name, data, 0o600); err != nil {
+		if err := writeFile(fs, filepath.Join(dir, filepath.Base(name)), data); err != nil {
 			return err
 		}
 	}
 	fs.tables = map[string]*lazyTable{}
 	for _, t := range m.Tables {
-		file, err := root.Create(t.Name)
-		if err != nil {
-			return err
+		path := filepath.Join(dir, filepath.Base(t.Name))
+		err := writeFile(fs, path, nil)
+		if err == nil && fs.recent == nil {
+			err = os.Truncate(path, t.Size)
 		}
-		if err := errors.Join(file.Truncate(t.Size), file.Close()); err != nil {
+		if err != nil {
 			return err
 		}
 		fs.tables[t.Name] = &lazyTable{t, make([]atomic.Bool, len(t.CRCs))}
 		fs.missing.Add(t.Size)
 	}
 	return nil
+}
+
+func writeFile(fs vfs.FS, path string, data []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0) // Write may scramble its argument
+	return errors.Join(err, file.Close())
 }
 
 // Open knows a table by its name alone, so a link to it in another directory is filled too.
@@ -110,6 +115,19 @@ type lazyFile struct {
 }
 
 func (f *lazyFile) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// Stat gives the table's size also where its file stays empty.
+func (f *lazyFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return sizedInfo{info, f.table.Size}, err
+}
+
+type sizedInfo struct {
+	vfs.FileInfo
+	size int64
+}
+
+func (i sizedInfo) Size() int64 { return i.size }
 
 func (f *lazyFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	if f.fs.recent != nil {

@@ -8,10 +8,10 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"os"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/backing"
@@ -28,7 +28,7 @@ const (
 )
 
 // Scratch is a private catalog.KV that reads a checkpoint straight from the bucket, in a few hundred megabytes
-// of memory at any size. Only what is written to it takes room in the temporary directory.
+// of memory at any size, beside what is written to it. It uses no disk.
 // It keeps no state but the latest. Reads may run side by side, but not beside a write.
 type Scratch struct {
 	ctx    context.Context
@@ -51,11 +51,8 @@ func NewScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifes
 }
 
 func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
-	dir, err := os.MkdirTemp("", "mayfly-catalog-")
-	if err != nil {
-		return nil, err
-	}
-	t := newTables(ctx, dir)
+	t := newTables(ctx, "scratch")
+	t.files.FS = vfs.NewMem()
 	t.files.recent, _ = lru.New[string, []byte](recentParts) // fails only for a size of 0
 	o := t.options()
 	o.CacheSize = scratchCacheSize
@@ -67,7 +64,7 @@ func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 	return t.openCheckpoint(o, bucket, m)
 }
 
-// Close removes the files.
+// Close frees the memory.
 func (s *Scratch) Close() error {
 	s.forgetContext()
 	return s.tables.Load().Close()

@@ -19,7 +19,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -133,7 +132,7 @@ func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m chec
 	}
 	if err != nil {
 		t.fail(err)
-		return nil, errors.Join(err, os.RemoveAll(t.dir))
+		return nil, errors.Join(err, t.files.RemoveAll(t.dir))
 	}
 	// What sorts before the records, such as the head, belonged to the catalog that saved them.
 	err = t.db.DeleteRange([]byte(positionKey), []byte(catalog.AllRecords().From), pebble.NoSync)
@@ -194,7 +193,7 @@ func (t *Tables) close() error {
 	t.inUse.Lock()
 	defer t.inUse.Unlock()
 	t.views.closeAll()
-	return errors.Join(t.db.Close(), os.RemoveAll(t.dir))
+	return errors.Join(t.db.Close(), t.files.RemoveAll(t.dir))
 }
 
 // Fail makes every later call return reason.
