@@ -62,9 +62,6 @@ func (t *Tier) distribute(ctx context.Context, s stripe.Stripe, data grid, why f
 			encode()
 			from = all
 		}
-		if why == fleet.Written {
-			go t.keepAwake(target.Instance)
-		}
 		return t.put(ctx, s, target, from.columns(column, column+1), b.slack)
 	}
 
@@ -108,15 +105,4 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target fleet.Target, ch
 	// On full cores the chunk waits here, and not on the socket, where the requests of reads would wait behind it.
 	t.coresFor(s).DoFor(fair.UserOf(ctx), turns.Coding, s.ChunkSize(), func() {})
 	return session.Put(ctx, stripe.Chunk{Stripe: s, Column: target.Column}, chunk, target.Drop)
-}
-
-// keepAwake spares the readers of a new chunk the wait for its instance to wake.
-func (t *Tier) keepAwake(in wire.Instance) {
-	const youngFor = 6 * time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), youngFor)
-	defer cancel()
-	if session, err := t.cfg.Hub.WakeUnhurried(ctx, in); err == nil {
-		<-ctx.Done()
-		session.Close()
-	}
 }

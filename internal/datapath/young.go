@@ -131,7 +131,7 @@ func (t *Tier) enqueue(y *youngStripe) {
 
 // sendDueBatch starts a batch if one is due, and sets the timer for the next.
 func (t *Tier) sendDueBatch() {
-	const hurry = true // its instances are awake, so a batch would save nothing
+	hurry := t.cfg.Hub.PlatformIsSlow() // waking then needs all of YoungLife
 	g := &t.young
 	g.mu.Lock()
 	defer g.mu.Unlock()

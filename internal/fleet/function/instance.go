@@ -251,7 +251,7 @@ func (in *Instance) sleepTime(w wire.Wake, start time.Time) time.Time {
 	}
 	for _, l := range in.links {
 		if l.held {
-			until(l.active.Add(2 * time.Second)) // a young instance is held between its chunks
+			until(l.active)
 		}
 		if !l.greeted {
 			until(l.dialled)

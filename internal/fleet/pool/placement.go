@@ -51,8 +51,7 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 	}
 	var chosen []*instance
 	if why != fleet.Restored {
-		// The first instances with room are the young generation, and stay awake. They are as few as a stripe needs.
-		chosen = p.deal(s.ID.Content, open[:min(len(open), p.cfg.Data+p.cfg.Parity)], len(columns))
+		chosen = p.dealInBatch(e, open, len(columns))
 	} else {
 		chosen = p.deal(s.ID.Content, open, len(columns))
 	}
