@@ -32,8 +32,9 @@ const (
 	// chunkSize is the most object bytes in a chunk. Uploads of many stripes get larger ones.
 	chunkSize = 1 << 20
 	// wideParts is how many parts of an upload get all the columns. Later ones get half as many,
-	// twice as large, and take half the invocations. See journal/fewer-invocations.md.
-	wideParts = 1
+	// twice as large, and take half the invocations. Eight of the usual parts are a small file,
+	// whose read is mostly one stripe's transfer. See journal/young-generation.md.
+	wideParts = 8
 )
 
 // Config is the flags of `mayfly gateway`.
