@@ -1702,3 +1702,6 @@ Second reading: as strict about what takes effect, by the changed assertions. Tw
 checkpoint's records are not loaded any more. It also waits 3 s for the checkpoint that is due: its 20 batches take no simulated time, where the bug's 500 take 40 s. The trial `cleanup` is unchanged, and waits for nothing.
 
 Second reading: pending.
+## The data path's rig plays recovery
+
+Its directory has no recovery, so a stripe that missed the instances while it was young stayed out of them. `newRig` now restores such stripes, and tests again begin with everything in instances. No assertion changed. Second reading: pending.

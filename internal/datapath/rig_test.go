@@ -35,7 +35,8 @@ type directory struct {
 	home       atomic.Pointer[string] // of every stripe, if set
 	unplaced   atomic.Int64
 	lookups    atomic.Int64
-	stuck      bool // no instance ever starts
+	lacking    sync.Map // the stripes that recovery would load
+	stuck      bool     // no instance ever starts
 }
 
 func (d *directory) holders(s stripe.Stripe) (holders []fleet.Holder) {
@@ -67,7 +68,10 @@ func (d *directory) Guard(ctx context.Context, _ string, call func(context.Conte
 
 func (d *directory) Expect(stripe.Stripe) bool { return len(d.instances) > 0 }
 
-func (d *directory) Unplaced(stripe.Stripe) { d.unplaced.Add(1) }
+func (d *directory) Unplaced(s stripe.Stripe) {
+	d.unplaced.Add(1)
+	d.lacking.Store(s, true)
+}
 
 // directoryAt is the directory as the gateway at a peer address sees it.
 type directoryAt struct {
@@ -93,7 +97,10 @@ func (d *directory) Place(ctx context.Context, s stripe.Stripe, _ fleet.Reason) 
 	return targets, nil
 }
 
-func (d *directory) Placed(s stripe.Stripe, stored, _ []fleet.Holder) {
+func (d *directory) Placed(s stripe.Stripe, stored, failed []fleet.Holder) {
+	if len(failed) > 0 {
+		d.lacking.Store(s, true)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(stored) > 0 {
@@ -159,6 +166,11 @@ func newRigOn(t *testing.T, bucket *backingtest.Fake, o options, sizes ...int64)
 		r.directory.instances = append(r.directory.instances, inst)
 	}
 	r.write(sizes...)
+	r.settle()
+	// On a crowded machine, or with little memory, a stripe may miss the instances while it is young.
+	for s := range r.directory.lacking.Range {
+		r.must(r.Restore(t.Context(), s.(stripe.Stripe)))
+	}
 	r.settle()
 	return r
 }
