@@ -95,6 +95,30 @@ func TestTheLeaderRepairsDamageByItself(t *testing.T) {
 	})
 }
 
+func TestANewLeaderClosesTheGapsInItsPredecessorsEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, c, bucket := t.Context(), catalog.New(memkv.New()), backingtest.New()
+		must(t, commitlog.Recover(ctx, c, bucket, 1))
+		head, err := c.Head(ctx)
+		must(t, err)
+		judge := c.NewJudge(head)
+		for i, landed := range []bool{false, true, false, false, true} {
+			creation := catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: fmt.Sprint(i)}}}
+			e, data, err := judge.Decide(ctx, []catalog.Command{{ID: catalog.CommandID{Nonce: [12]byte{byte(i)}}, Op: creation}})
+			must(t, err)
+			if landed {
+				must(t, bucket.Put(ctx, entryKey(e.Number), data))
+			}
+		}
+		storetest.StartLog(t, c, bucket)
+		synctest.Wait()
+		if head, err := c.Head(ctx); err != nil || head.Number != 5 || head.Stamp != 0 {
+			t.Errorf("the head is %+v: %v", head, err)
+		}
+		same(t, c, rebuilt(t, bucket))
+	})
+}
+
 // openEpoch does what a new catalog's members do before they rebuild.
 func openEpoch(t *testing.T, bucket backing.Bucket) uint64 {
 	epochs, err := identity.ReadEpochs(t.Context(), bucket)

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -270,6 +271,19 @@ func TestOldEntriesThatLandBeyondTheSealDoNoHarm(t *testing.T) {
 	must(t, err)
 	for n := range uint64(12) {
 		must(t, f.Create(t.Context(), history.Numbered(history.LogPrefix, f.want.Position.Number+2+n), late))
+	}
+	f.expectWhole()
+}
+
+func TestAMigrationCallsOffAnOldSalvageThatIsPaused(t *testing.T) {
+	f := load(t, "45033b0")
+	f.want.Position.Number++
+	claim := append(append(binary.AppendUvarint([]byte{1}, f.want.Position.Number), claimed...), 0)
+	sum := sha256.Sum256(claim)
+	must(t, f.Put(t.Context(), f.entries(0)[0], claim, sum[:16]))
+	must(t, f.migrate())
+	if f.Create(t.Context(), history.Numbered(history.ManifestPrefix, f.want.Position.Number+2047), []byte("{}")) == nil {
+		t.Error("its checkpoint can still replace the migrated store")
 	}
 	f.expectWhole()
 }
