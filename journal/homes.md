@@ -36,3 +36,5 @@ which change one at a time. They depend on the roster alone, so they change once
 A part should arrive at its home. The first plan left the attempt's random number out of the position, so that an agent could work the home out from the
 upload's id. It is simpler to let the gateway draw that number until the first stripe is its own: that also works for a PUT, and after an agent has failed over.
 The first version drew for every write. A client that sends all to one gateway would then have filled only that gateway's shards, so only agents' writes are drawn.
+
+What homes gain in a read's wait or in the bill was not measured by itself: [the young generation](young-generation.md) was built on them at once.

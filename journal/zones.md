@@ -47,6 +47,16 @@ Small reads had a p99 of 108 ms before it. The slowest took 1,657 ms in the next
 does not poll other zones, so it still took their gateways for ready, the lost zone's among them. Now an old "ready" counts only while some gateway of the same zone has just said so.
 `TestAnotherZoneIsUsedOnlyOnceItHasAnswered` failed before that. That this caused all five is inferred from the addresses in their errors.
 
+After that fix, and with repeats, only a fortieth of the peak was run: once for each fault, slowed eight times on four shared cores, with six gateways of 6.25 Gbit/s and no cache. Each has only about 40 small reads.
+
+| `--fault` | failed | slowest small read: before, in the next 3 s, later | slowest small upload | bytes across zones |
+| --- | --- | --- | --- | --- |
+| `zone-cut` | 0 | 79, 508, 86 | 917 | 0.07 % |
+| `zone-kill` | 0 | 76, 884, 57 | 1,530 | 0.08 % |
+| `gateway-drain` | 0 | 72 before, 207 after | | 0.10 % |
+
+The lost machines' tasks are dropped, and not retried elsewhere. So no run shows two zones carrying the load of three.
+
 ## Smaller decisions
 
 - Spot notices are polled only with a flag. The default would call the metadata service from every machine, EC2's or not. For the same reason an agent asks for its zone only once the store turns out to have zones.
