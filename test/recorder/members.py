@@ -70,7 +70,7 @@ def behind(c):
 
 
 def spoil(c, member, how):
-    files = glob.glob(f"{c.dir}/{member}/etcd/" + ("*/member/snap/db" if "etcd" in how else "*.tables/MANIFEST-*" if "manifest" in how else "*.tables/*.sst"))
+    files = glob.glob(f"{c.dir}/{member}/etcd/" + ("*/member/*/*" if "etcd" in how else "*.tables/MANIFEST-*" if "manifest" in how else "*.tables/*.sst"))
     print(time.strftime("%T"), "spoil ", member, how, len(files), "files", flush=True)
     for path in files:
         with contextlib.suppress(OSError, ValueError), open(path, "r+b") as f:
