@@ -1623,7 +1623,6 @@ a function's subnet, and each agent's zone. Second reading: as strict. Each old 
 - `pool/testdata/window.txt`, first case: the five survivors lie on 38 old instances, not 34, because placement draws differently. They still all move, and the old instances still go.
 
 Second reading: as strict. The waits only put back the state that the tests began in, and the rig is harder to satisfy. `offers_test.go` went with its package.
-Second reading: pending.
 
 ## Outcomes in the log
 
@@ -1642,6 +1641,9 @@ Second reading: pending.
 | `TestALogWithHugeUploadIDsReplays`, `FuzzEntry`, and the tests that count or bound a replay's reads | `TestCommandsWithHugeUploadIDsStopNothing`, `FuzzEntriesAndCommands`; the same bounds on the judge's reads | Applying reads nothing, which `TestApplyingReadsNothing` pins. Reads that run at once count as one round, and their bytes are added. |
 
 The Go cases of the outside list that build a `catalog.Entry` from commands no longer compile. They need `NewJudge(head).Decide` before `Apply`.
+
+Second reading: as strict, by the changed assertions. The dates' test allows one second more, which is the rule that `dates.go` states for every client's command. The stranger's candidate is a version that it had the right to copy.
+
 ## Read-ahead across ranges has moved to the agent, and guesses are gone
 
 - `datapath`'s `ALaterRangeFindsWhatWasReadAhead` and `AnotherGatewayNeitherRepeatsNorMissesIt` became `agent`'s `LaterRangesAreFetchedEarlyAndOnceAndOnlyUnderTheClientsOwnKey`, which counts bytes exactly, over two gateways.
@@ -1650,11 +1652,13 @@ The Go cases of the outside list that build a `catalog.Entry` from commands no l
 - The planted "blobs of a guess" and "two columns swapped" became their likes in the agent: a table that takes one version for another, and reading ahead from the wrong place.
 
 Second reading: as strict. What is left of the subject is tested where it now lives.
-Second reading: pending.
 
 ## Spare parity
 
-`TestOnlyTheNewestFirstStripesHaveSpareParity` is deleted with the mechanism whose memory it bounded. No stripe has more columns than `--stripe` says, which the transcripts check. Second reading: pending.
+`TestOnlyTheNewestFirstStripesHaveSpareParity` is deleted with the mechanism whose memory it bounded. No stripe has more columns than `--stripe` says, which the transcripts check.
+
+Second reading: the test had no subject left.
+
 ## Staged and repeated writes
 
 Announced parts are gone, and an agent now repeats a write ([why](staged-writes.md), [and why](repeated-writes.md)).
@@ -1678,6 +1682,9 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 
 `TestAnObjectThatLacksARequiredEncryptionCountsAsMissing` sends a HEAD, as the product does. `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
 `TestAKeyInDoubtIsRefusedUntilItsOwnerPicks` loses both entries of its copy, which had one. Tests that read the queue of releases, or damage the catalog, just after a write now first let its intent be settled. The salvage's random histories put parts without announcing them.
+
+Second reading: as strict about what takes effect, by the changed assertions. Two counts of commits are looser, and both concern only time: the crowd's, and a race's whose intent was cancelled.
+
 ## Checkpoints of tables
 
 | old | new | why it is as strict |
@@ -1685,10 +1692,13 @@ Announced parts are gone, and an agent now repeats a write ([why](staged-writes.
 | `TestSalvageTrustsTheRightCheckpointWithoutItsManifests` | the same | The last object of a folder was a third part, and is now the draft. A newer draft without its tables is a further case. |
 | the helper `checkpointWithoutBuckets` | the same | Every table now has a part `000000`, so it loses the first key in place of all keys of that name. That is still just the bucket's record. |
 
+Second reading: as strict. Only the choice of the lost objects has changed.
+
 ## `TestALoadedStripeGoesToInstancesOnceItIsRead`
 
 It called `Tier.Load`, which is now a call between gateways. The case `cache` of `TestAnotherZoneLoadsANewStripeAndSendsItToInstances` makes the same three demands of a second zone.
-Second reading: pending.
+
+Second reading: as strict.
 
 ## `TestABlockGoesToItsHomeThenToItsZoneThenToItsHomeInAnother`
 
@@ -1705,3 +1715,6 @@ Second reading: pending.
 ## The data path's rig plays recovery
 
 Its directory has no recovery, so a stripe that missed the instances while it was young stayed out of them. `newRig` now restores such stripes, and tests again begin with everything in instances. No assertion changed. Second reading: pending.
+readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere.
+
+Second reading: as strict. The same gateways are demanded, one tick later.
