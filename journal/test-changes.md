@@ -1703,8 +1703,9 @@ Second reading: as strict.
 ## `TestABlockGoesToItsHomeThenToItsZoneThenToItsHomeInAnother`
 
 An agent now uses another zone only once a gateway there has answered. So each step lets one tick pass, and then demands the same gateways as before. For the same reason an agent's page of
-readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere. Second reading: pending.
-Second reading: as strict about what takes effect, by the changed assertions. Two counts of commits are looser, and both concern only time: the crowd's, and a race's whose intent was cancelled.
+readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere.
+
+Second reading: as strict. The same gateways are demanded, one tick later.
 
 ## A rebuild behind batch deletes
 
