@@ -1,10 +1,23 @@
 package backing
 
+// This file is the policy for sending a request to the bucket again. There are two reasons to.
+//
+// It has failed. It is then repeated after a pause that doubles (newPauses), unless the bucket
+// objects to the request itself.
+//
+// It is late, by comparison with the latest of its kind (Latencies.HedgeDelay). It is then hedged:
+// a second copy is sent beside it, and the first answer counts.
+//
+// Callers differ only in what they can afford. Object bytes are repeated for a few seconds (WithRetry), and
+// hedged within a budget (WithHedging), since a bucket that is merely full must not be sent more. The small
+// requests that every commit waits for get both without a limit, until their caller gives up (Insist).
+
 import (
 	"context"
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -19,6 +32,8 @@ const (
 	retryPeriod  = 5 * time.Second
 	firstBackoff = 20 * time.Millisecond
 	maxBackoff   = 500 * time.Millisecond
+	// Insist sends promptTries at even intervals. Later ones wait twice as long each time. See journal/log-hedge.md.
+	promptTries = 3
 )
 
 // WithRetry repeats, for a few seconds, calls that fail for a passing reason.
@@ -105,4 +120,93 @@ func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() 
 		}
 		return err
 	}
+}
+
+// Insist returns the first success of a request that is safe to repeat. It tries again
+// after a failure, and beside a try that has had delay to itself, until ctx ends.
+func Insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	var last outcome
+	pauses := newPauses()
+	pauses.RandomizationFactor = 0 // few insist at once, and the log's simulation must repeat itself for a seed
+	for try := 1; ctx.Err() == nil; try++ {
+		go func() {
+			value, err := request(ctx)
+			select {
+			case outcomes <- outcome{value, err}:
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case last = <-outcomes:
+			if last.err == nil || errors.Is(last.err, ErrRejected) {
+				return last.value, last.err
+			}
+			sleep.For(ctx, pauses.NextBackOff())
+		case <-time.After(delay):
+			if try+1 >= promptTries {
+				delay *= 2
+			}
+		case <-ctx.Done():
+		}
+	}
+	return last.value, errors.Join(ctx.Err(), last.err)
+}
+
+// The fourth slowest of the last 64 requests is about their 95th percentile. See journal/bucket-hedging.md.
+const (
+	samples        = 64
+	slowestIgnored = 3
+	fewestSamples  = 8
+)
+
+// Latencies remembers how long the latest requests of one kind took, so that a late one can be
+// told from the rest, and hedged. The zero value is ready for use.
+type Latencies struct {
+	mu    sync.Mutex
+	took  [samples]time.Duration
+	count int
+}
+
+// Note records how long a request took.
+func (l *Latencies) Note(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.took[l.count%samples] = took
+	l.count++
+}
+
+// Usual returns about the 95th percentile, and whether there have been enough requests to trust it.
+func (l *Latencies) Usual() (usual time.Duration, known bool) {
+	l.mu.Lock()
+	latest := l.took
+	count := min(l.count, samples)
+	l.mu.Unlock()
+	if count == 0 {
+		return 0, false
+	}
+	slices.Sort(latest[:count])
+	return latest[count-1-slowestIgnored*count/samples], count >= fewestSamples
+}
+
+// Patience says when a request of one kind is late.
+type Patience struct {
+	Factor      float64 // of the usual time
+	Least, Most time.Duration
+	Unknown     time.Duration // while there is no usual time yet
+}
+
+// HedgeDelay is how long a request's first copy has to itself.
+func (l *Latencies) HedgeDelay(p Patience) time.Duration {
+	usual, known := l.Usual()
+	if !known {
+		return p.Unknown
+	}
+	return min(max(time.Duration(p.Factor*float64(usual)), p.Least), p.Most)
 }
