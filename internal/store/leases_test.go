@@ -81,3 +81,17 @@ func TestRestartsDoNotProlongAnInheritedLeaseWithoutEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaseRunsOutOnTimeForAnAgentThatPollsRarelyAndNoSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{})
+		s.Lease("agent", Excerpt{Blobs: []stripe.Blob{{}}}, time.Hour)
+		for _, want := range []int{1, 1, 0} {
+			time.Sleep(12 * time.Second)
+			s.HeardFrom("agent", time.Minute) // more than has passed
+			if contents, _ := s.InUse(t.Context()); len(contents) != want {
+				t.Fatalf("%d leases, want %d", len(contents), want)
+			}
+		}
+	})
+}

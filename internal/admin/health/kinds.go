@@ -121,7 +121,7 @@ func (k Kind) advice() (Severity, string) {
 	case LinkBlocked:
 		return Warning, "Let the functions' subnet and security group reach that port, and check --link-advertise. All gateways need the same cluster secret."
 	case TrafficCrossesZones:
-		return Warning, "Start or mend a gateway in that zone, and check that it is among the gateways' --zones. `mayfly status` shows the whole cost."
+		return Warning, "Start or mend a gateway in that zone, and check that it is among the gateways' --zones. If it is unknown, give the agents --zone. `mayfly status` shows the whole cost."
 	case GatewayNotReady:
 		return Critical, "Keep clients away from it while that lasts. Its log has the details."
 	case GatewayUnreachable:

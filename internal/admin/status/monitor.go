@@ -116,12 +116,24 @@ func (m *Monitor) Observe(s s3api.Served) {
 	}
 	m.current.BytesIn += float64(s.BytesIn)
 	m.current.BytesOut += float64(s.BytesOut)
-	if own := m.latest.Observed.Zones.Own; own != "" && s.Zone != "" && s.Zone != own && s.User != "" {
-		m.current.Crossing += float64(s.BytesIn + s.BytesOut)
-		m.foreignZone = s.Zone
-	}
+	m.countCrossing(s)
 	if isRead(s) {
 		_ = m.waits.Current.RecordValue(s.Duration.Milliseconds()) // fails only beyond an hour
+	}
+}
+
+// countCrossing counts a request's bytes if its agent is in another zone. The caller holds m.mu.
+func (m *Monitor) countCrossing(s s3api.Served) {
+	zones := m.latest.Observed.Zones
+	bytes := float64(s.BytesIn + s.BytesOut)
+	switch {
+	case zones.Own == "" || s.Zone == zones.Own || s.User == "":
+	case s.Zone != "":
+		m.current.Crossing += bytes
+		m.foreignZone = s.Zone
+	case s.AgentKey != "": // an agent that does not know its zone reads from all zones alike
+		m.current.Crossing += bytes - bytes/float64(len(zones.All))
+		m.foreignZone = "an unknown zone"
 	}
 }
 
