@@ -1719,3 +1719,10 @@ Its directory has no recovery, so a stripe that missed the instances while it wa
 readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere.
 
 Second reading: as strict. The same gateways are demanded, one tick later.
+
+## `TestThePromisesHoldForDays` has a third slow reader
+
+It failed for want of teeth: instances sent 1.7 of 17.4 GB, and a tenth is demanded. No promise was broken. 13.8 GB were read by the two slow readers, who start as their write ends and at this time scale dawdle for only 0.4 s.
+Since the young generation, their gateway serves all of that, so the test no longer had a read from instances across an overwrite. Where dawdling takes under 2 s, the checker now adds a third reader, who waits 2 s before it starts.
+That gave 3.3 of 21.6 GB, since the window here is 1.25 s and much of its object expires meanwhile. So the test also has `--working-set=16`, which stays in use.
+The other clients, the seed and every limit are unchanged, the tenth included. Second reading: pending.

@@ -50,5 +50,5 @@ func TestThePromisesHoldThroughAnOperatorsSlips(t *testing.T) {
 }
 
 func TestThePromisesHoldForDays(t *testing.T) {
-	checkBriefly(t, "--days=3 --time-scale=2880"+lightLoad)
+	checkBriefly(t, "--days=3 --time-scale=2880 --working-set=16"+lightLoad)
 }

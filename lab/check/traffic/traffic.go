@@ -119,7 +119,13 @@ func Start(ctx context.Context, target Target, config Config, recorder *history.
 	}
 	for i, size := range slowSizes() {
 		c, rival := t.newClient(i), t.newClient(i+1)
-		t.repeat(func() history.Op { return c.readSlowly(ctx, rival, size) })
+		t.repeat(func() history.Op { return c.readSlowly(ctx, rival, size, 0) })
+	}
+	// Even a gateway with no cache serves new bytes itself for a while. If those readers finish
+	// within that time, they never meet an instance, so one more lets it pass first.
+	if youngFor := 2 * time.Second; config.Dawdle < youngFor {
+		c, rival := t.newClient(0), t.newClient(1)
+		t.repeat(func() history.Op { return c.readSlowly(ctx, rival, slices.Max(slowSizes()), youngFor) })
 	}
 	if err := t.startOthers(ctx); err != nil {
 		t.Stop()

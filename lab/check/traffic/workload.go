@@ -132,13 +132,14 @@ func (c *client) keepHot(ctx context.Context) (last history.Op) {
 }
 
 // readSlowly starts on a large object, has it replaced or deleted, and takes
-// long enough over the rest for garbage collection to have had its chance.
-func (c *client) readSlowly(ctx context.Context, rival *client, size int64) history.Op {
+// long enough over the rest for garbage collection to have had its chance. It starts once the object has the given age.
+func (c *client) readSlowly(ctx context.Context, rival *client, size int64, age time.Duration) history.Op {
 	op := history.Op{Key: fmt.Sprint("slow/", c.id)}
 	if put := c.put(ctx, op, size); put.Outcome != history.Done {
 		sleep(c.running, 2*time.Second)
 		return put
 	}
+	sleep(c.running, age)
 	var until time.Time
 	return c.get(ctx, op, span{}, func() {
 		if until.IsZero() {
