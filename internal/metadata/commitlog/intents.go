@@ -72,6 +72,9 @@ func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error
 	var evidence errgroup.Group
 	evidence.Go(func() error { return l.confirmFor(ctx, []catalog.Command{s.command}, s.outcome) })
 	claim := func() error {
+		if _, isPart := s.command.Op.(catalog.PutPart); isPart {
+			return nil // a rebuild cancels a part that lacks bytes, whether it is claimed or not
+		}
 		_, err := l.Commit(ctx, catalog.Claim{Intent: s.command.ID})
 		return err
 	}
@@ -225,7 +228,7 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 		v.logger.Warn("a write that was under way is cancelled, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
 		return nil
 	case in.State == catalog.Claimed: // either the bucket has lost them, or they went to a copy of it
-		v.logger.Error("the bucket lacks bytes of a write that may have been acknowledged, so its key is put in doubt, or its part dropped", "bucket", in.Bucket, "key", in.Key)
+		v.logger.Error("the bucket lacks bytes of a write that may have been acknowledged, so its key is put in doubt", "bucket", in.Bucket, "key", in.Key)
 		in.State = catalog.Doubtful
 		return nil
 	default:
