@@ -12,8 +12,7 @@ package backing
 // A server that is replaced breaks its connections, so the first rule keeps every request from its
 // successor. The others are for what changes behind an open connection, as behind a proxy.
 // At S3 itself a name leads nowhere else, and the first rule would only cost a burst of writes a trip each. So there
-// a recent look serves for a new connection too, unless the server has broken one since (TrustAddress). It also serves
-// for Create, since the search for gaps that runs beside each commit shows a bucket that has just been emptied.
+// a recent look serves for a new connection too, unless the server has broken one since (TrustAddress).
 // Ranges are checked by their readers, so only the answer that one is missing waits for a look.
 
 import (
@@ -135,11 +134,7 @@ func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
-	since := time.Now().Add(-sameMoment)
-	if g.lookout.trusted.Load() {
-		since = lately()
-	}
-	return g.send(ctx, since, func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+	return g.send(ctx, time.Now().Add(-sameMoment), func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
 }
 
 func (g guarded) Delete(ctx context.Context, keys ...string) error {
