@@ -64,8 +64,8 @@ var opKinds = [...]Op{
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool { return op.scope().grows }
 
-// Brings returns the blobs that op's own request stores.
-func Brings(op Op) []stripe.Blob { return op.scope().brings }
+// BringsBytes reports whether op names bytes that its own request stores.
+func BringsBytes(op Op) bool { return len(op.scope().brings) > 0 }
 
 // CommandID tells one sending of an op from all others.
 type CommandID struct {

@@ -84,25 +84,13 @@ func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error
 		evidence.Go(claim)
 	}
 	err := witness()
-	if ctx.Err() == nil && len(catalog.Brings(s.command.Op)) > 0 {
+	if ctx.Err() == nil && catalog.BringsBytes(s.command.Op) {
 		l.unwitnessed.Store(err != nil)
 	}
 	if doubtful && err == nil {
 		err = claim()
 	}
 	return cmp.Or(err, evidence.Wait())
-}
-
-// patienceOf returns how long a command can wait to share an entry with others, and cost its client nothing. An intent
-// leaves with its write's last segments, which take longer than an entry by the time of their bytes. It waits for half of that.
-func patienceOf(c catalog.Command) time.Duration {
-	const bytesPerSecond = 90e6 // of one connection to S3
-	blobs := catalog.Brings(c.Op)
-	if !c.Stage || len(blobs) == 0 {
-		return 0
-	}
-	last := blobs[0].Stripe(blobs[0].Stripes() - 1)
-	return time.Duration(int(last.Size)/last.SegmentCount()) * time.Second / bytesPerSecond / 2
 }
 
 // resolvers are the gateways that wait for the appender to resolve an intent.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -21,14 +20,13 @@ const (
 type request struct {
 	catalog.Command
 	size   int
-	due    time.Time // when it is worth an entry of its own
 	caller context.Context
 	result chan catalog.Result
 	entry  *uint64 // may be set before the result is sent
 }
 
 func newRequest(caller context.Context, c catalog.Command, entry *uint64) request {
-	return request{Command: c, size: c.Size(), due: time.Now().Add(patienceOf(c)), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+	return request{Command: c, size: c.Size(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -55,9 +53,6 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 		}
 	}
 	signal(q.wake)
-	if len(requests) > 0 && requests[0].Stage {
-		defer time.AfterFunc(time.Until(requests[0].due), func() { signal(q.wake) }).Stop()
-	}
 	results := make([]catalog.Result, len(requests))
 	for i, r := range requests {
 		select {
@@ -73,8 +68,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 func (q *queue) anyDue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := time.Now()
-	return slices.ContainsFunc(q.requests, func(r request) bool { return !now.Before(r.due) && !q.losers.holdBack(r.Command) })
+	return slices.ContainsFunc(q.requests, func(r request) bool { return !q.losers.holdBack(r.Command) })
 }
 
 func (q *queue) add(requests []request) bool {
