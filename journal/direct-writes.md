@@ -68,6 +68,8 @@ An announcement could wait 20 ms for company, since its segments take longer any
 
 ## What is left
 
+[Staged writes](staged-writes.md) have since done the first two, and moved a gateway's inquiry into `identity`.
+
 - Staged writes would take the commit off a PUT's path, and a look off a Complete's. Nothing else comes near that.
 - `WithWaiting`, `WithOrigin`, `RestingOn` and `RequireEncryption` still travel in contexts.
 - Package `identity` decides whose bucket it is, and by which way. The guard's requests are still in `backing`, the reading back in `commitlog`, and the order of a gateway's start in `gateway`.

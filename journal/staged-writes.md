@@ -53,3 +53,46 @@ Not modelled: several segments, three clients, buckets, dates and encryption. Th
 - Salvage takes every intent's version for a candidate, and drops the intents. One whose settling was lost would otherwise be made again, over later writes.
 - A migration turns announced parts into intents. So it stays a function of the old log, and the rebuild does the looking.
 - An intent is not made for over 2,000 blobs or 128 KiB, or while 900 are open. Such a write takes one more trip.
+
+## What it gained
+
+These are medians of three runs' medians, in ms, of the commit before against this one, in turn on a quiet machine. [The results](../docs/results.md#direct-and-witnessed-writes) have the method.
+
+| | direct, before | after | witnessed, before | after |
+| --- | --- | --- | --- | --- |
+| a PUT of 12 kB | 141 | 85 | 263 | 175 |
+| a PUT of 1 MB | 154 | 89 | | |
+| a PUT of 10 MB | 204 | 129 | 346 | 213 |
+| 10 to 64 MB by the CLI | 314 | 315 | 518 | **590** |
+| htslib's parts | 699 | 690 | | |
+| the hand-off | 332 | 331 | | |
+| a task | 1,333 | 1,127 | | |
+
+Uploads in parts gain nothing, since announcing had already hidden their trips. Through an agent the CLI took 339 ms against 328, which is within the runs' spread.
+
+**Witnessed uploads by the CLI became slower.** Each part and the Complete waited for a claim, and the Complete now looks for all its parts. A part has since lost its claim, which decided nothing; that was not timed on a quiet machine.
+A Complete's claim could travel with its intent. But a Complete that is refused for a lost part would then put its key in doubt, if the catalog is lost before the intent is withdrawn.
+
+## What else a write waits for
+
+A request takes 55 ms at the median, and the slowest of n takes 30 + 50 × 0.5^(1/n): 65 for an entry's two copies, and 73 with the three reads beside them.
+
+| change | a PUT of 1 kB, in three runs | fees an hour at the peak (arithmetic) |
+| --- | --- | --- |
+| none | 83, 84, 85 | |
+| the leader's search for gaps reads both copies at once | 82, 81, 83 | $0.30 more |
+| *taken back:* and a recent look of the guard serves for an entry | 80, 78, 78 | $0.14 less |
+
+The second broke `TestAStoreThatHasLostItsEpochsRefusesWritesUntilItIsRestored`. I had reasoned that the search for gaps notices an emptied bucket, and had not thought of one that loses only its epochs.
+
+These were weighed by arithmetic alone.
+
+- **An intent of a large write could wait for company**, since its segments take longer anyway. It was built and reverted. It saves about $0.70 an hour, and slows every write to a bucket whose connections are quicker than S3's.
+- **The CLI's 315 ms** are about 78 for the Create, 150 for the slowest part and 85 for the Complete. Three segments to a part would gain 19 ms for $13 an hour, and still miss the goal. One would save $13, and lose 37 ms.
+  Two of equal size would gain 9 ms for nothing, but need an even number of columns.
+- **Hashes** end about 13 ms after a part's last byte. They delay only its intent, which has 40 ms to spare.
+
+## Fees
+
+At 6 GB/s the segments cost $25.70 an hour, the log at its cap $3.80, the HEADs of Completes $2.10 and the leader's reads $0.75. That is $32.40 by arithmetic, against a goal of 32, and $1.30 more than before.
+The peak's report says $43 or more, because it multiplies the log's requests by the share, although their cap is the same at any share. Only fewer segments would save much.
