@@ -67,8 +67,17 @@ func (s *site) measureMembers(ctx context.Context) error {
 	} {
 		for _, callers := range []int{1, kind.callers} {
 			st := &stream{do: func(int) error { return kind.do(keyOf(rand.IntN(s.Objects))) }}
+			before, err := s.membersTime(ctx)
+			if err != nil {
+				return err
+			}
 			st.saturate(callers, s.Duration)
-			fmt.Printf("  %-16s %4d callers %7.0f a second  %v\n", kind.name, callers, float64(len(st.waits)-st.failed)/s.Duration.Seconds(), st)
+			after, err := s.membersTime(ctx)
+			if err != nil {
+				return err
+			}
+			fmt.Printf("  %-16s %4d callers %7.0f a second on %.1f cores  %v\n", kind.name, callers,
+				float64(len(st.waits)-st.failed)/s.Duration.Seconds(), (after-before)/(warmUp+s.Duration).Seconds(), st)
 		}
 	}
 	return s.printMemory(ctx)
@@ -120,22 +129,39 @@ func (s *stream) saturate(callers int, duration time.Duration) {
 	slices.Sort(s.waits)
 }
 
-// printMemory shows the members' resident memory. That includes the pages of files that they have mapped.
-func (s *site) printMemory(ctx context.Context) error {
+// eachMember visits the members' processes.
+func (s *site) eachMember(ctx context.Context, visit func(name string, process procfs.Proc) error) error {
 	processes, err := s.lab.API.Processes(ctx)
 	for _, p := range processes {
 		if p.Role != labapi.RoleCatalog {
 			continue
 		}
 		process, err := procfs.NewProc(p.PID)
+		if err == nil {
+			err = visit(p.Name, process)
+		}
 		if err != nil {
 			return err
 		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return err
-		}
-		fmt.Printf("  %-30s %.2f GB, and %.2f at most\n", p.Name+"'s memory", float64(status.VmRSS)/1e9, float64(status.VmHWM)/1e9)
 	}
 	return err
+}
+
+// membersTime returns the seconds of a core that all members have used.
+func (s *site) membersTime(ctx context.Context) (seconds float64, err error) {
+	err = s.eachMember(ctx, func(_ string, process procfs.Proc) error {
+		stat, err := process.Stat()
+		seconds += stat.CPUTime()
+		return err
+	})
+	return seconds, err
+}
+
+// printMemory shows the members' resident memory. That includes the pages of files that they have mapped.
+func (s *site) printMemory(ctx context.Context) error {
+	return s.eachMember(ctx, func(name string, process procfs.Proc) error {
+		status, err := process.NewStatus()
+		fmt.Printf("  %-30s %.2f GB, and %.2f at most\n", name+"'s memory", float64(status.VmRSS)/1e9, float64(status.VmHWM)/1e9)
+		return err
+	})
 }
