@@ -8,22 +8,22 @@ import (
 	"strings"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 )
 
-// salvageRecords visits the records that are left of a checkpoint, and says what is lost.
-func salvageRecords(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, visit func([]catalog.Pair) error) (lost []string, _ error) {
+// openRemains returns the records that are left of a checkpoint, and says what is lost.
+func openRemains(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (_ *tables.Scratch, lost []string, _ error) {
 	left, losses, err := tables.WithoutLost(ctx, bucket, m)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, loss := range losses {
 		lost = append(lost, "a table of the checkpoint, so its keys are gone, or back at earlier versions"+strings.TrimPrefix(loss.Error(), checkpoint.ErrIncomplete.Error()))
 	}
-	return lost, tables.Read(ctx, bucket, left, visit)
+	records, err := tables.NewScratch(ctx, bucket, left)
+	return records, lost, err
 }
 
 // salvageFromOlder returns nil unless an older checkpoint, or the start of the log, leads without any loss
@@ -53,6 +53,7 @@ func salvageFromOlder(ctx context.Context, bucket backing.Bucket, newest checkpo
 			s.Lost = []string{"some of the newest checkpoint, but no write: older objects make it good"}
 			return s, nil
 		}
+		s.Close()
 	}
 	return nil, nil
 }

@@ -16,7 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
@@ -26,7 +26,7 @@ import (
 // parallelReads is a round number that was not measured.
 const parallelReads = 256
 
-// Salvaged is a catalog, in memory, made of what is left of the store's history. The log is applied only as far as a
+// Salvaged is a private catalog, made of what is left of the store's history. The log is applied only as far as a
 // rebuild would apply it. The keys that later entries name are in doubt: see catalog.Salvager.
 type Salvaged struct {
 	// Lost says what had to be left out. If it is empty, a rebuild needs no help.
@@ -36,6 +36,7 @@ type Salvaged struct {
 	catalog.Findings
 
 	bucket   backing.Bucket
+	records  *tables.Scratch
 	catalog  *catalog.Catalog
 	salvager *catalog.Salvager
 	number   uint64          // the last of the log, as far as it has an entry or is known to have had one
@@ -58,6 +59,7 @@ func Read(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 		return s, err
 	}
 	if whole, err := salvageFromOlder(ctx, bucket, m); whole != nil || err != nil {
+		s.Close()
 		return whole, err
 	}
 	// The history may only seem broken because a later checkpoint has lost its manifest.
@@ -65,14 +67,24 @@ func Read(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 	if err != nil || !guessed.Exists() {
 		return s, err
 	}
+	s.Close()
 	note := fmt.Sprintf("the checkpoint's manifest: its draft under %s is used instead", guessed.Folder)
 	return salvageFrom(ctx, bucket, guessed, []string{note})
 }
 
-func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, lost []string) (*Salvaged, error) {
-	s := &Salvaged{Lost: lost, bucket: bucket, catalog: catalog.New(memkv.NewWithoutHistory()), number: m.Position.Number}
-	head, err := s.load(ctx, m)
+func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, lost []string) (_ *Salvaged, err error) {
+	records, lostTables, err := openRemains(ctx, bucket, m)
 	if err != nil {
+		return nil, err
+	}
+	s := &Salvaged{Lost: append(lost, lostTables...), bucket: bucket, records: records, catalog: catalog.New(records), number: m.Position.Number}
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
+	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
 		return nil, err
 	}
 	trusted, distrusted, err := s.readLog(ctx, head.Position)
@@ -134,15 +146,8 @@ func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) st
 	return nil
 }
 
-func (s *Salvaged) load(ctx context.Context, m checkpoint.Manifest) (catalog.Head, error) {
-	head := catalog.Head{Epoch: 1, Ready: true, Position: m.Position}
-	if err := s.catalog.Move(ctx, catalog.Head{}, head); err != nil {
-		return head, err
-	}
-	lost, err := salvageRecords(ctx, s.bucket, m, func(page []catalog.Pair) error { return s.catalog.Load(ctx, head, page) })
-	s.Lost = append(s.Lost, lost...)
-	return head, err
-}
+// Close frees the catalog's memory. So does the end of the context that Read was given.
+func (s *Salvaged) Close() { _ = s.records.Close() } // it has written nothing that could be lost
 
 // readLog notes which entries are lost, and divides the others into those that can be applied and the rest.
 //

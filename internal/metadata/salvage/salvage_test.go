@@ -278,6 +278,7 @@ func toHeir(string) string { return "heir" }
 func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	ctx := h.t.Context()
 	salvaged, bucket := h.examine(lost...)
+	defer salvaged.Close()
 	report := *salvaged
 	must(h.t, salvaged.GiveBuckets(ctx, toHeir))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
