@@ -1726,3 +1726,10 @@ It failed for want of teeth: instances sent 1.7 of 17.4 GB, and a tenth is deman
 Since the young generation, their gateway serves all of that, so the test no longer had a read from instances across an overwrite. Where dawdling takes under 2 s, the checker now adds a third reader, who waits 2 s before it starts.
 That gave 3.3 of 21.6 GB, since the window here is 1.25 s and much of its object expires meanwhile. So the test also has `--working-set=16`, which stays in use.
 The other clients, the seed and every limit are unchanged, the tenth included. Second reading: pending.
+
+## Orphans that were plugs
+
+`TestASweepSparesLiveDataWhileMembersStop` failed with "no sweep finished". Its orphans were empty objects. Since staged writes, an empty object under a segment's key is a plug, and deleting one could let a replaced
+catalog acknowledge a cancelled write. No writer stores an empty segment. Each orphan now has one byte; the ids, faults, times and assertions are unchanged. `TestAPlugIsNotSweptAndNotReportedAsALeak` pins the empty case.
+
+Second reading: pending.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,7 +89,8 @@ func TestASweepSparesLiveDataWhileMembersStop(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		key := stripe.NewBlob(stripe.ContentID(randomBytes(len(stripe.ContentID{}))), 1, stripe.Shape{Data: 1, Rows: 1}).SegmentKeys()[0]
 		orphans = append(orphans, key)
-		_, err := store.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &c.Backing.Bucket, Key: &key})
+		// An empty object would be a plug, which no sweep may delete.
+		_, err := store.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &c.Backing.Bucket, Key: &key, Body: strings.NewReader("x")})
 		return err
 	}
 	hitEachMember(t, c, labapi.Pause, 4*time.Second, orphan)
