@@ -51,6 +51,13 @@ A search now leaves to the one before what that is still reading (263), and asks
 entries that are on their way. That allows 17,000 a second. Both now run in pieces of 128 keys side by side. In turns, at 150,000, a command took 43 and 37 µs before, and 24 and 25 after. Applying takes 5 to 8.
 An entry holds 290 bytes a PUT while the signatures' table is empty, and 460 on average over the first 600,000. The size of the pieces was not varied.
 
+**20,000 commits a second are not shown with real processes.** `mayfly-lab full-catalog --objects 100000 --rounds 1 --duration 1s --lookups 200 --commits 50` ran in turns with fdd05c3, with all nodes and the load on four cores, at a
+load average of 40 to 60. It gave 16,500 and 16,900, against 10,100 and 18,700. One more run, on nine cores that others also used, gave 10,200. That is too noisy to show a gain or a loss. Its commits have no fence, so a client's cost more.
+
+## The migration's time
+
+Two million objects of 24 parts took 11.5 s to rehearse and 15.9 s to migrate, on those four cores and with a bucket in memory. The largest old store would then take about four minutes (extrapolated).
+
 ## The level
 
 | question | chosen | not chosen, and why |
@@ -65,3 +72,12 @@ Nothing needs a level above 0 yet. `TestTwoBuildsThatJudgeDifferentlyShareAStore
 
 Each release was built, and run with `mayfly up`. Eight boto3 clients raced on four hot keys and forty others: conditional writes, copies, tags, ACLs, uploads that are completed, aborted or left open, and buckets that are made and deleted.
 That gave 600 to 700 entries. A program built on that release's own packages then wrote a checkpoint of the first half, and dumped the records that the whole log gave. The frozen judge differed in one thing: it notes the names of deleted keys, as fdd05c3 did on replay.
+
+## What is left
+
+- **Salvage still puts in doubt every key that an entry beyond a gap changes.** Its candidates are now exact, and refused commands leave none. Entries whose hashes lead to a mark are known to have counted, and could be applied.
+  A version that they replace must still be kept, since a lost entry may have copied it.
+- `catalog` still holds the half of salvage that knows the records, and the notes of linked buckets. `commitlog` still holds the rebuild, the proof, and the leading gateway's repairs.
+- `identity/former.go` still knows old epoch records, which stay in the bucket.
+- Members of fdd05c3 also say format 7, so nothing keeps them from sharing an epoch with later ones, which cannot read their head. Stop them all first. One at a time was not tried.
+- The old log and checkpoint stay until the first ordinary checkpoint. A migration of millions of objects has not run with real processes.
