@@ -1712,13 +1712,14 @@ Second reading: as strict. The same gateways are demanded, one tick later.
 `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` was an expected failure, and is now a plain test with the same bound. It counts the records that the rebuild writes, no longer those that the catalog then has, since a
 checkpoint's records are not loaded any more. It also waits 3 s for the checkpoint that is due: its 20 batches take no simulated time, where the bug's 500 take 40 s. The trial `cleanup` is unchanged, and waits for nothing.
 
-Second reading: pending.
+Second reading: by itself it is weaker, because of the wait. The unchanged trial `cleanup`, which is the bug's own case, held at 827eefa.
+
 ## The data path's rig plays recovery
 
-Its directory has no recovery, so a stripe that missed the instances while it was young stayed out of them. `newRig` now restores such stripes, and tests again begin with everything in instances. No assertion changed. Second reading: pending.
+Its directory has no recovery, so a stripe that missed the instances while it was young stayed out of them. `newRig` now restores such stripes, and tests again begin with everything in instances. No assertion changed.
 readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere.
 
-Second reading: as strict. The same gateways are demanded, one tick later.
+Second reading: as strict. It changes only the state in which the tests begin.
 
 ## `TestThePromisesHoldForDays` has a third slow reader
 
@@ -1733,3 +1734,6 @@ The other clients, the seed and every limit are unchanged, the tenth included. S
 catalog acknowledge a cancelled write. No writer stores an empty segment. Each orphan now has one byte; the ids, faults, times and assertions are unchanged. `TestAPlugIsNotSweptAndNotReportedAsALeak` pins the empty case.
 
 Second reading: pending.
+The other clients, the seed and every limit are unchanged, the tenth included.
+
+Second reading: as strict. What failed was the demand for evidence, and clients were only added. Every request that was judged before still is.

@@ -241,6 +241,7 @@ def putback(c):
     time.sleep(2)
     earlier, restored = later, Server(c).restore(s.server.save())
     segments, later, codes = restored.segments(), go_on(), set()
+    time.sleep(1)  # for the entry that settles the last write. In the restored bucket, it would rightly put that key in doubt
     [way.lead(restored) for way in (s.way, *s.ways)]
     with c.load(lambda n, rng: (codes.add(status(s.gateways[n].s3.put_object, Bucket="own", Key="kept", Body=b"x")), time.sleep(.1)), 2):
         time.sleep(25)
