@@ -1717,7 +1717,6 @@ Second reading: by itself it is weaker, because of the wait. The unchanged trial
 ## The data path's rig plays recovery
 
 Its directory has no recovery, so a stripe that missed the instances while it was young stayed out of them. `newRig` now restores such stripes, and tests again begin with everything in instances. No assertion changed.
-readiness gives no health for other zones, and `TestNodesLearnTheirZoneFromEC2AndASpotNoticeFailsNoRequest` counts two ready gateways and one elsewhere.
 
 Second reading: as strict. It changes only the state in which the tests begin.
 
@@ -1726,14 +1725,13 @@ Second reading: as strict. It changes only the state in which the tests begin.
 It failed for want of teeth: instances sent 1.7 of 17.4 GB, and a tenth is demanded. No promise was broken. 13.8 GB were read by the two slow readers, who start as their write ends and at this time scale dawdle for only 0.4 s.
 Since the young generation, their gateway serves all of that, so the test no longer had a read from instances across an overwrite. Where dawdling takes under 2 s, the checker now adds a third reader, who waits 2 s before it starts.
 That gave 3.3 of 21.6 GB, since the window here is 1.25 s and much of its object expires meanwhile. So the test also has `--working-set=16`, which stays in use.
-The other clients, the seed and every limit are unchanged, the tenth included. Second reading: pending.
+The other clients, the seed and every limit are unchanged, the tenth included.
+
+Second reading: as strict. What failed was the demand for evidence, and clients were only added. Every request that was judged before still is.
 
 ## Orphans that were plugs
 
 `TestASweepSparesLiveDataWhileMembersStop` failed with "no sweep finished". Its orphans were empty objects. Since staged writes, an empty object under a segment's key is a plug, and deleting one could let a replaced
 catalog acknowledge a cancelled write. No writer stores an empty segment. Each orphan now has one byte; the ids, faults, times and assertions are unchanged. `TestAPlugIsNotSweptAndNotReportedAsALeak` pins the empty case.
 
-Second reading: pending.
-The other clients, the seed and every limit are unchanged, the tenth included.
-
-Second reading: as strict. What failed was the demand for evidence, and clients were only added. Every request that was judged before still is.
+Second reading: as strict. An orphan that a writer leaves is never empty.

@@ -14,8 +14,9 @@ holds = lambda test, v: v == UNKNOWN or (v in test[1]) == test[0]
 Op = collections.namedtuple("Op", "t0 t1 test values sure record")  # values: what it may write; () for a read
 
 
-def linearize(ops, strict):
-    """Returns the calls that no order explains. A failed write may land at any later time, or if strict until a later write has."""
+def linearize(ops, strict, every_value=False):
+    """Returns the calls that no order explains. A failed write may land at any later time, or if strict until a later write has.
+    A failed copy may have written one of many values. Where a call needs just any, only one is tried, unless every_value is set."""
     events = sorted([(o.t0, 0, i) for i, o in enumerate(ops)] + [(o.t1, 1, i) for i, o in enumerate(ops) if o.sure])
     states, running, failed, barrier, bad = {(None, frozenset()): frozenset()}, set(), [], 0, []
     for _, ends, i in events:
@@ -49,7 +50,7 @@ def linearize(ops, strict):
                 named = {w for j in rest for w in ops[j].test[1]} | {w for t in blocked for w in t[1]} | {None}
                 for j in live if strict else reversed(live):
                     for w in ops[j].values if holds(ops[j].test, v) else ():
-                        kind = w if w in named else j if strict or len(tried) < 6 else "other"
+                        kind = w if w in named else (j, w) if every_value else j if strict or len(tried) < 6 else "other"
                         if w != v and kind not in tried and any(holds(t, w) for t in blocked):
                             tried.add(kind)
                             stack.append((w, done, used | {j}, depth + 1))
@@ -109,7 +110,7 @@ def judge_slowness(f, records, broken):
 
 
 def both(item):
-    strict = linearize(item[1], True)
+    strict = linearize(item[1], True) and linearize(item[1], True, every_value=True)
     return item[0], strict, strict and linearize(item[1], False)
 
 
@@ -328,7 +329,8 @@ def main():
             silence, failed = r["gap"] if name == "body" else t1 - t0, status == 0 or status >= 500
             if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
                 report("P33 a hang", r, name)
-            if 400 <= status < 500 and not has_cause(r, name, status, code) or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
+            conflict = r["bucket"] == "lnk" and name == "CompleteMultipartUpload" and status == 409 and any(f["action"] == "conflicts" for f in near)
+            if 400 <= status < 500 and not conflict and not has_cause(r, name, status, code) or status >= 500 and status != 503 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10):
                 report(f"P58 {name} got {status} {code}", r)
             for f in near:
                 if f["role"] == "backing" and f["victims"] and f["action"] in ("kill", "pause", "cut") and not mine and name != "body" and (writes or r["bucket"] == "lnk"):
