@@ -604,3 +604,56 @@ Each run had two cores, beside the end-to-end tests. **None lost data or gave a 
 | `disk` | 252925105 | **failed on P34 alone:** one member panicked in bbolt after bits had flipped in its etcd's file. The others served on, with no rebuild and no wrong answer in 4,751 writes |
 
 **Not tried:** the 100 ms of P149, relays between two users or across zones, slow invocations while the bucket is cut, a node that is led to a copy (P152), a disk that is really full beyond that one second, and the trial `large` with its new flag.
+
+## Outcomes, staged and repeated writes, checkpoints of tables, zones and slow nodes
+
+The machine's load was 13 to 110. Recordings had three to eight cores, clients included. **One loss of data was found, before it landed. No run on the main line lost data or gave a wrong answer.**
+A commit marked * was not on the main line. The programs before fcd32e7 were stripped, so the lab refused to set their clocks; that spoilt an episode in each of the two runs marked †.
+
+**The loss.** In the witnessed way, a gateway logged its claim beside the leader's look for its segments. If those had gone to a copy of the bucket, and the catalog was lost just then, the rebuild believed the claim.
+It released the acknowledged version, and the collector deleted that. Reading found it, and the trial `misled` showed four keys that gave 503 for good. Such a key is now put in doubt, with both versions kept.
+
+**One miss.** A copied part through an agent got 503 under one gateway's pause, because its source was deleted between the two tries. Nothing wrong took effect, but P23 has no such exception.
+
+| commit | seed | recording | calls | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| fdd05c3 | 178166182 | zones, slow nodes and `staged-*`, before any of them was built | 4,525 | 25 | **failed**, as it should: `status` named nothing, and agents waited. Also one stall |
+| a8f8b54* | 1, 2389 | checker, `--linked`, without its excuse for an overwrite | | | both hold |
+| a2cc7e8 | 304013445 | zones killed and cut, no cache | 5,638 | 30 | holds |
+| 05b4e09 | 352463267 | `--wide`, no cache | 7,443 | 26 | **failed** for one agent's 503, before agents repeated writes |
+| a49ff19 | 392343814 | slow nodes, and nodes without the bucket | 16,324 | 12 | **failed by the judge's fault:** it overlooked a capital letter in `status`. From 10 s on, none of 306 small reads took 200 ms |
+| 910e78f*† | 321442607 | staged writes, direct | 11,498 | 28 | holds |
+| 0a5b23b | 808954047 | checker, witnessed, `--transfers --linked --retries --parts` | | | **failed:** 41 stalls of up to 4.8 s. During 34 of them the bucket's own clients stalled for 3 s too, so those were the machine's. The other 7 were not traced |
+| 3f4e29a* | 345372378 | 60,000 objects, and many rebuilds | 3,606 | 28 | **failed as proving too little:** under 50 PUTs were acknowledged in one of the buckets |
+| 941ec0d* | 1, 2, 17280, 21875 | checker, the suite's two runs with agents and paused gateways | | | all hold. But writes through agents stalled for up to 2.85 s, so agents now leave a silent gateway sooner |
+| 799dabb | 854194338 | checker, six gateways in three zones, on three cores beside the suite | 20,637 | 112 | **failed:** 22 stalls of up to 4.6 s. All began a second or more before the cut, which points to the cores |
+| 799dabb | 879510556 | witnessed, 22,000 objects, every disk wiped behind a checkpoint | 4,386 | 18 | holds |
+| 827eefa† | 580773122 | `--wide --zones`, with TLS | 13,292 | 51 | **failed** for the miss above |
+| fcd32e7 | 372213318 | witnessed: clocks, proxies, a lost entry, a storm | 8,577 | 42 | **failed** for [two false alarms](test-changes.md#the-recorder-after-staged-writes). The same record holds under the mended judge |
+
+| trial | commit, and seed | verdict |
+| --- | --- | --- |
+| `misled` | dfeb063*, 529112801 | **failed:** the loss above |
+| `misled` | 05b4e09, 469669634; 4df1410*, 232055908; ced76ec, 383054690 | holds |
+| `staged` | fdd05c3, 910571323 | **failed as proving too little** |
+| `staged` | dfeb063*, direct, 990108550; 4df1410*, witnessed, 30347916 | holds |
+| `repeated` | fdd05c3, 50395251; dfeb063*, 320480097 | **failed:** the first for 32 refusals, as it should, and the second as proving too little. The trial then got its proxy |
+| `repeated` | 910e78f*, direct, 76170086; 85ba007, witnessed, 252975645 | holds. In the first, 147 writes were undone between their tries |
+| `migration` | fdd05c3, 245816373 | **void:** the trial never ran out of steps to kill |
+| `migration` | from 662a557 to 94703c6, 388957477, and to 0a5b23b, 599505557; from ced245f and 20a6b0f to 0a5b23b, 508154962 and 672995947; from 45033b0 to 5df0936*, 687168431, and to 85ba007, 812984368 | holds |
+| `history` | 3f4e29a*, 166052395 | **failed:** members did not serve the call that saves tables, so a lost entry was not repaired. Its author had fixed that by e29cda0*, where the same seed holds |
+| `liar` | 94703c6, 285789215 | **failed by its own fault:** it spoke the old protocol. It holds at 05b4e09, 985760118 |
+| `doubled` | 0a5b23b, 423846902 and 496495034 | **failed by its own fault**, twice: it was older than the looks by HEAD, and than keys in doubt |
+| `putback` | 85ba007, 638389172 | **failed** for [a key in doubt](test-changes.md#the-recorder-after-staged-writes). It held at 0a5b23b, 867051277, and with a wait at fcd32e7, 638389173 |
+| `vanishing`, `overwritten` | 94703c6: 495868991, 261894973 | hold: 53 linked downloads ended whole across a change |
+| `operate`, `withdrawn` | 05b4e09: 679910764, 412826864 | hold |
+| `history`, `doubts`, `log`, `limits`, `notes`, `twins` | 0a5b23b: 844204308, 590842484, 163652674, 98952344, 688809970, 692207359 | hold |
+| `garbage`, `stutter`, `astray`, `doubts` | 941ec0d*: 885198506, 324042693, 170973894, 494478726 | hold |
+| `damaged`, `disk` | 3f4e29a*, 814605763; 799dabb, 937154881 | hold |
+| `dates`, `collector`, `cleanup` | 85ba007: 496728024, 85711446; 827eefa, 859252513 | hold |
+
+The upgrade tests passed at 0a5b23b with the programs of all six earlier formats. Of the outside cases, these held: all 25 of linked buckets at 94703c6, the agents' 8 at 05b4e09, and the first 16 at 827eefa.
+Of the log's 8, five held at 0a5b23b, and three need a lost entry, as before. Of the 71 about lost data and wrong answers, 58 held at 827eefa. Five more held at fcd32e7 with programs whose clocks could be set, and
+[eight no longer fit](test-changes.md#the-recorder-after-staged-writes). Those that need packet filters of their own were left out, as were nearly all about failed requests and the operator's tools.
+
+**Not tried:** a soak, `make planted` beyond seeing that every bug still compiles, a lazy start of a catalog that takes long to download, two builds of different levels, expiry in hours, fair shares, and the shedding of load.
