@@ -16,7 +16,7 @@ and the first try could still take effect afterwards. The model has that as a pl
 
 **A refusal of a repeat reaches the client only if the gateway says that the first try is unmade.** Otherwise the agent answers 503. One rule thus covers an expired key, a deleted bucket and an aborted upload.
 
-**The receipt holds what the answer needs**: size, ETag, checksum, date, or an upload's id. Hashing the body again would do for a PUT, but a copy's source may have changed.
+**The receipt holds what the answer needs**: size, ETag, checksum, date, or an upload's id. Hashing the body again would do for a PUT, but a copy's source may have changed. At first a repeated copy of a part still read its source, and a recording found one that got 503 because that was gone.
 
 **Bodies are kept in the table of blocks**, in up to half of it. A budget of their own would have raised every agent's memory limit. The agent reads from the client straight into those frames, so no byte is copied once more.
 

@@ -70,7 +70,7 @@ These are medians of three runs' medians, in ms, of the commit before against th
 
 Uploads in parts gain nothing, since announcing had already hidden their trips. Through an agent the CLI took 339 ms against 328, which is within the runs' spread.
 
-**Witnessed uploads by the CLI became slower.** Each part and the Complete waited for a claim, and the Complete now looks for all its parts. A part has since lost its claim, which decided nothing; that was not timed on a quiet machine.
+**Witnessed uploads by the CLI became slower.** Each part and the Complete waited for a claim, and the Complete now looks for all its parts. A part has since lost its claim, which decided nothing. On a busy machine, and with other changes in between, three runs then went from 640, 675 and 596 ms to 623, 643 and 590, and the fees fell by a seventh.
 A Complete's claim could travel with its intent. But a Complete that is refused for a lost part would then put its key in doubt, if the catalog is lost before the intent is withdrawn.
 
 ## What else a write waits for

@@ -60,6 +60,13 @@ func TestARepeatDoesNotReviveAKeyThatWasDeletedAfterTheFirstTry(t *testing.T) {
 			s.do("PUT /bkt/source", data).is(200)
 			return func() answer { return s.do("PUT /bkt/k", nil, "X-Amz-Copy-Source: bkt/source") }, etag
 		},
+		"a copy with a new checksum": func(s *site) (func() answer, string) {
+			s.do("PUT /bkt/source", data[:period]).is(200)
+			want := fmt.Sprintf("%x", md5.Sum(data[:period]))
+			return func() answer {
+				return s.do("PUT /bkt/k", nil, "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+			}, want
+		},
 		"a Complete": func(s *site) (func() answer, string) {
 			upload := s.openUpload("/bkt/k")
 			s.do("PUT "+upload+"&partNumber=1", data).is(200)
@@ -102,6 +109,15 @@ func TestARepeatDoesNotFailItsConditionOnItsFirstTry(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	s.loseAnswer(func(*site) {})
 	s.do("PUT /bkt/k", random(100_000), "If-None-Match: *").is(200)
+}
+
+func TestARepeatedCopyOfAPartDoesNotNeedItsSourceAgain(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := random(100_000)
+	s.do("PUT /bkt/source", data).is(200)
+	upload := s.openUpload("/bkt/k")
+	s.loseAnswer(func(direct *site) { direct.do("DELETE /bkt/source", nil).is(204) })
+	s.do("PUT "+upload+"&partNumber=1", nil, "X-Amz-Copy-Source: bkt/source").is(200).mentions(fmt.Sprintf("%x", md5.Sum(data)))
 }
 
 func TestARepeatedCreateOpensOneUpload(t *testing.T) {

@@ -134,10 +134,12 @@ func (c *call) copyObject() error {
 		c.header("X-Amz-Storage-Class") == "" {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
-	var v object.Version
-	if !mayRewrite && c.controls(from.bucket) && c.mayCopyTags(from) {
+	v, made := c.change.MadeEarlier(c.key)
+	switch {
+	case made: // and its source may be gone by now
+	case !mayRewrite && c.controls(from.bucket) && c.mayCopyTags(from):
 		v, err = c.copyUnseen(order)
-	} else {
+	default:
 		v, err = c.copyAfterLooking(from, order, algorithm)
 	}
 	if err != nil {
@@ -304,6 +306,9 @@ func (c *call) requiredStamp(u object.Upload, source *store.Reading) uint64 {
 }
 
 func (c *call) copyPart(u object.Upload, number int) error {
+	if v, made := c.change.MadeEarlier(c.key); made { // and its source may be gone by now
+		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.config.Clock.Now()})
+	}
 	reading, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
@@ -324,6 +329,10 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	if err != nil {
 		return err
 	}
+	return c.replyCopiedPart(u, part)
+}
+
+func (c *call) replyCopiedPart(u object.Upload, part object.Part) error {
 	c.setEncryption(u.Attributes)
 	return c.replyXML("CopyPartResult", copyResult{LastModified: timestamp(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
 }

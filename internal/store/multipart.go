@@ -38,7 +38,7 @@ func (s *Store) Uploads(ctx context.Context, b object.BucketRef, q object.Query)
 func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
-	if v, made := w.madeEarlier(key); made {
+	if v, made := w.MadeEarlier(key); made {
 		v.Parts = make([]object.Part, len(chosen))
 		return v, nil
 	}

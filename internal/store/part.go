@@ -16,7 +16,7 @@ const beganWithin = time.Second
 // PutPart writes a part, in place of any earlier one of that number. The log judges whether
 // the upload is open, so a caller should look first if it wants to spare a body that is bound to fail.
 func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
-	if v, made := w.madeEarlier(key); made {
+	if v, made := w.MadeEarlier(key); made {
 		return object.Part{Number: number, Size: v.Size, Digest: v.Digest, Modified: w.store.now()}, body.discard()
 	}
 	if number < 1 || number > object.MaxParts {

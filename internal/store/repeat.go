@@ -67,8 +67,8 @@ func (w *Write) withoutRepeats(ctx context.Context, ops []catalog.Op) (_ []catal
 	return left, err
 }
 
-// madeEarlier returns the size, digest and date of what the repeated write has made, if it has.
-func (w *Write) madeEarlier(key string) (v object.Version, made bool) {
+// MadeEarlier returns the size, digest and date of what the repeated write has made, if it has.
+func (w *Write) MadeEarlier(key string) (v object.Version, made bool) {
 	if w.earlier == nil || w.earlier.Copied == nil {
 		return v, false
 	}

@@ -39,7 +39,7 @@ type Body struct {
 
 // Put writes an object, if c holds of the key when the write is committed.
 func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
-	if v, made := w.madeEarlier(key); made {
+	if v, made := w.MadeEarlier(key); made {
 		return v, body.discard()
 	}
 	if err := w.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
@@ -203,7 +203,7 @@ func (s *Store) abandon(blobs []stripe.Blob) {
 // Copy makes key share another key's bytes, in one step. Of the new version it
 // returns the key, size, time and digest.
 func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c object.Condition, from object.Copy) (object.Version, error) {
-	if v, made := w.madeEarlier(key); made {
+	if v, made := w.MadeEarlier(key); made {
 		return v, nil
 	}
 	result, err := w.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
