@@ -54,6 +54,15 @@ Not modelled: several segments, three clients, buckets, dates and encryption. Th
 - A migration turns announced parts into intents. So it stays a function of the old log, and the rebuild does the looking.
 - An intent is not made for over 2,000 blobs or 128 KiB, or while 900 are open. Such a write takes one more trip.
 
+## Two races in the appender
+
+Unit tests on a starved machine found both. The simulation could not, since no goroutine is ever late on its clock. Neither gave a wrong answer.
+
+- A gateway could ask for its resolution before the appender's loop had heard that the intent was published. It was turned down, and took a second trip.
+- The loop could end without having noticed that the judge was free, and leave a request waiting. With no other write to wake it, that one got 503 after 6 s.
+
+A sleep of 1 ms before `land` reports makes the first certain, and leaving out the loop's case for the judge then makes the second so.
+
 ## What it gained
 
 These are medians of three runs' medians, in ms, of the commit before against this one, in turn on a quiet machine. [The results](../docs/results.md#direct-and-witnessed-writes) have the method.

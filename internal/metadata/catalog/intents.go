@@ -374,7 +374,7 @@ func (j *Judge) Due() (due time.Time, ever bool) {
 // Resolution is the changes that make a staged write visible.
 type Resolution struct{ changes Entry }
 
-// Resolve is told that an intent's bytes are in the bucket, and the last entry that has been applied. It returns false
+// Resolve is told that an intent's bytes are in the bucket, and the last entry that is published ahead of the resolution. It returns false
 // if the intent cannot be resolved. Otherwise the caller must publish the resolution before any entry that
 // the judge makes afterwards, or else drop the judge.
 func (j *Judge) Resolve(id CommandID, applied uint64) (Resolution, bool) {

@@ -210,8 +210,10 @@ type pipeline struct {
 	flights []*flight // consecutive, from head.Number+1
 	// resolved must be published ahead of any more flights, since a later one may change their records again.
 	resolved []*resolver
-	depth    int
-	won      bool // some entry of the streak has been applied
+	// landing is the last entry that has been given to land. Its callers may be back before the streak hears that it is applied.
+	landing uint64
+	depth   int
+	won     bool // some entry of the streak has been applied
 }
 
 // newJudge reads the catalog's head. If surprised is set, it first applies the entries that the catalog lacks.
@@ -247,8 +249,8 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 	var gapEnds <-chan time.Time // nil once the last flight is far enough ahead
 	var applying <-chan landing  // nil unless the leading flights are being applied
 	for {
-		if judging == nil {
-			p.resolved = append(p.resolved, a.resolvers.take(a.judge, p.head.Number)...)
+		if judging == nil || closed(judging) { // the select may never have chosen it, and the streak must not end with a resolver waiting
+			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.landing))...)
 		}
 		if applying == nil && len(p.resolved) > 0 {
 			applying = a.land(ctx, p)
@@ -348,6 +350,7 @@ type landing struct {
 func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
 	from := p.head
 	flights := p.arrived()
+	p.landing = from.Number + uint64(len(flights))
 	resolved := p.resolved
 	p.resolved = nil
 	entries := make([]catalog.Entry, len(flights))
