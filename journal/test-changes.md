@@ -1744,3 +1744,8 @@ Second reading: as strict. An orphan that a writer leaves is never empty.
 
 Of the outside cases, `fsck-hides-the-lost-writes` has lost its meaning: it deletes a PUT's one entry, and the settling entry now gives that write back as a candidate. `killed-leader-leaves-half-an-entry` waits for an entry of 150 kB, which its deletes no longer make; it holds with 40 kB.
 Six Go cases about salvage and late writes no longer compile, because salvage has its own package and the store's writes take a `Write`. The three about salvage held just before that move.
+
+## A body that is finished beside its segments
+
+The store's tests have a helper `during`, which promises to act after a body's bytes are stored. A staged write finishes its body before that, so `TestACondemnedWriteCannotCommit` once found no segment to condemn.
+The helper now waits for them, on the fake clock. No assertion has changed. Second reading: pending.

@@ -105,6 +105,7 @@ func during(data []byte, meanwhile func()) store.Body {
 	body := storetest.Body(data)
 	finish := body.Finish
 	body.Finish = func() (object.Digest, error) {
+		time.Sleep(time.Millisecond) // of the test's own clock, since the segments are stored beside this call
 		meanwhile()
 		return finish()
 	}
