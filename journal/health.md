@@ -72,3 +72,10 @@ and no run reported a problem. It has not been tried at the peak, nor on AWS.
 
 Functions without a reserved concurrency are not reported as a problem. The doctor then meets no call limit, but neither does it in the profile `brief`.
 If only some of the functions are broken or cannot connect, the successes of the others end the streak. Missing functions are kept apart for that reason.
+
+## One record of the bucket
+
+Gateways, the leader's handover and the log's pacing each had a wrapper that counted how requests to the bucket fared. They now read one [`Evidence`](../internal/backing/evidence.go).
+Their verdicts stay apart, since a gateway has seconds to decide and a leader half of one. The stall detector keeps its own times, which are for each server, and the watch of linked buckets concerns other buckets.
+
+[Retries](../internal/backing/retry.go) share one schedule of pauses and one rule for lateness. The three loops that send them were not merged: one must wait for its losers to let go of their buffers, and the log's must not wait.

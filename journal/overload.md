@@ -30,5 +30,9 @@ A written byte takes the link 2.4 times, and the link carries 0.475 GB/s.
 | 45033b0 | 32,445, 44,438 | 26,009, 39,349 | 0.46 |
 | the wait of one turn, and a target of 250 ms (another seed) | 62, 9,243 | 737, 10,814 | 0.43 |
 | and an overdue turn counts from when it was due | 48, 113 | 486, 818 | 0.42 |
+| **and a target of 500 ms** (on three cores) | 87, 595 | 714, 969 | 0.43 |
+
+The longer target gains little throughput for that wait. It was kept because it refuses fewer reads: 40 % against 46 %. Throughput is 93 % of the best, so the margin to a tenth is thin.
+`make peak PEAK='--overload 1.5 --gateways 2'` has been run only with links of 3.125 Gbit/s and the first of these rules. Both links stayed 95 % full, nothing failed, and refusals took 12 to 51 ms.
 
 **A wrong guess.** I took the wait of one turn for the wait of a request. In a crowd a read of 10 MB takes ten turns, so shedding began when reads already took 9 s.

@@ -30,10 +30,29 @@ And the roster clears every mark if over half of the gateways have one.
 | first version | members passed. Under the slow gateway the p99 of writes was 703 ms against 289, from one hiccup of a second. Verdicts took 3 to 9 s, and the gateway came back too early |
 | the same programs again, by mistake | passed |
 | with the quickest of three pings | verdicts after 3 s, and returns 10 s after the undoing. From 3 to 7 s into the gateway's fault, waits were the calm ones. Then the run **failed**, with a p99 of reads of 201 ms against 70. I had started a build at that moment, and lookups took 20 to 50 ms, not the 450 of a wait for the slow node |
+| all five episodes, with fair queues | **failed** under the slow follower: for 6 s writes took up to 2.1 s, while reads were as in the calm. The others passed |
+| the same, with staged writes | **failed** under the slow leader, 11 s after it had handed over: for 4 s writes took up to 1.6 s. The others passed |
+
+**The cause of those stalls of writes is not known.** The last run had a like one with no fault, of 1.1 s. Both of its stalls were beside a checkpoint, but its third checkpoint had none. It needs a quiet machine.
+
+A very small peak, on the same three cores. Its links are an eighth of the usual ones, and each cell rests on 10 to 14 small reads, or one or two medium ones. No operation failed.
+
+    make peak PEAK='--fault F --share 0.015 --gateways 4 --gbit 3.125 --machines 8 --reads 0 --old 0 --storm 0 --warmup 10s --duration 10s --scratch /dev/shm'
+
+| slowest read in ms: one stream, ten ranges, the CLI | small | medium |
+| --- | --- | --- |
+| the bare bucket | 567, 118, 251 | 4694, 543, 882 |
+| no fault | 153, 175, 137 | 1316, 801, 761 |
+| slow gateway | 209, 215, 209 | 2286, 1829, 1638 |
+| slow leader | 135, 209, 135 | 1308, 854, 751 |
+| slow invocations | 378, 272, 180 | 887, 703, 719 |
+
+So at this size some reads, and all kinds in ten ranges, are worse than the bucket's. The usual peak has not been run under these faults.
 
 **A wrong guess.** I let a node keep its partner until a ping was late, and counted that ping. On a busy machine healthy nodes changed partner every second, met the slow node, and so seemed as slow as it.
 
 ## What is left
 
 - A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.
+- A slow member may still be chosen to save a checkpoint.
 - A gateway whose way to the bucket alone is slow, and not lost, is not judged either.
