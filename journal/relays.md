@@ -89,3 +89,26 @@ Even then, the requests alone took 45 ms to go out. In the first two rows the hu
 
 The first row shows what overload does. Dials timed out because the machines were busy, and only 1,070 of the first crowd's 8,400 runs were relayed. Probably the warm-up's timeouts had been taken for firewalls.
 So an agent that has reached a source in the last 10 s no longer stops asking, and a home that has sent a block 16 times tries even shunned agents. Their gain was not measured.
+
+**On calm hosts,** slowed 64 times, with all of the above. One run each, p50/p99 in ms. The old and linked files were not played on 400 machines, since that takes half an hour.
+
+| machines | first | fresh | old | fresh linked | old linked | eight tasks on one |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400, with 0.5 % withheld | 412/477 | 134/140 | | | | |
+| 60, on five cores | 83/84 | 85/86 | 82/84 | 728/731 | 133/134 | 73/73 |
+
+The first crowd of 400 is still slow. The guess is that the virtual machine must get its 40 GB of cold tables from its own host, which was not traced. Eight tasks took 48 ms before; that build fetched short ends of young blocks from the bucket.
+
+**Relays by themselves,** in `make peak PEAK='--reads 0 --seed 212 --old 0 --duration 12s'`. One run each. The p99s are for one stream, ten ranges and the CLI, and the bucket's are [of a longer run](lost-packets.md).
+
+| | withheld, % | small | medium | large | core-seconds a GB: gateways, agents | drops |
+| --- | --- | --- | --- | --- | --- | --- |
+| with relays | 3.5 | 137, 103, 118 | 420, 272, 419 | 801, 620, 785 | 2.7, 2.4 | 506 |
+| `--relay-listen=off` | 3.4 | 87, 73, 90 | 894, 506, 386 | 1,142, 1,602, 1,532 | 2.8, 2.0 | 333 |
+| `--way-in dns` | 0.3 | 625, 262, 345 | 9,747, 1,742, 3,629 | 12,498, 1,799, 3,527 | 4.5, 0 | 0 |
+| the bare bucket | | 750, 146, 250 | 5,707, 644, 1,034 | 20,974, 2,171, 3,440 | | |
+
+Relays halve most medium and large p99s, but the small ones were 30 to 50 ms longer with them. Next to try: let a home whose link is idle send a small download's block to more than two readers.
+
+**Without agents, six cells of nine are worse than the bucket.** At 0.04 of the peak on two gateways, all small and medium ones were better, before and after the gateways lost their read-ahead across ranges. That served only bytes which memory lacked, and the bucket sent 1.5 % here.
+The likelier cause is that a direct client's bytes now cross two gateways, its own and the home. That was not isolated.
