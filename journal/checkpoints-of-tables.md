@@ -32,8 +32,30 @@ Only the chosen ones were built, so the others are reasoned.
 | Flipped bits in etcd's database | It is kept in memory (`etcdnode/memory_linux.go`), through a `go:linkname`, since etcd has no setting. | A restart after the panic leaves the flips that give a wrong value. `/dev/shm` is 64 MB in a container, and outlives a crash. A leader's snapshot still passes through the disk for a moment. |
 | A listing | One call. The member skips groups, and cuts tiny objects' bytes off. | Decoded pages would need a second codec. |
 
+## Figures
+
+[The results](../docs/results.md#the-catalog) have the last two runs. All runs had four cores for everything, on a machine whose load was 50 or more. Two came before:
+
+| | one member, 100 million | three, 5 million with small files |
+| --- | --- | --- |
+| first answer after every disk is lost, s | 6.2 | 7.2; 8.9 with a tail |
+| p99 over an empty catalog's: HEAD, PUT, LIST | 1.21, 1.04, 1.38 | 1.02, 1.10, 1.00 |
+| lookups, listings, commits a second, as from one gateway | 21,000, 2,400, 9,500 | 35,000, 2,700, 15,700 |
+| | tests ran on the same cores | a sweep's scan took 17 s |
+
+- An empty store needs 5.5 s for its first answer, so the lazy start adds one or two. That gain is the lazy start's alone: the seeded checkpoint has no tail.
+- **The goals of 100,000 lookups, 10,000 listings and 20,000 commits a second are not shown.** The members had 1.4 to 2.5 of the four cores, and the search for holes after the rebuild took 0.5 to 1.0 of those.
+  A lookup in tables that outgrow the cache takes 13 µs, and a scan of 100 keys 81 (six million records, in one process). Run the same command on 16 cores or more.
+- The gain of listing in one call was not measured by itself. A test counts the calls and the bytes.
+- The compared turns were too light to make a checkpoint due. So the p99s during checkpoints and compactions are not shown either: give `--commits 2000 --rounds 12`.
+- A wiped member copied 4.8 GB in 13.7 s under load. No request failed or took over 0.25 s.
+- Twenty million with small files would not fit the 25 GB at hand: 253 bytes an object, five times.
+- The lab's bucket has no limit on its total speed here. On a link of 10 Gbit/s, 6.8 GB take at least 5.4 s, and a billion objects of 24 parts three minutes (arithmetic).
+
 ## Wrong guesses, and what failed
 
+- **A member did not route another's request to save.** The first runs passed, because the member in use happened to be the one that saves. An end-to-end test of `fsck --repair` found it.
+- **A view first kept its files in the temporary directory.** The image has none, so `fsck` failed there. They are now in memory.
 - **Reads of cold keys had no bound.** 32 trips of 64 keys could hold 8 GB of parts. Now 64 parts are fetched at once, and a read that gets no turn within a second fails. This was found by arithmetic, not by a run.
 - **Pebble in the simulation was feared to be too slow, or to break its clock.** It takes about 13 % of the time.
 
@@ -43,3 +65,4 @@ Only the chosen ones were built, so the others are reasoned.
 - A change of the saving member in an old, large catalog uploads most of it, at about 160 MB/s (arithmetic). The log's tail grows meanwhile, and with it the time of a rebuild.
 - A lone joiner copies a peer's tables whole before it votes.
 - A view cannot keep a running store from deleting its tables. Its reader must go on from a newer one.
+- Salvage reads the checkpoint in place, but still counts shares in a map of all contents.
