@@ -1748,4 +1748,6 @@ Six Go cases about salvage and late writes no longer compile, because salvage ha
 ## A body that is finished beside its segments
 
 The store's tests have a helper `during`, which promises to act after a body's bytes are stored. A staged write finishes its body before that, so `TestACondemnedWriteCannotCommit` once found no segment to condemn.
-The helper now waits for them, on the fake clock. No assertion has changed. Second reading: pending.
+The helper now waits for them, on the fake clock. No assertion has changed.
+
+Second reading: as strict. The helper again does what its tests rest on.
