@@ -613,7 +613,7 @@ A commit marked * was not on the main line. The programs before fcd32e7 were str
 **The loss.** In the witnessed way, a gateway logged its claim beside the leader's look for its segments. If those had gone to a copy of the bucket, and the catalog was lost just then, the rebuild believed the claim.
 It released the acknowledged version, and the collector deleted that. Reading found it, and the trial `misled` showed four keys that gave 503 for good. Such a key is now put in doubt, with both versions kept.
 
-**One miss.** A copied part through an agent got 503 under one gateway's pause, because its source was deleted between the two tries. Nothing wrong took effect, but P23 has no such exception.
+**One miss.** A copied part through an agent got 503 under one gateway's pause, because its source was deleted between the two tries. Nothing wrong took effect, but P23 had no such exception. a14841a fixes it. A repeat still gets 503 if its first try took effect and its upload or bucket is gone.
 
 | commit | seed | recording | calls | faults | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -655,5 +655,17 @@ It released the acknowledged version, and the collector deleted that. Reading fo
 The upgrade tests passed at 0a5b23b with the programs of all six earlier formats. Of the outside cases, these held: all 25 of linked buckets at 94703c6, the agents' 8 at 05b4e09, and the first 16 at 827eefa.
 Of the log's 8, five held at 0a5b23b, and three need a lost entry, as before. Of the 71 about lost data and wrong answers, 58 held at 827eefa. Five more held at fcd32e7 with programs whose clocks could be set, and
 [eight no longer fit](test-changes.md#the-recorder-after-staged-writes). Those that need packet filters of their own were left out, as were nearly all about failed requests and the operator's tools.
+
+### After the last fixes
+
+All of these held.
+
+| commit | seed | run |
+| --- | --- | --- |
+| 8a6e8b3 | 628852988 | recorder, direct, `--wide`: 6,958 calls and 31 faults |
+| 8a6e8b3 | 440902373 | recorder, witnessed, no cache, `staged-*` and faults of one node: 5,627 calls and 31 faults |
+| 8a6e8b3 | 827095633 | `repeated`, witnessed |
+| ced76ec | 985895128, 564296993, 316301497, 66529723 | `staged` in the direct way, `doubts`, `doubled` and `putback` |
+| ced76ec | | the upgrade tests, with all six earlier programs |
 
 **Not tried:** a soak, `make planted` beyond seeing that every bug still compiles, a lazy start of a catalog that takes long to download, two builds of different levels, expiry in hours, fair shares, and the shedding of load.

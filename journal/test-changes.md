@@ -1740,7 +1740,7 @@ Second reading: as strict. An orphan that a writer leaves is never empty.
 
 - `liar` speaks the relays' new protocol, `disk` damages etcd's log since its database is in memory, and `doubled` holds back HEADs in place of listings. Its key after the gap must now give 403, and have its bytes as a candidate. Second reading: as strict.
 - `putback` restores the bucket just after a write. The entry that settles that write can now go to the restored bucket, and salvage then puts the key in doubt. So that one key may give its old answer or 403, and nothing else. A wait before the restore was tried first. The second reader asked for this instead, since it keeps the case.
-- The judge reported a failed linked copy as undoing a later write (seed 372213318). The copy had begun after every acknowledged write of its key. A 412 needed it to have landed with any value, the search tried only one of its possible values, and a listing then showed another. A key that fails is now searched again with all of them, under the same rules. The planted `late` and `stale` are still caught. The judge also reported the [409 to a linked Complete](#the-recorders-judge-and-a-409-to-a-linked-complete) in a second place, which now has the same excuse. Nobody else has read these two changes.
+- The judge reported a failed linked copy as undoing a later write (seed 372213318). The copy had begun after every acknowledged write of its key. A 412 needed it to have landed with any value, the search tried only one of its possible values, and a listing then showed another. A key that fails is now searched again with all of them, under the same rules. The planted `late` and `stale` are still caught. The judge also reported the [409 to a linked Complete](#the-recorders-judge-and-a-409-to-a-linked-complete) in a second place, which now has the same excuse. Second reading: as strict. The search only widens among values that the copy could have written.
 
 Of the outside cases, `fsck-hides-the-lost-writes` has lost its meaning: it deletes a PUT's one entry, and the settling entry now gives that write back as a candidate. `killed-leader-leaves-half-an-entry` waits for an entry of 150 kB, which its deletes no longer make; it holds with 40 kB.
 Six Go cases about salvage and late writes no longer compile, because salvage has its own package and the store's writes take a `Write`. The three about salvage held just before that move.

@@ -110,3 +110,5 @@ Not chosen: the clients and the installation beside package `test`, which would 
 Nor can the longest test be made to start first, since Go wakes parallel tests in any order. If the tour of every fault comes last, it adds about two minutes.
 
 `make quick` took 130 s at its first run, with no test's result cached, at a load of 100 to 200.
+
+The first whole run, at 799dabb, took 792 s beside other work, of which package `test` was 472 s. It failed, and listed all five failures, in two stages. The new order has not been run on two cores.
