@@ -669,3 +669,6 @@ All of these held.
 | ced76ec | | the upgrade tests, with all six earlier programs |
 
 **Not tried:** a soak, `make planted` beyond seeing that every bug still compiles, a lazy start of a catalog that takes long to download, two builds of different levels, expiry in hours, fair shares, and the shedding of load.
+
+The suite's simulation still failed at 8a6e8b3. At seed 298 of `TestRepeatedSeeds`, in three runs of three, one gateway did not read after the faults. Its error, shown once, was that the bucket had gone back to an earlier state, while another gateway read both keys.
+Seed 793 of `TestUploadSeeds` fails now and then, with one more entry after the rebuild than before. Neither was traced here.
