@@ -105,3 +105,13 @@ These were weighed by arithmetic alone.
 
 At 6 GB/s the segments cost $25.70 an hour, the log at its cap $3.80, the HEADs of Completes $2.10 and the leader's reads $0.75. That is $32.40 by arithmetic, against a goal of 32, and $1.30 more than before.
 The peak's report says $43 or more, because it multiplies the log's requests by the share, although their cap is the same at any share. Only fewer segments would save much.
+
+## What more runs of the simulation found
+
+Its runs differ a little even with one seed, because ids are random.
+
+- **A gateway gave up for good, for no reason** (`TestRepeatedSeeds`, seed 298). It sent a command again, and the leader of the replaced catalog answered. That looked like a bucket that had gone back, so it refused every request until restarted.
+  Such an answer is now only refused. Reads, which know the catalog's epoch, still find a bucket that has really gone back.
+- **An intent was still open 20 s after the faults** (`TestUploadSeeds`, seeds 793 and 2785). In traced runs a dead gateway's command arrived 11 or 12 s late, and its intent then had 10 s. A rebuild would rightly have made that write, but the store should be at rest by then. Intents now go stale after 4 s.
+  The traces also show that a new leader with nothing to do keeps the intents that it inherits, until its first command. That is not mended.
+- **The planted bug "settle a part that is not in the bucket" escaped twice.** I blamed the part's missing claim, and bringing that back changed nothing. The bug needs three faults at once. `TestARebuildMeetsAPartWithoutItsBytes` scripts them, and caught it ten times of ten.

@@ -51,8 +51,8 @@ const (
 	maxIntentBlobs = 2000
 	// settleWithin is how long a resolution waits to share an entry with other commands.
 	settleWithin = 100 * time.Millisecond
-	// staleAfter is when an intent is cancelled, since its writer has probably died.
-	staleAfter = 10 * time.Second
+	// staleAfter is when an intent is cancelled, since its writer has probably died. One that is only slow then takes another trip.
+	staleAfter = 4 * time.Second
 )
 
 // Intent is a write that has been judged, and has not taken effect in the log yet.

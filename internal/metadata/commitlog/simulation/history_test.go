@@ -210,7 +210,8 @@ func (h *history) serves() error {
 	for i := range gateways {
 		for key := range keys {
 			if !h.do(i, request{verb: get, key: key}) {
-				return fmt.Errorf("gateway %d does not read after the faults", i)
+				_, err := h.read(h.ctx, h.gateway(i), fmt.Sprint(key))
+				return fmt.Errorf("gateway %d does not read after the faults; asked again, it says %v", i, err)
 			}
 		}
 		if err := h.gateway(i).store.Delete(h.ctx, h.ref, "other", object.Condition{}); err != nil {

@@ -227,3 +227,29 @@ func (s partScript) run(at nthCall, f fault, made *[]nthCall) (*uploadHistory, e
 	h.request(2, partRequest{s.then, 0, 1, 2})
 	return h, h.finishUploads()
 }
+
+// TestARebuildMeetsAPartWithoutItsBytes needs three faults at once, which random runs seldom have.
+func TestARebuildMeetsAPartWithoutItsBytes(t *testing.T) {
+	for _, way := range []way{direct, witnessed} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newUploadHistory(newWorld(1, eager.in(way)), 1)
+			defer h.close()
+			h.request(0, partRequest{sendPart, 0, 1, 1})
+			writer := h.gateway(1)
+			h.inject(func(p *process, call string, _ *rand.Rand) fault {
+				if p == writer && call == "bucket put " {
+					<-writer.ctx.Done() // its segment never leaves
+				}
+				return none
+			})
+			h.later(500*time.Millisecond, func() { // the intent has been logged
+				writer.crash()
+				h.replaceCatalog()
+			})
+			h.request(1, partRequest{sendPart, 0, 1, 2})
+			if err := h.finishUploads(); err != nil {
+				t.Errorf("violation in way %v: %v\n%v", way, err, h)
+			}
+		})
+	}
+}

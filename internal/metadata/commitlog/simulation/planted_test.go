@@ -108,7 +108,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func TestPlantedUploadBugsAreCaught(t *testing.T) {
-	expectCaught(t, plantedUploadBugs, "^TestUploadSeeds$")
+	expectCaught(t, plantedUploadBugs, "^(TestUploadSeeds|TestARebuildMeetsAPartWithoutItsBytes)$")
 }
 
 func TestPlantedIntentBugsAreCaught(t *testing.T) {
