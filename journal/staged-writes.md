@@ -110,8 +110,9 @@ The peak's report says $43 or more, because it multiplies the log's requests by 
 
 Its runs differ a little even with one seed, because ids are random.
 
-- **A gateway gave up for good, for no reason** (`TestRepeatedSeeds`, seed 298). It sent a command again, and the leader of the replaced catalog answered. That looked like a bucket that had gone back, so it refused every request until restarted.
-  Such an answer is now only refused. Reads, which know the catalog's epoch, still find a bucket that has really gone back.
+- **A gateway gave up for good, for no reason** (`TestRepeatedSeeds`, seed 298). It believed that the bucket had gone back, and refused every request until restarted. An appender had read a receipt in the rebuilt catalog, and answered with that catalog's entry and the earlier catalog's opening. It now takes both from one head.
+  My first guess was a replaced catalog's leader that answers a command which is sent again. By reading, that can happen too, so such an answer is now only refused. Reads still find a bucket that has really gone back.
+  `TestUploadSeeds` once had a gateway that did not read (seed 494), between the two changes. Minutes of further runs did not repeat it, so that it had this cause is a guess. The failure now prints its error.
 - **An intent was still open 20 s after the faults** (`TestUploadSeeds`, seeds 793 and 2785). In traced runs a dead gateway's command arrived 11 or 12 s late, and its intent then had 10 s. A rebuild would rightly have made that write, but the store should be at rest by then. Intents now go stale after 4 s.
   The traces also show that a new leader with nothing to do keeps the intents that it inherits, until its first command. That is not mended.
 - **The planted bug "settle a part that is not in the bucket" escaped twice.** I blamed the part's missing claim, and bringing that back changed nothing. The bug needs three faults at once. `TestARebuildMeetsAPartWithoutItsBytes` scripts them, and caught it ten times of ten.

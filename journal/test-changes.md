@@ -1751,3 +1751,9 @@ The store's tests have a helper `during`, which promises to act after a body's b
 The helper now waits for them, on the fake clock. No assertion has changed.
 
 Second reading: as strict. The helper again does what its tests rest on.
+
+## A script for a planted bug
+
+`TestPlantedUploadBugsAreCaught` now runs `TestARebuildMeetsAPartWithoutItsBytes` beside `TestUploadSeeds`, which had stopped catching "settle a part that is not in the bucket". The bugs, the seeds and the demand that each is caught are unchanged.
+
+Second reading: pending.

@@ -45,6 +45,8 @@ type appender struct {
 	latencies backing.Latencies // of its entries
 	marker    *marker
 	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
+	epochMu   sync.Mutex
+	epoch     uint64 // of that opening
 	queue
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
@@ -126,12 +128,24 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
-	a.marker.note(history.MarkAt(snapshot.Head.Position)) // so that a new leader's search for gaps goes up to there
+	a.noteHead(snapshot.Head) // so that a new leader's search for gaps goes up to there
 	opening := snapshot.Head.Opening
 	if opening.Lacks(offer.Seen) {
 		return catalog.Outcome{}, errEarlierState
 	}
 	return catalog.Outcome{Rebuilt: offer.lookedBefore(opening), Opening: opening}, nil
+}
+
+// noteHead takes a head that has been read. An answer that joined one catalog's entry to an
+// earlier catalog's opening would make its gateway believe that the bucket had gone back.
+func (a *appender) noteHead(head catalog.Head) {
+	a.epochMu.Lock()
+	defer a.epochMu.Unlock()
+	if head.Ready && head.Epoch >= a.epoch {
+		a.epoch = head.Epoch
+		a.opening.Store(new(head.Opening))
+	}
+	a.marker.note(history.MarkAt(head.Position))
 }
 
 // run appends until ctx ends.
@@ -223,8 +237,7 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 		return nil, err
 	}
 	head := snapshot.Head
-	a.opening.Store(new(head.Opening))
-	a.marker.note(history.MarkAt(head.Position)) // an earlier appender may have died before it wrote its mark
+	a.noteHead(head) // an earlier appender may have died before it wrote its mark
 	if head.Number != a.lastOwn {
 		a.inherited.Store(head.Number)
 	}
@@ -378,7 +391,7 @@ func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
 
 func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catalog.Entry) (catalog.Applied, error) {
 	applied, err := a.catalog.Apply(ctx, from, entries)
-	a.marker.note(history.MarkAt(applied.Head.Position))
+	a.noteHead(applied.Head)
 	a.releasedMu.Lock()
 	defer a.releasedMu.Unlock()
 	room := catalog.MaxReleased - len(a.released)
@@ -465,7 +478,7 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 	results, head, err := a.catalog.Receipts(ctx, ids)
 	// The last leader may have applied them since this one read the head, and
 	// their senders look for them only up to the head that they are told.
-	a.marker.note(history.MarkAt(head.Position))
+	a.noteHead(head)
 	a.putBack(settle(requests, results))
 	return err
 }
