@@ -90,6 +90,7 @@ stand now, read [the architecture](../docs/architecture.md) and [the results](..
 | [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
 | [the-bill](the-bill.md) | What would Larkspur pay in all, why are the targets missed, and what should an autoscaler watch? |
+| [the-tail-at-the-peak](the-tail-at-the-peak.md) | Which reads are the slowest at the peak, and why? |
 | [function-budget](function-budget.md) | How is the bill for instances capped? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
 | [instance-processor-time](instance-processor-time.md) | What does talking to instances cost the processors, and which of its mechanisms earn their place? |

@@ -68,11 +68,11 @@ None of these times was tuned. The limits of 25, 40 and 70 ms follow from the 10
 Two links of 25 Gbit/s would need 512 ms for 32 copies, so the first two rows are the relays' gain. The last is the table's alone: `45033b0` took 289/444 there, with eight copies.
 The old linked row no longer holds: since [downloads outlast overwrites](bugs/linked-overwrite-breaks-download.md), such a file gets no plan. In the whole run, agents left a source 17 times because it had dropped the block, and 30 times because the hashes ended.
 
-**At a fifth of the peak** ([the results](../docs/results.md#a-fifth-of-the-peak)) the table and the relays were measured only together with the one-trip writes and Pebble, on a noisy host. The gateways' links went from 54 to 45 % full outwards.
+**At a fifth of the peak** ([the results](the-tail-at-the-peak.md#a-fifth-of-the-peak)) the table and the relays were measured only together with the one-trip writes and Pebble, on a noisy host. The gateways' links went from 54 to 45 % full outwards.
 Agents went from 1.6 to 2.1 core-seconds a GB in the calmest runs, and gateways from 3.3 to 3.0. Packets dropped on the way to pipelines rose from 63 to 366 a run to 1,024 to 2,423, since more senders now meet at one machine.
 Their gains by themselves are still to be measured there: `--agent-flag=--relay-listen=off` leaves the table alone.
 
-**400 machines** ([the results](../docs/results.md#crowds)) did not follow the 32. An old file went from 808 to 357 ms at p99, but a fresh one from 773 to 915, and instances sent 11 copies of it, as without relays. So most of that crowd fell back on the gateways.
+**400 machines** ([the results](the-tail-at-the-peak.md#crowds)) did not follow the 32. An old file went from 808 to 357 ms at p99, but a fresh one from 773 to 915, and instances sent 11 copies of it, as without relays. So most of that crowd fell back on the gateways.
 The cause was not traced. It was the run's first crowd, so no agent had a connection, and its host was 67 % busy. The first things to look at are the dial's 20 ms and the frame's 45, whose expiry shuns a source, silences an agent for 10 s, or ends a whole tree's hashes.
 `--agent-flag=--log-level=debug` says why each relay was left.
 

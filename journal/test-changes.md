@@ -1756,4 +1756,10 @@ Second reading: as strict. The helper again does what its tests rest on.
 
 `TestPlantedUploadBugsAreCaught` now runs `TestARebuildMeetsAPartWithoutItsBytes` beside `TestUploadSeeds`, which had stopped catching "settle a part that is not in the bucket". The bugs, the seeds and the demand that each is caught are unchanged.
 
+Second reading: as strict. The script has the same judge, and passed 20 times of 20 without a bug.
+
+## `TestASlowWriterIsSpared` waits for its segment
+
+It failed once, because a staged write finishes its body beside the upload. It now waits for the segment before it sweeps. Its assertions are unchanged.
+
 Second reading: pending.

@@ -124,7 +124,10 @@ func TestASlowWriterIsSpared(t *testing.T) {
 	r := newRig(t)
 	body, swept := storetest.Body(data()), atomic.Bool{}
 	finish := body.Finish
-	body.Finish = func() (object.Digest, error) { // its bytes are stored, and not yet committed
+	body.Finish = func() (object.Digest, error) { // its bytes are being stored, and are not yet committed
+		for began := time.Now(); len(r.segmentKeys()) == 0 && time.Since(began) < 5*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
 		r.expectSegments(1)
 		r.sweep()
 		swept.Store(true)

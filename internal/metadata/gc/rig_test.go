@@ -197,13 +197,16 @@ func (r *rig) finishRead(reading *store.Reading) {
 	}
 }
 
-func (r *rig) expectSegments(want int) {
-	r.t.Helper()
-	segments := slices.DeleteFunc(r.Backing.Keys(), func(key string) bool {
+func (r *rig) segmentKeys() []string {
+	return slices.DeleteFunc(r.Backing.Keys(), func(key string) bool {
 		_, ok := stripe.ParseSegmentKey(key)
 		return !ok
 	})
-	if len(segments) != want {
+}
+
+func (r *rig) expectSegments(want int) {
+	r.t.Helper()
+	if segments := r.segmentKeys(); len(segments) != want {
 		r.t.Fatalf("the bucket holds %d segments, want %d", len(segments), want)
 	}
 }
