@@ -1763,3 +1763,10 @@ Second reading: as strict. The script has the same judge, and passed 20 times of
 It failed once, because a staged write finishes its body beside the upload. It now waits for the segment before it sweeps. Its assertions are unchanged.
 
 Second reading: pending.
+
+## `TestUtilisationRisesAndFallsWithAGatewaysOwnLoad` draws an object that is at home
+
+It failed once, because the gateway that should be idle was not. A gateway now gets a stripe from its home, which is the other one in half of the runs, and both then truly have the load.
+The test writes its object again until a read takes nothing from the other gateway. The load and every assertion are unchanged.
+
+Second reading: pending.

@@ -19,7 +19,17 @@ func TestUtilisationRisesAndFallsWithAGatewaysOwnLoad(t *testing.T) {
 	c := labtest.Start(t, "--gateway-cache=0", "--max-instances=16", "--gateway-flag=--network-gbit=0.1")
 	gateway(c, 0).makeBucket(t)
 	data := randomBytes(10 * mb)
-	must(t, gateway(c, 0).put(t.Context(), "object", data))
+	// A stripe's home shares in the work of reading it, and is drawn at random. This load must be the first gateway's alone.
+	labtest.Eventually(t, 2*patience, func() error {
+		must(t, gateway(c, 0).put(t.Context(), "object", data))
+		awaitNothingYoung(t, c)
+		before := gauge(t, c, "shared_bytes_total")
+		must(t, gateway(c, 0).holds(t.Context(), "object", data))
+		if taken := gauge(t, c, "shared_bytes_total") - before; taken > 0 {
+			return fmt.Errorf("%.0f bytes came from the other gateway", taken)
+		}
+		return nil
+	})
 
 	loaded, unload := context.WithCancel(t.Context())
 	var reader sync.WaitGroup
