@@ -1767,6 +1767,6 @@ Second reading: pending.
 ## `TestUtilisationRisesAndFallsWithAGatewaysOwnLoad` draws an object that is at home
 
 It failed once, because the gateway that should be idle was not. A gateway now gets a stripe from its home, which is the other one in half of the runs, and both then truly have the load.
-The test writes its object again until a read takes nothing from the other gateway. The load and every assertion are unchanged.
+The test writes its object again until three reads take nothing from the other gateway. With one read, one run of 20 still failed, since that read had given up on the home. The load and every assertion are unchanged.
 
 Second reading: pending.

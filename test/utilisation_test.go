@@ -24,7 +24,9 @@ func TestUtilisationRisesAndFallsWithAGatewaysOwnLoad(t *testing.T) {
 		must(t, gateway(c, 0).put(t.Context(), "object", data))
 		awaitNothingYoung(t, c)
 		before := gauge(t, c, "shared_bytes_total")
-		must(t, gateway(c, 0).holds(t.Context(), "object", data))
+		for range 3 { // the first may give up on a home whose slow link is still busy with the write
+			must(t, gateway(c, 0).holds(t.Context(), "object", data))
+		}
 		if taken := gauge(t, c, "shared_bytes_total") - before; taken > 0 {
 			return fmt.Errorf("%.0f bytes came from the other gateway", taken)
 		}
