@@ -122,7 +122,7 @@ Instances stay awake meanwhile, which doubles their bill.
 
 ## The last run
 
-Run F was B again, on `7d0b951`, which has every fix above, and on fresh machines. [The results](../docs/results.md#the-whole-peak) have its table. It met eight of the nine goals for reads, and the ninth gained 1.49 times in place of 1.5.
+Run F was B again, on `7d0b951`, which has every fix above, and on fresh machines. [The results](baseline-results.md#the-whole-peak) have its table. It met eight of the nine goals for reads, and the ninth gained 1.49 times in place of 1.5.
 No read failed, and three uploads got 503.
 
 After the death four shards moved, once each: the dead gateway's two within 0.6 s, and two more when its lease ran out. The small reads of that second took at most 123 ms, but for one of 275.

@@ -57,7 +57,7 @@ The bills scale up the log's PUTs, which stop growing at the whole peak, and so 
 
 ### Crowds
 
-One run of `make crowd` at `fb2cb0c`'s code, slowed 32 times, with up to 4.1 % withheld. The links allow 32 ms, and the goal is 150. No read failed. The bucket's clients retry SlowDown. [The baseline](../docs/results.md#the-baseline-45033b0) was a run of its own.
+One run of `make crowd` at `fb2cb0c`'s code, slowed 32 times, with up to 4.1 % withheld. The links allow 32 ms, and the goal is 150. No read failed. The bucket's clients retry SlowDown. [The baseline](baseline-results.md#the-baseline-45033b0) was a run of its own.
 
 | readers of 100 MB | the bare bucket, p50/p99 | Mayfly | copies sent by instances | by the bucket |
 | --- | --- | --- | --- | --- |

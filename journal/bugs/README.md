@@ -1,0 +1,360 @@
+# Bugs
+
+Each entry says what happened, how it was found, and what was tried. [The known issues](../../docs/known-issues.md) list those that are still open.
+
+- [The abort of an old upload outlived its lifecycle rule](abort-outlives-its-rule.md)
+- [A write was acknowledged beyond a gap in the log, and no rebuild applied it](acknowledged-beyond-a-gap.md)
+- [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
+- [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
+- [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
+- [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
+- [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
+- [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
+- [Running nodes followed the bucket's address to an empty bucket, or to another store](bucket-changes-under-running-nodes.md)
+- [When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones](bucket-put-back.md)
+- [Any user could fill the catalog for good with lifecycle rules](bucket-settings-fill-the-catalog.md)
+- [A burst of large settings could fill a catalog with a very small `--quota`](burst-fills-a-small-catalog.md)
+- [A download through an agent broke off if the gateways were busy for 5 s](busy-gateways-break-a-download.md)
+- [A deleted key's bytes were collected under the download of a paused gateway](bytes-collected-under-a-paused-gateway.md)
+- [A deleted key's bytes were collected under an agent's download](bytes-collected-under-an-agent.md)
+- [The checker calls a right history not linearizable, because its search runs out of time](checker-drowns-in-failed-expiring-puts.md)
+- [At a slow bucket, a write failed once a checkpoint had truncated the last entry found](checkpoint-at-a-slow-bucket.md)
+- [The AWS CLI took a refused copy onto itself for a success](cli-takes-a-refused-copy-for-a-success.md)
+- [A node died when the reader of its log did](closed-log-ends-a-node.md)
+- [While the bucket is down or slow, reads of cold objects fail the reads of what is in memory](cold-reads-fail-hot-ones.md)
+- [256 operator's commands at once shut the admin port to its probes](commands-crowd-out-probes.md)
+- [Just after an election, a write that had taken effect could get 503](commit-behind-an-election-is-not-found.md)
+- [A right Complete got InvalidPart while a part was being sent again](complete-beside-a-repeated-part.md)
+- [Completing an upload right behind its last part can take four trips to the bucket, and not one](complete-overtakes-a-confirmation.md)
+- [A condition by date matched a later version](condition-by-date-takes-a-later-version.md)
+- [At the bucket's rate limits, the leader's look for segments made cold reads fail](confirmations-crowd-out-reads.md)
+- [`status` advised both to start a member and not to restart nodes](contrary-advice.md)
+- [A contrived policy stalled other users' deletes for 9 s](contrived-policy.md)
+- [In a copied bucket, untouched objects counted as modified](copied-bucket-makes-versions-late.md)
+- [A copy in parts joined two versions of its source, or cut a newer one short](copy-in-parts-joins-versions.md)
+- [A copy onto itself in parts revived a key that was deleted meanwhile](copy-in-parts-revives-a-delete.md)
+- [With the bucket cut off, a copy that moves bytes got its 503 after 18 s](copy-is-refused-late.md)
+- [A node with a replica of the bucket, or another list of servers, passed for a right one](copy-of-the-bucket.md)
+- [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
+- [One damaged epoch record kept every catalog from opening](damaged-epoch-record.md)
+- [A scratch disk that lost bytes broke off slow downloads](damaged-scratch-disk-breaks-downloads.md)
+- [The date of a signature refused writes that nobody had given up](date-of-a-signature-refuses-honest-writes.md)
+- [One linked bucket that was cut off failed the cold reads of all others](dead-link-fails-a-sound-one.md)
+- [A write that took effect long after its date was "not modified" since a download in between](delayed-write-is-not-modified.md)
+- [A user could delete objects and leave no line in the access log](deletes-without-a-line.md)
+- [A very slow download through an agent broke if its gateway failed](download-outlasts-its-ticket.md)
+- [A drain failed requests on kept connections](drain-drops-kept-connections.md)
+- [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
+- [A lifecycle rule with an empty `And` was accepted, and would expire every object](empty-and-expires-everything.md)
+- [DeleteObjects took an empty condition for none](empty-condition-in-a-batch.md)
+- [An empty page of the bucket's listing looped for ever, or was taken for an empty folder](empty-page-of-a-listing.md)
+- [When the second of two servers came back on an empty disk, nothing said why writes failed](empty-second-server-is-not-reported.md)
+- [`evict` reported success while instances that the owner did not know of still held the bytes](evict-misses-unknown-instances.md)
+- [After a gateway's restart, `evict` of all that a shard held never succeeded](evict-never-ends.md)
+- [`evict` exited with 0 although it found bytes in memory](evict-succeeds-with-bytes-in-memory.md)
+- [Evicted objects were served from memory again after a restart](evicted-bytes-come-back.md)
+- [Writes that failed in an outage of the catalog stopped the sweep](failed-commits-stop-the-sweep.md)
+- [A client took a copy that failed after 10 s for a success, and deleted its source](failed-copy-is-taken-for-a-success.md)
+- [Without the right to delete, nothing was collected and nothing was reported](failing-collector-goes-unreported.md)
+- [A gateway that had just started dated writes by a fast bucket](fast-bucket-after-a-restart.md)
+- [If the object server's clock was fast, Last-Modified was in the future](fast-clock-of-the-bucket.md)
+- [A paused agent, or a gateway without the bucket, held up others' changes of the linked keys that it was changing](faulty-node-holds-linked-keys.md)
+- [The users and links files dropped a limit that was null or given twice](files-drop-a-limit.md)
+- [A new agent's first download broke off when its gateway died](first-download-has-no-ticket.md)
+- [One start of the first release let other old releases into an upgraded store](first-release-lifts-the-fence.md)
+- [A catalog of the first release that was left running served old data beside its successor, and acknowledged writes that were lost](first-release-runs-on-beside-its-successor.md)
+- [Members of the first release that were started on an upgraded store took its id](first-release-takes-the-id.md)
+- [The first write after a snapshot was acknowledged by the restored store, without its bytes](first-write-after-a-snapshot.md)
+- [With a bucket that took over 2 s a request, a write on a new connection could get 503](first-write-to-a-slow-bucket.md)
+- [`--network-gbit NaN` was accepted, and broke the status](flag-is-not-a-number.md)
+- [A flipped bit in an epoch record gave the store another id, or kept it from opening](flipped-bit-in-an-epoch-record.md)
+- [One foreign object beside the checkpoints stopped every rebuild](foreign-object-stops-rebuilds.md)
+- [The access log could name another source than the one that was copied](forged-copy-source.md)
+- [Members that spelt the bucket's endpoint differently formed no store, and logged no reason](founders-in-other-words-wait-in-silence.md)
+- [After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence](fsck-hides-the-lost-writes.md)
+- [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
+- [On overloaded cores, requests can fail with no node at fault](full-cores-fail-requests.md)
+- [On full cores, requests stall for longer than the promised 3 s](full-cores-stall-requests.md)
+- [A full pool served 94 % of a simulated day's bytes from memory, where the goal is 95 %](full-pool-serves-less-from-memory.md)
+- [If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s](gateway-led-to-a-copy.md)
+- [A gateway that was refused only its reads of the log stayed ready, and acknowledged nothing](gateway-may-not-read-the-log.md)
+- [A gateway that could store no segment stayed ready, if its small probe got through](gateway-that-stores-no-segment-stays.md)
+- [A gateway that can store only small segments stays ready](gateway-that-stores-only-small-segments-stays.md)
+- [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
+- [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
+- [With a bucket that took over 2 s a request, no gateway became ready](guard-gives-up-on-a-slow-bucket.md)
+- [A guest who was taken out of an object's ACL could still read it with a ticket](guest-keeps-a-ticket.md)
+- [A guest's ticket that had ended with its grant worked again once the key was deleted or replaced](guest-ticket-revived.md)
+- [A hostile instance changed an object in the bucket, through a copy](hostile-instance-changes-the-bucket.md)
+- [A hostile instance could give a reader wrong bytes](hostile-instance-deceives-readers.md)
+- [In a full fleet, the tail of a hot object stayed in the bucket](hot-tail-stays-in-the-bucket.md)
+- [After one hung read of the users file, nothing was revoked or reported](hung-read-of-the-users-file.md)
+- [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
+- [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
+- [One instance's inventory swelled the directory without bound](inventory-swells-the-directory.md)
+- [A key that the server had taken, but did not have, stopped the log for good](key-taken-but-absent.md)
+- [At a slow bucket, two large Completes made small copies fail](large-completes-keep-small-copies-out.md)
+- [Through a crowded agent, a download of an object of many parts ended with its gateway](large-download-has-no-ticket.md)
+- [If the log's last entry was lost before it had a mark, an acknowledged delete reappeared](last-entry-lost-without-a-mark.md)
+- [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
+- [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)
+- [boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again](late-copy-error-is-not-retried.md)
+- [A write that a proxy had held undid a delete, if the delay had grown in small steps](late-write-behind-a-growing-queue.md)
+- [A write that was as late as a clock was slow got a stale 304](late-write-beside-a-slow-clock.md)
+- [A write that a direct client gave up undid a later one](late-write-of-a-direct-client.md)
+- [A write that a proxy had held undid a delete, although its connection had carried writes on time](late-write-on-a-prompt-connection.md)
+- [A write that a proxy had held undid a delete, because another late write had just used its connection](late-writes-share-a-connection.md)
+- [A leader that was refused only `log/` stopped all writes, and kept leading](leader-refused-only-the-log.md)
+- [A leader that reached the log but not the segments went on leading, and writes got 503](leader-without-the-segments.md)
+- [The download of a deleted key broke off if its gateways restarted while its agent was paused](lease-lost-in-a-pause.md)
+- [A lifecycle rule with a misplaced filter expired the whole bucket](lifecycle-filter-ignored.md)
+- [A lifecycle rule on the store's bucket would delete acknowledged data](lifecycle-rule-deletes-data.md)
+- [A copy that a linked bucket answered with 304 got 200](linked-304-for-success.md)
+- [While a link was rolled out, a gateway that lacked it answered 404 for objects that exist](linked-404-during-a-rollout.md)
+- [GetObjectAttributes told a linked date that a later version could get](linked-attributes-tell-an-open-date.md)
+- [On versitygw, a key with a backslash changed an immutable object](linked-backslash-hides-a-way-out.md)
+- [DeleteObjects was answered while some of its deletes were still on their way to a linked bucket](linked-batch-leaves-deletes.md)
+- [A linked DeleteObjects got 503 as a whole when a second of its keys was stuck](linked-batch-tries-twice.md)
+- [A crowd of large batch deletes in a linked bucket failed other writes](linked-batches-swamp-the-catalog.md)
+- [A linked write that waited for its key and then met a hung request got no answer for over 30 s](linked-change-hangs-in-sum.md)
+- [An object was stored in a linked bucket with `Content-Encoding: aws-chunked`](linked-chunked-label.md)
+- [A linked Complete that failed after the bucket's 200 was logged as a success](linked-complete-fails-late.md)
+- [On versitygw, a Complete with a wrong checksum was accepted](linked-complete-ignores-its-checksum.md)
+- [A gateway served a linked object that a long Complete had replaced under a new immutable prefix](linked-complete-outlasts-the-handover.md)
+- [On versitygw, a linked Complete was acknowledged although it had made no object](linked-complete-that-made-nothing.md)
+- [On versitygw, some linked keys could never be written again](linked-condition-never-holds.md)
+- [On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it](linked-conditions-over-a-marker.md)
+- [A copy to or from a linked bucket lost its source's checksum](linked-copy-drops-checksum.md)
+- [A copy into a linked bucket dropped its source's redirect](linked-copy-drops-the-redirect.md)
+- [A copy from a linked bucket got 403 after a passing denial, or 405 if its source had just been deleted](linked-copy-gets-403-or-405.md)
+- [A copy of a linked object had the bytes of one version and the tags of another](linked-copy-mixes-tags.md)
+- [A copy onto itself in a linked bucket brought back old bytes or old tags](linked-copy-onto-itself.md)
+- [On versitygw, a copy of a key that was being written got its bytes and no tags](linked-copy-precedes-the-tags.md)
+- [A linked copy told a date that a later version could get](linked-copy-tells-an-open-date.md)
+- [A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s](linked-delete-outwaits-an-outage.md)
+- [A linked PUT that the bucket refused early got 503 in place of the refusal](linked-early-refusal.md)
+- [`mayfly warm` never ended after an empty page of a linked bucket's listing](linked-empty-page.md)
+- [When a link was pointed at a copy of its bucket in a rolling restart, writes through the old gateways stayed behind](linked-endpoints-differ-in-a-rollout.md)
+- [Equal changes of a large versioned key got SlowDown at once](linked-equal-changes-meet-a-snapshot.md)
+- [On versitygw, a read of a busy linked key could have one version's bytes and another's ETag](linked-etag-of-another-version.md)
+- [A HEAD or a copy got 400 or 403 when a link's credentials had expired](linked-expired-credentials.md)
+- [A file that versitygw gives no ETag could not be read through a link](linked-file-without-etag.md)
+- [An acknowledged delete of an empty folder in a linked bucket was never sent](linked-folder-stays.md)
+- [A gateway that its linked bucket refused answered 403, also through agents](linked-gateway-shut-out.md)
+- [A change of a locked linked key stalled for over 3 s if its HEAD was held up](linked-head-and-wait-add-up.md)
+- [A linked read hung if the bucket sent headers and no body](linked-headers-only.md)
+- [On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there](linked-if-none-match-replaces-a-plain-file.md)
+- [A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object](linked-interrupted-declaration.md)
+- [On versitygw, a slow Complete whose gateway had died revived a key that was deleted since](linked-join-outlasts-its-lock.md)
+- [Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown](linked-large-put-loses-a-race.md)
+- [While versitygw saved a large version, a failed PUT of another key waited, and revived that key](linked-large-version-holds-up-other-keys.md)
+- [On versitygw, a failed change of a large versioned object undid a later one](linked-large-version-outlasts-its-lock.md)
+- [A gateway that was paused for longer than its lock could still complete a linked PUT](linked-last-byte-outlives-a-pause.md)
+- [A linked Abort or Complete that had failed took away a later, acknowledged part](linked-late-abort.md)
+- [In a linked bucket, a write that failed undid a later, acknowledged one](linked-late-write.md)
+- [On versitygw, a linked listing told the link's access key](linked-listing-tells-an-access-key.md)
+- [After a majority's cut, changes of linked keys were refused for up to 15 s more](linked-lock-call-is-lost.md)
+- [One locked key failed a whole DeleteObjects in a linked bucket](linked-lock-fails-a-batch.md)
+- [A linked key was refused for over 60 s after a write that its client had given up](linked-lock-outlasts-its-minute.md)
+- [Restarting the gateways began a linked lock's 45 s anew](linked-lock-outlasts-restarts.md)
+- [After one member's pause, a linked key was refused for 45 s, though no write of it had failed](linked-lock-outlives-its-change.md)
+- [A gateway that alone had lost a linked bucket kept getting agents' writes](linked-lost-by-one-gateway.md)
+- [After a Complete had lost its answer, its linked key was never remembered under an immutable prefix](linked-lost-complete-keeps-a-key-unremembered.md)
+- [On a server other than S3, a Complete that is never answered locks its key for almost six minutes](linked-lost-complete-locks-for-minutes.md)
+- [On versitygw, a malformed document of tags removed a linked object's tags](linked-malformed-tags.md)
+- [A linked bucket that was missing gave NoSuchKey for its objects](linked-missing-bucket.md)
+- [When a link was given another tenant's credentials in a rolling restart, writes through the old gateways stayed behind](linked-move-behind-one-address.md)
+- [On versitygw, a move of a linked object into a folder that is a symbolic link to its own lost it](linked-move-through-a-symbolic-link.md)
+- [On versitygw, a move of a linked object to another spelling of its key lost it](linked-move-to-another-spelling.md)
+- [While a link was rolled out, a gateway that lacked it created a bucket of that name](linked-name-is-created-during-a-rollout.md)
+- [A linked name was freed while every gateway that linked it was down](linked-name-is-freed-too-soon.md)
+- [A gateway that was paused served a link whose name had been freed and reused](linked-name-is-reused-beside-an-absent-gateway.md)
+- [A link that is dropped in the very upgrade from 11bfd11 keeps its name](linked-name-outlasts-an-upgrade.md)
+- [If-Modified-Since gave 304 for a linked object that had been replaced within the second](linked-not-modified.md)
+- [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
+- [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
+- [On versitygw with a slow disk, a large copy into a linked bucket could never finish](linked-part-copy-lists-all-parts.md)
+- [A linked read that was passed on did not outlive its gateway, or its connection to the bucket](linked-passed-on-read.md)
+- [On versitygw with `--default-etag`, a copy of a plain file onto itself got 404](linked-plain-file-is-reported-absent.md)
+- [Over a linked file without an ETag, a copy onto itself or a late PUT undid an acknowledged write](linked-plain-file-unprotected.md)
+- [While a change of immutable prefixes was rolled out, a gateway served an object that another had replaced](linked-prefixes-differ-in-a-rollout.md)
+- [A proxy whose clock was 30 s behind stopped all writes to a linked bucket](linked-proxy-with-a-slow-clock.md)
+- [On versitygw, a PUT over a delete marker was sent with no condition](linked-put-over-a-marker.md)
+- [A gateway could hang up on a linked Complete whose answer began at once](linked-quick-answer-is-hung-up-on.md)
+- [A linked read that loses a race with an overwrite can stall for over 3 s](linked-read-stalls-across-an-overwrite.md)
+- [A linked change that the bucket rightly refused got 503 for ever](linked-refusal-taken-for-a-race.md)
+- [A gateway that its linked bucket refused kept contested keys from the others for over 4 s](linked-refused-gateway-holds-keys.md)
+- [With versitygw's `--data-integrity-etag`, the repeat of a successful Complete got NoSuchUpload](linked-repeat-with-checksum-etags.md)
+- [Two broken connections cost a linked PUT its condition](linked-resets-drop-the-condition.md)
+- [`s3cmd mv` into a linked bucket reported a failure](linked-s3cmd-mv.md)
+- [On versitygw, a failed change can undo a later one if the server's disk stalls, or it waits behind a direct writer's large version](linked-server-applies-a-change-late.md)
+- [With versitygw's `--sidecar`, a linked read can give the old bytes under the new ETag](linked-sidecar-etag-before-bytes.md)
+- [A batch of deletes in a slow linked bucket was silent for over 30 s](linked-silent-batch.md)
+- [On versitygw, a slash at the end of a key got round a policy on its tags](linked-slash-passes-a-policy.md)
+- [If a linked server's files were dated by a clock that was behind its own, memory could keep a replaced version](linked-slow-file-clock.md)
+- [A linked upload failed if its client was slow, or the server joined its parts in silence](linked-slow-upload.md)
+- [A name that a link had once used, and that had followed the data, hid its move](linked-stale-alias-hides-a-move.md)
+- [A write that Mayfly refused left a truncated object in a linked bucket](linked-truncated-object.md)
+- [On versitygw, a copy over an equal file in a large folder was refused](linked-twin-in-a-large-folder.md)
+- [`If-Unmodified-Since` let a later linked version of the same second pass](linked-unmodified-since.md)
+- [Clients that did not read their answers took every place for linked requests](linked-unread-answers.md)
+- [A condition that could not be read deleted or replaced a linked object](linked-unreadable-condition.md)
+- [An upload's id reached files outside a linked bucket](linked-upload-id-is-a-path.md)
+- [A linked read mixed two versions of one second, or stayed stale](linked-versions-of-one-second.md)
+- [A linked change behind a holder that has just been cut off can stall for over 3 s](linked-wait-adds-to-an-election.md)
+- [A change of a locked linked key stalled for a little over 3 s across an election](linked-wait-and-election-add-up.md)
+- [A linked write dropped its condition or its short signature if the server objected](linked-write-drops-its-guards.md)
+- [On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change](linked-write-held-for-minutes.md)
+- [A read of a linked object under two seconds old got other answers than a later one](linked-young-read-differs.md)
+- [After six listings of buckets that had been made anew, a gateway refused all listings](listing-keeps-its-turn.md)
+- [A listing renamed a key with a control character, and its next page skipped others](listing-renames-a-key.md)
+- [A listing waited behind a crowd that listed the same prefix](listing-waits-behind-its-own-prefix.md)
+- [Many listings at once take a gateway or a member past any memory limit](listings-exhaust-memory.md)
+- [A crowd that listed one prefix held up every other listing of its bucket](listings-wait-behind-a-crowd.md)
+- [A copy of a running store opened with objects that had no bytes, and `status` found no problem](live-copy-opens-with-holes.md)
+- [A PUT of a linked key that was locked crashed its gateway](locked-key-crashes-gateways.md)
+- [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
+- [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
+- [In a bucket with many lifecycle rules, batches of deletes held up everybody's writes](many-rules-stall-the-log.md)
+- [If the bucket stalls on dozens of objects that are being read, other cold reads wait too](many-stalled-reads-hold-up-others.md)
+- [A member with `--client-listen :2379` never voted again after a restart](member-listens-on-every-interface.md)
+- [A member read the records of a whole group of entries at once, without a bound](member-reads-a-group-at-once.md)
+- [A member whose disk had frozen said that it was led, and kept the others from founding an epoch](member-whose-disk-hangs.md)
+- [Memory served bytes for as long as it held them after their KMS key was disabled](memory-outlasts-a-disabled-key.md)
+- [Nodes of different versions worked together, and the older ones ignored what they did not know](mixed-versions.md)
+- [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
+- [After the guide's move of a store, agents answered 503 for good](move-strands-agents.md)
+- [A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s](new-connection-leads-to-a-copy.md)
+- [Members founded a new, empty store on a copy of a bucket that was not finished](new-store-on-an-unfinished-copy.md)
+- [A PUT whose metadata ended in a no-break space got 403](no-break-space-spoils-a-signature.md)
+- [A client that quotes the time of its download can get a stale 304](not-modified-since-a-time-of-the-clients-own.md)
+- [While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s](object-stalls-in-mid-answer.md)
+- [An old gateway that was left running through an upgrade could stop all collection](old-gateway-leads.md)
+- [Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s](old-kernel-stalls-a-reader.md)
+- [After an upgrade, or beside one fast clock, untouched objects counted as modified](old-objects-count-as-late.md)
+- [After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways](older-agent-passes-on-421.md)
+- [One key's stalled requests shut a gateway](one-key-takes-every-connection.md)
+- [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
+- [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
+- [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
+- [A copy took another object if its source had a bare plus](plus-in-a-copy-source.md)
+- [In some histories a pool left a stripe degraded for good](pool-does-not-converge.md)
+- [A Version 2 URL that was signed for one type stored another](presigned-type-altered.md)
+- [One presigned upload could be turned into a lifecycle rule or an ACL](presigned-upload-empties-the-bucket.md)
+- [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
+- [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
+- [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
+- [An agent kept its read-ahead for as long as a gateway stalled the download](read-ahead-is-kept-in-a-stall.md)
+- [While readers fill the cores, writes get SlowDown from an idle bucket](readers-get-writes-refused.md)
+- [Reads get SlowDown if the bucket cannot send each of them one row within 28 s](reads-beyond-a-very-slow-bucket.md)
+- [After instances are lost, reads fail if the bucket is at its rate limit or slow](reads-fail-at-the-rate-limit.md)
+- [Right behind many batch deletes, a rebuild takes longer than the promised 20 s](rebuild-right-behind-batch-deletes.md)
+- [At the start of a storm, recovery could send the bucket more reads than its budget](recovery-passes-its-budget.md)
+- [A request that got 503 was in no log with its cause](refusal-is-not-logged.md)
+- [Refused Completes of an upload with 10,000 parts held up everybody's writes](refused-completes-stall-the-log.md)
+- [A key that may only read pinned 3 GB with refused deletes](refused-deletes-pin-memory.md)
+- [After an empty PUT was refused, boto3's next PUT hung](refused-empty-put-hangs-the-next.md)
+- [A node that was refused only the objects that exist did not stand aside](refused-only-what-exists.md)
+- [A part that had gone to a copy of the bucket was refused, but then listed and completed](refused-part-is-found-in-the-copy.md)
+- [A revoked agent's polls were logged as GetObject](refused-polls-are-logged-as-reads.md)
+- [A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads](rejected-gateway-is-taken-for-dead.md)
+- [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
+- [After the loss of an entry with its copy, writes waited for a look at every recent object in turn](repair-lists-every-object.md)
+- [A Complete that named other parts than the object was made of got 200](repeated-complete-with-other-parts.md)
+- [A catalog that had been replaced acknowledged a write that was lost](replaced-catalog-acknowledges-a-write.md)
+- [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)
+- [If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator](restart-after-the-return-from-a-copy.md)
+- [A restart of the gateways ended every pin](restart-ends-a-pin.md)
+- [A restart right after `warm` brought back the pins that it had ended](restart-revives-an-ended-pin.md)
+- [A restart right after `evict` pinned the objects again](restart-revives-an-evicted-pin.md)
+- [A killed leader that restarted at once with another bucket made writes fail](restarted-leader-testifies.md)
+- [Restarts of the gateways could keep a vanished agent's garbage for ever](restarts-prolong-a-lease.md)
+- [After a restore, a gateway that had seen later entries exited, and its successor served the earlier state](restore-ends-a-gateway-that-knew.md)
+- [After a restore, an object claimed a KMS key that its segments no longer had](restore-keeps-a-claim-of-encryption.md)
+- [After a restore from a backup, nothing got into memory](restore-leaves-memory-cold.md)
+- [A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version](restore-under-running-members.md)
+- [A restore that was under way brought an evicted object back](restore-undoes-an-eviction.md)
+- [A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile](resumed-member-is-flooded.md)
+- [A removed guest, and an expired or narrowed key, could still change things](rights-outlast-their-removal.md)
+- [After a salvage, a gateway that had run on let a bucket's former owner list it](salvage-admits-a-former-owner.md)
+- [Salvage carried out a Complete that had been refused just behind a checkpoint](salvage-carries-out-a-refused-complete.md)
+- [Salvage carried out a copy that had got 412, and gave another bytes that it never had](salvage-carries-out-what-never-happened.md)
+- [Salvage could carry out a copy with bytes that its key never had](salvage-copies-a-replaced-version.md)
+- [If one entry had another in its place, salvage threw away every sound entry before it](salvage-drops-the-log-before-a-foreign-entry.md)
+- [Salvage gave a bucket to a user whose CreateBucket had been refused](salvage-gives-a-bucket-to-a-stranger.md)
+- [In an earlier release's log, salvage can make a copy that had been refused](salvage-guesses-in-an-older-log.md)
+- [Salvage gave up keys that an older checkpoint and the log still held](salvage-ignores-an-older-checkpoint.md)
+- [Salvage kept a version whose later segments had been collected](salvage-keeps-a-version-collected-in-part.md)
+- [Salvage left out copies and conditional requests that were right](salvage-leaves-out-a-right-copy.md)
+- [Where a restore has mixed the logs of two histories, salvage can give a key the wrong one's version, or undo a delete](salvage-mixes-two-histories.md)
+- [Salvage named at most 1,000 of the lost writes' blobs, and the sweep deleted the others unannounced](salvage-names-a-thousand.md)
+- [Salvage of a lost move let the sweep delete the object's bytes](salvage-of-a-lost-move.md)
+- [After the loss of a checkpoint's part, salvage let a refused CreateBucket replace the bucket](salvage-of-a-part-replaces-a-bucket.md)
+- [Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived](salvage-revives-a-lifecycle-rule.md)
+- [If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2](salvage-writes-no-barrier.md)
+- [One silent connection to a member's client port held up a rebuild for two minutes](silent-connection-holds-up-a-rebuild.md)
+- [Status found no problem while a silent gateway kept garbage in the bucket](silent-gateway-stops-collection-unseen.md)
+- [One unanswered renewal of credentials stopped a gateway for good](silent-source-of-credentials.md)
+- [With eight gateways and a slow bucket, no write is acknowledged](slow-bucket-acknowledges-nothing.md)
+- [A client whose clock is behind can be refused a key that another machine has just written](slow-clock-behind-a-proxy.md)
+- [While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try](slow-listings-fail-completes.md)
+- [A DeleteBucket of a very large bucket stopped all writes, or every later rebuild](slow-scan-stops-the-log.md)
+- [When segments were slow for everybody, the idle gateways stood aside](slow-segments-turn-idle-gateways-away.md)
+- [A slow upload fails while faster ones keep the gateway busy](slow-upload-starves.md)
+- [A very small store from before format 3 could be upgraded with its first server alone](small-store-is-upgraded-with-one-server.md)
+- [`status` missed functions of which only some were broken](some-broken-functions-go-unreported.md)
+- [Changing the stack's `kmsKey` made all earlier data unreadable](stack-forgets-the-earlier-key.md)
+- [In the CDK stack, a users file with a slip revoked nothing and reported nothing](stack-hides-broken-users.md)
+- [The stack sent data and secrets over plain HTTP by default](stack-speaks-plain-http.md)
+- [While the bucket stalled on one object, cold reads of all others waited or failed](stalled-object-fails-other-reads.md)
+- [Stalled readers stall everyone, although they take next to nothing](stalled-readers-book-the-link.md)
+- [Stalled uploads fail other writes, or delay them by 6 to 18 s](stalled-uploads-hold-up-writes.md)
+- [Stalled uploads take a gateway past its memory limit](stalled-uploads-pass-the-memory-limit.md)
+- [A starting gateway acknowledged writes to a further server that had come up empty](starting-gateway-writes-to-an-empty-server.md)
+- [On a starved cluster, the loss of the leader can stall a write for just over 3 s](starved-election-stalls-too-long.md)
+- [`mayfly stat`, `warm` and `evict` hung on a paused gateway](stat-hangs-on-a-paused-gateway.md)
+- [A stranger's refused CreateBuckets failed the owner's changes to that bucket](stranger-blocks-a-bucket.md)
+- [A stranger could learn which roles exist](stranger-learns-the-roles.md)
+- [Strangers took a gateway past its memory limit through STS](strangers-at-sts.md)
+- [Strangers filled memory through the admin port, and blinded `/metrics`](strangers-at-the-admin-port.md)
+- [Strangers filled memory through the ports for nodes](strangers-at-the-peer-port.md)
+- [Silent strangers kept instances from reaching a gateway](strangers-block-the-link-port.md)
+- [Failed TLS handshakes filled a gateway's disk](strangers-fill-the-log.md)
+- [Strangers who never read their errors shut a gateway](strangers-who-never-read.md)
+- [A node whose log was not being read stopped working, and such a member stopped all writes](stuck-log-stops-a-node.md)
+- [A bucket that had fallen behind never caught up, and no write was acknowledged](swamped-bucket-never-catches-up.md)
+- [If the catalog had lost a few objects, the sweep deleted their bytes](sweep-trusts-a-catalog-with-a-few-losses.md)
+- [If the catalog lost the records of a few parts, the sweep deleted their bytes](sweep-trusts-the-catalog-for-parts.md)
+- [A short refusal by the bucket made systemd give a node up for good](systemd-gives-nodes-up.md)
+- [Between gateways whose clocks were 20 minutes apart, no download could be resumed](ticket-is-born-expired.md)
+- [A ticket still read a linked object after its user had been taken out of the link](ticket-outlasts-a-link.md)
+- [A ticket, and an issued key, outlasted the rights that they came from](ticket-outlasts-its-rights.md)
+- [A gateway that started while the bucket was away accepted and prolonged an expired ticket](ticket-revived-in-an-outage.md)
+- [Where nothing shows when a write took effect, a condition with the client's own time can be misjudged](time-of-effect-is-unknown.md)
+- [Tiny objects take a gateway past its memory limit](tiny-objects-swell-the-cache.md)
+- [An agent sent its web identity's token to whatever listened at a plain address](token-goes-to-a-stranger.md)
+- [A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys](twin-beside-members-without-the-bucket.md)
+- [A paused agent's download of a deleted key broke off, because another agent had its name](two-agents-share-a-name.md)
+- [Two gateways with one name both served, and bytes were collected under one's downloads](two-gateways-with-one-name.md)
+- [A gateway and a leader whose clocks were both slow had the Go SDK's writes refused](two-slow-clocks-outvote-the-bucket.md)
+- [A part that was refused for its encryption was listed, but could not be completed](unencrypted-part-is-listed.md)
+- [Nodes that started on a copy of the bucket before it had ended served an earlier state](unfinished-copy-is-served.md)
+- [A salvage that failed stopped later rebuilds, and one that was paused undid later writes](unfinished-salvage.md)
+- [If the gateways were killed, nodes that started on a copy of the bucket during its second sync served the state of the first](unfinished-second-sync.md)
+- [A write got 503 if the server could not read its entry, although the copy was sound](unreadable-entry-fails-its-write.md)
+- [A label that its server could not read kept every restarted gateway unready](unreadable-label.md)
+- [One object that the server listed but could not read stopped every rebuild, although its copy was sound](unreadable-object-stops-rebuilds.md)
+- [A restart of `mayfly up` revived removed keys, and dropped added ones](up-resets-the-users-file.md)
+- [On a server that ignores checksums, the upgrade left a store that no version served](upgrade-strands-the-store.md)
+- [A gateway without the bucket kept the upkeep](upkeep-without-the-bucket.md)
+- [A Version 2 URL for one prefix listed the whole bucket](version-2-url-lists-everything.md)
+- [A very slow bucket's bandwidth goes to writes that are then given up](very-slow-bucket-loses-the-first-writes.md)
+- [With wide stripes, decoding takes a gateway past its memory limit](wide-stripes-swell-the-coder.md)
+- [Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it](write-amid-stalled-uploads-without-a-disk.md)
+- [On a busy member, a write to the catalog could conflict with its own first try](write-conflicts-with-itself.md)
+- [An agent's writes hung on a gateway that was paused while it drained](write-hangs-on-a-paused-draining-gateway.md)
+- [A write that was under way entered the log of a restored bucket, and its key had neither version](write-in-flight-enters-a-restored-bucket.md)
+- [A key that may only write learnt whether it had guessed an object's bytes](write-only-key-reads-etags.md)
+- [A write that gave way was told a date for which the other version was "not modified"](write-that-gives-way-is-told-a-wrong-date.md)
+- [A body that was cut short or changed on its way to the bucket was stored, and acknowledged](writes-without-checksums.md)
+- [With another number of servers on every node, the store acknowledged writes that could not be read afterwards](wrong-list-on-every-node.md)
