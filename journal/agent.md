@@ -181,3 +181,53 @@ We expected the meeting of readers to be the agent's main gain. But gateways hav
 `mayfly check --clocks --up=--agents=3` failed with some 790 refusals for a skewed clock, all through agents. The agent passed on each gateway's `Date`, and the AWS SDK sets its
 signing clock by that header. After an answer from a gateway that was ten minutes fast, the next request was twenty minutes off for one that was ten minutes slow. The
 agent now dates its answers itself, except for a 403.
+
+## The whole exchange, at 72d26606
+
+**Forwarding.** A request reaches the gateway with its client's own signature, and even with its `Host`. The gateway judges it as if it had come
+directly, so presigned URLs, signed chunks and trailers all work, and the agent never hashes a body. It uses its own key only for the calls under
+`/_mayfly/v1/`, which any user may make.
+
+A request's head may have 16 KiB and 256 lines. Beyond those the agent answers 431 or 400 itself.
+
+**Finding gateways.** Twice a second the agent asks three gateways of its zone for their status, and any that a request is waiting for. The answer comes from the gateway's memory, so agents put no load
+on the catalog. It lists the other gateways, and says whether this one is draining, and whether it is [ready](../docs/guide/operate.md) and has heard from the catalog in the last 0.7 s.
+Only these answers decide a gateway's health, so no client's request can turn the agent against one.
+
+**Knowing a gateway.** When a gateway dies, any process may take its address. So the first request on every new connection asks for the status, with a random
+challenge, and nothing of a client's is sent until the answer proves three things: that its sender knows the agent's secret key, that it belongs to the agent's store,
+and that it announces the very address that was dialled. This holds over plain HTTP too, though only HTTPS stops an attacker who can alter traffic on its way.
+An agent serves the first store that it finds for as long as it runs, so restart it to move it to another. Upgrade the gateways before the agents, because an
+agent refuses a gateway that gives no proof.
+
+**Choosing one.** An object is cut into *blocks*. A block is one stripe, which for an upload by the AWS CLI is one part of 8 MiB. Each block has a *home* in each zone,
+and the gateways tell the agent which that is. So every download loads the zone's links alike, and a block's readers meet on one gateway and share its fetch. A part's home is where it arrived.
+The agent uses [another zone's gateways](../docs/guide/deploy.md#zones) only while none of its own is ready.
+Of readers that it cannot refer to another agent, a home takes a burst of 16 for a block, and 256 MiB a second after that. It answers further ones with 421, and the agent sends those to a gateway chosen at random.
+
+**Writes.** Before each commit the gateway asks whether the agent is still waiting, with the interim answer 102, and the agent replies with one byte
+on the same connection. The log then [refuses the write if a later one has overtaken it](../internal/metadata/catalog/fence.go). If the agent does not reply within 10 s, the write gets 503.
+
+**Tickets.** With any body of over 16 KiB, the gateway sends a *ticket*: the ids of exactly those bytes, encrypted with a key derived from the cluster
+secret. It is good for the agent's access key alone, or for its renewals if it is an expiring one, and only while the key that signed the GET is in the users file. It ends 15 minutes after the GET, and
+10 s later for each MB of the body, up to 6 hours. While a download goes on, each renewal of its lease also prolongs the ticket to 15 minutes from then, for up to 7 days. Any gateway serves the rest of the body for it, without asking
+the catalog, unless the reader is a guest whose ACL must be looked at. So a ticket lets its holder finish a read that was authorised when it began, just as an open connection does. Smaller bodies and
+listings are taken whole before the client is answered, and are simply asked for again.
+
+**Leases.** Issuing, using or renewing a ticket makes that gateway report the bytes as in use for the next 30 s, which keeps the collector from them. A download
+that lasts over half a second renews that lease on two gateways, every 8 s. Those 30 s pass only while the gateway hears the agent's polls, so a pause of either ends no lease before its ticket.
+A gateway that has restarted holds up collection until agents have had time to renew. Each gateway also writes its leases to the bucket within about a second,
+and the collector takes over those of a gateway that has ended. So they outlast a restart of all gateways while the agent is paused.
+
+**Downloads.** A GET goes to the home of its first block. If it asks for 1 MiB or more, the gateway only resolves the key, and answers with a ticket, an id of the version's bytes,
+and a *plan*, which lists the blocks. The agent looks each block up by that id in [its table](../internal/agent/blocks/table.go), and asks the block's home for those that it lacks.
+It keeps 96 MiB ahead of a client, or 192 of a quick one, and the ranges of one object share that window. A block stays in the table for 1.8 s at most, and
+with `--gateway-cache 0` only while a download needs it. A home sends a block to its first two readers itself, and [refers the others](../internal/relay/relay.go) to agents that have it.
+
+If a client reads in consecutive ranges, as the AWS CLI does, and signs with the agent's key, the agent fetches up to 128 MiB beyond them. The access log shows that as a GET of its own.
+
+Two kinds of client get their whole body from one gateway instead. One is a client that will probably hang up early: `htslib`, or any that asks for an open range.
+The other is one that keeps a block waiting for 1.4 s, which in one stream means under about 70 MB/s. Its read-ahead is dropped, and it stays with one gateway from then on.
+Also, while the agent has more than 256 requests of any kind under way, it drops its read-ahead, and those downloads and each new one come from one gateway.
+
+Spreading has a price. A gateway that is paused, or loses power, stalls every large download for the second that the agent needs to notice, and not only its own share of them.

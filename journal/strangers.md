@@ -80,3 +80,9 @@ change a gateway's health at all. That mechanism is gone: only probes count, and
 This was run to see whether the new listener harms slow clients. Its first run never rebuilt the catalog, for the reason that d813326 mends. With that fix it
 kept every promise, but failed the rule that a tenth of the bytes must come from instances: they sent 4.2 GB of 45.4. At 662a557 the same run only just passed, with 4.7
 of 47.0. The gateways' caches serve the rest, and the share [lies on either side of a tenth](third-review.md#the-two-runs-that-were-left-failing) from run to run.
+
+## The bounds, port by port, at 72d26606
+
+What a request without a valid signature can make a gateway hold is a small multiple of its 32 KiB of headers, and
+an error is 16 KiB at most. A head of many lines is cut short, a query may have 256 parameters, and idle connections and refused strangers make room for new ones. At most 1,024 strangers' requests are kept at once, and if every connection has a request, the one whose client has been silent for longest, and for over 2 s, is closed.
+The admin port serves 1,024 commands at once, keeps 256 more connections, and gives a caller without a login 10 s. With `--internal-tls`, a port for nodes keeps 256 unfinished handshakes, for 5 s. The link port keeps the latest 2,048 that have not proved themselves.

@@ -5,7 +5,7 @@
 // that signature. They change how an answer travels, never what it holds. The
 // calls under [Prefix] are signed with the agent's own key.
 //
-// docs/guide/agent.md describes the whole exchange. The package does no I/O.
+// docs/design/get-and-put.md draws a download. The package does no I/O.
 package protocol
 
 import (
