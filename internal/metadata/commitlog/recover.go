@@ -95,6 +95,9 @@ type recovery struct {
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
 }
 
+// isView reports whether it reads to the end of a log that may still be growing.
+func (r recovery) isView() bool { return r.trial && r.last == math.MaxUint64 }
+
 // headAt is the head of this recovery's catalog, while it is not ready.
 func (r recovery) headAt(p catalog.Position) catalog.Head {
 	return catalog.Head{Epoch: r.epoch, Store: r.catalog.Store(), Position: p}
@@ -136,7 +139,11 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if err != nil {
 		return err
 	}
-	for batch := firstReplayBatch; ; batch = min(4*batch, maxReplayBatch) {
+	first := firstReplayBatch
+	if r.isView() { // which somebody at a terminal waits for
+		first = maxReplayBatch / 4
+	}
+	for batch := first; ; batch = min(4*batch, maxReplayBatch) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		run, err := history.Fetch(ctx, r.bucket, head.Number+1, count, known.Number)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
@@ -147,6 +154,9 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		loss := cmp.Or(err, known.Contradicts(head.Position, entries))
 		if loss == nil && ended {
 			loss = history.CheckEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
+			if r.isView() && errors.Is(loss, ErrIncomplete) {
+				loss = r.unlessAppended(ctx, head.Number+uint64(len(entries))+1, loss)
+			}
 		}
 		if loss == nil {
 			loss = checkNoted(r.notes, head.Position, entries, ended)
@@ -181,6 +191,15 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return r.open(ctx, head)
 		}
 	}
+}
+
+// unlessAppended returns loss unless the missing entry is there by now. A view is read beside a live
+// appender, so the log may well have ended there, and have gone on before the end was checked.
+func (r recovery) unlessAppended(ctx context.Context, missing uint64, loss error) error {
+	if entry, err := history.FetchOne(ctx, r.bucket, missing, missing); entry != nil || err != nil {
+		return err
+	}
+	return loss
 }
 
 func (r recovery) open(ctx context.Context, head catalog.Head) error {

@@ -16,13 +16,14 @@ import (
 // It reads tables only as they are needed, in a few hundred megabytes of memory at any size.
 //
 // A running store deletes the tables that it has replaced, and a read that needs one fails with
-// ErrIncomplete. Then call Advance, and go on from the key that was reached. If the head has not moved, the table is really lost.
+// ErrIncomplete. Then call Advance, and go on from the key that was reached. If LastEntry has not moved, the table is really lost.
 type View struct {
 	// Catalog may be read by many at once, but not during Advance. What is written to it stays private.
 	*catalog.Catalog
-	kv     *tables.Scratch
-	bucket backing.Bucket
-	rounds uint64
+	kv        *tables.Scratch
+	bucket    backing.Bucket
+	rounds    uint64
+	lastEntry uint64
 	// judged is the head after verdicts of the view's own, which the log may not share. It is zero if there were none.
 	judged catalog.Head
 }
@@ -60,20 +61,25 @@ func (v *View) Advance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entry, data, err := verdicts{bucket: v.bucket, logger: slog.New(slog.DiscardHandler)}.entry(ctx, v.Catalog, head)
-	if err != nil || data == nil {
-		return err
+	v.lastEntry = head.Number
+	settled, err := SettleIntents(ctx, v.Catalog, head, v.bucket, slog.New(slog.DiscardHandler))
+	if settled != head {
+		v.judged = settled
 	}
-	applied, err := v.Apply(ctx, head, []catalog.Entry{entry})
-	v.judged = applied.Head
 	return err
 }
+
+// LastEntry returns the number at which the log ended. The view's head may be beyond it.
+func (v *View) LastEntry() uint64 { return v.lastEntry }
 
 // advanceTo stops after the entry last, unless a checkpoint is beyond that.
 func (v *View) advanceTo(ctx context.Context, last uint64) error {
 	v.rounds++
 	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true}.run(ctx)
 }
+
+// Tables returns what holds the view's records.
+func (v *View) Tables() *tables.Scratch { return v.kv }
 
 // Close frees the view's memory.
 func (v *View) Close() error { return v.kv.Close() }

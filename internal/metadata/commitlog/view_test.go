@@ -1,10 +1,13 @@
 package commitlog_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -48,4 +51,37 @@ func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
 			must(t, fresh.Close())
 		}
 	})
+}
+
+func TestAViewOpensAlthoughTheLogGoesOnWhileItChecksTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		seen := without(t, r)
+		for range 3 {
+			grow(t, r, 5)
+		}
+		view, err := commitlog.OpenView(t.Context(), &overtaken{Bucket: r.Backing, earlier: seen})
+		must(t, err)
+		defer view.Close()
+		snapshot, err := view.Snapshot(t.Context())
+		must(t, err)
+		if keys := keysOf(t, snapshot, "b"); len(keys) < 5 {
+			t.Errorf("the view has %d keys", len(keys))
+		}
+	})
+}
+
+// overtaken answers the first read of each key from an earlier state.
+type overtaken struct {
+	backing.Bucket
+	earlier backing.Bucket
+	read    sync.Map
+}
+
+func (o *overtaken) Get(ctx context.Context, key string) ([]byte, error) {
+	if _, again := o.read.LoadOrStore(key, true); again {
+		return o.Bucket.Get(ctx, key)
+	}
+	return o.earlier.Get(ctx, key)
 }
