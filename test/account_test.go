@@ -39,6 +39,8 @@ type site struct {
 	ip, bin string
 	// processes has the one that was last started on each port.
 	processes map[int]*os.Process
+	// env overrides the usual environment.
+	env []string
 }
 
 func newSite(t *testing.T) site {
@@ -57,6 +59,7 @@ func (s site) command(program, arguments string) *exec.Cmd {
 		"AWS_ACCESS_KEY_ID=" + siteKey, "AWS_SECRET_ACCESS_KEY=" + siteSecret, "MAYFLY_CLUSTER_SECRET=" + siteSecret,
 		"ROOT_ACCESS_KEY=" + siteKey, "ROOT_SECRET_KEY=" + siteSecret, "MAYFLY_SECRET_KEY=" + siteSecret,
 	}
+	command.Env = append(command.Env, s.env...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

@@ -235,13 +235,17 @@ func replaceStore(t *testing.T, c *harness.Cluster, path string) {
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
 	lose(t, c, storedKeys(t, c, c.Backing.Bucket, "")...)
+	plantFixture(t, c, c.Backing.Bucket, path)
+}
+
+func plantFixture(t *testing.T, c *harness.Cluster, name, path string) {
 	fixture, err := zip.OpenReader(path)
 	must(t, err)
 	defer fixture.Close()
 	for _, file := range fixture.File {
 		data, err := fs.ReadFile(fixture, file.Name)
 		must(t, err)
-		plant(t, c, c.Backing.Bucket, file.Name, data)
+		plant(t, c, name, file.Name, data)
 	}
 }
 

@@ -39,6 +39,8 @@ type commands struct {
 	Usage     usageCommand     `cmd:"" group:"Operate a cluster" help:"Sum access logs into each user's bytes and estimated dollars."`
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
+	Backup    backupCommand    `cmd:"" group:"Operate a cluster" help:"Write the state of one moment to another bucket, which can be opened as a store."`
+	Export    exportCommand    `cmd:"" group:"Operate a cluster" help:"List a store or a backup, or write its objects out as plain ones, without a cluster."`
 	Salvage   salvageCommand   `cmd:"" group:"Operate a cluster" help:"Go on with what is left, after the bucket has lost part of the log or a checkpoint."`
 	Restore   restoreCommand   `cmd:"" group:"Operate a cluster" help:"Accept a bucket that was put back to an earlier state, or emptied, on purpose."`
 	Version   versionCommand   `cmd:"" group:"Operate a cluster" help:"Print the version."`

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync"
 	"time"
+
+	"mayfly/internal/base/sleep"
 )
 
 // progressLogInterval is a round number that was not measured.
@@ -33,5 +37,22 @@ func (p *progressLine) show(format string, args ...any) {
 func (p *progressLine) end() {
 	if p.terminal {
 		fmt.Fprint(os.Stderr, "\r\033[K")
+	}
+}
+
+// showProgress keeps a progressLine up to date until stop is called.
+func showProgress(describe func() string) (stop func()) {
+	line := newProgressLine()
+	ctx, cancel := context.WithCancel(context.Background())
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for sleep.For(ctx, time.Second/4) {
+			line.show("%s", describe())
+		}
+		line.end()
+	})
+	return func() {
+		cancel()
+		showing.Wait()
 	}
 }

@@ -7,10 +7,14 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
+	"mayfly/internal/backup"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/migration"
 )
@@ -36,7 +40,10 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []commitlog.Noted) error {
 	head, err := into.Head(ctx)
 	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
-		err = migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...)
+		var first errgroup.Group // no backup has an earlier format, so at most one of the two has work to do
+		first.Go(func() error { return backup.StopBackups(ctx, history.Insistent{Bucket: bucket}) })
+		first.Go(func() error { return migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...) })
+		err = first.Wait()
 	}
 	if errors.Is(err, commitlog.ErrIncomplete) {
 		return errors.Join(err, into.SetObstacle(ctx, head, err.Error()))

@@ -29,13 +29,18 @@ var accountID = regexp.MustCompile(`^[0-9]{12}$`)
 // Open finds credentials as every AWS program does (environment, profile,
 // machine role), and returns a client without contacting the bucket.
 func (f Flags) Open(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error)) (Bucket, error) {
+	return f.OpenAs(ctx, dial, "")
+}
+
+// OpenAs is Open with the credentials of an AWS profile, unless that is empty.
+func (f Flags) OpenAs(ctx context.Context, dial dialFunc, profile string) (Bucket, error) {
 	if f.BackingOwner != "" && !accountID.MatchString(f.BackingOwner) {
 		return nil, fmt.Errorf("--backing-owner %q is not an AWS account id, which has 12 digits", f.BackingOwner)
 	}
 	if strings.HasSuffix(f.BackingBucket, "--x-s3") || strings.HasSuffix(f.BackingBucket, "--xa-s3") { // the latter is an access point of one
 		return nil, fmt.Errorf("%s is a directory bucket, which cannot list keys in order as the commit log needs: use a general purpose bucket", f.BackingBucket)
 	}
-	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region))
+	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region), config.WithSharedConfigProfile(profile))
 	if err != nil {
 		return nil, err
 	}

@@ -25,13 +25,14 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// See journal/bucket-client.md for retryPeriod. firstBackoff and maxBackoff are round numbers that were not measured.
+// See journal/bucket-client.md for retryPeriod. longRetryPeriod, firstBackoff and maxBackoff are round numbers that were not measured.
 const (
 	// With the default stall limit this allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.
-	retryPeriod  = 5 * time.Second
-	firstBackoff = 20 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
+	retryPeriod     = 5 * time.Second
+	longRetryPeriod = time.Minute
+	firstBackoff    = 20 * time.Millisecond
+	maxBackoff      = 500 * time.Millisecond
 	// Insist sends promptTries at even intervals. Later ones wait twice as long each time. See journal/log-hedge.md.
 	promptTries = 3
 )
@@ -41,21 +42,53 @@ const (
 // Create is repeated only after ErrThrottled, so ErrExists never stands for
 // the caller's own earlier attempt. GetRange is repeated only until its stream
 // opens.
-func WithRetry(b Bucket) Bucket { return retrying{b} }
+func WithRetry(b Bucket) Bucket { return retrying{b, retryPeriod, passing} }
 
-type retrying struct{ Bucket }
+// EachWithRetry is WithRetry for each of a bucket's Servers, which can then still be told apart.
+func EachWithRetry(b Bucket) Bucket {
+	var each []Bucket
+	for _, server := range Servers(b) {
+		each = append(each, WithRetry(server))
+	}
+	return Spread(each...)
+}
+
+// WithLongRetry is WithRetry for work that no client waits for, such as a backup. It outlasts a short outage.
+func WithLongRetry(b Bucket) Bucket { return longRetrying{retrying{b, longRetryPeriod, mayPass}} }
+
+// longRetrying also repeats HEADs, which nodes hedge instead.
+type longRetrying struct{ retrying }
+
+func (r longRetrying) Head(ctx context.Context, key string) (size int64, err error) {
+	err = RetryLong(ctx, func() error {
+		size, err = r.Bucket.Head(ctx, key)
+		return err
+	})
+	return size, err
+}
+
+// RetryLong treats a request that is safe to repeat as WithLongRetry would.
+func RetryLong(ctx context.Context, request func() error) error {
+	return retry(ctx, longRetryPeriod, mayPass, request)
+}
+
+type retrying struct {
+	Bucket
+	period         time.Duration
+	worthRepeating func(error) bool
+}
 
 func (r retrying) Put(ctx context.Context, key string, body ...[]byte) error {
-	return retry(ctx, passing, func() error { return r.Bucket.Put(ctx, key, body...) })
+	return retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Put(ctx, key, body...) })
 }
 
 func (r retrying) Create(ctx context.Context, key string, body ...[]byte) error {
 	throttled := func(err error) bool { return errors.Is(err, ErrThrottled) }
-	return retry(ctx, throttled, func() error { return r.Bucket.Create(ctx, key, body...) })
+	return retry(ctx, r.period, throttled, func() error { return r.Bucket.Create(ctx, key, body...) })
 }
 
 func (r retrying) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = retry(ctx, passing, func() error {
+	err = retry(ctx, r.period, r.worthRepeating, func() error {
 		data, err = r.Bucket.Get(ctx, key)
 		return err
 	})
@@ -63,7 +96,7 @@ func (r retrying) Get(ctx context.Context, key string) (data []byte, err error) 
 }
 
 func (r retrying) GetRange(ctx context.Context, key string, offset, length int64) (body io.ReadCloser, err error) {
-	err = retry(ctx, passing, func() error {
+	err = retry(ctx, r.period, r.worthRepeating, func() error {
 		body, err = r.Bucket.GetRange(ctx, key, offset, length)
 		return err
 	})
@@ -71,7 +104,7 @@ func (r retrying) GetRange(ctx context.Context, key string, offset, length int64
 }
 
 func (r retrying) List(ctx context.Context, prefix, after string) (page Page, err error) {
-	err = retry(ctx, passing, func() error {
+	err = retry(ctx, r.period, r.worthRepeating, func() error {
 		page, err = r.Bucket.List(ctx, prefix, after)
 		return err
 	})
@@ -82,15 +115,17 @@ func (r retrying) List(ctx context.Context, prefix, after string) (page Page, er
 // limit on keys that are already gone, and never reach the rest.
 func (r retrying) Delete(ctx context.Context, keys ...string) error {
 	for batch := range slices.Chunk(keys, MaxKeys) {
-		if err := retry(ctx, passing, func() error { return r.Bucket.Delete(ctx, batch...) }); err != nil {
+		if err := retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Delete(ctx, batch...) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func mayPass(err error) bool { return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) }
+
 func passing(err error) bool {
-	return !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRejected) && !errors.Is(err, ErrUnreachable) && !errors.Is(err, errThrottledTooLong)
+	return mayPass(err) && !errors.Is(err, ErrUnreachable) && !errors.Is(err, errThrottledTooLong)
 }
 
 func newPauses() *backoff.ExponentialBackOff {
@@ -99,7 +134,7 @@ func newPauses() *backoff.ExponentialBackOff {
 
 // retry makes at least two attempts, since the first may be a long transfer
 // that broke near its end. Once an attempt's fate is unknown, so is the call's.
-func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() error) error {
+func retry(ctx context.Context, period time.Duration, worthRepeating func(error) bool, attempt func() error) error {
 	var unknown error
 	start := time.Now()
 	pauses := newPauses()
@@ -111,7 +146,7 @@ func retry(ctx context.Context, worthRepeating func(error) bool, attempt func() 
 		if FateUnknown(err) {
 			unknown = err
 		}
-		late := try > 1 && time.Since(start) > retryPeriod
+		late := try > 1 && time.Since(start) > period
 		if worthRepeating(err) && !late && sleep.For(ctx, pauses.NextBackOff()) {
 			continue
 		}

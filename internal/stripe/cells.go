@@ -93,3 +93,17 @@ func (s summer) sum(column, row int, runs ...[]byte) uint32 {
 	}
 	return sum
 }
+
+// VerifySegment reports whether data is exactly what the writer stored as one of the stripe's segments.
+func (s Stripe) VerifySegment(segment Segment, data []byte) bool {
+	if int64(len(data)) != segment.Size {
+		return false
+	}
+	for column := segment.From; column < segment.To; column++ {
+		if !s.Whole().Verify(column, data[:s.ChunkSize()]) {
+			return false
+		}
+		data = data[s.ChunkSize():]
+	}
+	return true
+}

@@ -1,6 +1,6 @@
 # A copy of a running store opened with objects that had no bytes, and `status` found no problem
 
-**State:** fixed, in that it is reported. A copy that is safe needs a backup command. **Found by:** a trial as a new operator.
+**State:** fixed, in that it is reported. [`mayfly backup`](../backup-and-export.md) makes a copy that is safe. **Found by:** a trial as a new operator.
 
 **How it showed.** A bucket was copied in the order of its keys beside three writers. The copy opened, and listed 8 of 1,041 objects whose GET failed.
 

@@ -12,6 +12,9 @@ type Release struct {
 	Blobs []stripe.Blob
 }
 
+// NextRelease returns an id that no release after this position is below.
+func (p Position) NextRelease() uint64 { return 2 * p.Stamp }
+
 // Collected takes up to object.MaxPage releases off the queue, once their segments are gone.
 type Collected struct{ IDs []uint64 }
 

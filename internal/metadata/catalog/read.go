@@ -288,10 +288,28 @@ func (s *Snapshot) Tombstones(ctx context.Context, before uint64, visit func(Att
 
 // Versions visits the versions of a bucket's keys that start with prefix.
 func (s *Snapshot) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
-	return s.each(ctx, under(versionKey(bucket, prefix)), asVersions(bucket, visit))
+	return s.each(ctx, VersionRecords(bucket, prefix), AsVersions(bucket, visit))
 }
 
-func asVersions(bucket string, visit func(object.Version) error) func(Pair) error {
+// BucketRecords is the keys of all buckets' records.
+func BucketRecords() Range { return under(bucketKeys) }
+
+// AsBuckets decodes such records for visit, without their settings.
+func AsBuckets(visit func(object.Bucket) error) func(Pair) error {
+	return func(p Pair) error {
+		b, err := decode(p.Value, skimBucket)
+		if err != nil {
+			return err
+		}
+		return visit(b)
+	}
+}
+
+// VersionRecords is the keys of the records of a bucket's objects that start with prefix.
+func VersionRecords(bucket, prefix string) Range { return under(versionKey(bucket, prefix)) }
+
+// AsVersions decodes such records for visit.
+func AsVersions(bucket string, visit func(object.Version) error) func(Pair) error {
 	base := versionKey(bucket, "")
 	return func(p Pair) error {
 		v, err := parseVersion(p.Key[len(base):], p.Value)
@@ -305,8 +323,8 @@ func asVersions(bucket string, visit func(object.Version) error) func(Pair) erro
 // Versions is Snapshot.Versions in pieces, each from a snapshot of its own, so that it holds no old state however long it takes.
 // It visits every key that exists throughout, with a version that the key had during the call.
 func (c *Catalog) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
-	each := asVersions(bucket, visit)
-	for rest := under(versionKey(bucket, prefix)); rest.From < rest.To; {
+	each := AsVersions(bucket, visit)
+	for rest := VersionRecords(bucket, prefix); rest.From < rest.To; {
 		s, err := c.Snapshot(ctx)
 		if err != nil {
 			return err
@@ -331,7 +349,37 @@ func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) err
 
 // BlobsIn is Blobs for the contents of some minutes. It reads all records, but decodes few.
 func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
-	all := func(blobs []stripe.Blob) error {
+	all := eachIn(minutes, visit)
+	unsettled, err := s.Unsettled(ctx)
+	if err == nil {
+		err = all(unsettled.blobs())
+	}
+	if err == nil {
+		err = s.LiveBlobsIn(ctx, minutes, visit)
+	}
+	if err == nil {
+		err = visitAll(ctx, s, releaseKeys, codeRelease, func(r Release) error { return all(r.Blobs) })
+	}
+	return err
+}
+
+// LiveBlobsIn is BlobsIn for those of versions and open uploads alone.
+func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
+	all := eachIn(minutes, visit)
+	skim := func(c *coder, v *object.Version) {
+		if len(c.buf) < len(v.Content) || minutes.Hold(stripe.ContentID(c.buf)) {
+			skimVersion(c, v)
+		}
+		c.buf = nil
+	}
+	if err := visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) }); err != nil {
+		return err
+	}
+	return visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
+}
+
+func eachIn(minutes stripe.Minutes, visit func(stripe.Blob) error) func([]stripe.Blob) error {
+	return func(blobs []stripe.Blob) error {
 		for _, b := range blobs {
 			if !minutes.Hold(b.Content) {
 				continue
@@ -342,26 +390,6 @@ func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit fu
 		}
 		return nil
 	}
-	skim := func(c *coder, v *object.Version) {
-		if len(c.buf) < len(v.Content) || minutes.Hold(stripe.ContentID(c.buf)) {
-			skimVersion(c, v)
-		}
-		c.buf = nil
-	}
-	unsettled, err := s.Unsettled(ctx)
-	if err == nil {
-		err = all(unsettled.blobs())
-	}
-	if err == nil {
-		err = visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) })
-	}
-	if err == nil {
-		err = visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
-	}
-	if err == nil {
-		err = visitAll(ctx, s, releaseKeys, codeRelease, func(r Release) error { return all(r.Blobs) })
-	}
-	return err
 }
 
 // LostRecords returns how many of the objects and parts that the log has made, by the head's counts, have no record.

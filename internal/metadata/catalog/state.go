@@ -376,7 +376,7 @@ func (s *state) release(blobs []stripe.Blob) {
 		s.staging.released = append(s.staging.released, blobs...)
 		return
 	}
-	id := 2 * s.head.Stamp
+	id := s.head.NextRelease()
 	if s.writes[releaseKey(id)] != nil {
 		id++
 	}

@@ -131,9 +131,15 @@ func (r Request) Reusable(ctx context.Context, bucket backing.Bucket) ([]Table, 
 	if err != nil {
 		return nil, err
 	}
-	missing, err := base.Missing(ctx, bucket)
-	return slices.DeleteFunc(base.Tables, func(t Table) bool {
+	whole, err := base.WholeTables(ctx, bucket)
+	return slices.DeleteFunc(whole, func(t Table) bool { return slices.Contains(r.Damaged, t.Hash) }), err
+}
+
+// WholeTables returns those tables that have both copies of every part.
+func (m Manifest) WholeTables(ctx context.Context, bucket backing.Bucket) ([]Table, error) {
+	missing, err := m.Missing(ctx, bucket)
+	return slices.DeleteFunc(slices.Clone(m.Tables), func(t Table) bool {
 		i, _ := slices.BinarySearch(missing, t.Prefix)
-		return i < len(missing) && strings.HasPrefix(missing[i], t.Prefix) || slices.Contains(r.Damaged, t.Hash)
+		return i < len(missing) && strings.HasPrefix(missing[i], t.Prefix)
 	}), err
 }

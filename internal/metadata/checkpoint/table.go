@@ -35,7 +35,7 @@ func HashOf(data []byte) string {
 // Upload stores a table in the folder of a checkpoint.
 func Upload(ctx context.Context, bucket backing.Bucket, folder, name string, data []byte) (Table, error) {
 	t := Table{Name: name, Hash: HashOf(data), Size: int64(len(data))}
-	t.Prefix = fmt.Sprintf("%s/%s-%s/", folder, strings.TrimSuffix(name, ".sst"), t.Hash)
+	t.Prefix = t.prefixIn(folder)
 	for part := range slices.Chunk(data, PartSize) {
 		if err := putTwice(ctx, bucket, t.PartKey(len(t.CRCs)), part); err != nil {
 			return t, err
@@ -43,6 +43,26 @@ func Upload(ctx context.Context, bucket backing.Bucket, folder, name string, dat
 		t.CRCs = append(t.CRCs, crc32.ChecksumIEEE(part))
 	}
 	return t, nil
+}
+
+func (t Table) prefixIn(folder string) string {
+	return fmt.Sprintf("%s/%s-%s/", folder, strings.TrimSuffix(t.Name, ".sst"), t.Hash)
+}
+
+// CopyTo stores a table in the folder of a checkpoint in another bucket, a part at a time.
+func (t Table) CopyTo(ctx context.Context, from, to backing.Bucket, folder string) (Table, error) {
+	copied := t
+	copied.Prefix = t.prefixIn(folder)
+	for part := range t.CRCs {
+		data, err := t.ReadPart(ctx, from, part)
+		if err == nil {
+			err = putTwice(ctx, to, copied.PartKey(part), data)
+		}
+		if err != nil {
+			return Table{}, err
+		}
+	}
+	return copied, nil
 }
 
 // PartKey returns the key of a part's first copy.

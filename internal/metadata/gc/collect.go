@@ -58,6 +58,9 @@ func (c *Collector) collect(ctx context.Context) error {
 		if err != nil || len(releases) == 0 {
 			return err
 		}
+		if releases, err = c.withoutHeld(ctx, releases, c.cfg.Clock.Earlier()); err != nil || len(releases) == 0 {
+			return err
+		}
 		needed, err := c.needed(ctx)
 		if err != nil {
 			return err

@@ -91,14 +91,12 @@ func audit(ctx context.Context, cat *catalog.Catalog, bucket backing.Bucket, cut
 	if err != nil {
 		return Report{}, err
 	}
-	counts := minuteCounts{}
-	if segmentsOf(snapshot.Head.Position) > int64(blobsAtOnce) {
-		if err := snapshot.Blobs(ctx, func(b stripe.Blob) error { counts.add(b); return nil }); err != nil {
-			return Report{}, err
-		}
+	pieces, err := Pieces(ctx, snapshot, blobsAtOnce)
+	if err != nil {
+		return Report{}, err
 	}
 	r := Report{Leaks: []Leak{}, Damaged: []Damage{}}
-	for _, minutes := range counts.cut(stripe.AllMinutes(), blobsAtOnce) {
+	for _, minutes := range pieces {
 		if err := r.add(ctx, cat, bucket, minutes, cutoff, read); err != nil {
 			return Report{}, err
 		}
@@ -119,7 +117,7 @@ func (r *Report) add(ctx context.Context, cat *catalog.Catalog, bucket backing.B
 	if err := before.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
 		return err
 	}
-	err = walkSegments(ctx, bucket, minutes, auditListings, func(a catalog.Attempt, e backing.Entry) error {
+	err = WalkSegments(ctx, bucket, minutes, auditListings, func(a catalog.Attempt, e backing.Entry) error {
 		books.of(a).found(e, cutoff)
 		return nil
 	})

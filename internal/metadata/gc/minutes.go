@@ -84,8 +84,17 @@ func (c minuteCounts) cut(minutes stripe.Minutes, blobs int) (pieces []stripe.Mi
 	return append(pieces, minutes)
 }
 
-// walkSegments visits the segments of some minutes, in no order, one at a time.
-func walkSegments(ctx context.Context, bucket backing.Bucket, minutes stripe.Minutes, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
+// Pieces divides all minutes so that a snapshot has about so many blobs in each piece, at most.
+func Pieces(ctx context.Context, snapshot *catalog.Snapshot, blobs int) (_ []stripe.Minutes, err error) {
+	counts := minuteCounts{}
+	if segmentsOf(snapshot.Head.Position) > int64(blobs) {
+		err = snapshot.Blobs(ctx, func(b stripe.Blob) error { counts.add(b); return nil })
+	}
+	return counts.cut(stripe.AllMinutes(), blobs), err
+}
+
+// WalkSegments visits the segments of some minutes, in no order, one at a time.
+func WalkSegments(ctx context.Context, bucket backing.Bucket, minutes stripe.Minutes, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
 	folders, format := segmentFolders, "%02x/"
 	if minutes == stripe.AllMinutes() { // then neighbouring folders can share a page
 		folders, format = 16, "%x"

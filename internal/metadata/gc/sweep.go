@@ -198,7 +198,7 @@ func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot
 	found := suspects{}
 	segments := 0
 	enough := errors.New("enough for one sweep")
-	err = walkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
+	err = WalkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
 		listed++
 		if e.Modified.After(cutoff) || isPlug(e) || named.mayHave(a) {
 			return nil

@@ -57,7 +57,7 @@ func badSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (s
 			absent++
 		case err != nil:
 			return spoilt, absent, err
-		case !sound(s, segment, data):
+		case !s.VerifySegment(segment, data):
 			spoilt++
 		}
 	}
@@ -77,17 +77,4 @@ func readSegment(ctx context.Context, bucket backing.Bucket, key string) ([]byte
 		}
 	}
 	return nil, nil
-}
-
-func sound(s stripe.Stripe, segment stripe.Segment, data []byte) bool {
-	if int64(len(data)) != segment.Size {
-		return false
-	}
-	for column := segment.From; column < segment.To; column++ {
-		if !s.Whole().Verify(column, data[:s.ChunkSize()]) {
-			return false
-		}
-		data = data[s.ChunkSize():]
-	}
-	return true
 }

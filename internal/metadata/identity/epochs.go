@@ -28,6 +28,9 @@ const (
 	// restorePrefix sorts before them too.
 	restorePrefix = epochPrefix + "-restore-"
 
+	// BackupPrefix holds the records of the backups that were made into a bucket, until that is opened as a store.
+	BackupPrefix = "backups/"
+
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
 	StoreFormat = 7
@@ -71,6 +74,9 @@ type Epochs struct {
 
 // LastKey is where the bucket holds Last.
 func (e Epochs) LastKey() string { return e.lastKey }
+
+// Exist reports whether members have ever begun to open the bucket as a store.
+func (e Epochs) Exist() bool { return len(e.records) > 0 }
 
 // ListEpochs takes one request, and leaves Last zero.
 func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error) {
@@ -141,7 +147,7 @@ func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochR
 	record.Store = e.Last.Store
 	record.Epoch = e.newest + 1
 	if e.lastKey == "" {
-		if err := checkVacant(ctx, bucket); err != nil {
+		if err := CheckVacant(ctx, bucket); err != nil {
 			return nil, err
 		}
 	}
@@ -154,16 +160,17 @@ func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochR
 	return &record, nil
 }
 
-// checkVacant fails if a bucket without epoch records has a store's bytes and nothing of its log. A copy
+// CheckVacant fails if a bucket without epoch records has a store's bytes and nothing of its log. A copy
 // is like that while it is being made. A new store there would sweep the bytes, and be overwritten by the rest.
-func checkVacant(ctx context.Context, bucket backing.Bucket) error {
+// So is a bucket whose first backup has not finished, since a backup ends with a mark.
+func CheckVacant(ctx context.Context, bucket backing.Bucket) error {
 	page, err := bucket.List(ctx, "", "")
 	if err != nil {
 		return err
 	}
 	found := slices.IndexFunc(page.Entries, func(e backing.Entry) bool {
 		_, isSegment := stripe.ParseSegmentKey(e.Key)
-		return isSegment || strings.HasPrefix(e.Key, "checkpoint-parts/")
+		return isSegment || strings.HasPrefix(e.Key, "checkpoint-parts/") || strings.HasPrefix(e.Key, BackupPrefix)
 	})
 	if found < 0 {
 		return nil
@@ -174,7 +181,7 @@ func checkVacant(ctx context.Context, bucket backing.Bucket) error {
 		}
 	}
 	return fmt.Errorf("the bucket has part of a store, such as %s, but neither its id nor its log: "+
-		"finish copying it, check the order of --backing-endpoint, or empty it", page.Entries[found].Key)
+		"finish copying it or backing it up, check the order of --backing-endpoint, or empty it", page.Entries[found].Key)
 }
 
 // MarkOpened records that an epoch has had a leader, and returns its epoch record.

@@ -14,6 +14,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,16 @@ func Rehearse(ctx context.Context, bucket backing.Bucket, dir string, mayBeSprea
 		}
 		return identity.CheckLoneServer(ctx, bucket, func() (int64, error) { return l.missingBlobs(ctx) })
 	})
+}
+
+// Read visits the records that Run would write, in order, and changes nothing in the bucket. It fails unless the store is old.
+func Read(ctx context.Context, bucket backing.Bucket, dir string, visit func(catalog.Pair) error) error {
+	result := errors.New("the store has just been upgraded: try again")
+	err := withOldLog(ctx, bucket, dir, false, nil, func(l *oldLog) error {
+		result = l.catalog.Records(ctx, visit)
+		return nil
+	})
+	return cmp.Or(err, result)
 }
 
 func (l *oldLog) missingBlobs(ctx context.Context) (int64, error) {

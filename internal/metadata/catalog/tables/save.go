@@ -37,20 +37,22 @@ func (t *Tables) Save(ctx context.Context, bucket backing.Bucket, stored []check
 	if err != nil {
 		return m, err
 	}
-	files := map[string][]byte{}
-	for _, name := range names {
-		if !isTable(name) && !strings.HasPrefix(name, "OPTIONS") {
-			if files[name], err = t.readSound(filepath.Join(frozen, name)); err != nil {
-				return m, err
-			}
-		}
-	}
 	head, err := t.headOf(frozen)
 	if err != nil {
 		return m, err
 	}
-	m = checkpoint.New(checkpoint.PartPrefix, head.Position)
-	m.Files = files
+	return t.saveFrozen(ctx, bucket, checkpoint.New(checkpoint.PartPrefix, head.Position), frozen, names, stored)
+}
+
+// saveFrozen returns the new manifest m with the files that freeze has named.
+func (t *Tables) saveFrozen(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, frozen string, names []string, stored []checkpoint.Table) (_ checkpoint.Manifest, err error) {
+	for _, name := range names {
+		if !isTable(name) && !strings.HasPrefix(name, "OPTIONS") {
+			if m.Files[name], err = t.readSound(filepath.Join(frozen, name)); err != nil {
+				return m, err
+			}
+		}
+	}
 	m.Tables, err = t.upload(ctx, bucket, m.Folder, frozen, slices.DeleteFunc(names, func(name string) bool { return !isTable(name) }), stored)
 	return m, err
 }
@@ -171,7 +173,7 @@ func (t *Tables) readFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	_, err = file.ReadAt(data, 0)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data)
 	return data, err
 }
 

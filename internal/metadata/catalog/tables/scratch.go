@@ -121,6 +121,20 @@ func (s *Scratch) OpenCheckpoint(ctx context.Context, folder string, b catalog.B
 	return errors.Join(t.Apply(b, next), s.tables.Swap(t).Close())
 }
 
+// Base returns the checkpoint that it reads from.
+func (s *Scratch) Base() checkpoint.Manifest { return s.tables.Load().opened }
+
+// SaveAs is Tables.Save, into any bucket and the new manifest m. It does not read the tables of Base that are among stored.
+func (s *Scratch) SaveAs(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, stored []checkpoint.Table) (checkpoint.Manifest, error) {
+	t := s.tables.Load()
+	frozen, names, err := t.freeze()
+	defer t.files.RemoveAll(frozen)
+	if err != nil {
+		return m, err
+	}
+	return t.saveFrozen(ctx, bucket, m, frozen, names, stored)
+}
+
 // Usage implements catalog.KV.
 func (s *Scratch) Usage(context.Context) (used, quota int64, err error) {
 	return 0, math.MaxInt64, nil

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strconv"
+	"strings"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/bytesize"
+	"mayfly/internal/export"
+	"mayfly/internal/object"
+)
+
+type exportCommand struct {
+	Source      string `arg:"" optional:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX. Without it, the buckets are listed."`
+	Destination string `arg:"" optional:"" help:"A folder, or s3://BUCKET/FOLDER in a plain bucket. Without it, the objects are listed."`
+
+	Bucket backing.Flags `embed:""`
+	Target targetFlags   `embed:""`
+	outputFlags
+}
+
+func (*exportCommand) Help() string {
+	return `Needs only the right to list and read the bucket of a store or a backup, of any
+format. The store may be running.
+
+Each object becomes DESTINATION/KEY, and replaces what has that name. Every byte is
+checked. Run it again to go on: it skips what it has written. A key that cannot be
+exported is reported, the rest go on, and the exit status is then 1.
+
+Examples:
+
+  mayfly export --backing-bucket my-bucket
+  mayfly export --backing-bucket my-bucket s3://runs/results/
+  mayfly export --backing-bucket my-bucket s3://runs/results/ out
+  mayfly export --backing-bucket my-backup s3://runs s3://plain-bucket/runs`
+}
+
+func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Logger) (err error) {
+	cfg := export.Config{Progress: &export.Progress{}}
+	listsBuckets := strings.TrimPrefix(c.Source, "s3://") == "" && c.Destination == ""
+	if !listsBuckets {
+		if cfg.Bucket, cfg.Prefix, err = splitTarget(c.Source); err != nil {
+			return err
+		}
+	}
+	if cfg.Store, err = c.Bucket.Open(ctx, nil); err != nil {
+		return err
+	}
+	if c.Destination == "" {
+		return c.list(ctx, cfg, out)
+	}
+	cfg.Report = func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) }
+	if strings.Contains(c.Destination, "://") {
+		if cfg.Target, err = c.openBucket(ctx); err != nil {
+			return err
+		}
+		return c.export(ctx, cfg, out)
+	}
+	folder, err := export.OpenFolder(c.Destination, cfg.Bucket+"/"+cfg.Prefix)
+	if err != nil {
+		return err
+	}
+	cfg.Target = folder
+	return errors.Join(c.export(ctx, cfg, out), folder.Close())
+}
+
+func (c *exportCommand) openBucket(ctx context.Context) (export.Target, error) {
+	name, prefix, err := splitTarget(c.Destination)
+	if err != nil {
+		return nil, err
+	}
+	flags := c.Target.of(name, c.Bucket)
+	if len(flags.BackingEndpoint) > 1 {
+		return nil, errors.New("a plain bucket is on one server: name it with --to-endpoint")
+	}
+	bare, err := c.Target.open(ctx, flags)
+	if err != nil {
+		return nil, err
+	}
+	target, err := export.OpenBucket(ctx, bare, name, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("the target, bucket %q: %w", name, err)
+	}
+	return target, nil
+}
+
+// exported is what an export prints. It counts objects, but for Bytes.
+type exported struct {
+	Written   int64 `json:"written"`
+	Bytes     int64 `json:"bytes"`
+	Unchanged int64 `json:"unchanged"`
+	Failed    int64 `json:"failed"`
+}
+
+func (e exported) String() string {
+	return fmt.Sprintf("wrote %d objects, %v; %d were there already; %d are left out", e.Written, bytesize.Size(e.Bytes), e.Unchanged, e.Failed)
+}
+
+func (c *exportCommand) export(ctx context.Context, cfg export.Config, out io.Writer) error {
+	soFar := func() exported {
+		p := cfg.Progress
+		return exported{p.Written.Load(), p.Bytes.Load(), p.Unchanged.Load(), p.Failed.Load()}
+	}
+	stop := showProgress(func() string { return soFar().String() })
+	err := export.Run(ctx, cfg)
+	stop()
+	result := soFar()
+	if err != nil && result == (exported{}) {
+		return err
+	}
+	if err == nil && result.Failed > 0 {
+		err = fmt.Errorf("%d objects were not exported", result.Failed)
+	}
+	return errors.Join(err, c.print(out, result, func(w io.Writer) { fmt.Fprintln(w, result) }))
+}
+
+// list prints a line at a time, since there may be a hundred million.
+func (c *exportCommand) list(ctx context.Context, cfg export.Config, out io.Writer) (err error) {
+	lines := bufio.NewWriter(out)
+	line := func(fields map[string]any, date time.Time, detail any, name string) error {
+		if c.JSON {
+			return json.NewEncoder(lines).Encode(fields)
+		}
+		_, err := fmt.Fprintf(lines, "%s  %14v  %s\n", date.UTC().Format(time.RFC3339), detail, quotedIfOdd(name))
+		return err
+	}
+	if cfg.Bucket == "" {
+		err = export.Buckets(ctx, cfg.Store, func(b object.Bucket) error {
+			return line(map[string]any{"bucket": b.Name, "owner": b.Owner, "created": b.Created}, b.Created, b.Owner, "s3://"+b.Name)
+		})
+	} else {
+		err = export.Objects(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, func(v object.Version) error {
+			return line(map[string]any{
+				"key": v.Key, "size": v.Size, "modified": v.Modified, "etag": v.ETag, "headers": v.Headers, "metadata": v.Metadata, "tags": v.Tags,
+			}, v.Modified, v.Size, v.Key)
+		})
+	}
+	return errors.Join(err, lines.Flush())
+}
+
+// quotedIfOdd keeps a user's text from forging a line, or from steering the terminal.
+func quotedIfOdd(text string) string {
+	if quoted := strconv.Quote(text); quoted[1:len(quoted)-1] != text {
+		return quoted
+	}
+	return text
+}

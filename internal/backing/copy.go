@@ -1,0 +1,39 @@
+package backing
+
+// This file is what backup and export need to take bytes to another bucket.
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+)
+
+// CopySegment has a server copy a segment between two of its buckets, which are as Flags.Open returned them.
+// It fails with ErrRejected if they keep that key on different servers, or if the target's credentials may not read it.
+func CopySegment(ctx context.Context, from, to Bucket, key string) error {
+	source, _ := Servers(from)[PlaceOf(from, key)].(*S3)
+	target, _ := Servers(to)[PlaceOf(to, key)].(*S3)
+	if source == nil || target == nil || source.config.Endpoint != target.config.Endpoint {
+		return fmt.Errorf("copy %s: %w: the buckets are on different servers", key, ErrRejected)
+	}
+	in := &s3.CopyObjectInput{
+		Bucket: target.bucket, Key: &key, CopySource: aws.String(source.config.Bucket + "/" + key), ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
+	}
+	if source.config.Owner != "" {
+		in.ExpectedSourceBucketOwner = &source.config.Owner
+	}
+	_, err := target.client.CopyObject(ctx, in)
+	return classify("copy", key, err)
+}
+
+// ClientOf returns the SDK's client for the first server of a bucket, as Flags.Open returned it. It sends each call once.
+func ClientOf(bare Bucket) *s3.Client { return servers(bare)[0].client }
+
+// Classify turns an error of that client into one of this package.
+func Classify(verb, key string, err error) error { return classify(verb, key, err) }
+
+// ChecksumOf returns a body's x-amz-checksum-crc32c.
+func ChecksumOf(body []byte) string { return checksumOf(body) }

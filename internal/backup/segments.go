@@ -1,0 +1,224 @@
+package backup
+
+// This file makes the target's segments those that a draft names. Like an audit, it takes a large
+// store in pieces, and compares each with a listing: a page answers for a thousand segments.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/gc"
+	"mayfly/internal/stripe"
+)
+
+// These are round numbers that were not measured.
+const (
+	// parallelCopies make about 1,300 requests a second, which leaves the store most of a new bucket's rate limit.
+	parallelCopies   = 128
+	parallelListings = 16
+	deletesAtOnce    = 10_000
+	copiesPerLook    = 1000
+)
+
+// ErrBytesLost means that the store itself lacks bytes of its objects, so no backup of it can be whole.
+var ErrBytesLost = errors.New("the store's bucket has lost bytes")
+
+var errSpoilt = errors.New("it fails its checksums")
+
+// piece is the contents of some minutes.
+type piece = stripe.Minutes
+
+// inventory is the blobs that a draft names in one piece.
+type inventory map[catalog.Attempt]*wanted
+
+type wanted struct {
+	blob stripe.Blob
+	// found has a bit for each segment that the target has listed with its right size.
+	found big.Int
+}
+
+func bitOf(index int, segment stripe.Segment) int { return index*stripe.MaxData + segment.Number }
+
+func (d *draft) inventory(ctx context.Context, p piece) (inventory, error) {
+	all := inventory{}
+	return all, d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
+		all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = &wanted{blob: b}
+		return nil
+	})
+}
+
+// find lists the target, and notes which segments it has. It reports whether there are others too.
+func (all inventory) find(ctx context.Context, t target, p piece) (surplus bool, err error) {
+	err = gc.WalkSegments(ctx, t, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
+		w := all[a]
+		id, _ := stripe.ParseSegmentKey(e.Key)
+		if w == nil || int(id.Index) >= w.blob.Stripes() {
+			surplus = true
+			return nil
+		}
+		for _, segment := range w.blob.Stripe(int(id.Index)).Segments() {
+			if segment.Key == e.Key && segment.Size == e.Size {
+				w.found.SetBit(&w.found, bitOf(int(id.Index), segment), 1)
+			}
+		}
+		return nil
+	})
+	return surplus, err
+}
+
+// lacking yields the segments that have not been found.
+func (all inventory) lacking(yield func(stripe.Stripe, stripe.Segment) bool) {
+	for _, w := range all {
+		for i := range w.blob.Stripes() {
+			s := w.blob.Stripe(i)
+			for _, segment := range s.Segments() {
+				if w.found.Bit(bitOf(i, segment)) == 0 && !yield(s, segment) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (all inventory) lackingBytes() (size int64) {
+	for _, segment := range all.lacking {
+		size += segment.Size
+	}
+	return size
+}
+
+// copySegments returns nil once the target has listed every segment of a draft.
+func (r *run) copySegments(ctx context.Context, d *draft) error {
+	pieces, err := gc.Pieces(ctx, d.snapshot, r.blobsAtOnce)
+	if err != nil {
+		return err
+	}
+	missing := map[string]bool{}
+	for _, p := range pieces {
+		all, err := d.inventory(ctx, p)
+		if err != nil {
+			return err
+		}
+		surplus, err := r.copyPiece(ctx, all, p)
+		if err != nil {
+			return err
+		}
+		if surplus {
+			d.untidy = append(d.untidy, p)
+		}
+		for _, segment := range all.lacking {
+			if r.missed[segment.Key] { // two moments name it, so the collector has not taken it in between
+				return fmt.Errorf("%w, such as %s: run mayfly fsck --read, and write or delete the keys that it lists", ErrBytesLost, segment.Key)
+			}
+			if len(missing) < backing.MaxKeys {
+				missing[segment.Key] = true
+			}
+		}
+	}
+	r.missed = missing
+	if len(missing) > 0 {
+		return errors.New("some segments could not be read from the store's bucket")
+	}
+	return nil
+}
+
+func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bool, err error) {
+	surplus, err = all.find(ctx, r.target, p)
+	lacking := all.lackingBytes()
+	if err != nil || lacking == 0 {
+		return surplus, err
+	}
+	r.Progress.LackingBytes.Store(lacking)
+	copies, copying := errgroup.WithContext(ctx)
+	copies.SetLimit(parallelCopies)
+	begun := 0
+	for s, segment := range all.lacking {
+		if copying.Err() != nil {
+			break
+		}
+		begun++
+		if begun%copiesPerLook == 0 { // so that a run which has been overtaken soon stops
+			copies.Go(func() error { return r.target.checkStillOurs(copying) })
+		}
+		copies.Go(func() error {
+			err := r.copySegment(copying, s, segment)
+			if errors.Is(err, backing.ErrNotFound) || errors.Is(err, errSpoilt) {
+				return nil // the listing will miss it
+			}
+			if err == nil {
+				r.Progress.Copied.Add(1)
+				r.Progress.CopiedBytes.Add(segment.Size)
+				r.Progress.LackingBytes.Add(-segment.Size)
+			}
+			return err
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		return false, err
+	}
+	return all.find(ctx, r.target, p)
+}
+
+func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
+	if !r.viaClient.Load() {
+		err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key) })
+		if !errors.Is(err, backing.ErrRejected) {
+			return err
+		}
+		if r.viaClient.CompareAndSwap(false, true) {
+			r.Logger.Info("the server does not copy between these buckets, so the bytes pass through this machine", "because", err)
+		}
+	}
+	data, err := r.Source.Get(ctx, segment.Key)
+	if err != nil {
+		return err
+	}
+	if !s.VerifySegment(segment, data) {
+		return errSpoilt
+	}
+	err = r.target.Put(ctx, segment.Key, data)
+	if errors.Is(err, backing.ErrPlugged) { // the target has it with a wrong size, which is of no use to anybody
+		if err = r.target.Delete(ctx, segment.Key); err == nil {
+			err = r.target.Put(ctx, segment.Key, data)
+		}
+	}
+	return err
+}
+
+// discardSurplus deletes the segments that a draft, which has been published, does not name.
+func (r *run) discardSurplus(ctx context.Context, d *draft) error {
+	var surplus []string
+	discard := func() error {
+		err := r.target.discard(ctx, surplus)
+		if err == nil {
+			r.Progress.Deleted.Add(int64(len(surplus)))
+		}
+		surplus = nil
+		return err
+	}
+	for _, p := range d.untidy {
+		all, err := d.inventory(ctx, p)
+		if err != nil {
+			return err
+		}
+		err = gc.WalkSegments(ctx, r.target, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
+			if all[a] == nil {
+				surplus = append(surplus, e.Key)
+			}
+			if len(surplus) < deletesAtOnce {
+				return nil
+			}
+			return discard()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return discard()
+}

@@ -1,0 +1,221 @@
+package export
+
+// This file writes objects to a plain bucket, with their headers, metadata and tags.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
+)
+
+const (
+	// originName is the metadata that keeps an object's date and ETag in the store, and so tells a later export that it is there.
+	originName = "mayfly-origin"
+	// These are S3's limits on the bytes of a key, and of all names and values of metadata.
+	longestKey   = 1024
+	mostMetadata = 2 << 10
+	// usualPart is a round number that was not measured.
+	usualPart = 8 << 20
+)
+
+// Bucket is a Target that gives each object the key PREFIX/KEY.
+type Bucket struct {
+	client       *s3.Client
+	name, prefix string
+}
+
+// OpenBucket takes a bucket as Flags.Open returned it, and its name. It refuses a store or a backup, which users' keys could spoil.
+func OpenBucket(ctx context.Context, bare backing.Bucket, name, prefix string) (*Bucket, error) {
+	bucket := backing.WithRetry(bare)
+	epochs, err := identity.ListEpochs(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := history.ListNumbers(ctx, bucket, identity.BackupPrefix, 1)
+	if err != nil {
+		return nil, err
+	}
+	if epochs.Exist() || len(runs) > 0 {
+		return nil, errors.New("it holds a store or a backup, so nothing else may be written there")
+	}
+	if prefix != "" && !strings.HasSuffix(prefix, "/") {
+		prefix += "/"
+	}
+	return &Bucket{backing.ClientOf(bare), name, prefix}, nil
+}
+
+// originOf includes the stamp, which changes with an object's tags too.
+func originOf(v object.Version) string {
+	return fmt.Sprintf("%s %s %d", v.Modified.UTC().Format(time.RFC3339), v.ETag, v.Stamp)
+}
+
+func send[T any](ctx context.Context, verb, key string, request func() (T, error)) (out T, err error) {
+	err = backing.RetryLong(ctx, func() error {
+		out, err = request()
+		return backing.Classify(verb, key, err)
+	})
+	return out, err
+}
+
+// Has implements Target.
+func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
+	key := b.prefix + v.Key
+	if len(key) > longestKey {
+		return false, fmt.Errorf("%w: with the prefix, its key is too long", ErrKey)
+	}
+	// S3 takes such a key as it is, but a server that keeps files, or a proxy, may follow it out of the prefix.
+	if b.client.Options().BaseEndpoint != nil && slices.Contains(strings.Split(v.Key, "/"), "..") {
+		return false, fmt.Errorf(`%w: only S3 itself is trusted with ".." in a key`, ErrKey)
+	}
+	found, err := send(ctx, "head", key, func() (*s3.HeadObjectOutput, error) {
+		return b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
+	})
+	if errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotFound) { // it is absent, or we may only write
+		return false, nil
+	}
+	return err == nil && found.Metadata[originName] == originOf(v), err
+}
+
+// LeastPart implements Target.
+func (*Bucket) LeastPart(v object.Version) int64 { return max(usualPart, v.Size/object.MaxParts+1) }
+
+// Create implements Target.
+func (b *Bucket) Create(_ context.Context, v object.Version) (Writer, error) {
+	return &objectWriter{Bucket: b, key: b.prefix + v.Key, version: v}, nil
+}
+
+type objectWriter struct {
+	*Bucket
+	key     string
+	version object.Version
+
+	mu     sync.Mutex
+	upload *string // nil if the object is one part
+	parts  []types.CompletedPart
+}
+
+// withAttributes adds the headers that describe the object. Its encryption is the target's default, and it has no ACL.
+func (w *objectWriter) withAttributes(o *s3.Options) {
+	v := w.version
+	set := func(name, value string) { o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(name, value)) }
+	for name, value := range v.Headers {
+		if !strings.EqualFold(name, object.EncryptionHeader) && !strings.EqualFold(name, object.EncryptionKeyHeader) {
+			set(name, value)
+		}
+	}
+	for name, value := range metadataOf(v) {
+		set("X-Amz-Meta-"+name, value)
+	}
+	tags := url.Values{}
+	for name, value := range v.Tags {
+		tags.Set(name, value)
+	}
+	if len(tags) > 0 {
+		set("X-Amz-Tagging", strings.ReplaceAll(tags.Encode(), "+", "%20"))
+	}
+}
+
+// metadataOf leaves the origin out if there is no room for it. Each export then writes the object again.
+func metadataOf(v object.Version) map[string]string {
+	all := map[string]string{}
+	maps.Copy(all, v.Metadata)
+	all[originName] = originOf(v)
+	size := 0
+	for name, value := range all {
+		size += len(name) + len(value)
+	}
+	if size > mostMetadata {
+		return v.Metadata
+	}
+	return all
+}
+
+// unsigned saves hashing the body for the signature, which covers its checksum.
+func unsigned(o *s3.Options) {
+	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+}
+
+func (w *objectWriter) Write(ctx context.Context, p Part) error {
+	data := slices.Concat(p.Data...) // a request that was given up may go on reading its body
+	checksum := backing.ChecksumOf(data)
+	if p.Size == w.version.Size {
+		_, err := send(ctx, "put", w.key, func() (*s3.PutObjectOutput, error) {
+			in := &s3.PutObjectInput{Bucket: &w.name, Key: &w.key, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum}
+			return w.client.PutObject(ctx, in, unsigned, w.withAttributes)
+		})
+		return err
+	}
+	if err := w.begin(ctx); err != nil {
+		return err
+	}
+	stored, err := send(ctx, "put a part of", w.key, func() (*s3.UploadPartOutput, error) {
+		in := &s3.UploadPartInput{Bucket: &w.name, Key: &w.key, UploadId: w.upload, PartNumber: &p.Number, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum}
+		return w.client.UploadPart(ctx, in, unsigned)
+	})
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.parts = append(w.parts, types.CompletedPart{PartNumber: &p.Number, ETag: stored.ETag, ChecksumCRC32C: &checksum})
+	return nil
+}
+
+// begin opens the upload, unless another part has.
+func (w *objectWriter) begin(ctx context.Context) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.upload != nil {
+		return nil
+	}
+	opened, err := send(ctx, "begin", w.key, func() (*s3.CreateMultipartUploadOutput, error) {
+		in := &s3.CreateMultipartUploadInput{Bucket: &w.name, Key: &w.key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c}
+		return w.client.CreateMultipartUpload(ctx, in, w.withAttributes)
+	})
+	if err == nil {
+		w.upload = opened.UploadId
+	}
+	return err
+}
+
+func (w *objectWriter) Finish(ctx context.Context) error {
+	if w.upload == nil {
+		return nil
+	}
+	slices.SortFunc(w.parts, func(a, b types.CompletedPart) int { return cmp.Compare(*a.PartNumber, *b.PartNumber) })
+	_, err := send(ctx, "complete", w.key, func() (*s3.CompleteMultipartUploadOutput, error) {
+		in := &s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: &w.key, UploadId: w.upload, MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts}}
+		return w.client.CompleteMultipartUpload(ctx, in)
+	})
+	if err != nil {
+		if made, _ := w.Has(ctx, w.version); made { // by a try whose answer was lost
+			return nil
+		}
+	}
+	return err
+}
+
+func (w *objectWriter) Abort(ctx context.Context) {
+	if w.upload != nil {
+		in := &s3.AbortMultipartUploadInput{Bucket: &w.name, Key: &w.key, UploadId: w.upload}
+		_, _ = w.client.AbortMultipartUpload(ctx, in) // at worst its parts are billed until a lifecycle rule ends it
+	}
+}

@@ -1,0 +1,204 @@
+package export
+
+// This file writes objects as files. All access goes through an os.Root, so nothing
+// gets outside the folder, even if somebody plants a symbolic link in it meanwhile.
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"mayfly/internal/object"
+)
+
+// writeSize gathers cells into fewer system calls. It is a round number that was not measured.
+const writeSize = 256 << 10
+
+// Folder is a Target that gives each object the file DIR/KEY.
+type Folder struct {
+	root *os.Root
+	// partial holds the files that are being written.
+	partial string
+	// placing makes the look at a name, and the taking of it, one step.
+	placing sync.Mutex
+}
+
+// OpenFolder creates dir if need be. It removes what an unfinished export of the same source has left there.
+func OpenFolder(dir, source string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{root: root, partial: fmt.Sprintf("%s%.8x", partialPrefix, sha256.Sum256([]byte(source)))}
+	if err = root.RemoveAll(f.partial); err == nil {
+		err = root.Mkdir(f.partial, 0o700)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return f, nil
+}
+
+const partialPrefix = ".mayfly-partial-"
+
+// Close leaves only whole files.
+func (f *Folder) Close() error { return errors.Join(f.root.RemoveAll(f.partial), f.root.Close()) }
+
+// dateOf is the time that a version's file gets. S3's dates end at the second, so the
+// fraction is free to stand for the ETag, and tells two versions of one second apart.
+func dateOf(v object.Version) time.Time {
+	const step = 100 * time.Nanosecond // the finest that NTFS and SMB keep
+	return v.Modified.Truncate(time.Second).Add(time.Duration(crc32.ChecksumIEEE([]byte(v.ETag))) * step % time.Second)
+}
+
+// isMarker reports whether an object only stands for a folder, as those do that consoles make.
+func isMarker(v object.Version) bool { return strings.HasSuffix(v.Key, "/") && v.Size == 0 }
+
+func nameOf(v object.Version) (string, error) {
+	name := v.Key
+	if isMarker(v) {
+		name = strings.TrimSuffix(name, "/")
+	}
+	if !fs.ValidPath(name) || name == "." || strings.Contains(name, "\x00") || strings.HasPrefix(name, partialPrefix) {
+		return "", fmt.Errorf("%w: the key cannot be a file's name", ErrKey)
+	}
+	return name, nil
+}
+
+// ofName marks the errors with which a file system refuses one name.
+func ofName(err error) error {
+	for _, refusal := range []error{syscall.ENAMETOOLONG, syscall.ENOTDIR, syscall.EISDIR, syscall.EEXIST, syscall.EINVAL, syscall.EILSEQ} {
+		if errors.Is(err, refusal) {
+			return fmt.Errorf("%w: %w", ErrKey, err)
+		}
+	}
+	return err
+}
+
+// look returns what has a version's name, or nil. It fails if that, or anything on the way to it, is of the
+// wrong kind. A symbolic link always is: even one that stays in the folder would make two keys share a file.
+func (f *Folder) look(v object.Version) (info fs.FileInfo, _ error) {
+	name, err := nameOf(v)
+	if err != nil {
+		return nil, err
+	}
+	at := ""
+	for element := range strings.SplitSeq(name, "/") {
+		at = path.Join(at, element)
+		info, err = f.root.Lstat(at)
+		wantsFolder := at != name || isMarker(v)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil, nil
+		case err != nil:
+			return nil, ofName(err)
+		case info.Mode()&fs.ModeSymlink != 0:
+			return nil, fmt.Errorf("%w: %q is a symbolic link", ErrKey, at)
+		case wantsFolder && !info.IsDir():
+			return nil, fmt.Errorf("%w: %q is a file, where the key needs a folder", ErrKey, at)
+		case !wantsFolder && !info.Mode().IsRegular():
+			return nil, fmt.Errorf("%w: %q is a folder or a special file", ErrKey, at)
+		}
+	}
+	return info, nil
+}
+
+// Has implements Target.
+func (f *Folder) Has(_ context.Context, v object.Version) (bool, error) {
+	info, err := f.look(v)
+	return info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v))), err
+}
+
+// LeastPart implements Target.
+func (*Folder) LeastPart(object.Version) int64 { return 1 }
+
+// Create implements Target.
+func (f *Folder) Create(_ context.Context, v object.Version) (Writer, error) {
+	w := &fileWriter{folder: f, version: v, name: path.Join(f.partial, rand.Text())}
+	var err error
+	w.file, err = f.root.OpenFile(w.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	return w, err
+}
+
+type fileWriter struct {
+	folder  *Folder
+	version object.Version
+	name    string
+	file    *os.File
+}
+
+func (w *fileWriter) Write(_ context.Context, p Part) error {
+	out := bufio.NewWriterSize(io.NewOffsetWriter(w.file, p.Offset), int(min(p.Size, writeSize)))
+	for _, cell := range p.Data {
+		_, _ = out.Write(cell) // Flush returns the error
+	}
+	return out.Flush()
+}
+
+// Finish syncs first, or after a loss of power a file could have its name, size and date, and not its bytes.
+func (w *fileWriter) Finish(context.Context) error {
+	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
+		return err
+	}
+	if err := w.folder.root.Chtimes(w.name, time.Time{}, dateOf(w.version)); err != nil {
+		return err
+	}
+	return w.folder.place(w.name, w.version)
+}
+
+func (w *fileWriter) Abort(context.Context) {
+	_ = w.file.Close()               // Finish may have done so
+	_ = w.folder.root.Remove(w.name) // or else Folder.Close does
+}
+
+// place gives a whole file its name.
+func (f *Folder) place(partial string, v object.Version) error {
+	f.placing.Lock()
+	defer f.placing.Unlock()
+	old, err := f.look(v)
+	if err != nil {
+		return err
+	}
+	if err := f.root.MkdirAll(path.Dir(v.Key), 0o777); err != nil {
+		return ofName(err)
+	}
+	if isMarker(v) {
+		return f.root.Remove(partial)
+	}
+	if old != nil && f.isSpeltOtherwise(v.Key, old) {
+		return fmt.Errorf("%w: this file system takes its name for that of another file", ErrKey)
+	}
+	return ofName(f.root.Rename(partial, v.Key))
+}
+
+// isSpeltOtherwise reports whether a name leads to a file only because the file system ignores case, as a Mac's does.
+func (f *Folder) isSpeltOtherwise(name string, file fs.FileInfo) bool {
+	for _, other := range []string{strings.ToUpper(name), strings.ToLower(name)} {
+		if same, err := f.root.Lstat(other); err != nil || !os.SameFile(same, file) {
+			return false
+		}
+	}
+	for ; name != "."; name = path.Dir(name) {
+		entries, _ := fs.ReadDir(f.root.FS(), path.Dir(name)) // without them the file is spared
+		if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == path.Base(name) }) {
+			return true
+		}
+	}
+	return false
+}
