@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,12 +21,15 @@ const (
 	bucketDollars = 29.9 / peakWritten
 )
 
-// Usage is what one user's requests come to.
+// Usage is what the requests of one user, bucket or top-level prefix come to.
 type Usage struct {
 	Requests     int64   `json:"requests"`
 	BytesRead    int64   `json:"bytes_read"`
 	BytesWritten int64   `json:"bytes_written"`
 	Dollars      float64 `json:"estimated_dollars"`
+	// These are what is stored now, and are not priced.
+	Objects     int64 `json:"objects,omitempty"`
+	BytesStored int64 `json:"bytes_stored,omitempty"`
 }
 
 func (e Entry) dollars() float64 {
@@ -64,6 +68,10 @@ func (m *Meter) Add(e Entry) {
 // Report is the sum of some access logs.
 type Report struct {
 	Users map[string]Usage `json:"users"`
+	// Buckets and Prefixes have the same totals as Users. Requests that name no bucket are under "".
+	Buckets map[string]Usage `json:"buckets"`
+	// Prefixes are named BUCKET/FOLDER/, or BUCKET/ for all that is in no folder.
+	Prefixes map[string]Usage `json:"prefixes"`
 	// LostLines is what the logs admit to lacking, and DamagedLines what could not be read of them.
 	LostLines    int64 `json:"lost_lines"`
 	DamagedLines int64 `json:"damaged_lines"`
@@ -71,9 +79,7 @@ type Report struct {
 
 // Add sums one log's requests that arrived at from or later, and before to. A zero time is no bound.
 func (r *Report) Add(log io.Reader, from, to time.Time) error {
-	if r.Users == nil {
-		r.Users = map[string]Usage{}
-	}
+	r.prepare()
 	lines := bufio.NewScanner(log)
 	lines.Buffer(nil, maxWaiting)
 	for lines.Scan() {
@@ -89,13 +95,52 @@ func (r *Report) Add(log io.Reader, from, to time.Time) error {
 		case line.Lost > 0: // a gap is noted when it ends, so a later one may reach back into the period
 			r.LostLines += line.Lost
 		case to.IsZero() || line.Time.Before(to):
-			u := r.Users[line.User]
-			u.Requests++
-			u.BytesRead += line.BytesRead
-			u.BytesWritten += line.BytesWritten
-			u.Dollars += line.dollars()
-			r.Users[line.User] = u
+			r.count(line.User, line.Bucket, line.Key, Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars()})
 		}
 	}
 	return lines.Err()
+}
+
+// AddStored counts an object, against the owner of its bucket.
+func (r *Report) AddStored(owner, bucket, key string, size int64) {
+	r.prepare()
+	r.count(owner, bucket, key, Usage{Objects: 1, BytesStored: size})
+}
+
+func (r *Report) prepare() {
+	if r.Users == nil {
+		r.Users = map[string]Usage{}
+		r.Buckets = map[string]Usage{}
+		r.Prefixes = map[string]Usage{}
+	}
+}
+
+func (r *Report) count(user, bucket, key string, more Usage) {
+	prefix := ""
+	if bucket != "" {
+		prefix = bucket + "/" + key[:strings.Index(key, "/")+1]
+	}
+	addTo(r.Users, user, more)
+	addTo(r.Buckets, bucket, more)
+	addTo(r.Prefixes, prefix, more)
+}
+
+// Any client can make up names, so those beyond mostRows share the row otherRows. It is a round number that was not measured.
+const (
+	mostRows  = 1_000_000
+	otherRows = "(others)"
+)
+
+func addTo(rows map[string]Usage, name string, more Usage) {
+	if _, known := rows[name]; !known && len(rows) >= mostRows {
+		name = otherRows
+	}
+	u := rows[name]
+	u.Requests += more.Requests
+	u.BytesRead += more.BytesRead
+	u.BytesWritten += more.BytesWritten
+	u.Dollars += more.Dollars
+	u.Objects += more.Objects
+	u.BytesStored += more.BytesStored
+	rows[name] = u
 }
