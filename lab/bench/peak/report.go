@@ -43,8 +43,8 @@ func (s Setup) hasCache() bool { return s.Cache != "0" }
 
 // ReportCommand is `mayfly-lab peak-report`.
 type ReportCommand struct {
-	Files   []string `arg:"" help:"The records of one run for each seed: one file from peak, or each machine's from peak-load."`
-	Bucket  string   `required:"" placeholder:"PATTERN" help:"The same for the bare bucket, as in 'results/peak-*-bucket.json'."`
+	Files   []string `arg:"" help:"The records of one run for each seed: one file from peak, or each machine's from peak-machine or peak-load."`
+	Bucket  string   `placeholder:"PATTERN" help:"The same for the bare bucket, as in 'results/peak-*-bucket.json'. Without it there are no gains."`
 	Slowest int      `placeholder:"N" help:"List the N slowest reads of each size class."`
 }
 
@@ -72,7 +72,7 @@ func (c *ReportCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if len(buckets) != len(runs) {
+	if c.Bucket != "" && len(buckets) != len(runs) {
 		return fmt.Errorf("%s has the bare bucket's records, played with --old 0, for only %d of the %d seeds", c.Bucket, len(buckets), len(runs))
 	}
 	return printReport(os.Stdout, runs, buckets, c.Slowest)
@@ -87,7 +87,7 @@ func printReport(out io.Writer, runs, buckets pool, slowest int) error {
 		printCrowds(w, first, buckets[0])
 	} else {
 		printDetails(w, runs, buckets, slowest)
-		printSummary(w, runs, buckets)
+		printSummary(w, runs.until(first.Watched), buckets.until(first.Watched))
 	}
 	overloaded := first.Setup != nil && first.Setup.Overload > 0
 	failed := runs.failures(!overloaded) + buckets.failures(true)
@@ -104,7 +104,7 @@ func printDetails(w io.Writer, runs, buckets pool, slowest int) {
 	if first := runs[0]; first.Usage != nil && first.Setup.WayIn != bareBucket {
 		printSeconds(w, runs)
 		printGateways(w, runs)
-		printBill(w, runs)
+		printBill(w, runs.until(first.Watched))
 		if first.Setup.Fault == gatewayDeath || first.Setup.Fault == gatewayDrain {
 			printGatewayLoss(w, runs)
 		}

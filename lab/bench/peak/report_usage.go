@@ -110,10 +110,7 @@ func printCosts(w io.Writer, runs pool) {
 func printHost(w io.Writer, runs pool) {
 	worst := runs[0].Usage.Host
 	for _, run := range runs {
-		h := run.Usage.Host
-		worst.BusiestSecond = max(worst.BusiestSecond, h.BusiestSecond)
-		worst.Stolen = max(worst.Stolen, h.Stolen)
-		worst.LeastFreeGB = min(worst.LeastFreeGB, h.LeastFreeGB)
+		worst = worst.worse(run.Usage.Host)
 	}
 	late := sorted(runs.counted(func(traffic.Record) bool { return true }), func(r traffic.Record) time.Duration { return r.Late })
 	fmt.Fprintf(w, "Host at worst: %.0f%% busy, %.1f%% withheld, %.0f GB free, %.0f late PUTs, load %.1f ms late, %.0f drops, %.0f crashes.\n",

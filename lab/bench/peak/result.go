@@ -1,6 +1,7 @@
 package peak
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -19,9 +20,11 @@ type result struct {
 	// Played lists the machines whose records these are.
 	Played  []int
 	Records []traffic.Record
-	// Setup and Usage are known only if the run was on one machine.
+	// Setup and Usage are unknown to peak-load.
 	Setup *Setup `json:",omitempty"`
 	Usage *usage `json:",omitempty"`
+	// Watched is the part of the duration that Usage covers, on separate machines.
+	Watched time.Duration `json:",omitempty"`
 	// Timeline takes the place of Usage for a crowd.
 	Timeline []moment `json:",omitempty"`
 	// Drops is the packets that were lost on their way to pipelines, in the whole run.
@@ -67,6 +70,9 @@ func readPool(files []string) (runs pool, err error) {
 		}
 		runs[i].Played = append(runs[i].Played, part.Played...)
 		runs[i].Records = append(runs[i].Records, part.Records...)
+		if part.Usage != nil {
+			runs[i].Usage.add(part.Usage)
+		}
 	}
 	for _, r := range runs {
 		slices.Sort(r.Played)
@@ -80,6 +86,15 @@ func readPool(files []string) (runs pool, err error) {
 func (r result) poolsWith(other result) bool {
 	other.Traffic.Seed = r.Traffic.Seed
 	return r.Traffic == other.Traffic && r.Slow == other.Slow && reflect.DeepEqual(r.Setup, other.Setup)
+}
+
+// until cuts the runs' duration short, unless it is given 0.
+func (p pool) until(duration time.Duration) pool {
+	p = slices.Clone(p)
+	for i := range p {
+		p[i].Traffic.Duration = cmp.Or(duration, p[i].Traffic.Duration)
+	}
+	return p
 }
 
 // total adds up a figure over the runs.

@@ -45,6 +45,11 @@ type hostUsage struct {
 	Seconds               []hostSecond
 }
 
+// worse has the worse of each of two hosts' figures.
+func (h hostUsage) worse(other hostUsage) hostUsage {
+	return hostUsage{BusiestSecond: max(h.BusiestSecond, other.BusiestSecond), Stolen: max(h.Stolen, other.Stolen), LeastFreeGB: min(h.LeastFreeGB, other.LeastFreeGB)}
+}
+
 // hostSecond is the host between two looks.
 type hostSecond struct {
 	From, To time.Duration

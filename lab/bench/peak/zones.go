@@ -22,30 +22,44 @@ const (
 
 func (s Setup) losesZone() bool { return strings.HasPrefix(s.Fault, "zone-") }
 
-// loseZone kills or cuts off the zone of the catalog's leader. A tenth of the other zones' agents
-// vanish at the same moment, as spot machines do. It returns the machines that were lost either way.
+// timeToFindTheLeader is how long before the loss its victims are chosen.
+const timeToFindTheLeader = time.Second
+
+// victimsOfZoneLoss returns the zone of the catalog's leader, and the machines that are lost with it:
+// its own, and a tenth of the others, which vanish at the same moment as spot machines do.
+func victimsOfZoneLoss(ctx context.Context, members []string, zoneCount, machines int) (zone zones.Zone, lost []int, err error) {
+	leader, err := target.CatalogLeader(ctx, members)
+	if err != nil {
+		return zone, nil, err
+	}
+	var places zones.Map
+	places.SetCount(zoneCount)
+	zone = places.OfName(leader)
+	for machine, others := 0, 0; machine < machines; machine++ {
+		inZone := places.OfName(machineName(machine)) == zone
+		if !inZone {
+			others++
+		}
+		if inZone || others%10 == 0 {
+			lost = append(lost, machine)
+		}
+	}
+	return zone, lost, nil
+}
+
+// loseZone kills or cuts off that zone, and returns the machines that were lost.
 func (t trial) loseZone(ctx context.Context, when time.Time) (lost []int, err error) {
-	if err := sleepUntil(ctx, when.Add(-time.Second)); err != nil {
+	if err := sleepUntil(ctx, when.Add(-timeToFindTheLeader)); err != nil {
 		return nil, err
 	}
-	leader, err := target.CatalogLeader(ctx, t.up.Etcd)
+	zone, lost, err := victimsOfZoneLoss(ctx, t.up.Etcd, t.setup.Zones, t.traffic.Machines)
 	if err != nil {
 		return nil, err
 	}
-	var places zones.Map
-	places.SetCount(t.setup.Zones)
-	zone := places.OfName(leader)
 	var vanishing []string
-	for machine, others := 0, 0; machine < t.traffic.Machines; machine++ {
-		name := machineName(machine)
-		if places.OfName(name) == zone {
-			lost = append(lost, machine)
-			continue
-		}
-		others++
-		if others%10 == 0 {
-			lost = append(lost, machine)
-			vanishing = append(vanishing, name)
+	for _, machine := range lost {
+		if zones.Zone(machine%t.setup.Zones) != zone {
+			vanishing = append(vanishing, machineName(machine))
 		}
 	}
 	action := labapi.Action(strings.TrimPrefix(t.setup.Fault, "zone-"))

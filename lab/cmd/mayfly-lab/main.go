@@ -35,6 +35,7 @@ type commands struct {
 	Objectserver  fakes3.Command        `cmd:"" help:"Run the stand-in for S3."`
 	Bench         bench.Command         `cmd:"" help:"Measure Mayfly against the plain object store, and other yardsticks."`
 	Peak          peak.Command          `cmd:"" help:"Play a share of Larkspur's peak, with every node behind a link of its own."`
+	PeakMachine   peak.MachineCommand   `cmd:"" help:"Take one step of that run on one of many separate machines."`
 	PeakLoad      peak.LoadCommand      `cmd:"" help:"Play one machine's part of that traffic against any endpoints."`
 	PeakReport    peak.ReportCommand    `cmd:"" help:"Merge the records of peak or peak-load, and print them beside the bucket's."`
 	Control       control.Command       `cmd:"" help:"Measure the control traffic of thousands of agents and instances."`
