@@ -190,6 +190,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 	background.Go(func() { m.fail(server.Serve(peers)) })
 	background.Go(func() { m.fail(m.acceptClients(clients)) })
 	background.Go(func() { m.learnStore(ctx) })
+	background.Go(func() { m.checkServersIfAlone(ctx) })
 	background.Go(func() { m.watchDisk(ctx) })
 	background.Go(func() { m.watchSpeed(ctx) })
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/identity"
 )
@@ -31,12 +30,7 @@ func TestTheLastMemberWithAnotherNumberOfServersExits(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	time.AfterFunc(10*time.Second, cancel)
-	var failure error
-	switch err := m.Serve(ctx, peers, clients); {
-	case err == nil:
-		failure = errors.New("it waits for the others")
-	case !errors.Is(err, identity.ErrMismatch):
-		t.Fatal(err)
+	if err := m.Serve(ctx, peers, clients); !errors.Is(err, identity.ErrMismatch) {
+		t.Fatalf("it ended with %v", err)
 	}
-	knownissue.Expect(t, "bugs/last-member-with-a-wrong-list-stays.md", failure)
 }

@@ -51,6 +51,22 @@ func (m *Member) checkServers(ctx context.Context, id string) error {
 	return identity.CheckServers(ctx, m.cfg.Servers, id)
 }
 
+// checkServersIfAlone ends a member that waits in vain, because its fellows had the same wrong list and have exited.
+func (m *Member) checkServersIfAlone(ctx context.Context) {
+	for sleep.For(ctx, recordTimeout) && m.highest.Load() == 0 {
+		if len(*m.polled.Load()) > 0 {
+			continue
+		}
+		err := m.checkServers(ctx, m.store.Load().ID)
+		if errors.Is(err, identity.ErrMismatch) {
+			m.fail(err)
+		}
+		if err == nil {
+			return
+		}
+	}
+}
+
 // fellows returns the status of the other members that serve the same store. It ends
 // the process if this member is the one that was given the wrong bucket.
 func (m *Member) fellows(ctx context.Context) []Status {
