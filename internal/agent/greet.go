@@ -27,7 +27,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/s3api/session"
+	"mayfly/internal/object"
 )
 
 // greet returns the status of the gateway on a connection, once the first two conditions
@@ -113,7 +113,7 @@ func (p *pool) dialWithoutKey(ctx context.Context, address string) (*conn, error
 		return nil, err
 	}
 	key, challenge := p.signer.key(), rand.Text()
-	hadKey := strings.HasPrefix(key.SessionToken, session.TokenPrefix)
+	hadKey := strings.HasPrefix(key.SessionToken, object.TokenPrefix)
 	greeting := request{method: http.MethodGet, host: address, target: protocol.StatusPath}
 	if hadKey {
 		greeting = p.signer.greeting(address, challenge, key)

@@ -15,10 +15,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/s3api/session"
+	"mayfly/internal/object"
 )
 
-var endedKey = aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", SessionToken: session.TokenPrefix + "token"}
+var endedKey = aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", SessionToken: object.TokenPrefix + "token"}
 
 func askForKey(t *testing.T, address string, had aws.Credentials, changes ...func(*Agent)) error {
 	file := filepath.Join(t.TempDir(), "token")

@@ -22,7 +22,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
-	"mayfly/internal/s3api/session"
+	"mayfly/internal/object"
 )
 
 const (
@@ -113,7 +113,7 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 	}
 	// With the bucket in its Host, a DeleteObjects is also a POST to the root.
 	asksSTS := from.URL.Path == "/" && (from.Method == http.MethodPost && !query.Has("delete") || query.Has("Action"))
-	if asksSTS || strings.HasPrefix(r.header.Get("X-Amz-Security-Token"), session.TokenPrefix) {
+	if asksSTS || strings.HasPrefix(r.header.Get("X-Amz-Security-Token"), object.TokenPrefix) {
 		return nil
 	}
 	// The agent may have been paused, so its own date does not say when the client sent the request.

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/smithy-go"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
 )
@@ -191,7 +192,7 @@ func TestForgedExpiredAndRevokedKeys(t *testing.T) {
 		token[:len(token)-4]:             "400 InvalidToken",
 		token[:40] + token[44:] + "AAAA": "400 InvalidToken",
 		wide.expiring.SessionToken:       "400 InvalidToken",
-		token[len(session.TokenPrefix):]: "400 InvalidToken",
+		token[len(object.TokenPrefix):]:  "400 InvalidToken",
 	} {
 		c := good
 		c.expiring.SessionToken = forged

@@ -15,11 +15,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/seal"
 )
-
-// TokenPrefix begins every token, so that an agent can tell ours from those of a cloud.
-const TokenPrefix = "mayfly."
 
 // ErrInvalid means that a token is forged, damaged or another key's.
 var ErrInvalid = errors.New("the session token is not valid")
@@ -61,13 +59,13 @@ func (s Sealer) Issue(session Session) (Credentials, error) {
 		return Credentials{}, err
 	}
 	token, err := s.key().Seal(plain, accessKey)
-	return Credentials{accessKey, session.SecretKey, TokenPrefix + token, session.Expires}, err
+	return Credentials{accessKey, session.SecretKey, object.TokenPrefix + token, session.Expires}, err
 }
 
 // Open returns what the token of an access key says. The caller must still check that
 // the session has not expired, and that its grantor has not been revoked.
 func (s Sealer) Open(token, accessKey string) (*Session, error) {
-	sealed, ours := strings.CutPrefix(token, TokenPrefix)
+	sealed, ours := strings.CutPrefix(token, object.TokenPrefix)
 	plain, err := s.key().Open(sealed, accessKey)
 	var session Session
 	if !ours || err != nil || cbor.Unmarshal(plain, &session) != nil {
