@@ -28,6 +28,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 )
@@ -167,6 +168,11 @@ func StopBackups(ctx context.Context, bucket backing.Bucket) error {
 	for _, number := range slices.Compact(unfinished) {
 		err := history.Create(ctx, bucket, history.Numbered(history.ManifestPrefix, number), nil, history.MaxHedgeDelay)
 		if err != nil && !errors.Is(err, history.ErrTaken) { // or else that backup has finished just in time
+			return err
+		}
+	}
+	if len(runs) > 1 { // a run that has tidied up leaves only its own record
+		if err := gc.NoteLeftovers(ctx, bucket, finished.Number); err != nil {
 			return err
 		}
 	}

@@ -126,6 +126,7 @@ func (g *gateway) observations() health.Observations {
 			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked), Slow: health.Streak(trouble.Slow),
 		},
 	}
+	o.GarbageAwaitsBackup = g.collector.AwaitsBackup()
 	o.Catalog.Silence = g.etcd.Silence()
 	o.Catalog.Slow = g.etcd.SlowMembers()
 	if err := g.ready(); err != nil && !g.draining.Load() {

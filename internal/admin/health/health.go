@@ -58,7 +58,8 @@ type Observations struct {
 	// GarbageTrouble is why the collector keeps failing, or empty.
 	GarbageTrouble string
 	// GarbageAwaits names the silent gateways that may still be reading garbage.
-	GarbageAwaits []string
+	GarbageAwaits       []string
+	GarbageAwaitsBackup bool
 }
 
 // Catalog is the catalog as one gateway sees it.
@@ -168,6 +169,7 @@ func Judge(o Observations) []Problem {
 	l.addIf(o.GarbageTrouble != "" && !noBucket && !noCatalog, GarbageStays, "Deleted bytes stay in the bucket and are billed, because the collector keeps failing: %s", o.GarbageTrouble)
 	l.addIf(len(o.GarbageAwaits) > 0, GarbageAwaitsGateway, "Deleted bytes stay in the bucket and are billed, because a silent gateway may still be reading them: %s",
 		strings.Join(o.GarbageAwaits, ", "))
+	l.addIf(o.GarbageAwaitsBackup, GarbageAwaitsBackup, "Deleted bytes stay in the bucket until a backup has finished")
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 

@@ -50,6 +50,7 @@ const (
 	SweepStopped         Kind = "sweep-stopped"
 	GarbageStays         Kind = "garbage-stays"
 	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
+	GarbageAwaitsBackup  Kind = "garbage-awaits-backup"
 	TrafficCrossesZones  Kind = "traffic-crosses-zones"
 	RequestsFailing      Kind = "requests-failing"
 	Recovering           Kind = "recovering"
@@ -60,7 +61,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
-		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, RequestsFailing, Recovering,
+		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, RequestsFailing, Recovering,
 	}
 }
 
@@ -140,6 +141,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Mend any other problem first. Check that the gateways have the right s3:DeleteObject, and reach each other."
 	case GarbageAwaitsGateway:
 		return Warning, "Bring that gateway back. If its machine is gone for good, delete the named object from the bucket, or wait six hours."
+	case GarbageAwaitsBackup:
+		return Notice, "Nothing. If the backup was killed, this ends ten minutes later."
 	case RequestsFailing:
 		return Critical, "Mend any other problem first. If there is none, the gateway's log has each failure, and SlowDown means that it or the bucket is overloaded."
 	case Recovering:

@@ -116,6 +116,9 @@ type Collector struct {
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
 	awaited     atomic.Pointer[[]string]
 	leaseRecord leaseRecord
+	// withoutLeftovers is the last opening of the catalog for which no backup has left any. See leftovers.go.
+	withoutLeftovers catalog.Opening
+	awaitsBackup     atomic.Bool
 	// abandoned has been taken from cfg.Abandoned, and is not known to be in the log yet.
 	abandoned []catalog.Attempt
 
@@ -182,6 +185,7 @@ func (c *Collector) repeat(ctx context.Context, p pass) {
 			c.holes.count.Store(0)
 			c.failure.Store(nil)
 			c.awaited.Store(nil)
+			c.awaitsBackup.Store(false)
 			continue
 		}
 		began := time.Now()

@@ -57,8 +57,12 @@ func Hold(ctx context.Context, bucket backing.Bucket, from catalog.Position) (re
 	}, nil
 }
 
+// AwaitsBackup reports whether the last collection had to leave garbage for a backup's sake.
+func (c *Collector) AwaitsBackup() bool { return c.awaitsBackup.Load() }
+
 // withoutHeld drops the releases that a backup may need, and deletes the holds that have run out.
 func (c *Collector) withoutHeld(ctx context.Context, releases []catalog.Release, now time.Time) ([]catalog.Release, error) {
+	all := len(releases)
 	err := backing.Walk(ctx, c.cfg.Bucket, holdPrefix, "", func(e backing.Entry) error {
 		fields := holdKey.FindStringSubmatch(e.Key)
 		if fields == nil {
@@ -72,5 +76,6 @@ func (c *Collector) withoutHeld(ctx context.Context, releases []catalog.Release,
 		releases = slices.DeleteFunc(releases, func(r catalog.Release) bool { return r.ID >= first })
 		return nil
 	})
+	c.awaitsBackup.Store(len(releases) < all)
 	return releases, err
 }

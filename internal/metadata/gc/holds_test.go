@@ -26,9 +26,13 @@ func TestAHoldSparesOnlyWhatIsReleasedAfterIt(t *testing.T) {
 	r.collect()
 	r.sweep()
 	r.expectSegments(1)
+	shownWhileHeld := r.collector.AwaitsBackup()
 	release()
 	r.collect()
 	r.expectSegments(0)
+	if !shownWhileHeld || r.collector.AwaitsBackup() {
+		t.Errorf("the hold was shown: %v; and still is: %v", shownWhileHeld, r.collector.AwaitsBackup())
+	}
 }
 
 func TestAHoldThatIsNotRenewedRunsOut(t *testing.T) {

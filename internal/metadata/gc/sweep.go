@@ -66,6 +66,12 @@ func (c *Collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	switch left, err := c.hasLeftovers(ctx, snapshot.Head.Opening); {
+	case err != nil:
+		return err
+	case left:
+		return c.sweepLeftovers(ctx, snapshot)
+	}
 	began := time.Now()
 	minutes, due := c.lastSweep.next(began, snapshot.Head.Position)
 	if !due {
@@ -79,18 +85,31 @@ func (c *Collector) sweep(ctx context.Context) error {
 }
 
 func (c *Collector) sweepMinutes(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) error {
+	found, listed, err := c.findOrphans(ctx, snapshot, minutes)
+	if err != nil {
+		return err
+	}
+	if err := c.brake(ctx, found, listed); err != nil {
+		return err
+	}
+	return c.removeOrphans(ctx, found, minutes)
+}
+
+// findOrphans is findSuspects, less those that are being written. It fails if the catalog is known to be damaged.
+func (c *Collector) findOrphans(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (suspects, int, error) {
 	found, listed, err := c.findSuspects(ctx, snapshot, minutes)
 	if err == nil && len(found) > 0 {
 		err = c.spareInUse(ctx, found)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.checkCatalog(ctx, found)
 	}
-	if err := c.checkCatalog(ctx, found); err != nil {
-		return err
-	}
-	if err := c.brake(ctx, found, listed); err != nil || len(found) == 0 {
-		return err
+	return found, listed, err
+}
+
+func (c *Collector) removeOrphans(ctx context.Context, found suspects, minutes stripe.Minutes) error {
+	if len(found) == 0 {
+		return nil
 	}
 	if err := c.cfg.CommitLog.CheckNotPutBack(ctx); err != nil {
 		return err
