@@ -38,6 +38,9 @@ func (x *exchange) keptHeaders() map[string]string {
 			kept[name] = strings.Join(values, ",")
 		}
 	}
+	if encoding := strings.Trim(strings.Replace(strings.Join(x.r.Header["Content-Encoding"], ","), "aws-chunked", "", 1), ", "); encoding != "" {
+		kept["Content-Encoding"] = encoding
+	}
 	maps.Copy(kept, x.encryptionHeaders())
 	return kept
 }
