@@ -95,17 +95,19 @@ func (o operator) file(name string) []byte {
 	return data
 }
 
-// restore opens a backup with one member and one gateway, which have the original's users, another secret, and no instances.
-func (o operator) restore(t *testing.T, name string) endpoint {
+// restore opens a backup with three new members, a gateway and a platform without any instance. They have the original's users, and another secret.
+func (o operator) restore(t *testing.T, name string) (site, endpoint) {
 	s := newSite(t)
 	b := o.c.Backing
 	s.env = []string{"AWS_ACCESS_KEY_ID=" + b.AccessKey, "AWS_SECRET_ACCESS_KEY=" + b.SecretKey}
-	flags := " --backing-bucket " + name + " --backing-endpoint " + b.Endpoint
-	s.openStore(flags)
-	arguments := strings.NewReplacer(siteBucket, flags, siteCatalog, " --etcd IP:2370").Replace(s.gatewayArguments(0))
-	s.start(9090, "mayfly", arguments+" --max-instances 0 --users-file "+flagValue(strayLike(t, o.c, "gateway-0").args, "--users-file"))
+	onBackup := strings.NewReplacer(siteBucket, " --backing-bucket "+name+" --backing-endpoint "+b.Endpoint).Replace
+	s.startScheduler("")
+	for i := range 3 {
+		s.start(2380+i, "mayfly", onBackup(memberArguments(i)))
+	}
+	s.start(9090, "mayfly", onBackup(s.gatewayArguments(0))+" --time-scale 60 --gateway-cache 0 --users-file "+filepath.Join(o.c.Dir, "users.json"))
 	s.awaitGateway(0)
-	return dial(s.url(9000), o.c.Region, o.c.AccessKey, o.c.SecretKey)
+	return s, dial(s.url(9000), o.c.Region, o.c.AccessKey, o.c.SecretKey)
 }
 
 func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
@@ -117,7 +119,7 @@ func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
 	putInParts(t, e, "results/large", large)
 	_, err := e.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: new(bucket), Key: new("results/a b+c"), Body: bytes.NewReader(small),
-		ContentType: new("text/csv"), CacheControl: new("no-cache"), Metadata: map[string]string{"sample": "7"}, Tagging: new("stage=a%20b"),
+		ContentType: new("text/csv"), CacheControl: new("no-cache"), ContentEncoding: new("gzip"), Metadata: map[string]string{"sample": "7"}, Tagging: new("stage=a%20b"),
 	})
 	must(t, err)
 	var printed string
@@ -144,7 +146,7 @@ func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
 	must(t, err)
 	tags, err := backing(c).GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: new("my-plain"), Key: new("saved/results/a b+c")})
 	must(t, err)
-	if *head.ContentType != "text/csv" || *head.CacheControl != "no-cache" || head.Metadata["sample"] != "7" || *tags.TagSet[0].Value != "a b" {
+	if *head.ContentType != "text/csv" || *head.CacheControl != "no-cache" || *head.ContentEncoding != "gzip" || head.Metadata["sample"] != "7" || *tags.TagSet[0].Value != "a b" {
 		t.Errorf("the plain object has %+v and %+v", head, tags)
 	}
 
@@ -426,7 +428,7 @@ func TestBackupsAndExportsUnderLoadAndFaultsFitTheRecordedHistory(t *testing.T) 
 	awaitAudit(t, c, func(r gc.Report) bool { return r.Released.Segments == 0 })
 
 	original := strayLike(t, c, "gateway-0")
-	restored := o.restore(t, "backup")
+	_, restored := o.restore(t, "backup")
 	o.expectRefusal(backUp, "opened as a store")
 	inject(t, c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
 	original.expectExit(t, []string{"--backing-bucket=backup"}, "wrong bucket")

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -19,8 +21,8 @@ import (
 )
 
 type exportCommand struct {
-	Source      string `arg:"" optional:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX. Without it, the buckets are listed."`
-	Destination string `arg:"" optional:"" help:"A folder, or s3://BUCKET/FOLDER in a plain bucket. Without it, the objects are listed."`
+	Source      string  `arg:"" optional:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX. Without it, the buckets are listed."`
+	Destination *string `arg:"" optional:"" help:"A folder, or s3://BUCKET/FOLDER in a plain bucket. Without it, the objects are listed."`
 
 	Bucket backing.Flags `embed:""`
 	Target targetFlags   `embed:""`
@@ -45,7 +47,7 @@ Examples:
 
 func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Logger) (err error) {
 	cfg := export.Config{Progress: &export.Progress{}}
-	listsBuckets := strings.TrimPrefix(c.Source, "s3://") == "" && c.Destination == ""
+	listsBuckets := strings.TrimPrefix(c.Source, "s3://") == "" && c.Destination == nil
 	if !listsBuckets {
 		if cfg.Bucket, cfg.Prefix, err = splitTarget(c.Source); err != nil {
 			return err
@@ -54,26 +56,39 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	if cfg.Store, err = c.Bucket.Open(ctx, nil); err != nil {
 		return err
 	}
-	if c.Destination == "" {
+	if c.Destination == nil {
 		return c.list(ctx, cfg, out)
 	}
 	cfg.Report = func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) }
-	if strings.Contains(c.Destination, "://") {
-		if cfg.Target, err = c.openBucket(ctx); err != nil {
-			return err
-		}
-		return c.export(ctx, cfg, out)
+	if !strings.Contains(*c.Destination, "://") {
+		return c.exportToFolder(ctx, cfg, *c.Destination, out)
 	}
-	folder, err := export.OpenFolder(c.Destination, cfg.Bucket+"/"+cfg.Prefix)
+	if cfg.Target, err = c.openBucket(ctx); err != nil {
+		return err
+	}
+	return c.export(ctx, cfg, out)
+}
+
+func (c *exportCommand) exportToFolder(ctx context.Context, cfg export.Config, dir string, out io.Writer) error {
+	if dir == "" || dir == "-" {
+		return fmt.Errorf("the destination %q is neither a folder nor s3://BUCKET/FOLDER", dir)
+	}
+	_, err := os.Lstat(dir)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	folder, err := export.OpenFolder(dir, cfg.Bucket+"/"+cfg.Prefix)
 	if err != nil {
 		return err
 	}
 	cfg.Target = folder
-	return errors.Join(c.export(ctx, cfg, out), folder.Close())
+	err = errors.Join(c.export(ctx, cfg, out), folder.Close())
+	if err != nil && isNew {
+		_ = os.Remove(dir) // which fails if anything was exported
+	}
+	return err
 }
 
 func (c *exportCommand) openBucket(ctx context.Context) (export.Target, error) {
-	name, prefix, err := splitTarget(c.Destination)
+	name, prefix, err := splitTarget(*c.Destination)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +130,9 @@ func (c *exportCommand) export(ctx context.Context, cfg export.Config, out io.Wr
 	result := soFar()
 	if err != nil && result == (exported{}) {
 		return err
+	}
+	if result == (exported{}) {
+		fmt.Fprintf(os.Stderr, "Warning: no key of bucket %s begins with %q.\n", cfg.Bucket, cfg.Prefix)
 	}
 	if err == nil && result.Failed > 0 {
 		err = fmt.Errorf("%d objects were not exported", result.Failed)

@@ -94,6 +94,9 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	return err == nil && found.Metadata[originName] == originOf(v), err
 }
 
+// HasFolders implements Target.
+func (*Bucket) HasFolders() bool { return false }
+
 // LeastPart implements Target.
 func (*Bucket) LeastPart(v object.Version) int64 { return max(usualPart, v.Size/object.MaxParts+1) }
 

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -47,6 +48,8 @@ var errSpoilt = fmt.Errorf("%w: its bytes fail their checksums", ErrKey)
 type Target interface {
 	// Has reports whether an earlier export has written this very version.
 	Has(ctx context.Context, v object.Version) (bool, error)
+	// HasFolders reports whether the keys a and a/b exclude each other.
+	HasFolders() bool
 	// LeastPart is the size that each part of an object but the last must have.
 	LeastPart(v object.Version) int64
 	Create(ctx context.Context, v object.Version) (Writer, error)
@@ -97,14 +100,44 @@ func Run(ctx context.Context, cfg Config) error {
 	e.buffers.Limit = memoryLimit / 2
 	objects, ctx := errgroup.WithContext(ctx)
 	objects.SetLimit(parallelObjects)
+	keys := lookahead{visit: func(v object.Version, hasKeysBelow bool) {
+		objects.Go(func() error { return e.note(ctx, v.Key, e.object(ctx, v, hasKeysBelow)) })
+	}}
 	err := Objects(ctx, e.Store, e.Bucket, e.Prefix, func(v object.Version) error {
-		objects.Go(func() error { return e.note(ctx, v.Key, e.object(ctx, v)) })
+		keys.add(v)
 		return ctx.Err()
 	})
+	if err == nil {
+		keys.reach("")
+	}
 	if stopped := objects.Wait(); stopped != nil {
 		return stopped
 	}
 	return err
+}
+
+// lookahead takes keys in order, and holds each back until it is known whether others are below it, as a/b is below a.
+// Such keys need not be neighbours: a.txt sorts between them. Each waiting key is a prefix of the next, so they are few.
+type lookahead struct {
+	visit   func(v object.Version, hasKeysBelow bool)
+	waiting []object.Version
+}
+
+func (l *lookahead) add(v object.Version) {
+	l.reach(v.Key)
+	l.waiting = append(l.waiting, v)
+}
+
+// reach visits the waiting keys that the next key decides. The empty key stands for the end.
+func (l *lookahead) reach(next string) {
+	for i, v := range slices.Backward(l.waiting) {
+		rest, extends := strings.CutPrefix(next, v.Key)
+		if extends && rest < "/" {
+			return
+		}
+		l.waiting = l.waiting[:i]
+		l.visit(v, extends && rest[0] == '/' && !isMarker(v))
+	}
 }
 
 // note takes one object's outcome, and returns an error if the export must stop.
@@ -128,7 +161,7 @@ func (e *export) note(ctx context.Context, key string, err error) error {
 	return nil
 }
 
-func (e *export) object(ctx context.Context, v object.Version) error {
+func (e *export) object(ctx context.Context, v object.Version, hasKeysBelow bool) error {
 	if v.InDoubt() {
 		return fmt.Errorf("%w: it is in doubt, and its candidates are under %s", ErrKey, object.CandidatesOf(v.Key))
 	}
@@ -139,6 +172,9 @@ func (e *export) object(ctx context.Context, v object.Version) error {
 	if has {
 		e.Progress.Unchanged.Add(1)
 		return nil
+	}
+	if hasKeysBelow && e.Target.HasFolders() { // it is better to leave out one key than a whole tree
+		return fmt.Errorf("%w: other keys need its name for a folder", ErrKey)
 	}
 	w, err := e.Target.Create(ctx, v)
 	if err != nil {

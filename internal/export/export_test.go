@@ -131,6 +131,19 @@ func TestKeysThatCannotBeFilesAreReportedAndWriteNothing(t *testing.T) {
 	r.expectFiles(want)
 }
 
+func TestAKeyGivesWayToTheKeysBelowIt(t *testing.T) {
+	r, want := newRig(t), map[string][]byte{}
+	r.put("a", 0)
+	r.put("a.d", 10)
+	for _, key := range []string{"a.d/x", "a.txt", "a.txt.gz", "a/b", "a/c", "a0", "b", "b.txt", "b0"} {
+		want[key], _ = r.put(key, 70_000)
+	}
+	if _, reported := r.export(""); !slices.Equal(reported, []string{"a", "a.d"}) {
+		t.Errorf("reported %q", reported)
+	}
+	r.expectFiles(want)
+}
+
 func TestObjectsWithoutTheirBytesAreReportedAndTheRestGoOn(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
 	harms := map[string]func([]byte) []byte{

@@ -4,14 +4,12 @@ package export
 // gets outside the folder, even if somebody plants a symbolic link in it meanwhile.
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -21,11 +19,13 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"mayfly/internal/object"
 )
 
-// writeSize gathers cells into fewer system calls. It is a round number that was not measured.
-const writeSize = 256 << 10
+// cellsPerWrite is IOV_MAX.
+const cellsPerWrite = 1024
 
 // Folder is a Target that gives each object the file DIR/KEY.
 type Folder struct {
@@ -125,6 +125,9 @@ func (f *Folder) Has(_ context.Context, v object.Version) (bool, error) {
 	return info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v))), err
 }
 
+// HasFolders implements Target.
+func (*Folder) HasFolders() bool { return true }
+
 // LeastPart implements Target.
 func (*Folder) LeastPart(object.Version) int64 { return 1 }
 
@@ -144,11 +147,22 @@ type fileWriter struct {
 }
 
 func (w *fileWriter) Write(_ context.Context, p Part) error {
-	out := bufio.NewWriterSize(io.NewOffsetWriter(w.file, p.Offset), int(min(p.Size, writeSize)))
-	for _, cell := range p.Data {
-		_, _ = out.Write(cell) // Flush returns the error
+	cells := p.Data
+	for done := int64(0); done < p.Size; {
+		n, err := unix.Pwritev(int(w.file.Fd()), cells[:min(len(cells), cellsPerWrite)], p.Offset+done)
+		if err == unix.EINTR {
+			continue
+		}
+		if err != nil {
+			return &fs.PathError{Op: "write", Path: w.file.Name(), Err: err}
+		}
+		done += int64(n)
+		for ; n > len(cells[0]); cells = cells[1:] {
+			n -= len(cells[0])
+		}
+		cells[0] = cells[0][n:]
 	}
-	return out.Flush()
+	return nil
 }
 
 // Finish syncs first, or after a loss of power a file could have its name, size and date, and not its bytes.

@@ -116,7 +116,16 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 	case head.Loading != "" && head == loading:
 		return r.load(ctx, head, newest)
 	case head.Loading != "", head.Epoch == 0, head.Number < newest.Position.Number:
-		return r.catalog.Reset(ctx, head, loading)
+		if err := r.catalog.Reset(ctx, head, loading); err != nil || !r.isView() {
+			return err
+		}
+		// Nobody else moves a view's head, so it saves the trips that would look the checkpoint up twice more.
+		if newest.Folder != "" {
+			if err := r.load(ctx, loading, newest); err != nil {
+				return err
+			}
+		}
+		return r.replay(ctx, r.headAt(newest.Position))
 	case head.Epoch < r.epoch:
 		// An earlier round of Prove has left these records, which are those of some prefix of the log.
 		return r.catalog.Move(ctx, head, r.headAt(head.Position))
