@@ -60,6 +60,8 @@ type Config struct {
 	Status      func(context.Context) status.Cluster
 	Examine     func(ctx context.Context, bucket, key string) (health.Platform, error)
 	Residency   residency.Service
+	Quotas      Quotas
+	HasUser     func(name string) bool
 	Logger      *slog.Logger
 }
 
@@ -100,6 +102,8 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 	mux.Handle("GET /metrics/users", inTurns(promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{})))
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
 	mux.HandleFunc("POST /api/v1/examine", c.examine)
+	mux.HandleFunc("GET "+quotasPath, c.listQuotas)
+	mux.HandleFunc("POST "+quotasPath, c.setQuota)
 	if c.Lab != nil {
 		mux.Handle("/lab/", http.StripPrefix("/lab", &httputil.ReverseProxy{Rewrite: c.toLab}))
 	}

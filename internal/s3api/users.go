@@ -183,5 +183,11 @@ func (s *Server) UsersError() error { return *s.usersError.Load() }
 // UsersUnknown reports whether the users file has been unreadable for so long that no key is accepted.
 func (s *Server) UsersUnknown() bool { return s.keyring.Load().unknown }
 
+// HasUser reports whether the users file has an account of that name.
+func (s *Server) HasUser(name string) bool {
+	_, found := s.keyring.Load().weights[name]
+	return found
+}
+
 // Weight returns the weight of an account in the users file, or 0 if the file has no such account.
 func (s *Server) Weight(t stripe.Tenant) float64 { return s.keyring.Load().tenants[t] }

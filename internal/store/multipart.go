@@ -17,6 +17,9 @@ func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.U
 	if w.earlier != nil {
 		return w.earlier.Upload, nil
 	}
+	if err := w.store.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key}); err != nil { // or all its parts would be sent in vain
+		return "", err
+	}
 	u.Initiated = w.store.now()
 	u.ID = object.NewUploadID(u.Initiated, newContent(u.Initiator))
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})

@@ -27,6 +27,9 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, object.ErrNoSuchUpload
 	}
 	began, err := w.store.catalog.RecentEntry(ctx, beganWithin)
+	if err == nil {
+		err = w.store.tryQuotaForBody(ctx, catalog.TryQuota{Bucket: b, Key: key, Upload: id, Part: number, Size: body.Size})
+	}
 	if err != nil {
 		return object.Part{}, err
 	}

@@ -107,6 +107,7 @@ func TestAWitnessedWriteWhoseSegmentIsLostDoesNotGiveWayToTheVersionBefore(t *te
 		f.want(err, object.ErrInDoubt)
 		rebuilt.holds(".salvaged/k/1", large(1)) // the log would be the same if the segment had gone to a copy of the bucket
 		rebuilt.released()
+		rebuilt.accountsAddUp()
 		kept, _ := rebuilt.Head(f.t.Context(), f.b, ".salvaged/k/2")
 		head, _ := rebuilt.Catalog.Head(f.t.Context())
 		if kept.Content != acknowledged.Content || head.Objects != 3 || head.Bytes != 2*kept.Size+1 || !strings.Contains(report, "key=k") {

@@ -50,6 +50,9 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	if err == nil {
 		err = c.Check(found.Version)
 	}
+	if err == nil {
+		err = w.store.tryQuotaForBody(ctx, catalog.TryQuota{Bucket: b, Key: key, Size: body.Size})
+	}
 	if err != nil {
 		return object.Version{}, err
 	}

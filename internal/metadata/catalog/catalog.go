@@ -82,6 +82,7 @@ type Catalog struct {
 	opened atomic.Uint64 // see NoteOpened
 
 	largeBuckets *lru.Cache[[sha256.Size]byte, object.Bucket] // see parseBucket
+	knownBuckets *lru.Cache[object.BucketRef, knownBucket]    // see NearQuota
 
 	mu       sync.Mutex
 	full     bool
@@ -96,7 +97,8 @@ type Catalog struct {
 // New returns the catalog that kv holds.
 func New(kv KV) *Catalog {
 	largeBuckets, _ := lru.New[[sha256.Size]byte, object.Bucket](sharedBuckets) // fails only for a size of 0
-	return &Catalog{kv: kv, largeBuckets: largeBuckets}
+	known, _ := lru.New[object.BucketRef, knownBucket](knownBuckets)
+	return &Catalog{kv: kv, largeBuckets: largeBuckets, knownBuckets: known}
 }
 
 // UnknownStore is for Expect, while the caller has yet to learn its store. No catalog has this tag.

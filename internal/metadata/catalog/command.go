@@ -59,6 +59,7 @@ var opKinds = [...]Op{
 	Collected{}, Condemn{}, Horizon{}, RaiseLevel{},
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
 	Claim{}, Withdraw{}, Recall{},
+	SetQuota{}, TryQuota{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

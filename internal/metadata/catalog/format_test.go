@@ -65,6 +65,7 @@ func everyOp() (commands []Command) {
 		Claim{CommandID{Seen: 3}}, Withdraw{CommandID{Seen: 4}}, Recall{},
 		Redate{ref, "k", at}, RaiseLevel{3}, ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
+		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,
@@ -86,13 +87,14 @@ func everyRecord() Entry {
 			{beganKey(2000, "subject"), encode(recent{2000, 1999}, codeRecent)},
 			{placeOf(signedKeys, 3, "subject").slot, encode([]ranked{{[8]byte{1}, 2}}, codeSlot)},
 			{deletedKey("b", "k"), encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
+			Account{Holder{User: "u"}, Amount{1, 300}, Quota{new(int64(0)), new(int64(1 << 50))}}.record(),
 		},
 	}
 	blobs := uploaded().Blobs
 	in := Intent{
 		ID: CommandID{Seen: 8}, First: CommandID{Seen: 7}, State: Claimed, Bucket: "b", Key: "k",
 		Blobs: blobs, Encryption: object.Encryption{Algorithm: "aws:kms", KeyID: "key"}, Fresh: true,
-		clears: e.Clears, writes: e.Writes[:2], result: result, objects: 1, bytes: -2, parts: -3, shares: true, dropped: blobs[:1], released: blobs[1:],
+		clears: e.Clears, writes: e.Writes[:2], result: result, objects: 1, bytes: -2, parts: -3, growth: Amount{1, -4}, shares: true, dropped: blobs[:1], released: blobs[1:],
 	}
 	e.Writes = append(e.Writes, in.record())
 	for _, command := range everyOp() {

@@ -72,7 +72,8 @@ type Intent struct {
 
 	// Settling adds these.
 	result                Result
-	objects, bytes, parts int64
+	objects, bytes, parts int64         // of the head
+	growth                Amount        // of the accounts
 	shares                bool          // Blobs gain a version
 	dropped               []stripe.Blob // these lose one
 	released              []stripe.Blob
@@ -81,6 +82,7 @@ type Intent struct {
 	entry          uint64
 	due            time.Time // when it is worth an entry of its own
 	reads, changes []string
+	holders        []Holder // in whose accounts it needs room
 }
 
 // IntentState says what is known of an intent's bytes.
@@ -113,6 +115,7 @@ func codeIntent(c *coder, in *Intent) {
 	number(c, &in.objects)
 	number(c, &in.bytes)
 	number(c, &in.parts)
+	codeAmount(c, &in.growth)
 	c.flag(&in.shares)
 	for _, blobs := range []*[]stripe.Blob{&in.Blobs, &in.dropped, &in.released} {
 		some := len(*blobs) > 0
@@ -195,6 +198,7 @@ func (s *state) stage(h hearing) Result {
 	in := &Intent{
 		ID: h.ID, First: h.First, Bucket: h.bucket, Key: h.key, Blobs: h.brings, Encryption: h.Encryption, Fresh: len(h.brings) > 0,
 		entry: s.head.Number + 1, due: time.Now().Add(staleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
+		holders: s.holders(h.bucket),
 	}
 	before := s.head
 	s.staging = in
@@ -242,16 +246,19 @@ func (s *state) endIntent(in *Intent) {
 func (s *state) settleIntents() {
 	now := time.Now()
 	ending := slices.DeleteFunc(slices.Clone(s.intents.all), func(in *Intent) bool { return in.State != Resolved && now.Before(in.due) })
-	var shares []string
+	var keys, buckets []string
 	for _, in := range ending {
+		keys = append(keys, bucketKey(in.Bucket))
+		buckets = append(buckets, in.Bucket)
 		if in.shares {
-			shares = append(shares, shareKey(in.Blobs[0].Content))
+			keys = append(keys, shareKey(in.Blobs[0].Content))
 		}
 		if len(in.dropped) > 0 {
-			shares = append(shares, shareKey(in.dropped[0].Content))
+			keys = append(keys, shareKey(in.dropped[0].Content))
 		}
 	}
-	s.prefetch(shares)
+	s.prefetch(keys)
+	s.prefetch(s.accountsOf(buckets))
 	for _, in := range ending {
 		if s.size.full() {
 			return
@@ -276,12 +283,13 @@ func (s *state) settleInDoubt(in *Intent) {
 	}
 	next := parse(s, in.writes[at], codeVersion)
 	candidates := []*object.Version{next}
+	var more Amount // than the write would have added
 	if old := load(s, key, codeVersion); old != nil {
 		candidates = []*object.Version{old, next}
-		in.bytes += old.Size
+		more.Bytes = old.Size
 		in.dropped = nil
 	}
-	in.objects += int64(len(candidates))
+	more.Objects = int64(len(candidates))
 	for n := 1; len(candidates) > 0 && s.err == nil; n++ {
 		if name := versionKey(in.Bucket, object.CandidatesOf(in.Key)+strconv.Itoa(n)); s.get(name) == nil {
 			candidates[0].ACL = ""
@@ -292,7 +300,10 @@ func (s *state) settleInDoubt(in *Intent) {
 	}
 	placeholder := object.Placeholder(in.Key, next.Modified)
 	placeholder.Stamp = next.Stamp
-	in.bytes += placeholder.Size
+	more.Bytes += placeholder.Size
+	in.objects += more.Objects
+	in.bytes += more.Bytes
+	in.growth = in.growth.plus(more)
 	in.writes[at].Value = encode(placeholder, codeVersion)
 	in.First = CommandID{} // so that nobody is told that it has succeeded
 	s.settle(in)
@@ -309,6 +320,7 @@ func (s *state) settle(in *Intent) {
 	s.head.Objects += in.objects
 	s.head.Bytes += in.bytes
 	s.head.Parts += in.parts
+	s.count(in.Bucket, in.growth)
 	if in.shares {
 		s.keep(in.Blobs[0].Content)
 	}
@@ -469,7 +481,7 @@ func (u Unsettled) blobs() (blobs []stripe.Blob) {
 func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pair {
 	in := Intent{
 		ID: id, Bucket: bucket, Key: u.Key, Blobs: BlobsOf(p), Encryption: u.Encryption(), Fresh: true,
-		writes: []Pair{PartRecord(p.Blob.Content, p)}, parts: 1,
+		writes: []Pair{PartRecord(p.Blob.Content, p)}, parts: 1, growth: amountOfParts(p),
 	}
 	return in.record()
 }

@@ -96,6 +96,7 @@ const (
 	beganKeys    = "w" // span of entries, hash of a subject; see fence.go
 	condemnedKey = "x" // content, attempt
 	signedKeys   = "y" // slot; the latest dates of signatures; see origin.go
+	accountKeys  = "z" // "b" and a bucket, or "u" and a user; see quota.go
 )
 
 func allRecords() Range { return Range{"a", "{"} }

@@ -114,6 +114,7 @@ func (o DeleteBucket) apply(s *state) error {
 	if !s.empty(versionKey(o.Bucket.Name, "")) {
 		return object.ErrBucketNotEmpty
 	}
+	s.count(o.Bucket.Name, Amount{}.minus(s.account(Holder{Bucket: o.Bucket.Name}).Used)) // its uploads' parts
 	s.put(bucketKey(o.Bucket.Name), nil)
 	return nil
 }

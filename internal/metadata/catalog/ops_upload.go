@@ -46,6 +46,7 @@ const fewParts = 100
 // closeUpload is given all of the upload's parts.
 func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID, parts []object.Part) {
 	s.head.Parts -= int64(len(parts))
+	s.count(bucket, Amount{}.minus(amountOfParts(parts...)))
 	s.put(uploadKey(bucket, key, id), nil)
 	if len(parts) > fewParts {
 		s.clear(under(partsOf(content)))
@@ -137,12 +138,21 @@ func (o PutPart) apply(s *state) error {
 	if err == nil {
 		err = s.admit(BlobsOf(o.Part), o.Began)
 	}
+	key := partKey(content, o.Part.Number)
+	old := load(s, key, codePartRecord)
+	growth := amountOfParts(o.Part)
+	if old != nil {
+		growth = growth.minus(amountOfParts(*old))
+	}
+	if err == nil {
+		err = s.checkQuotas(o.Bucket.Name, growth)
+	}
 	if err != nil {
 		s.release(BlobsOf(o.Part))
 		return err
 	}
-	key := partKey(content, o.Part.Number)
-	if old := load(s, key, codePartRecord); old != nil {
+	s.count(o.Bucket.Name, growth)
+	if old != nil {
 		s.release(BlobsOf(*old))
 	} else {
 		s.head.Parts++
@@ -207,6 +217,9 @@ func (o Complete) apply(s *state) error {
 		return object.ErrInvalidPart
 	}
 	if err := o.If.Check(old); err != nil {
+		return err
+	}
+	if err := s.checkQuotas(o.Bucket.Name, amountOf(&v).minus(amountOf(old)).minus(amountOfParts(parts...))); err != nil {
 		return err
 	}
 	s.release(BlobsOf(unused...))

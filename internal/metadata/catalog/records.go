@@ -263,6 +263,21 @@ func codeRelease(c *coder, r *Release) {
 	codeBlobs(c, content, &r.Blobs)
 }
 
+func codeAccount(c *coder, a *Account) {
+	codeAmount(c, &a.Used)
+	codeQuota(c, &a.Quota)
+}
+
+func codeAmount(c *coder, a *Amount) {
+	number(c, &a.Objects)
+	number(c, &a.Bytes)
+}
+
+func codeQuota(c *coder, q *Quota) {
+	optional(c, &q.Objects, number)
+	optional(c, &q.Bytes, number)
+}
+
 // codeHead keeps gateways and members of different formats apart: every read includes the head.
 func codeHead(c *coder, h *Head) {
 	c.layout(headLayout)

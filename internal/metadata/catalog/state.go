@@ -66,19 +66,21 @@ func (s *state) check(err error) {
 // fetchFor reads, in two rounds, nearly all that commands will need and that is not known yet.
 func (s *state) fetchFor(commands []hearing) {
 	s.forgetIfLarge()
-	var keys []string
+	var keys, buckets []string
 	var ranges []Range
 	for _, h := range commands {
 		keys = h.keys(keys)
+		buckets = append(buckets, h.bucket)
 		ranges = append(ranges, h.scans...)
 	}
 	s.prefetch(keys)
 	if s.err != nil {
 		return
 	}
+	accounts := s.accountsOf(buckets)
 	scanned := make(chan error)
 	go func(v view) { scanned <- s.prescan(&v, ranges) }(*s.view) // a copy, since the next read changes it
-	s.prefetch(append(s.sharesOf(keys), s.aclSlotsOf(commands)...))
+	s.prefetch(slices.Concat(s.sharesOf(keys), s.aclSlotsOf(commands), accounts))
 	s.check(<-scanned)
 }
 
@@ -322,6 +324,7 @@ func (s *state) replace(bucket, key string, old, next *object.Version) {
 		s.head.Bytes += next.Size
 	}
 	s.put(versionKey(bucket, key), record)
+	s.count(bucket, amountOf(next).minus(amountOf(old)))
 	if old != nil {
 		s.head.Objects--
 		s.head.Bytes -= old.Size

@@ -18,7 +18,7 @@ import (
 type manifest = checkpoint.Manifest
 
 // WriteCheckpoint stores the records that a catalog had at a position.
-func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Position, records tables.Records) error {
+func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Position, records catalog.Records) error {
 	m, err := history.PrepareCheckpoint(ctx, bucket, history.PartPrefix, at, records)
 	if err != nil {
 		return err

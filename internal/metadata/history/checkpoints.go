@@ -11,7 +11,7 @@ import (
 )
 
 // PrepareCheckpoint stores tables and a draft under prefix, and returns the manifest that is yet to be published.
-func PrepareCheckpoint(ctx context.Context, bucket backing.Bucket, prefix string, at catalog.Position, records tables.Records) (checkpoint.Manifest, error) {
+func PrepareCheckpoint(ctx context.Context, bucket backing.Bucket, prefix string, at catalog.Position, records catalog.Records) (checkpoint.Manifest, error) {
 	m := checkpoint.New(prefix, at)
 	if err := tables.Build(ctx, bucket, &m, records); err != nil {
 		return m, err

@@ -48,7 +48,7 @@ func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, n
 			return err
 		}
 		at.Number += leap
-		return commitlog.WriteCheckpoint(ctx, bucket, at, l.catalog.Records)
+		return commitlog.WriteCheckpoint(ctx, bucket, at, catalog.WithAccounts(l.catalog.Records))
 	})
 }
 

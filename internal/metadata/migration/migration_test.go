@@ -139,11 +139,12 @@ func (f fixture) expectWhole() {
 		})
 	}))
 	must(t, s.Records(ctx, func(p catalog.Pair) error {
-		if !strings.Contains("boup", p.Key[:1]) {
+		if !strings.Contains("boupz", p.Key[:1]) {
 			got.Others = append(got.Others, [2][]byte{[]byte(p.Key), p.Value})
 		}
 		return nil
 	}))
+	must(t, storetest.CheckAccounts(ctx, s))
 	var others [][2][]byte
 	for i, record := range f.want.Others {
 		value := append([]byte{1}, record[1][1:]...)

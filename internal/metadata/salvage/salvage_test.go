@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
 
@@ -296,6 +297,7 @@ func contents(t *testing.T, c *catalog.Catalog) (values map[string]string, blobs
 	if lost, err := s.LostRecords(ctx); lost != 0 || err != nil {
 		t.Fatalf("the head counts %d records too many: %v", lost, err)
 	}
+	must(t, storetest.CheckAccounts(ctx, s))
 	must(t, s.Buckets(ctx, func(b object.Bucket) error {
 		values[b.Name+"/"] = b.Owner
 		return s.Versions(ctx, b.Name, "", func(v object.Version) error {

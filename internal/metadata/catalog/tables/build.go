@@ -22,11 +22,8 @@ import (
 // A built table is an eighth as large as all before it, within these bounds. So one that is lost takes only a share of a small store.
 const leastBuiltTable = 64 << 10
 
-// Records visits a catalog's records, in the order of their keys. Snapshot.Records is one.
-type Records = func(ctx context.Context, visit func(catalog.Pair) error) error
-
 // Build stores records as the tables of m, which has none yet. It uses no disk, and memory for a few tables.
-func Build(ctx context.Context, bucket backing.Bucket, m *checkpoint.Manifest, records Records) error {
+func Build(ctx context.Context, bucket backing.Bucket, m *checkpoint.Manifest, records catalog.Records) error {
 	b := builder{fs: vfs.NewMem(), options: baseOptions()}
 	b.options.FS = b.fs
 	b.options.CacheSize = 1 << 20
@@ -76,7 +73,7 @@ func newTableWriter(to *objstorage.MemObj) *sstable.Writer {
 }
 
 // cut divides records into tables.
-func (b *builder) cut(ctx context.Context, records Records, emit func(name string, data []byte)) error {
+func (b *builder) cut(ctx context.Context, records catalog.Records, emit func(name string, data []byte)) error {
 	var file *objstorage.MemObj
 	var table *sstable.Writer
 	var written uint64

@@ -195,7 +195,7 @@ func (h *history) finish() error {
 	if rebuilt, err := h.dump(); err != nil || !rebuilt.matches(live) {
 		return fmt.Errorf("the bucket alone gives another catalog: %v, then %v (%v)", live, rebuilt, err)
 	}
-	if err := errors.Join(append(h.wrong, h.serves(), h.bytesAreKept())...); err != nil {
+	if err := errors.Join(append(h.wrong, h.serves(), h.bytesAreKept(), h.accountsAddUp())...); err != nil {
 		return err
 	}
 	model := porcupine.Model{Init: func() any { return [keys]byte{} }, Step: step}
@@ -270,6 +270,14 @@ func (h *history) dump() (c contents, err error) {
 		return nil
 	})
 	return c, err
+}
+
+func (h *history) accountsAddUp() error {
+	s, err := h.snapshot()
+	if err != nil {
+		return err
+	}
+	return storetest.CheckAccounts(h.ctx, s)
 }
 
 // bytesAreKept checks that no blob is released twice, or while a key holds it.

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"context"
+
+	"mayfly/internal/metadata/catalog"
+)
+
+// leastBodyTried is the size from which it is cheaper to ask for room than to send the body in vain.
+// It is a round number that was not measured.
+const leastBodyTried = 1 << 20
+
+// tryQuota refuses early what a quota would refuse at its commit. The log judges afresh whatever passes.
+func (s *Store) tryQuota(ctx context.Context, write catalog.TryQuota) error {
+	near, err := s.catalog.NearQuota(ctx, write)
+	if near {
+		_, err = s.log.Commit(ctx, write)
+	}
+	return err
+}
+
+// tryQuotaForBody is tryQuota before a body is read.
+func (s *Store) tryQuotaForBody(ctx context.Context, write catalog.TryQuota) error {
+	if write.Size < leastBodyTried {
+		return nil
+	}
+	return s.tryQuota(ctx, write)
+}
+
+// Accounts returns what each bucket and user stores, and may store.
+func (s *Store) Accounts(ctx context.Context) ([]catalog.Account, error) {
+	snapshot, err := s.catalog.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Accounts(ctx)
+}
+
+// SetQuota is for the operator. It deletes nothing, even if more is stored already.
+func (s *Store) SetQuota(ctx context.Context, quota catalog.SetQuota) error {
+	_, err := s.log.Commit(ctx, quota)
+	return err
+}
