@@ -150,7 +150,7 @@ func (c *backupCommand) prepare(ctx context.Context, s durableStore, bare backin
 			ours.Algorithm, cmp.Or(theirs.Algorithm, "nothing"))
 	}
 	rules := backing.LifecycleOf(bare)
-	rules.Read(ctx, target)
+	rules.Read(ctx)
 	if err := rules.Err(); err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ package backing
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -101,14 +100,15 @@ func (e *lifecycleEvidence) err() error {
 	return nil
 }
 
-// readRules keeps the last verdict if it fails, unless the rules are not for this node to read.
+// readRules keeps the last verdict if it fails. A refusal says nothing of the rules, and no header would show one that archives.
 func (b *S3) readRules(ctx context.Context) (readable bool) {
 	out, err := b.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.bucket})
 	if err != nil {
-		if errors.Is(classify("read", "the lifecycle rules", err), ErrRejected) { // no right, no such feature, or no rules
+		noRules := codeOf(err) == "NoSuchLifecycleConfiguration"
+		if noRules {
 			b.lifecycle.rule.Store(nil)
 		}
-		return codeOf(err) == "NoSuchLifecycleConfiguration"
+		return noRules
 	}
 	var found *error
 	for _, rule := range out.Rules {
@@ -135,16 +135,22 @@ func (b *S3) recheckExpiry(ctx context.Context) {
 	}
 }
 
-// sample asks about the first object in a folder.
-func (b *S3) sample(ctx context.Context, folder string) {
+// sample asks about the first object in a folder, and returns its key or nil.
+func (b *S3) sample(ctx context.Context, folder string) (key *string) {
 	page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &folder, MaxKeys: aws.Int32(1)})
 	if err != nil || len(page.Contents) == 0 {
-		return
+		return nil
 	}
-	key := page.Contents[0].Key
-	if out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: key}); err == nil {
+	b.askAbout(ctx, page.Contents[0].Key)
+	return page.Contents[0].Key
+}
+
+func (b *S3) askAbout(ctx context.Context, key *string) (found bool) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: key})
+	if err == nil {
 		b.lifecycle.note(aws.ToString(key), out.Expiration)
 	}
+	return err == nil
 }
 
 // Lifecycle watches a bucket for rules that would take the store's objects away.
@@ -152,6 +158,7 @@ type Lifecycle struct {
 	servers []*S3
 	asked   atomic.Bool // since the last probe
 	samples atomic.Uint64
+	entry   atomic.Pointer[string] // the key of one that the log had
 }
 
 // LifecycleOf takes a bucket as Flags.Open returned it.
@@ -174,11 +181,13 @@ func (l *Lifecycle) AllowWrite() error {
 }
 
 // Read reads the rules of every server. Where it may not, it looks at what a gateway may never write
-// itself: an entry of the log, through b, and an object of each of the store's folders in turn.
-func (l *Lifecycle) Read(ctx context.Context, b Bucket) {
+// itself: an entry of the log, and an object of each of the store's folders in turn.
+func (l *Lifecycle) Read(ctx context.Context) {
 	for i, server := range l.servers {
 		if !server.readRules(ctx) && i == 0 {
-			_ = readAnEntry(ctx, b) // only the answer's header matters
+			if entry := l.entry.Load(); entry == nil || !server.askAbout(ctx, entry) { // a listing costs twelve times as much
+				l.entry.Store(server.sample(ctx, LogFolder))
+			}
 			server.sample(ctx, storeFolders[l.samples.Add(1)%uint64(len(storeFolders))])
 		}
 		server.recheckExpiry(ctx)
@@ -201,7 +210,7 @@ func (l *Lifecycle) Watch(ctx context.Context, b Bucket) {
 		}
 		puts = first.puts.Load()
 		if time.Since(lastRead) >= readLifecycleEvery || l.Err() != nil {
-			l.Read(ctx, b)
+			l.Read(ctx)
 			lastRead = time.Now()
 		}
 	}

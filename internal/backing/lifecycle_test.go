@@ -48,7 +48,7 @@ func TestOnlyRulesThatWouldTakeTheStoresObjectsStopWrites(t *testing.T) {
 				fmt.Fprintf(w, "<LifecycleConfiguration><Rule><ID>tidy</ID>%s</Rule></LifecycleConfiguration>", rule)
 			})
 			l := backing.LifecycleOf(b)
-			l.Read(t.Context(), b)
+			l.Read(t.Context())
 			if err := l.AllowWrite(); (err != nil) != harmful || harmful && !strings.Contains(err.Error(), "tidy") {
 				t.Errorf("%s: %v", rule, err)
 			}
@@ -123,4 +123,35 @@ func TestWithoutTheRightToReadRulesARuleForAnyFolderIsFound(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnArchivingRuleIsNotForgottenWhenItsReadingIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var status, listings atomic.Int32
+		b := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch query := r.URL.Query(); {
+			case query.Has("lifecycle"):
+				w.WriteHeader(int(status.Load()))
+				fmt.Fprint(w, map[int32]string{
+					http.StatusOK:        "<LifecycleConfiguration><Rule><Status>Enabled</Status><Transition><StorageClass>GLACIER</StorageClass></Transition></Rule></LifecycleConfiguration>",
+					http.StatusForbidden: "<Error><Code>AccessDenied</Code></Error>",
+					http.StatusNotFound:  "<Error><Code>NoSuchLifecycleConfiguration</Code></Error>",
+				}[status.Load()])
+			case query.Has("list-type"):
+				listings.Add(1)
+				fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
+			}
+		})
+		l := backing.LifecycleOf(b)
+		for _, answer := range []int32{http.StatusOK, http.StatusForbidden, http.StatusForbidden, http.StatusForbidden, http.StatusNotFound} {
+			status.Store(answer)
+			l.Read(t.Context())
+			if err := l.Err(); (err == nil) != (answer == http.StatusNotFound) {
+				t.Errorf("after a %d the verdict is %v", answer, err)
+			}
+		}
+		if listings.Load() != 4 {
+			t.Errorf("three refused readings took %d listings, and the log's should be listed once", listings.Load())
+		}
+	})
 }

@@ -67,7 +67,7 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	g.lifecycle.Read(ctx, g.bucket)
+	g.lifecycle.Read(ctx)
 	admit()
 	g.bucket.Pass()
 	go g.lifecycle.Watch(ctx, g.bucket)
