@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -45,6 +45,7 @@ func (s *site) measureMembers(ctx context.Context) error {
 		defer members.Close()
 		readers[i] = catalog.New(remotekv.New(members))
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(100 * readingGateways)) // each gateway has a collector of its own
 	fmt.Printf("%d objects, the members alone\n", s.Objects)
 	for _, kind := range []struct {
 		name    string
@@ -84,8 +85,8 @@ func (s *site) measureMembers(ctx context.Context) error {
 }
 
 // timeRejoining wipes one member in the middle of a turn of load, which shows whether anybody had to wait for it.
-func (s *site) timeRejoining(ctx context.Context) error {
-	member, err := etcdclient.New(etcdclient.Config{Endpoints: s.lab.Etcd[:1]})
+func (s *site) timeRejoining(ctx context.Context, role string) error {
+	name, member, err := s.memberThatIs(ctx, role)
 	if err != nil {
 		return err
 	}
@@ -94,8 +95,8 @@ func (s *site) timeRejoining(ctx context.Context) error {
 	var load sync.WaitGroup
 	load.Go(func() { runTogether(ctx, streams, len(s.clients), 3*s.Duration) })
 	time.Sleep(2 * warmUp)
-	err = timed("a wiped member answers again", func() error {
-		if _, err := s.lab.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Names: []string{"catalog-0"}}); err != nil {
+	err = timed("a wiped "+role+" answers again", func() error {
+		if _, err := s.lab.API.Inject(ctx, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Names: []string{name}}); err != nil {
 			return err
 		}
 		if err := s.lab.API.Heal(ctx); err != nil {
@@ -111,22 +112,41 @@ func (s *site) timeRejoining(ctx context.Context) error {
 	return err
 }
 
+const leader, follower = "leader", "follower"
+
+func (s *site) memberThatIs(ctx context.Context, role string) (name string, _ *etcdclient.Client, _ error) {
+	for i, endpoint := range s.lab.Etcd {
+		member, err := etcdclient.New(etcdclient.Config{Endpoints: []string{endpoint}})
+		if err != nil {
+			return "", nil, err
+		}
+		if status, err := member.Status(ctx, ""); err == nil && (status.Leader == status.Header.MemberId) == (role == leader) {
+			return fmt.Sprint("catalog-", i), member, nil
+		}
+		member.Close()
+	}
+	return "", nil, fmt.Errorf("no member is a %s", role)
+}
+
 // saturate is a closed loop: each caller calls again as soon as it has its answer.
 func (s *stream) saturate(callers int, duration time.Duration) {
 	var running sync.WaitGroup
 	start := time.Now()
+	var each []*stream // one lock for all callers would be what is measured
 	for range callers {
+		own := &stream{}
+		each = append(each, own)
 		running.Go(func() {
 			for began := time.Now(); began.Sub(start) < warmUp+duration; began = time.Now() {
 				err := s.do(0)
 				if began.Sub(start) >= warmUp {
-					s.record(time.Since(began), err)
+					own.record(time.Since(began), err)
 				}
 			}
 		})
 	}
 	running.Wait()
-	slices.Sort(s.waits)
+	s.add(each...)
 }
 
 // eachMember visits the members' processes.

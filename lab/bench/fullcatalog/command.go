@@ -37,6 +37,7 @@ type Command struct {
 	Mix      bool          `help:"Make nine of ten objects a task's small files, most of which are stored in the catalog itself."`
 	Lookups  int           `default:"5000" help:"HEAD requests a second."`
 	Commits  int           `default:"1000" help:"Tiny PUTs a second, at the same time."`
+	Tasks    int           `default:"200" help:"Tasks a second, of 32 requests each, in a turn of their own."`
 	Duration time.Duration `default:"5s" help:"How long one turn of load lasts."`
 	Rounds   int           `default:"6" help:"Turns of load for each cluster."`
 	Up       []string      `help:"A flag for the cluster, such as --up=--gateways=4. Repeatable." sep:"none"`
@@ -47,7 +48,7 @@ type Command struct {
 
 // Run prints each figure as it is measured.
 func (c Command) Run(ctx context.Context) error {
-	if c.Objects < few || c.Parts < 1 || c.Lookups < 1 || c.Commits < 1 || c.Rounds < 1 {
+	if c.Objects < few || c.Parts < 1 || c.Lookups < 1 || c.Commits < 1 || c.Tasks < 1 || c.Rounds < 1 {
 		return fmt.Errorf("--objects must be at least %d, and every other number at least 1", few)
 	}
 	if c.Cluster != "" {
@@ -70,11 +71,12 @@ func (c Command) Run(ctx context.Context) error {
 		}
 	}
 	compare(ctx, empty, full)
+	full.playTasks(ctx)
 	if err := full.measureMembers(ctx); err != nil {
 		return err
 	}
 	if len(full.lab.Etcd) > 1 {
-		if err := full.timeRejoining(ctx); err != nil {
+		if err := errors.Join(full.timeRejoining(ctx, follower), full.timeRejoining(ctx, leader)); err != nil {
 			return err
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -59,9 +61,9 @@ func (c clients) put(ctx context.Context, gateway int, key string) error {
 }
 
 // list has no prefix, so that all the bucket's later keys lie in its range.
-func (c clients) list(ctx context.Context, gateway int, after string) error {
-	page, err := c[gateway].ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: aws.String(bucketName), StartAfter: &after})
-	if err == nil && len(page.Contents) != 1000 {
+func (c clients) list(ctx context.Context, gateway int, after string, keys int32) error {
+	page, err := c[gateway].ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: aws.String(bucketName), StartAfter: &after, MaxKeys: &keys})
+	if err == nil && len(page.Contents) != int(keys) {
 		err = fmt.Errorf("a page of %d keys", len(page.Contents))
 	}
 	return err
@@ -74,7 +76,32 @@ func (s *site) streams(ctx context.Context) []*stream {
 	return []*stream{
 		{name: "HEAD", rate: s.Lookups, do: func(gateway int) error { return c.head(ctx, gateway, keyOf(rand.IntN(objects))) }},
 		{name: "commit", rate: s.Commits, do: func(gateway int) error { return c.put(ctx, gateway, keyOf(rand.IntN(few)*(objects/few))+".exitcode") }},
-		{name: "LIST of 1,000", rate: listRate, do: func(gateway int) error { return c.list(ctx, gateway, keyOf(rand.IntN(objects-1001))) }},
+		{name: "LIST of 1,000", rate: listRate, do: func(gateway int) error { return c.list(ctx, gateway, keyOf(rand.IntN(objects-1001)), 1000) }},
+	}
+}
+
+// taskStreams are the catalog's share of Nextflow's tasks. Each writes 12 new files in a folder with a random name, looks up 19 keys, and lists once.
+func (s *site) taskStreams(ctx context.Context) []*stream {
+	c, objects := s.clients, s.Objects
+	var files atomic.Uint64
+	seed := maphash.MakeSeed()
+	newKey := func() string {
+		n := files.Add(1)
+		return fmt.Sprintf("work/%016x/.command.%d", maphash.Comparable(seed, n/12), n%12)
+	}
+	return []*stream{
+		{name: "HEAD", rate: 19 * s.Tasks, do: func(gateway int) error { return c.head(ctx, gateway, keyOf(rand.IntN(objects))) }},
+		{name: "commit", rate: 12 * s.Tasks, do: func(gateway int) error { return c.put(ctx, gateway, newKey()) }},
+		{name: "LIST of 100", rate: s.Tasks, do: func(gateway int) error { return c.list(ctx, gateway, keyOf(rand.IntN(objects-101)), 100) }},
+	}
+}
+
+func (s *site) playTasks(ctx context.Context) {
+	streams := s.taskStreams(ctx)
+	runTogether(ctx, streams, len(s.clients), time.Duration(s.Rounds)*s.Duration/2)
+	fmt.Printf("%d tasks a second\n", s.Tasks)
+	for _, st := range streams {
+		fmt.Printf("  %-13s %v\n", st.name, st)
 	}
 }
 
@@ -130,9 +157,12 @@ func (s *stream) record(wait time.Duration, err error) {
 	}
 }
 
-func (s *stream) add(round *stream) {
-	s.waits = append(s.waits, round.waits...)
-	s.failed, s.lastErr = s.failed+round.failed, cmp.Or(round.lastErr, s.lastErr)
+func (s *stream) add(others ...*stream) {
+	for _, other := range others {
+		s.waits = append(s.waits, other.waits...)
+		s.failed += other.failed
+		s.lastErr = cmp.Or(other.lastErr, s.lastErr)
+	}
 	slices.Sort(s.waits)
 }
 

@@ -27,6 +27,7 @@ const (
 type trip struct {
 	keys  []string
 	index map[string]int
+	size  int // of the keys
 	began time.Time
 
 	done     chan struct{}
@@ -74,6 +75,7 @@ func (s *sharer) join(keys []string) *trip {
 		if _, known := t.index[key]; !known {
 			t.index[key] = len(t.keys)
 			t.keys = append(t.keys, key)
+			t.size += len(key)
 		}
 	}
 	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastLeft) >= extraEvery {
@@ -85,7 +87,7 @@ func (s *sharer) join(keys []string) *trip {
 
 // admits turns reads away from an old trip, because its time is running out.
 func (t *trip) admits(keys []string) bool {
-	fits := len(t.keys)+len(keys) <= tripKeys && length(t.keys)+length(keys) <= tripBytes
+	fits := len(t.keys)+len(keys) <= tripKeys && t.size+length(keys) <= tripBytes
 	return fits && time.Since(t.began) < callTimeout/10
 }
 
