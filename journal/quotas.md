@@ -21,7 +21,7 @@ A bucket's quota stays with its name, or its owner could shed it by making the b
 
 ## What it costs
 
-An entry has two more records for each bucket in it, of about 20 bytes each. A gateway reads a bucket's accounts once a second while no quota applies, and otherwise before each body of 1 MiB or more.
+An entry has two more records for each bucket in it, of about 20 bytes each. A gateway reads a bucket's accounts before each body of 1 MiB or more; below 16 MiB only once a second, while no quota applies. That second first held for any size, and the end-to-end test then saw a whole body of 100 MiB sent.
 Near the limit such a write takes one more commit.
 
 ## Limits

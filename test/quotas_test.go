@@ -55,7 +55,10 @@ func TestAQuotaHoldsOnEveryGatewayAndThroughARebuild(t *testing.T) {
 	body := bytes.NewReader(make([]byte, 100<<20))
 	_, err = gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: aws.String("huge"), Body: body},
 		s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware),
-		func(o *s3.Options) { o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired })
+		func(o *s3.Options) {
+			o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+			o.HTTPClient = &http.Client{Transport: &http.Transport{ExpectContinueTimeout: patience}} // or it sends unasked after a second
+		})
 	if expectRefusal(err); body.Len() == 0 {
 		t.Error("the whole body was sent before it was refused")
 	}

@@ -105,7 +105,7 @@ func (b *S3) readRules(ctx context.Context) (readable bool) {
 	out, err := b.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.bucket})
 	if err != nil {
 		noRules := codeOf(err) == "NoSuchLifecycleConfiguration"
-		if noRules {
+		if noRules || statusOf(err) == http.StatusNotImplemented {
 			b.lifecycle.rule.Store(nil)
 		}
 		return noRules

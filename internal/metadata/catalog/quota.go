@@ -21,11 +21,12 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// A gateway remembers the owners of knownBuckets, and for unlimitedFor that no quota applied to one.
-// These are round numbers that were not measured.
+// A gateway remembers the owners of knownBuckets, and for unlimitedFor that no quota applied to one. A write of
+// alwaysAsked bytes would not notice one more read, so it does not go by that. These are round numbers that were not measured.
 const (
 	knownBuckets = 1024
 	unlimitedFor = time.Second
+	alwaysAsked  = 16 << 20
 )
 
 // Holder names an account: a bucket's if Bucket is set, and otherwise a user's.
@@ -293,7 +294,7 @@ type knownBucket struct {
 // refuse it, since the accounts that readers see lack the staged writes of the last moment, which may have freed room.
 func (c *Catalog) NearQuota(ctx context.Context, o TryQuota) (near bool, _ error) {
 	b, known := c.knownBuckets.Get(o.Bucket)
-	if time.Since(b.unlimited) < unlimitedFor {
+	if o.Size < alwaysAsked && time.Since(b.unlimited) < unlimitedFor {
 		return false, nil
 	}
 	if !known {
