@@ -14,7 +14,7 @@ A write that was never asked about needs none.
 **A repeat first recalls the id, and then is a new write.** My first plan was to send the repeat's own command under the old id, which saves a trip. But a gateway refuses many requests without the log: a failed condition, a missing upload. The client would hear 412,
 and the first try could still take effect afterwards. The model has that as a planted bug. The recall ends the first try, whatever follows, and costs a trip only after a failure.
 
-**A refusal of a repeat reaches the client only if the gateway says that the first try is unmade.** Otherwise the agent answers 503. One rule thus covers an expired key, a deleted bucket and an aborted upload.
+**A refusal of a repeat reaches the client only if the gateway says that the first try is unmade.** Otherwise the agent answers 503. So no refusal that was overlooked can mislead a client.
 
 **The receipt holds what the answer needs**: size, ETag, checksum, date, or an upload's id. Hashing the body again would do for a PUT, but a copy's source may have changed. At first a repeated copy of a part still read its source, and a recording found one that got 503 because that was gone.
 
@@ -26,4 +26,7 @@ and the first try could still take effect afterwards. The model has that as a pl
 
 ## What still gets 503
 
-A body over 64 MiB or without room, a linked bucket, a copy whose answer has begun, a receipt that is over 2,048 entries old, and a DeleteObjects that loses a second gateway after the first had deleted some of its keys.
+A body over 64 MiB or without room, a linked bucket, and a caller whose key or rights have ended between the tries, who may not be told the result. [A copy whose answer has begun](bugs/long-copy-is-not-repeated.md) is not repeated, which is a bug.
+[Other cases have been mended](bugs/repeat-needs-what-is-gone.md).
+
+A receipt lasts for 2,048 entries. At S3's speed that is over 20 s, and no repeat is sent more than 9.5 s after its body's end.

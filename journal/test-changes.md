@@ -1770,3 +1770,10 @@ It failed once, because the gateway that should be idle was not. A gateway now g
 The test writes its object again until three reads take nothing from the other gateway. With one read, one run of 20 still failed, since that read had given up on the home. The load and every assertion are unchanged.
 
 Second reading: pending.
+
+## `TestARefusalOfARepeatWhoseFirstTryTookEffectBecomes503` has its repeat refused for its signature
+
+It aborted the upload of a part that had taken effect, and demanded 503. That repeat now succeeds, as `TestARepeatedPartSucceedsThoughItsUploadIsGone` demands.
+The rule that no refusal of such a repeat reaches the client stands, and the test now shows it with a 403. Its helper `loseAnswer` became `loseAnswers`, which can lose several.
+
+Second reading: pending.

@@ -6,27 +6,39 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
-// loseAnswer kills the first gateway that is about to tell a write's success, and first calls meanwhile.
-// That may write through a second site, which leads straight to another gateway.
-func (s *site) loseAnswer(meanwhile func(direct *site)) {
-	var once sync.Once
+// loseAnswers kills the first gateways that are about to tell a write's success, one for each function, and first calls that.
+// It may write through a second site, which leads straight to another gateway.
+func (s *site) loseAnswers(meanwhile ...func(direct *site)) {
+	var lost atomic.Int64
+	var losing sync.Mutex
+	dead := make([]bool, len(s.gateways))
 	for i, g := range s.gateways {
-		direct := &site{t: s.t, http: s.http, url: "http://" + s.gateways[(i+1)%len(s.gateways)].address}
 		g.relayed.Store(func(data []byte) {
-			if bytes.HasPrefix(data, []byte("HTTP/1.1 20")) && bytes.Contains(data, []byte("Mayfly-Lag")) {
-				once.Do(func() {
-					meanwhile(direct)
-					g.kill()
-				})
+			if !bytes.HasPrefix(data, []byte("HTTP/1.1 20")) || !bytes.Contains(data, []byte("Mayfly-Lag")) || !losing.TryLock() {
+				return
+			}
+			defer losing.Unlock()
+			if turn := int(lost.Add(1)); turn <= len(meanwhile) {
+				dead[i] = true
+				meanwhile[turn-1](&site{t: s.t, http: s.http, url: "http://" + s.gateways[slices.Index(dead, false)].address})
+				g.kill()
 			}
 		})
 	}
-	s.t.Cleanup(func() { once.Do(func() { s.t.Error("no answer was lost") }) })
+	s.t.Cleanup(func() {
+		if int(lost.Load()) < len(meanwhile) {
+			s.t.Error("too few answers were lost")
+		}
+	})
 }
 
 func (s *site) openUpload(path string) (target string) {
@@ -77,7 +89,7 @@ func TestARepeatDoesNotReviveAKeyThatWasDeletedAfterTheFirstTry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, options{gateways: 2})
 			write, want := prepare(s)
-			s.loseAnswer(func(direct *site) {
+			s.loseAnswers(func(direct *site) {
 				direct.do("HEAD /bkt/k", nil).is(200).mentions(want)
 				direct.do("DELETE /bkt/k", nil).is(204)
 				direct.do("DELETE /bkt/source", nil).is(204)
@@ -96,7 +108,7 @@ func TestARepeatedDeleteSparesWhatWasWrittenAfterTheFirstTry(t *testing.T) {
 		t.Run(line, func(t *testing.T) {
 			s := newSite(t, options{gateways: 2})
 			s.do("PUT /bkt/k", []byte("old")).is(200)
-			s.loseAnswer(func(direct *site) { direct.do("PUT /bkt/k", []byte("new"), "If-None-Match: *").is(200) })
+			s.loseAnswers(func(direct *site) { direct.do("PUT /bkt/k", []byte("new"), "If-None-Match: *").is(200) })
 			if got := s.do(line, []byte(body)); got.StatusCode/100 != 2 || bytes.Contains(got.body, []byte("<Error>")) {
 				t.Errorf("it was answered %d %s", got.StatusCode, got.body)
 			}
@@ -107,7 +119,7 @@ func TestARepeatedDeleteSparesWhatWasWrittenAfterTheFirstTry(t *testing.T) {
 
 func TestARepeatDoesNotFailItsConditionOnItsFirstTry(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
-	s.loseAnswer(func(*site) {})
+	s.loseAnswers(func(*site) {})
 	s.do("PUT /bkt/k", random(100_000), "If-None-Match: *").is(200)
 }
 
@@ -116,25 +128,127 @@ func TestARepeatedCopyOfAPartDoesNotNeedItsSourceAgain(t *testing.T) {
 	data := random(100_000)
 	s.do("PUT /bkt/source", data).is(200)
 	upload := s.openUpload("/bkt/k")
-	s.loseAnswer(func(direct *site) { direct.do("DELETE /bkt/source", nil).is(204) })
+	s.loseAnswers(func(direct *site) { direct.do("DELETE /bkt/source", nil).is(204) })
 	s.do("PUT "+upload+"&partNumber=1", nil, "X-Amz-Copy-Source: bkt/source").is(200).mentions(fmt.Sprintf("%x", md5.Sum(data)))
 }
 
 func TestARepeatedCreateOpensOneUpload(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
-	s.loseAnswer(func(*site) {})
+	s.loseAnswers(func(*site) {})
 	s.do("DELETE "+s.openUpload("/bkt/k"), nil).is(204)
 	if open := s.do("GET /bkt?uploads", nil).is(200).body; bytes.Contains(open, []byte("<Upload>")) {
 		t.Errorf("another is open: %s", open)
 	}
 }
 
-// A 404 would say that nothing was changed.
+// Each case writes to /bkt, which holds the key k and an upload of it with one part.
+func TestARepeatSucceedsThoughAllThatItsFirstTryChangedIsGone(t *testing.T) {
+	data := random(100_000)
+	sum := md5.Sum(data)
+	etag := fmt.Sprintf("%x", sum)
+	parts := []byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>")
+	for name, write := range map[string]func(s *site, upload string){
+		"a PUT":  func(s *site, _ string) { s.do("PUT /bkt/k", data).is(200).mentions(etag) },
+		"a part": func(s *site, upload string) { s.do("PUT "+upload+"&partNumber=2", data).is(200).mentions(etag) },
+		"a copy": func(s *site, _ string) { s.do("PUT /bkt/k", nil, "X-Amz-Copy-Source: src/k").is(200).mentions(etag) },
+		"a copy of a part": func(s *site, upload string) {
+			s.do("PUT "+upload+"&partNumber=2", nil, "X-Amz-Copy-Source: src/k").is(200).mentions(etag)
+		},
+		"a Create": func(s *site, _ string) { s.openUpload("/bkt/k") },
+		"a Complete": func(s *site, upload string) {
+			s.do("POST "+upload, parts).is(200).mentions(fmt.Sprintf("%x-1", md5.Sum(sum[:])))
+		},
+		"a delete": func(s *site, _ string) { s.do("DELETE /bkt/k", nil).is(204) },
+		"an ACL":   func(s *site, _ string) { s.do("PUT /bkt/k?acl", nil, "X-Amz-Acl: private").is(200) },
+		"a batch of deletes": func(s *site, _ string) {
+			batch := "<Delete><Object><Key>k</Key><ETag>other</ETag></Object><Object><Key>absent</Key></Object></Delete>"
+			s.do("POST /bkt?delete", []byte(batch)).is(200).mentions("<Deleted><Key>absent</Key>")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2})
+			s.do("PUT /src", nil).is(200)
+			s.do("PUT /src/k", data).is(200)
+			s.do("PUT /bkt/k", nil).is(200)
+			upload := s.openUpload("/bkt/k")
+			s.do("PUT "+upload+"&partNumber=1", data).is(200)
+			s.loseAnswers(func(direct *site) {
+				for _, target := range []string{"/src/k", "/src", "/bkt/k", "/bkt"} {
+					direct.do("DELETE "+target, nil).is(204)
+				}
+			})
+			write(s, upload)
+		})
+	}
+}
+
+func TestARepeatedPartSucceedsThoughItsUploadIsGone(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := random(100_000)
+	upload := s.openUpload("/bkt/k")
+	s.loseAnswers(func(direct *site) { direct.do("DELETE "+upload, nil).is(204) })
+	s.do("PUT "+upload+"&partNumber=1", data).is(200).mentions(fmt.Sprintf("%x", md5.Sum(data)))
+	s.do("GET "+upload, nil).is(404)
+}
+
+func TestARepeatedDeleteOfABucketSucceedsAndSparesItsSuccessor(t *testing.T) {
+	for successor, status := range map[string]int{"/other": 404, "/bkt": 200} {
+		t.Run(successor, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2})
+			s.loseAnswers(func(direct *site) { direct.do("PUT "+successor, nil).is(200) })
+			s.do("DELETE /bkt", nil).is(204)
+			s.do("HEAD /bkt", nil).is(status)
+		})
+	}
+}
+
+// The first try deletes only k, the second only j, and the third must delete neither again.
+func TestABatchOfDeletesOutlastsTwoGateways(t *testing.T) {
+	s := newSite(t, options{gateways: 3})
+	s.do("PUT /bkt/j", []byte("spared")).is(200)
+	s.do("PUT /bkt/k", []byte("old")).is(200)
+	s.loseAnswers(func(direct *site) {
+		direct.do("PUT /bkt/k", []byte("new"), "If-None-Match: *").is(200)
+		direct.do("PUT /bkt/j", nil).is(200)
+	}, func(direct *site) {
+		direct.do("PUT /bkt/j", nil, "If-None-Match: *").is(200)
+	})
+	batch := "<Delete><Object><Key>j</Key><Size>0</Size></Object><Object><Key>k</Key></Object></Delete>"
+	s.do("POST /bkt?delete", []byte(batch)).is(200).mentions("<Deleted><Key>j</Key></Deleted><Deleted><Key>k</Key></Deleted>")
+	s.do("GET /bkt/j", nil).is(200)
+	s.do("GET /bkt/k", nil).is(200).holds([]byte("new"))
+}
+
+// A 403 would say that nothing was changed.
 func TestARefusalOfARepeatWhoseFirstTryTookEffectBecomes503(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
-	upload := s.openUpload("/bkt/k")
-	s.loseAnswer(func(direct *site) { direct.do("DELETE "+upload, nil).is(204) })
-	s.do("PUT "+upload+"&partNumber=1", random(100_000)).is(503)
+	s.loseAnswers(func(*site) {
+		for _, g := range s.gateways {
+			g.relayed.Store(func(data []byte) {
+				if bytes.HasPrefix(data, []byte("PUT /bkt/k")) {
+					data[len("PUT /bkt/")] = 'j' // so the signature fails, as if its key had been revoked
+				}
+			})
+		}
+	})
+	s.do("PUT /bkt/k", random(100_000)).is(503)
+	s.do("HEAD /bkt/k", nil).is(200)
+}
+
+func TestALongCopyOutlastsItsGateway(t *testing.T) {
+	s := newSite(t, options{gateways: 2, stallLimit: 3 * time.Second})
+	s.do("PUT /bkt/source", random(10_000)).is(200)
+	home := s.homeOf("/bkt/copy")
+	s.tier.hold.Lock()
+	response := s.open("PUT /bkt/copy", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+	defer response.Body.Close()
+	home.kill()
+	s.tier.hold.Unlock()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && !bytes.Contains(body, []byte("<CopyObjectResult")) {
+		t.Fatalf("the answer ends as if it were whole: %q", body)
+	}
+	knownissue.Expect(t, "bugs/long-copy-is-not-repeated.md", err)
 }
 
 func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {

@@ -49,6 +49,9 @@ func (c *call) authorizeAndServe(r route) error {
 	}
 	var err error
 	c.bucket, err = c.freshBucket(c.bucketName)
+	if errors.Is(err, object.ErrNoSuchBucket) {
+		return c.serveWithoutBucket(r)
+	}
 	if err != nil {
 		return err
 	}

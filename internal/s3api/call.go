@@ -131,7 +131,7 @@ func (c *call) run() error {
 		if err := c.recallEarlierTry(); err != nil {
 			return err
 		}
-		if err := c.shedWrite(); err != nil {
+		if err := c.shedWrite(); err != nil && !c.tookEffectEarlier() {
 			return err
 		}
 	}

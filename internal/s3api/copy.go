@@ -77,6 +77,10 @@ func (c *call) copySource() (source, error) {
 		return source{}, errLinkedVersions()
 	}
 	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
+	if c.tookEffectEarlier() { // the source will not be read, and its bucket may be gone
+		from.bucket = object.Bucket{}
+		return from, nil
+	}
 	if name != c.bucketName {
 		from.bucket, err = c.freshBucket(name)
 		if errors.Is(err, object.ErrNoSuchBucket) {

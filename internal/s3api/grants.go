@@ -33,6 +33,9 @@ func (c *call) putBucketACL() error {
 }
 
 func (c *call) putObjectACL() error {
+	if c.tookEffectEarlier() { // the object may be gone by now
+		return c.reply(http.StatusOK)
+	}
 	seen, err := c.lookUp(acl.WriteACP)
 	if err != nil {
 		return err

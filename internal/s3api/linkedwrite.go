@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -185,7 +186,11 @@ func contentMD5(text []byte) string {
 // deleteMany deletes from the request's bucket, of either kind.
 func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	if c.link == nil {
-		return c.change.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+		outcomes, err := c.change.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+		if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced) {
+			c.vouchUnmade()
+		}
+		return outcomes, err
 	}
 	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
 		return nil, err

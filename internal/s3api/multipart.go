@@ -73,7 +73,7 @@ func (c *call) putOrCopyPart() error {
 		return err
 	}
 	u, err := c.store.Upload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
-	if err != nil {
+	if err != nil && !c.tookEffectEarlier() { // the upload may have been closed since
 		return err
 	}
 	if _, ok := c.r.Header[copySourceHeader]; ok {

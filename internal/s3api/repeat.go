@@ -13,11 +13,14 @@ import (
 	"mayfly/internal/object"
 )
 
-// repeated returns how long ago the agent got the request, and the id of an earlier try. Both are zero for a first one.
-func (c *call) repeated() (held time.Duration, id string) {
-	text, id, _ := strings.Cut(c.header(protocol.RepeatHeader), " ")
+// mostEarlierTries bounds the commits that one request can ask for. An agent makes fewer tries.
+const mostEarlierTries = 4
+
+// repeated returns how long ago the agent got the request, and the ids of its earlier tries. Both are zero for a first one.
+func (c *call) repeated() (held time.Duration, ids []string) {
+	text, rest, _ := strings.Cut(c.header(protocol.RepeatHeader), " ")
 	milliseconds, _ := strconv.ParseUint(text, 10, 32) // a malformed number counts as 0
-	return time.Duration(milliseconds) * time.Millisecond, id
+	return time.Duration(milliseconds) * time.Millisecond, strings.Fields(rest)
 }
 
 // recallEarlierTry comes before anything of a change is judged.
@@ -25,17 +28,39 @@ func (c *call) recallEarlierTry() error {
 	if c.link != nil && c.header(protocol.RepeatHeader) != "" {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
 	}
-	_, text := c.repeated()
-	if text == "" {
-		return nil
+	_, texts := c.repeated()
+	var ids []catalog.CommandID
+	for _, text := range texts {
+		id, ok := catalog.ParseCommandID(text)
+		if !ok || len(ids) == mostEarlierTries {
+			return errInvalidArgument(protocol.RepeatHeader, text, "That is not the id of a write.")
+		}
+		ids = append(ids, id)
 	}
-	id, ok := catalog.ParseCommandID(text)
-	if !ok {
-		return errInvalidArgument(protocol.RepeatHeader, text, "That is not the id of a write.")
-	}
-	tookEffect, err := c.change.Repeat(c.ctx, id)
-	if err == nil && !tookEffect && c.served.Operation != "DeleteObjects" { // whose other keys may have been deleted
-		c.set(protocol.UnmadeHeader, "1")
+	err := c.change.Repeat(c.ctx, ids...)
+	if err == nil && c.served.Operation != "DeleteObjects" { // whose other keys may have been deleted
+		c.vouchUnmade()
 	}
 	return err
+}
+
+// serveWithoutBucket refuses a request whose bucket does not exist, unless it is a repeat that must be told what an
+// earlier try has done. That is given a reference which no bucket matches, so it can change nothing more.
+func (c *call) serveWithoutBucket(r route) error {
+	_, ids := c.repeated()
+	mayHaveDeleted := len(ids) > 0 && r.name == "DeleteObjects" // which recalls each of its keys by itself
+	if !c.tookEffectEarlier() && !mayHaveDeleted {
+		return object.ErrNoSuchBucket
+	}
+	c.bucket = object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.user.Name}
+	return r.serve(c)
+}
+
+func (c *call) tookEffectEarlier() bool { return c.change != nil && c.change.TookEffectEarlier() }
+
+// vouchUnmade lets the agent pass on the refusal of a repeat, if no earlier try has taken effect. They must all have been recalled.
+func (c *call) vouchUnmade() {
+	if _, ids := c.repeated(); len(ids) > 0 && !c.tookEffectEarlier() {
+		c.set(protocol.UnmadeHeader, "1")
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -66,10 +67,8 @@ func (w writer) Allowed() error {
 
 // Waiting implements store.Client.
 func (w writer) Waiting(id catalog.CommandID) error {
-	if id == (catalog.CommandID{}) {
-		return w.askClient(nil)
-	}
-	return w.askClient(http.Header{protocol.WriteHeader: {id.String()}})
+	_, earlier := w.repeated()
+	return w.askClient(http.Header{protocol.WriteHeader: {strings.Join(append(earlier, id.String()), " ")}})
 }
 
 func (c *call) checkWaiting() error {

@@ -74,12 +74,8 @@ func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]
 
 func (c *commit) checkWanted() error {
 	err := c.client.Allowed()
-	id := c.first
-	if c.partlyMade {
-		id = catalog.CommandID{} // a recall of this id would not show what the earlier one has done
-	}
 	if err == nil {
-		err = c.client.Waiting(id)
+		err = c.client.Waiting(c.first)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnwanted, err)

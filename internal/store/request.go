@@ -15,7 +15,7 @@ type Client interface {
 	// Allowed returns nil if the change may still be made.
 	Allowed() error
 	// Waiting may return nil only if the client was waiting for its answer at some moment during the call.
-	// A client that repeats the request after such a reply must give the id to Write.Repeat. If the id is zero, it must not repeat it.
+	// A client that repeats the request after such a reply must give Write.Repeat this id, and those of all earlier tries.
 	Waiting(id catalog.CommandID) error
 }
 
@@ -23,10 +23,9 @@ type Client interface {
 type Write struct {
 	store  *Store
 	client Client
-	// If the request repeats a write, these are its id and, if it has taken effect, its result. See repeat.go.
-	repeats    catalog.CommandID
-	earlier    *catalog.Result
-	partlyMade bool // some of its ops have
+	// If the request repeats a write, these are its earlier ids and, if one has taken effect, its result. See repeat.go.
+	repeats []catalog.CommandID
+	earlier *catalog.Result
 
 	mu     sync.Mutex
 	origin catalog.Origin

@@ -85,6 +85,9 @@ func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Now().UnixMilli(
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {
+	if w.TookEffectEarlier() {
+		return nil
+	}
 	// A refused command overtakes like any other, so a stranger's must not reach the log.
 	old, err := w.store.catalog.Bucket(ctx, b.Name)
 	if err == nil && old.Owner != b.Owner {

@@ -117,7 +117,7 @@ const Waiting = 0
 
 // Headers of answers.
 const (
-	// WriteHeader comes with the question of AskHeader, and holds the write's id. Once the agent
+	// WriteHeader comes with the question of AskHeader, and holds the ids of the write's tries. Once the agent
 	// has said yes to a question without one, it must not repeat the write.
 	WriteHeader = HeaderPrefix + "Write"
 	// UnmadeHeader says that the write which RepeatHeader names has not taken effect, and never will.

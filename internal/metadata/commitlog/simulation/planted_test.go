@@ -70,7 +70,7 @@ var plantedIntentBugs = []plantedBug{
 }
 
 var plantedRepeatBugs = []plantedBug{
-	{"repeat a write that has taken effect", "../../../store/repeat.go", "w.earlier = results[0]", "_ = results"},
+	{"repeat a write that has taken effect", "../../../store/repeat.go", "w.earlier = &result", ""},
 }
 
 var plantedUploadBugs = []plantedBug{

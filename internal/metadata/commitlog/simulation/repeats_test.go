@@ -56,12 +56,11 @@ func repeating(recalled *atomic.Int64) sender {
 			go func() {
 				w := p.store.NewWrite(conn, catalog.Origin{}, time.Now())
 				if id != (catalog.CommandID{}) {
-					made, err := w.Repeat(p.ctx, id)
-					if err != nil {
+					if err := w.Repeat(p.ctx, id); err != nil {
 						ended <- err
 						return
 					}
-					if made {
+					if w.TookEffectEarlier() {
 						recalled.Add(1)
 					}
 				}
