@@ -65,8 +65,13 @@ var opKinds = [...]Op{
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool { return op.scope().grows }
 
-// BringsBytes reports whether op names bytes that its own request stores.
-func BringsBytes(op Op) bool { return len(op.scope().brings) > 0 }
+// BroughtBytes counts the bytes that op names and its own request stores.
+func BroughtBytes(op Op) (size int64) {
+	for _, blob := range op.scope().brings {
+		size += blob.Size
+	}
+	return size
+}
 
 // CommandID tells one sending of an op from all others.
 type CommandID struct {

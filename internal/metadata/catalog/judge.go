@@ -45,6 +45,12 @@ func (j *Judge) Head() Head { return j.view.end }
 // Rest tells the judge that all its entries have been applied, so that it need not keep them while it is idle.
 func (j *Judge) Rest() { j.view = newView(j.view.kv, j.view.end) }
 
+// Outdated reports whether the catalog is known to have a head that the judge's entries do not lead to. It asks no other member.
+func (j *Judge) Outdated(ctx context.Context) bool {
+	_, err := j.view.get(ctx, nil)
+	return errors.Is(err, ErrConflict)
+}
+
 // Decide judges as many of the leading commands as one entry has room for, after it has settled intents. It returns
 // that entry, which has a verdict for each, and its bytes. It returns ErrConflict if the catalog has
 // got a head that this judge's entries do not lead to. After any error no entry has been made, and the judge must be dropped.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 
 	"mayfly/internal/object"
@@ -10,6 +11,9 @@ import (
 // those who saw the later state can tell. A rebuild reaches the end of the log, so each catalog
 // must have opened at or beyond every entry that an earlier one showed. Comparing heads would
 // not do, since new writes soon pass the old number.
+
+// ErrEarlierState means that an appender's catalog lacks an entry which the sender of its commands has seen.
+var ErrEarlierState = errors.New("the bucket has gone back to an earlier state than the sender has seen")
 
 // Opening tells one rebuilt catalog from every other, even of the same epoch.
 type Opening struct {
@@ -31,7 +35,7 @@ type Sighting struct {
 // Lacks reports whether the catalog with this opening was rebuilt without an entry that has been seen.
 func (o Opening) Lacks(seen Sighting) bool { return o != seen.Opening && o.Number < seen.Number }
 
-// Furthest returns the furthest that this process has seen the log applied. Take it before a request, for Follows.
+// Furthest returns the furthest that this process has seen the log applied. Take it before a request, for NoteAnswer.
 func (c *Catalog) Furthest() Sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -45,9 +49,18 @@ func (c *Catalog) LastOpening() Opening {
 	return c.opening
 }
 
-// Follows takes note of what a request has found. It returns an error, now and for ever,
+// NoteAnswer is noteSighting for an appender's answer. It only refuses one of a catalog that lacks what was seen before. That is no
+// proof that the bucket has gone back, since a replaced catalog's leader may answer a command that is sent again. The next read will tell.
+func (c *Catalog) NoteAnswer(before Sighting, answer Outcome) error {
+	if answer.Opening.Lacks(before) {
+		return ErrEarlierState
+	}
+	return c.noteSighting(before, Sighting{answer.Opening, answer.Number})
+}
+
+// noteSighting takes note of what a request has found. It returns an error, now and for ever,
 // if that catalog was rebuilt without an entry that had been seen before the request.
-func (c *Catalog) Follows(before, found Sighting) error {
+func (c *Catalog) noteSighting(before, found Sighting) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if found.Opening.Lacks(before) && c.wentBack == nil {

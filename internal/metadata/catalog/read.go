@@ -76,7 +76,7 @@ func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)
 		err = ErrReplaced
 	}
 	if err == nil {
-		err = c.Follows(before, Sighting{head.Opening, head.Number})
+		err = c.noteSighting(before, Sighting{head.Opening, head.Number})
 	}
 	if err != nil {
 		return nil, err

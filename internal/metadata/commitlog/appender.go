@@ -17,14 +17,10 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/log-hedge.md for gap. The rest are round numbers that were not measured.
+// These are round numbers that were not measured.
 const (
-	// gap is the least time between two entries that are on their way together.
-	// It bounds the bill at 100 entries, of two requests each, a second.
-	gap = 10 * time.Millisecond
-	// throttledGap takes its place while the bucket is at its rate limit. An entry for each
-	// write would take most of that limit from the segments.
-	throttledGap = 200 * time.Millisecond
+	// idleCheckEvery is how often an appender with nothing to do looks whether another has moved the head.
+	idleCheckEvery = 2 * time.Second
 
 	firstBackoff = 10 * time.Millisecond
 	maxBackoff   = 400 * time.Millisecond
@@ -44,9 +40,7 @@ type appender struct {
 	logger    *slog.Logger
 	latencies backing.Latencies // of its entries
 	marker    *marker
-	opening   atomic.Pointer[catalog.Opening] // of the catalog; set before the marker hears of its entries
-	epochMu   sync.Mutex
-	epoch     uint64 // of that opening
+	latest    atomic.Pointer[catalogLife] // set before the marker hears of its entries
 	queue
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
@@ -58,12 +52,17 @@ type appender struct {
 	inherited atomic.Uint64 // the last entry that another appender may have applied
 	lastOwn   uint64        // the last that a streak of this one has applied
 
-	throttled  func() bool // may be nil
-	lastLaunch time.Time
+	pace       pace
 	hasFetched bool
 
 	releasedMu sync.Mutex
 	released   []stripe.Blob // since the last reply
+}
+
+// catalogLife tells one rebuilt catalog from the others, and which of two is the later.
+type catalogLife struct {
+	epoch   uint64
+	opening catalog.Opening
 }
 
 func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
@@ -99,8 +98,8 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 	outcome.Number = applied.Number
 	outcome.Hash = applied.Hash
 	outcome.Released = a.released
-	if opening := a.opening.Load(); opening != nil {
-		outcome.Opening = *opening
+	if latest := a.latest.Load(); latest != nil {
+		outcome.Opening = latest.opening
 	}
 	a.released = nil
 	return outcome, nil
@@ -116,12 +115,10 @@ func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, er
 	return a.submit(ctx, offer.Commands)
 }
 
-var errEarlierState = errors.New("the bucket has gone back to an earlier state than the sender has seen")
-
 // checkFollows keeps out commands whose bytes may have gone with a later state. Only a fresh reading refuses them.
 func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outcome, error) {
-	known := a.opening.Load()
-	if len(offer.Commands) == 0 || known != nil && !known.Lacks(offer.Seen) && !offer.lookedBefore(*known) {
+	known := a.latest.Load()
+	if len(offer.Commands) == 0 || known != nil && !known.opening.Lacks(offer.Seen) && !offer.lookedBefore(known.opening) {
 		return catalog.Outcome{}, nil
 	}
 	snapshot, err := a.catalog.Snapshot(ctx)
@@ -131,7 +128,7 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 	a.noteHead(snapshot.Head) // so that a new leader's search for gaps goes up to there
 	opening := snapshot.Head.Opening
 	if opening.Lacks(offer.Seen) {
-		return catalog.Outcome{}, errEarlierState
+		return catalog.Outcome{}, catalog.ErrEarlierState
 	}
 	return catalog.Outcome{Rebuilt: offer.lookedBefore(opening), Opening: opening}, nil
 }
@@ -139,11 +136,9 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 // noteHead takes a head that has been read. An answer that joined one catalog's entry to an
 // earlier catalog's opening would make its gateway believe that the bucket had gone back.
 func (a *appender) noteHead(head catalog.Head) {
-	a.epochMu.Lock()
-	defer a.epochMu.Unlock()
-	if head.Ready && head.Epoch >= a.epoch {
-		a.epoch = head.Epoch
-		a.opening.Store(new(head.Opening))
+	for noted := !head.Ready; !noted; {
+		known := a.latest.Load()
+		noted = known != nil && known.epoch > head.Epoch || a.latest.CompareAndSwap(known, &catalogLife{head.Epoch, head.Opening})
 	}
 	a.marker.note(history.MarkAt(head.Position))
 }
@@ -160,10 +155,20 @@ func (a *appender) run(ctx context.Context) {
 		select {
 		case <-a.wake:
 		case <-time.After(a.intentsDueIn()):
+		case <-time.After(idleCheckEvery):
+			a.dropOutdatedJudge(ctx)
 		case <-ctx.Done():
 			return
 		}
 		a.drain(ctx, false)
+	}
+}
+
+// dropOutdatedJudge makes the next streak take over afresh if the head has moved. A deposed leader can still publish
+// an intent after this one has begun. Nothing else would end that intent until the next command, and a rebuild would make its write.
+func (a *appender) dropOutdatedJudge(ctx context.Context) {
+	if a.judge != nil && a.judge.Outdated(ctx) {
+		a.judge = nil
 	}
 }
 
@@ -257,10 +262,9 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 		}
 	}
 	p.head = a.judge.Head()
-	spacing := gap
-	var judging <-chan struct{}  // nil unless the last flight is being judged
-	var gapEnds <-chan time.Time // nil once the last flight is far enough ahead
-	var applying <-chan landing  // nil unless the leading flights are being applied
+	a.pace.spacing = 0
+	var judging <-chan struct{} // nil unless the last flight is being judged
+	var applying <-chan landing // nil unless the leading flights are being applied
 	for {
 		if judging == nil || closed(judging) { // the select may never have chosen it, and the streak must not end with a resolver waiting
 			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.landing))...)
@@ -268,28 +272,34 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 		if applying == nil && len(p.resolved) > 0 {
 			applying = a.land(ctx, p)
 		}
-		forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
-		mayLaunch := len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth && gapEnds == nil
-		if forIntents || mayLaunch && a.anyDue() {
-			a.spareTheBucket(ctx)
-			requests := a.take(history.MaxCommands, maxBatchBytes)
-			if forIntents || len(requests) > 0 {
-				judging = a.launch(ctx, p, requests)
-				gapEnds = time.After(spacing)
+		var entryDue <-chan time.Time // nil unless an entry is wanted, and waits only for its time
+		if len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth {
+			forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
+			need := a.need()
+			if forIntents {
+				need = max(need, patient)
+			}
+			switch wait := a.pace.wait(time.Now(), need, len(p.flights) > 0); {
+			case need == noNeed:
+			case wait > 0:
+				entryDue = time.After(wait)
+			default:
+				if requests := a.take(history.MaxCommands, maxBatchBytes); forIntents || len(requests) > 0 {
+					judging = a.launch(ctx, p, requests)
+				}
 			}
 		}
-		if len(p.flights) == 0 && applying == nil {
+		if len(p.flights) == 0 && applying == nil && entryDue == nil {
 			a.judge.Rest()
 			return nil
 		}
 		var landed <-chan struct{}
-		if applying == nil {
+		if applying == nil && len(p.flights) > 0 {
 			landed = p.flights[0].landed
 		}
 		select {
 		case <-a.wake:
-		case <-gapEnds:
-			gapEnds = nil
+		case <-entryDue:
 		case <-judging:
 			judging = nil
 		case <-landed:
@@ -305,8 +315,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 			if done.head == p.head {
 				continue // it published only resolutions
 			}
-			// If entries are slow, they are spread out. Otherwise a burst would fill the pipeline, and the next commands wait for all of it.
-			spacing = max(gap, time.Since(p.flights[0].launched)/time.Duration(a.depth))
+			a.pace.spacing = time.Since(p.flights[0].launched) / time.Duration(a.depth)
 			p.flights = p.flights[done.head.Number-p.head.Number:]
 			p.head = done.head
 			a.lastOwn = done.head.Number
@@ -316,19 +325,11 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 	}
 }
 
-// spareTheBucket lets more requests gather for the next entry, if the bucket is at its rate limit.
-func (a *appender) spareTheBucket(ctx context.Context) {
-	left := throttledGap - time.Since(a.lastLaunch)
-	if left > 0 && a.throttled != nil && a.throttled() {
-		sleep.For(ctx, left)
-	}
-	a.lastLaunch = time.Now()
-}
-
 // launch returns a channel that is closed once the judge is free for the next entry.
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) <-chan struct{} {
 	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), landed: make(chan struct{})}
 	p.flights = append(p.flights, f)
+	a.pace.note(f.launched)
 	go func() {
 		defer close(f.landed)
 		var data []byte

@@ -66,15 +66,6 @@ type Members interface {
 	Submit(ctx context.Context, offer Offer) (catalog.Outcome, error)
 }
 
-// noteAnswer refuses the answer of a catalog that was rebuilt before an entry that had been seen. That is no proof that the
-// bucket has gone back, since a replaced catalog's leader may answer a command that is sent again. The next read will tell.
-func (l *Log) noteAnswer(before catalog.Sighting, outcome catalog.Outcome) error {
-	if outcome.Opening.Lacks(before) {
-		return errEarlierState
-	}
-	return l.cfg.Catalog.Follows(before, catalog.Sighting{Opening: outcome.Opening, Number: outcome.Number})
-}
-
 // deliver sends commands until an appender answers or ctx ends.
 func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.Outcome, error) {
 	offer.Looked = rest.opening
@@ -96,7 +87,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.O
 			continue
 		}
 		if err == nil && len(offer.Commands) > 0 { // an offer of nothing is answered without a look at the catalog
-			err = l.noteAnswer(before, outcome)
+			err = l.cfg.Catalog.NoteAnswer(before, outcome)
 		}
 		if err == nil {
 			l.spareMarker.note(history.Mark{Number: outcome.Number, Hash: outcome.Hash})

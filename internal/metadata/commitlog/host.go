@@ -90,7 +90,7 @@ func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 	}
 	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
 	t.appender.direct = h.cfg.Direct
-	t.appender.throttled = h.cfg.Throttled
+	t.appender.pace.throttled = h.cfg.Throttled
 	h.begin(t)
 	defer h.end(t)
 	t.appender.run(ctx)

@@ -84,7 +84,7 @@ func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error
 		evidence.Go(claim)
 	}
 	err := witness()
-	if ctx.Err() == nil && catalog.BringsBytes(s.command.Op) {
+	if ctx.Err() == nil && catalog.BroughtBytes(s.command.Op) > 0 {
 		l.unwitnessed.Store(err != nil)
 	}
 	if doubtful && err == nil {

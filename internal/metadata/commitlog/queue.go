@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 )
 
@@ -20,13 +21,18 @@ const (
 type request struct {
 	catalog.Command
 	size   int
+	need   need
 	caller context.Context
 	result chan catalog.Result
 	entry  *uint64 // may be set before the result is sent
 }
 
 func newRequest(caller context.Context, c catalog.Command, entry *uint64) request {
-	return request{Command: c, size: c.Size(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+	r := request{Command: c, size: c.Size(), need: urgent, caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+	if c.Stage && catalog.BroughtBytes(c.Op) >= patientBytes {
+		r.need = patient
+	}
+	return r
 }
 
 // queue holds the requests that are in no entry on its way.
@@ -64,11 +70,20 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
-// anyDue reports whether some request is worth an entry now.
-func (q *queue) anyDue() bool {
+// need passes over the requests that must wait for a loser.
+func (q *queue) need() need {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return slices.ContainsFunc(q.requests, func(r request) bool { return !q.losers.holdBack(r.Command) })
+	most := noNeed
+	for i := 0; i < len(q.requests) && most < urgent; i++ {
+		if r := &q.requests[i]; !q.losers.holdBack(r.Command) {
+			most = r.need
+		}
+	}
+	if most != noNeed && (len(q.requests) >= history.MaxCommands || q.size >= maxBatchBytes) {
+		return overfull
+	}
+	return most
 }
 
 func (q *queue) add(requests []request) bool {

@@ -23,7 +23,7 @@ const (
 	busyEntries = 10
 	// outlive has idleCommits under way. idleGap leaves a client's command, whose life is counted in entries, more than its time.
 	idleCommits = 4
-	idleGap     = 2 * gap
+	idleGap     = 2 * leastGap
 )
 
 // makeRoom is told the log's position at each poll, while this gateway leads.

@@ -3,6 +3,9 @@ package simulation
 // These tests lead staged writes through the sequences of events that each rule of catalog/intents.go is for.
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,4 +113,31 @@ func TestIntentOfACopyMeetsADeleteOfItsSource(t *testing.T) {
 		s.do(2, request{remove, 0, 0})
 		asking.open(none)
 	})
+}
+
+// The deposed leader publishes the intent before its successor has read the catalog, or after. No command follows.
+func TestAnIdleLeaderEndsTheIntentsOfTheOneBefore(t *testing.T) {
+	for _, publishedLate := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			segment := s.hold("gateway-0", "bucket put", 0)
+			entry := s.hold("member-0", "bucket create", 0)
+			s.begin(0, request{put, 0, 2})
+			<-entry.reached
+			steps := []func(){func() { entry.open(none) }, func() { s.gateway(0).crash(); s.depose(2 * time.Second) }}
+			if publishedLate {
+				slices.Reverse(steps)
+			}
+			for _, step := range steps {
+				step()
+				time.Sleep(500 * time.Millisecond)
+			}
+			segment.open(loseRequest)
+			time.Sleep(5 * time.Second)
+			live, err := s.dump()
+			if slices.ContainsFunc(live.records, func(p catalog.Pair) bool { return strings.HasPrefix(p.Key, "i") }) {
+				err = errors.New("an intent is still open")
+			}
+			s.wrong = append(s.wrong, err)
+		})
+	}
 }
