@@ -21,10 +21,10 @@ const (
 // Handler answers one of those calls.
 type Handler func(ctx context.Context, request []byte) ([]byte, error)
 
-// Commit sends a request to the commit log's part of the member in use. Like
-// any write it is sent once, and is broken off if the member or the leader changes.
+// Commit sends a request to the commit log's part of the leader or, if that does not answer this client, of the
+// member in use. Like any write it is sent once, and is broken off if that member falls behind or the leader changes.
 func (c *Client) Commit(ctx context.Context, request []byte) ([]byte, error) {
-	return call(ctx, c.router, commitService, commitMethod, request)
+	return call(ctx, c.router.toLeader(), commitService, commitMethod, request)
 }
 
 // HandleCommits makes a member's server answer Client.Commit with handler.
@@ -58,7 +58,11 @@ func HandleRecords(server *grpc.Server, handler Handler) {
 	handle(server, recordsService, recordsMethod, handler)
 }
 
-func call(ctx context.Context, via grpc.ClientConnInterface, service, method string, request []byte) ([]byte, error) {
+type invoker interface {
+	Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error
+}
+
+func call(ctx context.Context, via invoker, service, method string, request []byte) ([]byte, error) {
 	var reply wrapperspb.BytesValue
 	err := via.Invoke(ctx, "/"+service+"/"+method, wrapperspb.Bytes(request), &reply)
 	return reply.Value, err

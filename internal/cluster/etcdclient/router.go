@@ -67,16 +67,58 @@ type router struct {
 	latest  proof  // of the current route
 	found   chan struct{}
 	spare   proof // of another member, for bulk; never the leader, whose cores every commit needs
+	// leader is a second route, for commits, or nil unless the leader itself answers this client's probes.
+	leader      *route
+	leaderProof proof
 }
 
 // aside returns the spare member's connection, or else the router itself.
-func (r *router) aside() grpc.ClientConnInterface {
+func (r *router) aside() invoker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.current == nil || r.spare.conn == nil || r.latest.supersedes(r.spare) || r.spare.cluster != r.latest.cluster {
 		return r
 	}
 	return r.spare.conn
+}
+
+// toLeader returns the route to the leader, or else the router itself, whose member passes a call on.
+func (r *router) toLeader() invoker {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.leader == nil {
+		return r
+	}
+	return r.leader
+}
+
+// followLeader ends the route to the leader once another leads, or this one has stopped answering. The caller holds r.mu, and has brought r.latest up to date.
+func (r *router) followLeader(p proof) {
+	isCurrent := func(p proof) bool {
+		return p.cluster == r.latest.cluster && p.term >= r.latest.term && r.latest.asked.Sub(p.asked) <= lagLimit
+	}
+	if r.leader != nil && p.conn == r.leader.conn && p.term == r.leaderProof.term {
+		r.leaderProof.asked = p.asked
+	}
+	if !isCurrent(r.leaderProof) || isCurrent(p) && p.term > r.leaderProof.term {
+		r.leaveLeader()
+	}
+	if r.leader == nil && p.leads && isCurrent(p) {
+		r.leader = r.newRoute(p.conn)
+		r.leaderProof = p
+	}
+}
+
+func (r *router) leaveLeader() {
+	if r.leader != nil {
+		r.leader.end()
+		r.leader = nil
+	}
+}
+
+func (r *router) newRoute(conn *grpc.ClientConn) *route {
+	ended, end := context.WithCancel(r.closed)
+	return &route{conn: conn, ended: ended, end: end}
 }
 
 func newRouter(closed context.Context) *router {
@@ -86,6 +128,7 @@ func newRouter(closed context.Context) *router {
 func (r *router) passed(p proof) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer r.followLeader(p)
 	switch {
 	case r.current == nil:
 		close(r.found)
@@ -104,8 +147,7 @@ func (r *router) passed(p proof) {
 	if p.conn == r.spare.conn {
 		r.spare = proof{}
 	}
-	ended, end := context.WithCancel(r.closed)
-	r.current = &route{conn: p.conn, ended: ended, end: end}
+	r.current = r.newRoute(p.conn)
 	r.latest = p
 }
 
@@ -115,6 +157,9 @@ func (r *router) drop(conn *grpc.ClientConn) {
 	defer r.mu.Unlock()
 	if r.spare.conn == conn {
 		r.spare = proof{}
+	}
+	if r.leader != nil && r.leader.conn == conn {
+		r.leaveLeader()
 	}
 	if r.current != nil && r.current.conn == conn {
 		r.current.end()
@@ -150,9 +195,7 @@ func (r *router) Invoke(ctx context.Context, method string, request, reply any, 
 		if err != nil {
 			return err
 		}
-		callCtx, release := via.bind(ctx)
-		err = via.explain(ctx, via.conn.Invoke(callCtx, method, request, reply))
-		release()
+		err = via.Invoke(ctx, method, request, reply)
 		if status.Code(err) != codes.Unavailable || !readOnly(request) {
 			return err
 		}
@@ -176,6 +219,13 @@ func (r *router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	}
 	context.AfterFunc(inner.Context(), release)
 	return &stream{ClientStream: inner, caller: ctx, via: via}, nil
+}
+
+// Invoke makes one call, which fails as Unavailable if the route ends.
+func (rt *route) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	callCtx, release := rt.bind(ctx)
+	defer release()
+	return rt.explain(ctx, rt.conn.Invoke(callCtx, method, request, reply))
 }
 
 // bind returns a context that also ends with the route.

@@ -75,3 +75,35 @@ func TestBulkScansSpareTheLeader(t *testing.T) {
 		t.Error("a scan does not go to the idle follower")
 	}
 }
+
+func TestCommitsGoStraightToALeaderThatAnswers(t *testing.T) {
+	start := time.Now()
+	inUse, leader, third := &grpc.ClientConn{}, &grpc.ClientConn{}, &grpc.ClientConn{}
+	for name, c := range map[string]struct {
+		next proof
+		want *grpc.ClientConn // nil is by way of the member in use
+	}{
+		"it goes on answering":   {proof{conn: leader, asked: start.Add(2 * lagLimit), leads: true}, leader},
+		"it is a little behind":  {proof{conn: inUse, asked: start.Add(lagLimit / 2)}, leader},
+		"it is silent":           {proof{conn: inUse, asked: start.Add(2 * lagLimit)}, nil},
+		"there was an election":  {proof{conn: inUse, asked: start, term: 1}, nil},
+		"another leads":          {proof{conn: third, asked: start, term: 1, leads: true}, third},
+		"a slow one leads":       {proof{conn: third, asked: start, term: 1, leads: true, slow: true}, third},
+		"there is a new catalog": {proof{conn: inUse, asked: start.Add(1), cluster: 1}, nil},
+		"it leads in a new term": {proof{conn: leader, asked: start, term: 1, leads: true}, leader},
+	} {
+		r := newRouter(t.Context())
+		r.passed(proof{conn: inUse, asked: start})
+		r.passed(proof{conn: leader, asked: start, leads: true})
+		before := r.toLeader().(*route)
+		r.passed(c.next)
+		var got *grpc.ClientConn
+		if after, straight := r.toLeader().(*route); straight {
+			got = after.conn
+		}
+		goesOn := c.want == leader && c.next.term == 0
+		if got != c.want || goesOn != (before.ended.Err() == nil) {
+			t.Errorf("%s: commits go the wrong way, or those under way are not broken off as they should be", name)
+		}
+	}
+}
