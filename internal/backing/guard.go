@@ -134,7 +134,9 @@ func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
-	return g.send(ctx, time.Now().Add(-sameMoment), func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+	since := time.Now().Add(-sameMoment)
+	g.lookout.hurry(since)
+	return g.send(ctx, since, func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
 }
 
 func (g guarded) Delete(ctx context.Context, keys ...string) error {

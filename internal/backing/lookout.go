@@ -18,6 +18,8 @@ const (
 	// lookAgainAfter is when a look is late, so that another begins beside it. It grows likewise.
 	lookAgainAfter = 100 * time.Millisecond
 	lookLimit      = 2 * defaultStall
+	// mostHurried looks may be under way before those of commits are spaced too. A busy log has about six.
+	mostHurried = 16
 )
 
 // lookout looks at whose bucket one server holds, whenever a request needs to know. Requests share looks.
@@ -52,6 +54,17 @@ func (l *lookout) prepare(ctx context.Context, since time.Time) error {
 		return l.await(ctx, since)
 	}
 	return nil
+}
+
+// hurry begins the look that a commit needs at once, and twice. The first to pass counts, so
+// the commit seldom waits longer for that than for its own requests. See journal/last-milliseconds.md.
+func (l *lookout) hurry(since time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.began.Before(since) && l.underWay < mostHurried && !l.astray {
+		l.begin()
+		l.begin()
+	}
 }
 
 // lookSoon begins a look as soon as one is due, unless one has begun at since or later. The caller holds l.mu.
@@ -113,6 +126,12 @@ func (l *lookout) lookIfDue(since time.Time) time.Duration {
 	if wait := time.Until(due); wait > 0 {
 		return wait
 	}
+	l.begin()
+	return lookAgainAfter
+}
+
+// begin starts a look. The caller holds l.mu.
+func (l *lookout) begin() {
 	l.began = time.Now()
 	if l.eyes == nil || l.server.transport.dialledAfter(l.eyesOpened) {
 		l.reopenEyes()
@@ -122,7 +141,6 @@ func (l *lookout) lookIfDue(since time.Time) time.Duration {
 	}
 	l.underWay++
 	go l.look(l.began, l.eyes)
-	return lookAgainAfter
 }
 
 // trip returns how long a look takes. At a slow bucket, even one that has only just passed began that long ago.
