@@ -79,7 +79,11 @@ func (c *call) freshBucket(name string) (object.Bucket, error) {
 	if !validBucketName(name) {
 		return object.Bucket{}, object.ErrNoSuchBucket
 	}
-	b, err := c.store.Bucket(c.ctx, name)
+	read := c.store.Bucket
+	if c.change != nil && name == c.bucketName {
+		read = c.change.ReadBucket
+	}
+	b, err := read(c.ctx, name)
 	if len(b.Lifecycle) > maxCachedRules {
 		c.buckets.Remove(name)
 		c.rulesLeftOut = c.rulesLeftOut || name == c.bucketName

@@ -43,7 +43,7 @@ type commit struct {
 // draft returns the commands of the next try, once the client has been seen waiting. Each op has a place among those of the first try.
 func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]catalog.Command, error) {
 	// The order matters: the position is read first, and the client is asked afterwards.
-	commands, position, err := c.store.catalog.Draft(ctx, ops)
+	commands, position, err := c.commandsFor(ctx, ops)
 	if err != nil {
 		return nil, err
 	}

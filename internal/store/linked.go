@@ -34,7 +34,7 @@ func (w *Write) RecordLinked(ctx context.Context, names []string) error {
 	if err := w.checkDate(ctx, ops...); err != nil {
 		return err
 	}
-	commands, position, err := w.store.catalog.Draft(ctx, ops)
+	commands, position, err := w.commandsFor(ctx, ops)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (w *Write) TookEffectEarlier() bool { return w.earlier != nil }
 func (w *Write) recall(ctx context.Context, count int) (made []bool, _ error) {
 	made = make([]bool, count)
 	for _, id := range w.repeats {
-		commands, position, err := w.store.catalog.Draft(ctx, slices.Repeat([]catalog.Op{catalog.Recall{}}, count))
+		commands, position, err := w.commandsFor(ctx, slices.Repeat([]catalog.Op{catalog.Recall{}}, count))
 		if err != nil {
 			return nil, err
 		}

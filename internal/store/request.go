@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -26,6 +27,8 @@ type Write struct {
 	// If the request repeats a write, these are its earlier ids and, if one has taken effect, its result. See repeat.go.
 	repeats []catalog.CommandID
 	earlier *catalog.Result
+	// bucketRead is set by ReadBucket, until a commit has used it.
+	bucketRead atomic.Pointer[bucketRead]
 
 	mu     sync.Mutex
 	origin catalog.Origin
@@ -41,6 +44,41 @@ func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time
 	w := &Write{store: s, client: client, origin: origin, sent: int64(origin.Signed), arrived: arrived.Unix()}
 	w.origin.Signed = min(origin.Signed, uint64(w.arrived))
 	return w
+}
+
+// bucketRead is what a read of the catalog found after the request had arrived.
+type bucketRead struct {
+	bucket   object.BucketRef
+	position uint64
+	at       time.Time
+}
+
+// positionAge is how long that position serves for a fence. An older one would be safe too, but
+// more writes would be overtaken. It is a round number that was not measured.
+const positionAge = 5 * time.Millisecond
+
+// ReadBucket is Store.Bucket for the request's own bucket. It spares a small write two more reads of the catalog.
+func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, error) {
+	b, position, err := w.store.catalog.BucketAt(ctx, name)
+	if err == nil {
+		w.bucketRead.Store(&bucketRead{b.BucketRef, position, time.Now()})
+	}
+	return b, err
+}
+
+// commandsFor returns a command, without an id, for each op, and the last entry that had been applied at some moment since the request arrived.
+func (w *Write) commandsFor(ctx context.Context, ops []catalog.Op) (commands []catalog.Command, position uint64, _ error) {
+	for _, op := range ops {
+		commands = append(commands, catalog.Command{Op: op})
+	}
+	if read := w.bucketRead.Swap(nil); read != nil && time.Since(read.at) < positionAge {
+		return commands, read.position, nil
+	}
+	snapshot, err := w.store.catalog.Snapshot(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	return commands, snapshot.Head.Number, nil
 }
 
 // NoteSentAt says that the request may well have been sent as late as this, whatever its date.

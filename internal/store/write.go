@@ -45,18 +45,13 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	if err := w.checkDate(ctx, catalog.Put{Bucket: b, Version: object.Version{Key: key}}); err != nil {
 		return object.Version{}, err
 	}
-	// The commit is judged afresh. This look spares an upload that is bound to fail.
-	found, err := w.store.catalog.Lookup(ctx, b, key)
-	if err == nil {
-		err = c.Check(found.Version)
-	}
+	began, err := w.tryPut(ctx, b, key, c)
 	if err == nil {
 		err = w.store.tryQuotaForBody(ctx, catalog.TryQuota{Bucket: b, Key: key, Size: body.Size})
 	}
 	if err != nil {
 		return object.Version{}, err
 	}
-	began := found.Entry // the rest may be large, and is not held while the body arrives
 
 	content := newContent(body.User)
 	defer w.store.inUse.hold(content)()
@@ -72,6 +67,18 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	v := versionOf(part)
 	v.Modified = result.Modified
 	return v, err
+}
+
+// tryPut spares an upload that is bound to fail, and returns the log's position. The commit is judged afresh.
+func (w *Write) tryPut(ctx context.Context, b object.BucketRef, key string, c object.Condition) (position uint64, _ error) {
+	if read := w.bucketRead.Load(); read != nil && read.bucket == b && len(c.Match) == 0 && len(c.NoneMatch) == 0 {
+		return read.position, nil
+	}
+	found, err := w.store.catalog.Lookup(ctx, b, key)
+	if err == nil {
+		err = c.Check(found.Version)
+	}
+	return found.Entry, err
 }
 
 // storeAndCommit takes in the body of a PUT or a part, and commits the op that opOf makes of it.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -119,18 +118,6 @@ type Command struct {
 	// Stage asks for an intent, whose bytes count only with this Encryption. See intents.go.
 	Stage      bool
 	Encryption object.Encryption
-}
-
-// Draft returns a command, without an id, for each of a client's ops, and the last entry that has been applied.
-func (c *Catalog) Draft(ctx context.Context, ops []Op) (commands []Command, entry uint64, err error) {
-	snapshot, err := c.Snapshot(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, op := range ops {
-		commands = append(commands, Command{Op: op})
-	}
-	return commands, snapshot.Head.Number, nil
 }
 
 // Size is the bytes that the command takes on the wire.

@@ -155,11 +155,18 @@ func parseVersion(key string, record []byte) (*object.Version, error) {
 
 // Bucket returns the bucket that has a name now.
 func (c *Catalog) Bucket(ctx context.Context, name string) (object.Bucket, error) {
-	_, values, err := c.read(ctx, bucketKey(name))
+	b, _, err := c.BucketAt(ctx, name)
+	return b, err
+}
+
+// BucketAt is Bucket, and also returns the last entry that had been applied.
+func (c *Catalog) BucketAt(ctx context.Context, name string) (_ object.Bucket, entry uint64, _ error) {
+	s, values, err := c.read(ctx, bucketKey(name))
 	if err != nil {
-		return object.Bucket{}, err
+		return object.Bucket{}, 0, err
 	}
-	return c.parseBucket(values[0])
+	b, err := c.parseBucket(values[0])
+	return b, s.Head.Number, err
 }
 
 // TrySearch makes the search with which DeleteBucket is judged, within a lookup's time. That fails for

@@ -13,8 +13,8 @@ import (
 
 // This file is a gateway's half of a commit: getting the commands to an appender.
 //
-// The gateway sends them to the catalog member that it uses for lookups, and that member
-// passes them to its leader (see Host). The gateway makes no judgement of its own about
+// The gateway sends them to the catalog's leader. If it cannot reach that, the member that it
+// uses for lookups passes them on (see Host). The gateway makes no judgement of its own about
 // who is alive. Its catalog client breaks off a call when the member falls behind or a new
 // leader is elected, and the gateway then sends the same commands again. Their ids make
 // that safe, even if the old leader had logged them.
