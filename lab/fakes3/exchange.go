@@ -108,7 +108,7 @@ func (x *exchange) serve() (err error) {
 		x.w.WriteHeader(http.StatusContinue)
 	}
 	op := x.route()
-	op.counter.Add(1)
+	x.count(op.counter)
 	if x.signature, err = x.verifier.verify(x.r, x.received); err != nil {
 		return err
 	}

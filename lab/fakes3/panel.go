@@ -64,6 +64,8 @@ type panelFile struct {
 	refusedSources                sources
 	conflicts                     atomicFloat
 	refusals, conflicted, garbled atomic.Int64
+
+	logPuts, logGets, heads atomic.Int64
 }
 
 // sources is a set of IPv4 addresses.
@@ -111,6 +113,7 @@ func (p *Panel) Stats() labapi.BackingStats {
 		GetBytes: s.getBytes.Load(), PutBytes: s.putBytes.Load(),
 		Throttled: s.throttled.Load(), StoredBytes: s.storedBytes.Load(), Overruns: s.overruns.Load(),
 		Refusals: s.refusals.Load(), Conflicts: s.conflicted.Load(), Garbled: s.garbled.Load(),
+		LogPuts: s.logPuts.Load(), LogGets: s.logGets.Load(), Heads: s.heads.Load(),
 	}
 }
 

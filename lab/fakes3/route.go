@@ -2,6 +2,7 @@ package fakes3
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"unicode/utf8"
@@ -77,6 +78,21 @@ func (x *exchange) route() operation {
 		op.run = func() error { return newError(400, "KeyTooLongError", "A key is at most 1024 bytes of UTF-8.") }
 	}
 	return op
+}
+
+// count adds the request to its counter, and to the one by which a bill is broken down, if any.
+func (x *exchange) count(counter *atomic.Int64) {
+	counter.Add(1)
+	forLog := x.bucket == x.ownBucket && slices.ContainsFunc([]string{"log/", "log-copies/", "marks/", "-applied/", "probe/server-"},
+		func(prefix string) bool { return strings.HasPrefix(x.key, prefix) })
+	switch {
+	case forLog && counter == &x.panel.puts:
+		x.panel.logPuts.Add(1)
+	case forLog && counter == &x.panel.gets:
+		x.panel.logGets.Add(1)
+	case x.r.Method == http.MethodHead:
+		x.panel.heads.Add(1)
+	}
 }
 
 // shape describes a request by its method, its target, and all that selects another operation,

@@ -2,6 +2,7 @@ package peak
 
 import (
 	"io"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -54,6 +55,17 @@ func TestAHandOffIsAnUploadAndTheReadThatFollowsAtOnce(t *testing.T) {
 	handOffs := pool{played(1, 300*ms, 40*ms)}.handOffs().counted(func(traffic.Record) bool { return true })
 	if len(handOffs) == 0 || slices.ContainsFunc(handOffs, func(r traffic.Record) bool { return r.Wait != 340*ms || r.Old || r.Lag != 0 }) {
 		t.Errorf("the hand-offs are %+v", handOffs)
+	}
+}
+
+func TestTheLogsRequestsAreScaledOnlyUpToItsBudget(t *testing.T) {
+	for perSecond, want := range map[int64][2]float64{10: {40, 60}, 100: {busyLogPuts, busyLogPuts}, 200: {200, 200}} {
+		run := played(1, ms, ms)
+		run.Usage.After.Backing = labapi.BackingStats{PutRequests: 15 * (300 + perSecond), LogPuts: 15 * perSecond}
+		got := pool{run}.requests()
+		if puts := math.Round(got.logPuts); puts < want[0] || puts > want[1] || got.segmentPuts < 4*300 || got.segmentPuts > 6*300 {
+			t.Errorf("300 PUTs of segments and %d of the log become %+v", perSecond, got)
+		}
 	}
 }
 

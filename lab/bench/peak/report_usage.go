@@ -36,21 +36,17 @@ func (p pool) coreSecondsPerGB(role labapi.Role) float64 {
 }
 
 func (p pool) used() bill.PerGB {
-	// Only writes cause PUTs and listings. They are scaled by the bytes written, because slow uploads
-	// push some of a short run's reads beyond its end, which would overstate them.
-	perGBOfWrites := func(total float64) float64 {
-		return total / p.total(result.writtenGB) * traffic.WriteRate / (traffic.ReadRate + traffic.WriteRate)
-	}
+	requests := p.requests()
 	return bill.PerGB{
 		InstanceGBSeconds: p.perGB(grown(p, func(s labapi.Stats) float64 { return s.Instances.BilledGBSeconds })),
 		Calls:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Instances.Invocations })),
 		RefusedCalls: p.perGB(p.total(func(r result) float64 {
 			return r.Usage.Counters["mayfly_busy_invocations_total"] + r.Usage.Counters["mayfly_limited_invocations_total"]
 		})),
-		Puts:             perGBOfWrites(grown(p, func(s labapi.Stats) int64 { return s.Backing.PutRequests })),
+		Puts:             (requests.segmentPuts + requests.logPuts) / peakGBPerSecond,
 		CrossingGB:       p.perGB(grown(p, labapi.Stats.CrossingBytes) / 1e9),
-		Gets:             p.perGB(grown(p, func(s labapi.Stats) int64 { return s.Backing.GetRequests })),
-		Lists:            perGBOfWrites(grown(p, func(s labapi.Stats) int64 { return s.Backing.ListRequests })),
+		Gets:             (requests.heads + requests.gets + requests.logGets) / peakGBPerSecond,
+		Lists:            requests.lists / peakGBPerSecond,
 		AgentCoreSeconds: p.coreSecondsPerGB(labapi.RoleAgent),
 	}
 }
@@ -100,6 +96,7 @@ func printCosts(w io.Writer, runs pool) {
 	}
 	requests := bill.RequestFees(used.Puts, used.Gets, used.Lists) * peakGBPerSecond * time.Hour.Seconds()
 	fmt.Fprintf(w, "$ an hour: %.0f (%v %s); the bucket's requests %.0f (%d %s).\n", dollars, goal, atMost(dollars, goal), requests, requestDollarsGoal, atMost(requests, requestDollarsGoal))
+	fmt.Fprintf(w, "Those: %v.\n", runs.requests())
 
 	gateways, instances := runs.coreSecondsPerGB(labapi.RoleGateway), runs.coreSecondsPerGB(labapi.RoleInstance)
 	all := gateways + instances + used.AgentCoreSeconds

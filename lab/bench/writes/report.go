@@ -42,6 +42,8 @@ type Result struct {
 	Puts  float64 `json:"puts"`
 	Gets  float64 `json:"gets"`
 	Lists float64 `json:"lists"`
+	// LogPuts is how many of the Puts were the commit log's.
+	LogPuts float64 `json:"log_puts"`
 	// Overruns is how many PUTs this machine's disk or cores made late.
 	Overruns int64 `json:"overruns"`
 }
@@ -71,6 +73,7 @@ func Summarize(samples []Sample, before, after *labapi.Stats) (r Result) {
 		r.Puts = float64(b.PutRequests-a.PutRequests) / count
 		r.Gets = float64(b.GetRequests-a.GetRequests) / count
 		r.Lists = float64(b.ListRequests-a.ListRequests) / count
+		r.LogPuts = float64(b.LogPuts-a.LogPuts) / count
 		r.Overruns = b.Overruns - a.Overruns
 	}
 	return r
@@ -117,15 +120,15 @@ func (r Report) Print(out io.Writer) error {
 }
 
 func (r Report) printDetails(w io.Writer) {
-	fmt.Fprintln(w, "row\tway\tn\tfailed\tp50\tp99\tmax\tPUTs each\tGETs\tLISTs\t$ a million\tlate PUTs")
+	fmt.Fprintln(w, "row\tway\tn\tfailed\tp50\tp99\tmax\tPUTs each\tthe log's\tGETs\tLISTs\t$ a million\tlate PUTs")
 	for _, row := range r.Rows {
 		for _, run := range r.Runs {
 			result := run.Results[row.Name]
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\n", row.Name, run.Way, result.Count, result.Failed,
-				result.P50, result.P99, result.Max, result.Puts, result.Gets, result.Lists, result.dollarsPerMillion(), result.Overruns)
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.1f\t%.2f\t%.1f\t%.1f\t%.1f\t%d\n", row.Name, run.Way, result.Count, result.Failed,
+				result.P50, result.P99, result.Max, result.Puts, result.LogPuts, result.Gets, result.Lists, result.dollarsPerMillion(), result.Overruns)
 			for _, upload := range slices.Sorted(maps.Keys(result.ByUpload)) {
 				waits := result.ByUpload[upload]
-				fmt.Fprintf(w, "  by %s\t%s\t%d\t\t%.0f\t%.0f\t%.0f\t\t\t\t\t\n", upload, run.Way, waits.Count, waits.P50, waits.P99, waits.Max)
+				fmt.Fprintf(w, "  by %s\t%s\t%d\t\t%.0f\t%.0f\t%.0f\t\t\t\t\t\t\n", upload, run.Way, waits.Count, waits.P50, waits.P99, waits.Max)
 			}
 		}
 	}

@@ -122,6 +122,11 @@ type BackingStats struct {
 	PutBytes       int64 `json:"put_bytes"`
 	Throttled      int64 `json:"throttled"`
 	StoredBytes    int64 `json:"stored_bytes"`
+	// Of those requests, these are the commit log's: for entries, their copies, marks, and looks at whose bucket it is.
+	LogPuts int64 `json:"log_puts"`
+	LogGets int64 `json:"log_gets"`
+	// Heads is how many of the other GETs are HEADs.
+	Heads int64 `json:"heads"`
 	// Overruns counts the PUTs that the server's own disk or processors made much later than it meant to.
 	Overruns int64 `json:"overruns"`
 	// These count the requests that met the faults Refused, Conflicts and Garbles.

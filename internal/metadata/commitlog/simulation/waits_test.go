@@ -79,6 +79,21 @@ func TestACommitWaitsForOneTripToTheBucketOrForTwoIfItIsWitnessed(t *testing.T) 
 	}
 }
 
+// The bill at the peak rests on this.
+func TestABusyLogMakesFiftyEntriesASecond(t *testing.T) {
+	t.Parallel()
+	var entries uint64
+	load(t, settings{Way: direct}, 1000, 4, 0, func(w *world) {
+		time.Sleep(3 * time.Second)
+		kv, _ := w.catalogNow()
+		head, _ := catalog.New(kv).Head(w.ctx)
+		entries = head.Number
+	})
+	if entries < 140 || entries > 155 {
+		t.Errorf("it made %d in 3 s", entries)
+	}
+}
+
 // One bucket request in a hundred takes 200 to 1,000 ms longer. Unhedged, each would delay
 // all the commits behind it.
 func TestASlowRequestDelaysTheCommitsBehindItLittle(t *testing.T) {
