@@ -91,6 +91,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After one hung read of the users file, nothing was revoked or reported](hung-read-of-the-users-file.md)
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
+- [An idle leader kept an intent of the one before until its first command](idle-leader-keeps-an-intent.md)
 - [One instance's inventory swelled the directory without bound](inventory-swells-the-directory.md)
 - [A key that the server had taken, but did not have, stopped the log for good](key-taken-but-absent.md)
 - [At a slow bucket, two large Completes made small copies fail](large-completes-keep-small-copies-out.md)
@@ -213,6 +214,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A crowd that listed one prefix held up every other listing of its bucket](listings-wait-behind-a-crowd.md)
 - [A copy of a running store opened with objects that had no bytes, and `status` found no problem](live-copy-opens-with-holes.md)
 - [A PUT of a linked key that was locked crashed its gateway](locked-key-crashes-gateways.md)
+- [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
 - [In a bucket with many lifecycle rules, batches of deletes held up everybody's writes](many-rules-stall-the-log.md)
@@ -234,6 +236,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After an upgrade, or beside one fast clock, untouched objects counted as modified](old-objects-count-as-late.md)
 - [After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways](older-agent-passes-on-421.md)
 - [One key's stalled requests shut a gateway](one-key-takes-every-connection.md)
+- [After one SlowDown, the appender slept in its loop for 5 s](one-slowdown-stalls-the-appender.md)
 - [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
@@ -260,6 +263,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads](rejected-gateway-is-taken-for-dead.md)
 - [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
 - [After the loss of an entry with its copy, writes waited for a look at every recent object in turn](repair-lists-every-object.md)
+- [A repeated write got 503 if its upload or bucket had gone in between](repeat-needs-what-is-gone.md)
 - [A Complete that named other parts than the object was made of got 200](repeated-complete-with-other-parts.md)
 - [A catalog that had been replaced acknowledged a write that was lost](replaced-catalog-acknowledges-a-write.md)
 - [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)

@@ -36,7 +36,7 @@ func TestAPeakHourAndAnIdleOneCostWhatArithmeticSays(t *testing.T) {
 		want  Dollars
 	}{
 		{mayfly, "instances' time", Dollars{45, 45}},                   // $30 at 20 GB-s per GB, and the error
-		{mayfly, "bucket: the log and its marks", Dollars{1.96, 1.96}}, // 105 entries and 4 marks a second
+		{mayfly, "bucket: the log and its marks", Dollars{1.96, 1.96}}, // 105 PUTs for 50 entries, and 4 marks a second
 		{mayfly, "storage", Dollars{8.17, 16.33}},                      // 259 TB: a day's writes at the mean rate
 		{express, "fees by the GB", Dollars{123.12, 123.12}},
 		{cache, "nodes", Dollars{46.5, 93}},

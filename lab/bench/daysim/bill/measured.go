@@ -36,6 +36,8 @@ const (
 // These follow from the product's constants, in packages commitlog and gc.
 const (
 	entryGapSeconds = 0.010
+	mostEntries     = 50 // a second
+	entryCopies     = 2
 	entryHedges     = 0.05
 	marksPerSecond  = 4
 
@@ -60,11 +62,11 @@ func (u Usage) entries() float64 {
 	if rate == 0 {
 		return 0
 	}
-	return u.Seconds / (entryGapSeconds + math.Exp(-rate*entryGapSeconds)/rate)
+	return u.Seconds * min(mostEntries, 1/(entryGapSeconds+math.Exp(-rate*entryGapSeconds)/rate))
 }
 
 func (u Usage) logPuts() float64 {
-	return u.entries()*(1+entryHedges) + min(u.entries(), marksPerSecond*u.Seconds)
+	return u.entries()*entryCopies*(1+entryHedges) + min(u.entries(), marksPerSecond*u.Seconds)
 }
 
 func (u Usage) checkpointPuts() float64 {
