@@ -80,6 +80,9 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
+| [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
+| [request-fees](request-fees.md) | Which requests make the bucket's bill, and which can go? |
+| [write-stalls](write-stalls.md) | Why did writes stall for a second with no fault? |
 | [abandoned-writes](abandoned-writes.md) | How is a write that its client gave up kept from undoing a later one? |
 | [appender](appender.md) | Who appends to the log, and what does a full gateway then cost? |
 | [log-hedge](log-hedge.md) | When is a slow PUT of the log sent again? |
