@@ -17,8 +17,6 @@ import (
 const (
 	// mostSources is how many agents are tried for one block, before its home must send it.
 	mostSources = 3
-	// hashWait is how long a home that seems fit may send no hash. It is route's time for asking a second gateway.
-	hashWait = 1500 * time.Millisecond
 
 	// After mostUnreachable sources in a row, this machine is probably the one that is walled in. It then asks for
 	// none for a while, and for twice as long each time, so that a fleet behind firewalls pays next to nothing.
@@ -118,7 +116,7 @@ func (b *sharedBlock) nextHash() ([]byte, error) {
 			return hash, nil
 		}
 		quiet := errors.Is(err, os.ErrDeadlineExceeded) && b.ctx.Err() == nil
-		if !quiet || time.Since(began) >= hashWait || b.monitor.awaitedHealth(b.hashes.address) != route.Ready {
+		if !quiet || time.Since(began) >= route.HedgeReadyAfter || b.monitor.awaitedHealth(b.hashes.address) != route.Ready {
 			return nil, errNoHash
 		}
 	}

@@ -49,10 +49,7 @@ type bookingWriter struct {
 	due    time.Time
 }
 
-func (w *bookingWriter) Write(p []byte) (int, error) {
-	n, err := w.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (w *bookingWriter) Write(p []byte) (int, error) { return buffer.WriteOne(w, p) }
 
 // WriteBuffers implements buffer.Writer. A step ends between cells.
 func (w *bookingWriter) WriteBuffers(cells *net.Buffers) (total int64, err error) {

@@ -136,10 +136,7 @@ type hasty struct {
 	deadline time.Time
 }
 
-func (h hasty) Write(p []byte) (int, error) {
-	n, err := h.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (h hasty) Write(p []byte) (int, error) { return buffer.WriteOne(h, p) }
 
 func (h hasty) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	if time.Now().After(h.deadline) {
@@ -171,10 +168,7 @@ func (s *sparedStream) WriteTo(client io.Writer) (int64, error) {
 	return sent + more, err
 }
 
-func (s *sparedStream) Write(p []byte) (int, error) {
-	n, err := s.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (s *sparedStream) Write(p []byte) (int, error) { return buffer.WriteOne(s, p) }
 
 func (s *sparedStream) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	n, err := buffer.Drain(s.client, buffers)

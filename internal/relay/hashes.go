@@ -154,10 +154,7 @@ type teeWriter struct {
 	agent io.Writer
 }
 
-func (w teeWriter) Write(p []byte) (int, error) {
-	n, err := w.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (w teeWriter) Write(p []byte) (int, error) { return buffer.WriteOne(w, p) }
 
 func (w teeWriter) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	if w.inUse() {

@@ -75,10 +75,7 @@ func (c *watchedConn) sendAhead(r *http.Request) error { return c.headStart.Send
 
 func (c *watchedConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.write) }
 
-func (c *watchedConn) write(p []byte) (int, error) {
-	n, err := c.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (c *watchedConn) write(p []byte) (int, error) { return buffer.WriteOne(c, p) }
 
 // WriteBuffers fails once the client has taken nothing for the stall limit. A
 // deadline for the whole call would punish a slow client for the size of our writes.

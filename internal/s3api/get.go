@@ -110,10 +110,7 @@ func (b *watchedBody) WriteTo(client io.Writer) (int64, error) {
 	return b.Stream.WriteTo(b)
 }
 
-func (b *watchedBody) Write(p []byte) (int, error) {
-	n, err := b.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (b *watchedBody) Write(p []byte) (int, error) { return buffer.WriteOne(b, p) }
 
 func (b *watchedBody) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	n, err := buffer.Write(b.client, *buffers)

@@ -5,9 +5,9 @@ import "time"
 // These are set by the promises: a stall of 3 s at most, 503 within 10 s when no
 // gateway can be reached, and no hang of 30 s. See journal/agent.md.
 const (
-	// hedgeReadyAfter is when a second gateway is asked although the first seems fit. It leaves room for a linked
+	// HedgeReadyAfter is when a second gateway is asked although the first seems fit. It leaves room for a linked
 	// read, which may wait 1.2 s there. Any sooner, and a cluster that is merely busy would be given twice the work.
-	hedgeReadyAfter = 1500 * time.Millisecond
+	HedgeReadyAfter = 1500 * time.Millisecond
 	// hedgeAfter takes its place if no other gateway is ready, as in an election.
 	hedgeAfter = 2 * time.Second
 	// retryAfter is how long a gateway that failed is left alone.
@@ -103,7 +103,7 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	next, found := s.candidate(view, now)
 	ready := found && next.Health == Ready
 	switch {
-	case ready && !under.anyReady && under.count < mostRunning, ready && under.count == 1 && under.age >= hedgeReadyAfter:
+	case ready && !under.anyReady && under.count < mostRunning, ready && under.count == 1 && under.age >= HedgeReadyAfter:
 		return next.Address, false
 	case !under.anyHope && (s.refusals > 0 && !found || now-s.heard >= unreachableLimit):
 		return "", true

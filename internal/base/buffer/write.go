@@ -11,6 +11,12 @@ type Writer interface {
 	WriteBuffers(*net.Buffers) (int64, error)
 }
 
+// WriteOne gives a Writer its Write method.
+func WriteOne(w Writer, p []byte) (int, error) {
+	n, err := w.WriteBuffers(&net.Buffers{p})
+	return int(n), err
+}
+
 // Write writes buffers in as few calls as w allows. It may change the list, but
 // not the bytes.
 func Write(w io.Writer, buffers net.Buffers) (int64, error) { return Drain(w, &buffers) }

@@ -85,10 +85,7 @@ func (c *conn) receive(p []byte) (int, error) {
 	}
 }
 
-func (c *conn) Write(p []byte) (int, error) {
-	n, err := c.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (c *conn) Write(p []byte) (int, error) { return buffer.WriteOne(c, p) }
 
 // WriteBuffers writes and consumes buffers with writev, which net.Buffers offers only to the
 // standard library's own connections.

@@ -69,10 +69,7 @@ func (l listener) Accept() (net.Conn, error) {
 func (c *Conn) NetConn() net.Conn { return c.batcher.Conn }
 
 // Write implements net.Conn.
-func (c *Conn) Write(p []byte) (int, error) {
-	n, err := c.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (c *Conn) Write(p []byte) (int, error) { return buffer.WriteOne(c, p) }
 
 // WriteBuffers implements buffer.Writer. After an error the connection can only be closed, and the
 // count may include bytes that were never sent.

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"unsafe"
 
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 )
@@ -87,10 +88,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 // Write implements net.Conn.
-func (c *Conn) Write(p []byte) (int, error) {
-	n, err := c.WriteBuffers(&net.Buffers{p})
-	return int(n), err
-}
+func (c *Conn) Write(p []byte) (int, error) { return buffer.WriteOne(c, p) }
 
 // WriteBuffers implements buffer.Writer.
 func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
