@@ -137,6 +137,7 @@ func (l *incarnation) run(ctx context.Context) error {
 	})
 	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.dropHistory(ctx, s) }) })
 	duties.Go(func() { l.yieldWhileSlow(ctx, s) })
+	duties.Go(func() { s.campaignEarly(ctx) })
 	duties.Go(func() { l.endAlarms(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })
 	duties.Go(func() { l.keepNote(ctx, s) })

@@ -115,7 +115,7 @@ type Member struct {
 	fail        context.CancelCauseFunc // ends Serve
 
 	bucketTrouble atomic.Pointer[string] // as in Status
-	silent        sync.Map               // whether each other member, by name, failed its last poll
+	pollErrors    sync.Map               // of the last poll of each other member, by name; nil if it answered
 	inOtherWords  sync.Map               // the last process of each other member that noteOtherWords has named
 	proofs        proofs
 	note          atomic.Pointer[Note]

@@ -135,8 +135,8 @@ func (m *Member) poll(ctx context.Context) []Status {
 // notePoll logs when another member stops or starts answering, so that a member which
 // cannot begin without the others says what it is waiting for.
 func (m *Member) notePoll(name string, err error) {
-	previous, _ := m.silent.Swap(name, err != nil)
-	wasSilent := previous == true
+	previous, _ := m.pollErrors.Swap(name, err)
+	wasSilent := previous != nil
 	if err != nil && !wasSilent {
 		m.cfg.Logger.Warn("another member does not answer, and the catalog needs two of its three", "other", name, "error", err)
 	} else if err == nil && wasSilent {
