@@ -94,7 +94,7 @@ With a real disk of 600 MB for each member, PUTs of 4 KiB got 507 after 15,800. 
   give it to all three. Both now fail the source's tables. Checking the blocks as they are sent costs about 1.7 s a GB (145 MB, three runs on a busy machine). The recorder's `damaged` showed the first, and reading the second.
 - **A reserve of 1 GiB** would have refused every write on a smaller disk. It is now half of such a disk.
 - **Waiting for room in Pebble**, in place of failing, was dropped: on a disk with no byte left, etcd exits within 500 entries anyway.
-- **`commitlog/room.go` was meant to go.** It stays, since receipts can still fill a small disk that then admits no entry to outlive them. `catalog/limits.go` stays too, since etcd still carries each batch.
+- **`upkeep/room.go` was meant to go.** It stays, since receipts can still fill a small disk that then admits no entry to outlive them. `catalog/limits.go` stays too, since etcd still carries each batch.
 
 ## What is left
 

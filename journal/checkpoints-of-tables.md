@@ -12,7 +12,7 @@ A rebuild sent every record through etcd before it answered: 47 s, against a pro
 | `checkpoint` | manifests, parts, what is lost, and what is garbage |
 | `tables/save.go`, `build.go` | a checkpoint of a member's files, or of records in order |
 | `tables/lazy.go` | a file system in which a checkpoint's tables appear whole |
-| `tables/scratch.go`, `commitlog/view.go` | the same outside a member, with nothing on disk: `OpenView` |
+| `tables/scratch.go`, `rebuild/view.go` | the same outside a member, with nothing on disk: `OpenView` |
 | `replica/checkpoints.go`, `etcdnode/checkpoints.go` | one batch tells all members to open a checkpoint; who saves the next |
 
 ## The options

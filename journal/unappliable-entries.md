@@ -31,7 +31,7 @@ hundreds of megabytes for a moment.
 ## Telling the truth on /readyz
 
 Failed commits alone are no reason to leave the load balancer: while the bucket is out, reads go on from memory. Commits count as
-stuck if a trial commit fails and the log does not move, while both the catalog and the bucket answer (`commitlog/watchdog.go`).
+stuck if a trial commit fails and the log does not move, while both the catalog and the bucket answer (`upkeep/watchdog.go`).
 
 Looking at the log all the time would cost requests on an idle store. So a gateway looks only after a request has failed, and then
 leaves a note in etcd for gateways that have no writes. Each decides by its own trial, so one gateway's trouble cannot take the others out.

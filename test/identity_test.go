@@ -15,8 +15,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
@@ -147,7 +147,7 @@ func expectGone(t *testing.T, e endpoint, key string) {
 }
 
 type fsckFindings struct {
-	History  commitlog.Proof
+	History  rebuild.Proof
 	Repaired bool
 }
 

@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
 )
 
 type catalogCommand struct {
@@ -96,9 +97,9 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			if err != nil {
 				return err
 			}
-			var noted []commitlog.Noted
+			var noted []rebuild.Noted
 			for _, n := range notes {
-				noted = append(noted, commitlog.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
+				noted = append(noted, rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
 			}
 			return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted))
 		},

@@ -11,6 +11,8 @@ import (
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 )
 
 type fsckCommand struct {
@@ -33,8 +35,8 @@ type fsckCommand struct {
 type findings struct {
 	gc.Report
 	// History is nil with --skip-rebuild.
-	History  *commitlog.Proof `json:"history"`
-	Repaired bool             `json:"repaired"`
+	History  *rebuild.Proof `json:"history"`
+	Repaired bool           `json:"repaired"`
 	// OldVersions is nil if the bucket would not tell, and OldVersionsError then says why.
 	OldVersions      *backing.OldVersions `json:"old_versions"`
 	OldVersionsError string               `json:"old_versions_error,omitempty"`
@@ -101,7 +103,7 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 }
 
 func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *findings) error {
-	proof, err := commitlog.Prove(ctx, s.catalog, s.bucket)
+	proof, err := rebuild.Prove(ctx, s.catalog, s.bucket)
 	found.History = &proof
 	if err != nil || len(proof.Faults) == 0 || !c.Repair {
 		return err
@@ -112,11 +114,11 @@ func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *f
 	// The bucket has been proved to be the catalog's, and the members append only to one that they have vetted.
 	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
 	log := commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members})
-	if err := log.Repair(ctx, proof.Faults...); err != nil {
+	if err := upkeep.New(upkeep.Config{Catalog: s.catalog, Log: log, Bucket: s.bucket}).Repair(ctx, proof.Faults...); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}
 	found.Repaired = true
-	proof, err = commitlog.Prove(ctx, s.catalog, s.bucket)
+	proof, err = rebuild.Prove(ctx, s.catalog, s.bucket)
 	return err
 }
 

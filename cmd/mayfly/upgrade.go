@@ -13,10 +13,10 @@ import (
 	"mayfly/internal/backup"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/migration"
+	"mayfly/internal/metadata/rebuild"
 )
 
 func (c *catalogCommand) migrationDir() string { return filepath.Join(c.Dir, "migration") }
@@ -26,7 +26,7 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 	logger.Info("the store has an earlier format, and is read in full before it is upgraded")
 	for {
 		err := migration.Rehearse(ctx, bucket, c.migrationDir(), len(c.Bucket.BackingEndpoint) > 0) // AWS is one server
-		if err == nil || errors.Is(err, identity.ErrMismatch) || errors.Is(err, commitlog.ErrIncomplete) {
+		if err == nil || errors.Is(err, identity.ErrMismatch) || errors.Is(err, rebuild.ErrIncomplete) {
 			return err
 		}
 		logger.Warn("cannot read the store yet", "error", err)
@@ -36,8 +36,8 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 	}
 }
 
-// rebuild is commitlog.Recover for a store of any format.
-func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []commitlog.Noted) error {
+// rebuild is rebuild.Recover for a store of any format.
+func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []rebuild.Noted) error {
 	head, err := into.Head(ctx)
 	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
 		var first errgroup.Group // no backup has an earlier format, so at most one of the two has work to do
@@ -45,11 +45,11 @@ func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into 
 		first.Go(func() error { return migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...) })
 		err = first.Wait()
 	}
-	if errors.Is(err, commitlog.ErrIncomplete) {
+	if errors.Is(err, rebuild.ErrIncomplete) {
 		return errors.Join(err, into.SetObstacle(ctx, head, err.Error()))
 	}
 	if err != nil {
 		return err
 	}
-	return commitlog.RecoverAloud(ctx, logger, into, bucket, epoch, notes...)
+	return rebuild.RecoverAloud(ctx, logger, into, bucket, epoch, notes...)
 }

@@ -28,10 +28,10 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
 )
 
 // These are round numbers that were not measured.
@@ -175,7 +175,7 @@ type draft struct {
 func (d *draft) close() { _ = d.tables.Close() } // which only frees memory
 
 func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
-	view, err := commitlog.OpenView(ctx, r.Source)
+	view, err := rebuild.OpenView(ctx, r.Source)
 	if err != nil {
 		return nil, err
 	}

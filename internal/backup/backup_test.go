@@ -18,9 +18,10 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -80,7 +81,7 @@ func (s *site) checkpoint() {
 	time.Sleep(time.Second) // for the log to settle the last write
 	snapshot, err := s.catalog.Snapshot(s.t.Context())
 	must(s.t, err)
-	must(s.t, commitlog.WriteCheckpoint(s.t.Context(), s.bucket, snapshot.Head.Position, snapshot.Records))
+	must(s.t, history.WriteCheckpoint(s.t.Context(), s.bucket, snapshot.Head.Position, snapshot.Records))
 }
 
 func (s *site) config(to backing.Bucket) Config {
@@ -111,8 +112,8 @@ func open(t *testing.T, bucket *backingtest.Fake) (*site, error) {
 		return nil, err
 	}
 	must(t, StopBackups(ctx, bucket))
-	must(t, commitlog.Recover(ctx, c, bucket, record.Epoch))
-	g := storetest.NewGateway(store.Config{Catalog: c, CommitLog: storetest.StartLog(t, c, bucket), Tier: storetest.Tier{Bucket: bucket}})
+	must(t, rebuild.Recover(ctx, c, bucket, record.Epoch))
+	g := storetest.NewGateway(store.Config{Catalog: c, CommitLog: storetest.StartLog(t, c, bucket).Log, Tier: storetest.Tier{Bucket: bucket}})
 	s := &site{g, t, bucket, c, state{}}
 	must(t, c.Versions(ctx, "b", "", func(v object.Version) error {
 		s.written[v.Key] = v.ETag

@@ -16,8 +16,8 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -190,12 +190,12 @@ func TestAScanFollowsTheStoreToALaterCheckpointButNotPastALoss(t *testing.T) {
 	}
 	for _, replaced := range []bool{true, false} {
 		ctx, bucket, next := t.Context(), backingtest.New(), 0
-		must(t, commitlog.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 1}, records))
+		must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 1}, records))
 		must(t, history.Mark{Number: 1}.Write(ctx, bucket))
 		tables := slices.DeleteFunc(bucket.Keys(), func(key string) bool { return !strings.Contains(key, "-parts/") })
 		err := Objects(ctx, bucket, "b", "", func(v object.Version) error {
 			if next == 0 && replaced {
-				must(t, commitlog.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 2}, records))
+				must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 2}, records))
 			}
 			if next == 0 {
 				must(t, bucket.Delete(ctx, tables...))
@@ -206,7 +206,7 @@ func TestAScanFollowsTheStoreToALaterCheckpointButNotPastALoss(t *testing.T) {
 			next++
 			return nil
 		})
-		if replaced && (err != nil || next != count) || !replaced && !errors.Is(err, commitlog.ErrIncomplete) {
+		if replaced && (err != nil || next != count) || !replaced && !errors.Is(err, rebuild.ErrIncomplete) {
 			t.Errorf("replaced: %v; the scan ends after %d keys with %v", replaced, next, err)
 		}
 	}

@@ -12,10 +12,10 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/migration"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 )
 
@@ -80,7 +80,7 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 	defer cancel() // which closes the view
 	store := backing.WithLongRetry(bare)
 	// Each of the three takes several trips to the bucket.
-	opened := begin(ctx, store, commitlog.OpenView)
+	opened := begin(ctx, store, rebuild.OpenView)
 	isOld := begin(ctx, store, migration.IsOld)
 	if err := check(ctx, bare); err != nil {
 		return fmt.Errorf("--backing-bucket: %w", err)
@@ -116,14 +116,14 @@ func begin[T any](ctx context.Context, store backing.Bucket, read func(context.C
 }
 
 // nextPage follows a running store to a later checkpoint, if that has deleted the tables of the view's.
-func nextPage(ctx context.Context, view *commitlog.View, r catalog.Range) ([]catalog.Pair, string, error) {
+func nextPage(ctx context.Context, view *rebuild.View, r catalog.Range) ([]catalog.Pair, string, error) {
 	for {
 		snapshot, err := view.Snapshot(ctx)
 		if err != nil {
 			return nil, "", err
 		}
 		page, end, lost := snapshot.Page(ctx, r, recordsPerPage)
-		if !errors.Is(lost, commitlog.ErrIncomplete) {
+		if !errors.Is(lost, rebuild.ErrIncomplete) {
 			return page, end, lost
 		}
 		before := view.Tables().Base().Folder

@@ -40,6 +40,7 @@ import (
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -100,7 +101,8 @@ type gateway struct {
 	// buildStore
 	catalog   *catalog.Catalog
 	commits   *commitlog.Log
-	watchdog  *commitlog.Watchdog
+	upkeep    *upkeep.Keeper
+	watchdog  *upkeep.Watchdog
 	store     *store.Store
 	collector *gc.Collector
 
@@ -229,13 +231,14 @@ func (g *gateway) buildStore() {
 	g.catalog.Expect(catalog.UnknownStore)
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Direct: g.direct, Trip: g.way.Trip,
-		Members: commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
-		Leads:   g.roster.First, OnRelease: g.tier.Forget, Logger: g.logger,
+		Members:   commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
+		OnRelease: g.tier.Forget, Logger: g.logger,
 	})
-	g.watchdog = commitlog.NewWatchdog(g.commits)
+	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Logger: g.logger})
+	g.watchdog = g.upkeep.NewWatchdog()
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, AskLeader: g.confirm}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{
-		Catalog: g.catalog, CommitLog: g.commits, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
+		Catalog: g.catalog, CommitLog: g.commits, Upkeep: g.upkeep, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Register: g.bucket, Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
 		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
 	})

@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/s3api"
 )
 
@@ -90,7 +90,7 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 }
 
 func wayPast(obstacle string) string {
-	if commitlog.IsLacksNoted(obstacle) {
+	if rebuild.IsLacksNoted(obstacle) {
 		return "see mayfly restore --help"
 	}
 	return "see mayfly salvage --help"
@@ -152,7 +152,7 @@ func (g *gateway) vitals() status.Vitals {
 	return status.Vitals{
 		Ready: g.ready() == nil, Observed: g.observations(),
 		InUse: g.meter.Shares(), Shards: g.keeper.Snapshot(), Tier: g.tier.Stats(), Links: g.hub.Stats(),
-		Garbage: g.collector.Stats(), History: g.commits.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
+		Garbage: g.collector.Stats(), History: g.upkeep.Health(), InstanceMemory: int64(g.config.Functions.InstanceMemory),
 	}
 }
 

@@ -73,6 +73,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
+	parts.Go(g.onceAdmitted(ctx, g.upkeep.Run))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
 	parts.Go(g.onceAdmitted(ctx, g.watchLinks))
 	parts.Go(g.onceAdmitted(ctx, g.watchSpeed))

@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -67,7 +67,7 @@ func TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
 		f.want(err, nil)
 		defer kv.Close()
 		rebuilt := &countingWrites{Scratch: kv}
-		f.want(commitlog.Recover(f.t.Context(), catalog.New(rebuilt), f.Backing, 2), nil)
+		f.want(rebuild.Recover(f.t.Context(), catalog.New(rebuilt), f.Backing, 2), nil)
 		if rebuilt.records > 10_000 {
 			f.t.Errorf("the rebuild of an empty store has stored %d records", rebuilt.records)
 		}

@@ -20,6 +20,8 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -131,20 +133,20 @@ func lateRecords(t *testing.T, kv *memkv.KV) []catalog.Pair {
 
 func lateRun(t *testing.T, seed uint64, outcome map[string]int) []porcupine.Operation {
 	ctx, stop := context.WithCancel(t.Context())
-	var upkeep sync.WaitGroup
-	defer upkeep.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	defer stop()
 	w := &lateWorld{random: rand.New(rand.NewPCG(seed, 1)), outcome: outcome}
 	kv, bucket := memkv.New(), backingtest.New()
 	c := catalog.New(kv)
-	must(t, commitlog.Recover(ctx, c, bucket, 1))
+	must(t, rebuild.Recover(ctx, c, bucket, 1))
 	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}})
 	w.host.Admit(c.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: w, CheckpointEvery: 20})
+	log := storetest.NewLog(commitlog.Config{Catalog: c, Bucket: bucket, Members: w}, upkeep.Config{CheckpointEvery: 20})
 	filler := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Members: w.host})
-	upkeep.Go(func() { w.host.Lead(ctx, c) })
-	upkeep.Go(func() { log.Run(ctx) })
-	w.Gateway = storetest.NewGateway(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
+	running.Go(func() { w.host.Lead(ctx, c) })
+	running.Go(func() { log.Run(ctx) })
+	w.Gateway = storetest.NewGateway(store.Config{Catalog: c, CommitLog: log.Log, Tier: storetest.Tier{Bucket: bucket}})
 	fill := func(entries int) {
 		for range entries {
 			_, err := filler.Commit(ctx, catalog.Collected{})
@@ -189,10 +191,10 @@ func lateRun(t *testing.T, seed uint64, outcome map[string]int) []porcupine.Oper
 	w.client(ctx, "end", 6, []string{"get", "list", "parts"})
 	time.Sleep(time.Minute)
 	stop()
-	upkeep.Wait()
+	running.Wait()
 
 	again := memkv.New()
-	must(t, commitlog.Recover(t.Context(), catalog.New(again), bucket, 2))
+	must(t, rebuild.Recover(t.Context(), catalog.New(again), bucket, 2))
 	if !reflect.DeepEqual(lateRecords(t, kv), lateRecords(t, again)) {
 		t.Error("a rebuild gives other records")
 	}

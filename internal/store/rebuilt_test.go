@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -34,7 +35,7 @@ func (m *restarting) rebuild(f fixture) {
 	m.stop()
 	m.KV = memkv.New()
 	c := catalog.New(m.KV)
-	f.want(commitlog.Recover(f.t.Context(), c, f.Backing, 1), nil)
+	f.want(rebuild.Recover(f.t.Context(), c, f.Backing, 1), nil)
 	m.host.Admit(c.Store())
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var leading sync.WaitGroup

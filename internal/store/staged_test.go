@@ -18,7 +18,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
@@ -40,7 +40,7 @@ func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
 func (f fixture) rebuiltFrom(bucket backing.Bucket) (fixture, string) {
 	var report strings.Builder
 	c := catalog.New(memkv.New())
-	f.want(commitlog.RecoverAloud(f.t.Context(), slog.New(slog.NewTextHandler(&report, nil)), c, bucket, 2), nil)
+	f.want(rebuild.RecoverAloud(f.t.Context(), slog.New(slog.NewTextHandler(&report, nil)), c, bucket, 2), nil)
 	f.Rig = &storetest.Rig{Gateway: storetest.NewGateway(store.Config{Catalog: c, Tier: storetest.Tier{Bucket: bucket}}), Catalog: c}
 	return f, report.String()
 }
@@ -132,7 +132,7 @@ func TestIntentsCanBeSettledWithoutWritingToTheBucket(t *testing.T) {
 			}
 		}
 		logged := head.Objects
-		head, err := commitlog.SettleIntents(ctx, c, head, left, slog.New(slog.DiscardHandler))
+		head, err := rebuild.SettleIntents(ctx, c, head, left, slog.New(slog.DiscardHandler))
 		found, _ := c.Lookup(ctx, f.b, "k")
 		if err != nil || logged != 0 || head.Objects != 1 || found.Version == nil || !slices.Equal(left.Keys(), keys) {
 			f.t.Errorf("%d objects became %d (%v), and the bucket has the keys %q", logged, head.Objects, err, left.Keys())
@@ -175,7 +175,7 @@ func TestACatalogThatIsAheadOfItsLogIsNotTakenForDamaged(t *testing.T) {
 		f.want(err, nil)
 		unsettled, _ := snapshot.Unsettled(f.t.Context())
 		lost, _ := snapshot.LostRecords(f.t.Context())
-		proof, err := commitlog.Prove(f.t.Context(), f.Catalog, f.Backing)
+		proof, err := rebuild.Prove(f.t.Context(), f.Catalog, f.Backing)
 		if len(unsettled) != 1 || lost != 0 || err != nil || !proof.Rebuilds {
 			f.t.Errorf("with %d intents unsettled, %d records count as lost, and the proof is %+v, %v", len(unsettled), lost, proof, err)
 		}

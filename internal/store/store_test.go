@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -382,7 +382,7 @@ func TestARebuildJudgesACommandAsTheLiveCatalogDid(t *testing.T) {
 		f.write("k", large(1))
 		verdict := f.Delete(ctx, f.b, "k", object.Condition{ModifiedAt: time.Time{}.Add(time.Microsecond)})
 		rebuilt := catalog.New(memkv.New())
-		f.want(commitlog.Recover(ctx, rebuilt, f.Backing, 2), nil)
+		f.want(rebuild.Recover(ctx, rebuilt, f.Backing, 2), nil)
 		found, err := rebuilt.Lookup(ctx, f.b, "k")
 		if f.want(err, nil); (found.Version == nil) != (verdict == nil) {
 			f.t.Fatalf("the delete answered %v, and after a rebuild the key holds %v", verdict, found.Version)

@@ -173,3 +173,13 @@ func (id ID) Hash() uint64 {
 }
 
 func ceilDiv[T int | int64](a, b T) T { return (a + b - 1) / b }
+
+// CountSegments returns how many objects the blobs take in the bucket.
+func CountSegments(blobs []Blob) (count int) {
+	for _, b := range blobs {
+		for i := range b.Stripes() {
+			count += b.Stripe(i).SegmentCount()
+		}
+	}
+	return count
+}

@@ -7,7 +7,7 @@ At the default quota, 500 batches made each later rebuild of an empty store take
 
 **Cause.** Each deleted key leaves a receipt and a fence's record, of about 220 bytes together. They go two or three thousand entries later, and a full catalog refuses the writes that would make those entries.
 
-**Fix.** When the log is idle after 10,000 commands, the leading gateway counts the receipts. If there are 50,000, or 10,000 in a full catalog, it moves the log on by 3,136 entries, with commands that do nothing (`commitlog/room.go`).
+**Fix.** When the log is idle after 10,000 commands, the leading gateway counts the receipts. If there are 50,000, or 10,000 in a full catalog, it moves the log on by 3,136 entries, with commands that do nothing (`upkeep/room.go`).
 The first fix sent those one by one, and only if the catalog was full. The tester's case then still had no room after 11 minutes. It now has after nine and a half.
 
 **Test.** `TestACatalogThatBatchDeletesHaveFilledGetsRoomAgain` and `TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes` in `internal/store`, which fail without the fix, and `TestTheLogOfACatalogThatStaysFullComesToRest`.

@@ -6,7 +6,7 @@
 
 **Cause.** Before it repairs, the leading gateway looks for the bytes of every version since the checkpoint, in case [the bucket was put back](restore-under-running-members.md). It did so one version at a time.
 
-**Fix.** It looks at 64 at once (`commitlog/putback.go`). That still took 12 s for 15,000 at 50 ms a listing. So it first lists whole pages of the segments' folders, which each show many recent segments,
+**Fix.** It looks at 64 at once (`upkeep/putback.go`). That still took 12 s for 15,000 at 50 ms a listing. So it first lists whole pages of the segments' folders, which each show many recent segments,
 and looks one by one only for what they did not show.
 
 **How it ended.** Pages help only while eight of their thousand segments are recent. What they leave is now [asked for by HEADs](../direct-writes.md#looking-for-bytes), 768 at a time where it was 64 objects. At 50 ms each, that is 15,000 segments a second, if the bucket's rate limit allows it.

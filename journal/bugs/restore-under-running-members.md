@@ -7,7 +7,7 @@
 **Cause.** [Going back](bucket-put-back.md) was noticed only in a rebuild. The leading gateway took the missing tail for a loss, wrote the live catalog's checkpoint over the restored log, and swept the restored segments as orphans.
 
 **Fix.** Before a repair, a checkpoint or a sweep, it looks whether an entry is gone with its copy. If so, it looks for the bytes of every version since the checkpoint. If any are gone too, it changes nothing, answers 503
-and says that the bucket has gone back (`commitlog/putback.go`). If none are, every acknowledged write is still there, and the log is repaired as before.
+and says that the bucket has gone back (`upkeep/putback.go`). If none are, every acknowledged write is still there, and the log is repaired as before.
 
 A tester found two holes. The collector deleted the restored version's bytes before that look, and a bucket that had lost only the parts of open uploads passed, so that a Complete was acknowledged without its bytes.
 Now the look covers confirmed parts. And [while the log has a gap at its end](acknowledged-beyond-a-gap.md), no gateway collects anything or acknowledges a write.

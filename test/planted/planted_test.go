@@ -108,7 +108,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
-		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/commitlog/intents.go",
+		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
 			"--only=blackout --clients=16 --rate=100", validate.RuleLinearizable},
 		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
@@ -138,7 +138,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"return v.SharesSecond()", "return false"},
 			"--clocks", validate.RuleLinearizable},
 		// It also claims to have reached every entry, or gateways that have seen the lost one would refuse it.
-		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/commitlog/recover.go",
+		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/rebuild/recover.go",
 			"if loss != nil {", `if loss != nil && ended {
 				applied, err := r.catalog.Apply(ctx, head, entries)
 				if err != nil { return err }

@@ -19,8 +19,8 @@ import (
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/s3api"
 )
 
@@ -39,7 +39,7 @@ type Vitals struct {
 	Tier           datapath.Stats
 	Links          link.Stats
 	Garbage        gc.Stats
-	History        commitlog.Health
+	History        upkeep.Health
 	InstanceMemory int64
 }
 

@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/store/storetest"
 )
 
@@ -39,7 +39,7 @@ func rebuildWithHalfWritten(t *testing.T, key string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 5)
-		err = commitlog.Recover(t.Context(), catalog.New(memkv.New()), halfWritten{without(t, r), key}, 1)
+		err = rebuild.Recover(t.Context(), catalog.New(memkv.New()), halfWritten{without(t, r), key}, 1)
 	})
 	return err
 }

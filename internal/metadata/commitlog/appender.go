@@ -191,7 +191,7 @@ func (a *appender) drain(ctx context.Context, surprised bool) {
 		switch {
 		case err == nil:
 			return
-		case contended(err):
+		case history.Contended(err):
 			// The next streak begins at once, by applying what the rival has written.
 		default:
 			rebuilding := errors.Is(err, catalog.ErrNotReady)
@@ -202,10 +202,6 @@ func (a *appender) drain(ctx context.Context, surprised bool) {
 			backoff = min(2*backoff, maxBackoff)
 		}
 	}
-}
-
-func contended(err error) bool {
-	return errors.Is(err, history.ErrTaken) || errors.Is(err, catalog.ErrConflict)
 }
 
 // jitter keeps rival appenders out of step. It draws on the clock, so a simulation replays.

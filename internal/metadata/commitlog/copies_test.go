@@ -13,8 +13,9 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -30,7 +31,7 @@ func TestLosingOrDamagingOneObjectOfAnEntryCostsNothingEvenWithoutAMark(t *testi
 			lost := without(t, r, "marks/")
 			must(t, lost.Delete(t.Context(), key))
 			left := lost.Keys()
-			proof, err := commitlog.Prove(t.Context(), r.Catalog, lost)
+			proof, err := rebuild.Prove(t.Context(), r.Catalog, lost)
 			if err != nil || !proof.Rebuilds || len(proof.Faults) != 1 || !slices.Equal(left, lost.Keys()) {
 				t.Fatalf("without %s, a trial says %+v, %v, and leaves %v", key, proof, err, lost.Keys())
 			}
@@ -88,7 +89,7 @@ func TestTheLeaderRepairsDamageByItself(t *testing.T) {
 			}
 			must(t, r.Backing.Put(t.Context(), slices.Max(keys), []byte("damaged")))
 			time.Sleep(time.Minute)
-			if health := r.CommitLog.Health(); health != (commitlog.Health{Repairs: int64(i + 1)}) {
+			if health := r.Upkeep.Health(); health != (upkeep.Health{Repairs: int64(i + 1)}) {
 				t.Fatalf("after damage under %s: %+v", prefix, health)
 			}
 		}
@@ -98,7 +99,7 @@ func TestTheLeaderRepairsDamageByItself(t *testing.T) {
 func TestANewLeaderClosesTheGapsInItsPredecessorsEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, c, bucket := t.Context(), catalog.New(memkv.New()), backingtest.New()
-		must(t, commitlog.Recover(ctx, c, bucket, 1))
+		must(t, rebuild.Recover(ctx, c, bucket, 1))
 		head, err := c.Head(ctx)
 		must(t, err)
 		judge := c.NewJudge(head)
@@ -145,7 +146,7 @@ func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
 				}
 
 				twin := catalog.New(memkv.New())
-				must(t, commitlog.Recover(t.Context(), twin, old.Backing, openEpoch(t, old.Backing)))
+				must(t, rebuild.Recover(t.Context(), twin, old.Backing, openEpoch(t, old.Backing)))
 				log := storetest.StartLog(t, twin, old.Backing)
 				for batch := range slices.Chunk(slices.Repeat([]catalog.Op{catalog.Collected{}}, written), 1000) {
 					_, err := log.CommitAll(t.Context(), batch)
@@ -180,7 +181,7 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 				data, err := r.Backing.Get(t.Context(), key)
 				must(t, errors.Join(err, bucket.Put(t.Context(), key, data)))
 			}
-			must(t, commitlog.Recover(t.Context(), stuck, bucket, 1))
+			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
 		}
 

@@ -14,7 +14,10 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 // elections is a catalog whose leader can be changed.
@@ -60,11 +63,11 @@ func (c counted) List(ctx context.Context, prefix, after string) (backing.Page, 
 // newDirect returns a direct gateway with a direct leader, and what that gateway asks of the bucket.
 func newDirect(t *testing.T) (witnessing, *elections, counted) {
 	bucket, c := backingtest.New(), catalog.New(memkv.New())
-	must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
 	members := &elections{t: t, catalog: c, resign: func() {}}
 	members.elect(bucket, true)
 	asked := count(bucket)
-	return witnessing{commitlog.New(commitlog.Config{Catalog: c, Bucket: asked, Direct: true, Members: members}), t, bucket, c}, members, asked
+	return witnessing{storetest.NewLog(commitlog.Config{Catalog: c, Bucket: asked, Direct: true, Members: members}, upkeep.Config{}), t, bucket, c}, members, asked
 }
 
 func TestADirectGatewayReadsEntriesBackOnlyUnderALeaderThatIsNotDirect(t *testing.T) {

@@ -8,16 +8,14 @@
 //   - a client's commit is acknowledged only once that entry is known to be in the right bucket, with no gap before it (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see history/takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
-//   - a commit that ends in an error may still take effect, whole, later;
-//   - the newest checkpoint and the entries after it rebuild the catalog;
-//   - a rebuild refuses to serve if the bucket shows that something is lost (see history/marks.go),
-//     and the leading gateway repairs such a loss while it still has the catalog.
+//   - a commit that ends in an error may still take effect, whole, later.
 //
 // Gateways pass their commits to one appender so as not to race for numbers. It runs
 // in the catalog's leader, which serves no clients. That choice is for speed only: any
 // number of appenders may be at work at once, and no answer is wrong for it.
 //
 // deliver.go is a gateway's half of a commit, and host.go is a catalog member's.
+// Package rebuild reads the log back, and package upkeep truncates and repairs it.
 // docs/design/format.md gives the formats and the ordering rules.
 package commitlog
 
@@ -34,12 +32,10 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-// See journal/checkpoints.md for defaultCheckpointEvery.
 // commitLimit and seenFor are round numbers that were not measured.
 const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
@@ -49,8 +45,6 @@ const (
 	// seenFor is how long one reading of the catalog's position serves for new
 	// command ids. An older one is safe too, but leaves less of catalog.CommandLife.
 	seenFor = time.Second
-
-	defaultCheckpointEvery = 20_000
 )
 
 // Config is what a Log needs.
@@ -66,17 +60,10 @@ type Config struct {
 	Trip func() time.Duration
 	// Members run the appender.
 	Members Members
-	// Leads reports whether this gateway believes itself the first, which does the upkeep.
-	// Gateways may disagree. Nil means that this one is alone.
-	Leads func() bool
 	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
 	// told to one gateway at most. It must not block.
 	OnRelease func([]stripe.Blob)
 	Logger    *slog.Logger
-
-	// CheckpointEvery is the least replay work, in commands, that is worth a
-	// checkpoint. Zero is the default.
-	CheckpointEvery uint64
 }
 
 // Log is one gateway's access to the commit log.
@@ -87,25 +74,17 @@ type Log struct {
 	looks       *looks
 
 	unwitnessed atomic.Bool // the leader did not find the bytes of the last staged write
-	atRisk      atomic.Bool
-	repairs     atomic.Int64
-	rotation    history.Rotation
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op
-	positions  chan catalog.Position // for makeRoom
 }
 
 // New returns a Log. Commits need no call of Run, but their spare marks do.
 func New(cfg Config) *Log {
-	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
 	cfg.Unguarded = cmp.Or(cfg.Unguarded, cfg.Bucket)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.OnRelease == nil {
 		cfg.OnRelease = func([]stripe.Blob) {}
-	}
-	if cfg.Leads == nil {
-		cfg.Leads = func() bool { return true }
 	}
 	return &Log{
 		cfg:         cfg,
@@ -113,22 +92,16 @@ func New(cfg Config) *Log {
 		background:  make(chan catalog.Op, maxBackground),
 		trail:       trail{bucket: cfg.Unguarded},
 		looks:       newLooks(),
-		positions:   make(chan catalog.Position),
 	}
 }
 
-// Leads reports whether this gateway does the upkeep. See Config.Leads.
-func (l *Log) Leads() bool { return l.cfg.Leads() }
-
-// Run sends background commits and writes spare marks until ctx ends. While this gateway leads, it also writes checkpoints.
+// Run sends background commits and writes spare marks until ctx ends.
 func (l *Log) Run(ctx context.Context) error {
-	var upkeep sync.WaitGroup
-	upkeep.Go(func() { l.keepCheckpoints(ctx) })
-	upkeep.Go(func() { l.retrace(ctx) })
-	upkeep.Go(func() { l.makeRoom(ctx) })
-	upkeep.Go(func() { l.serveBackground(ctx) })
-	upkeep.Go(func() { l.spareMarker.run(ctx) })
-	upkeep.Wait()
+	var duties sync.WaitGroup
+	duties.Go(func() { l.retrace(ctx) })
+	duties.Go(func() { l.serveBackground(ctx) })
+	duties.Go(func() { l.spareMarker.run(ctx) })
+	duties.Wait()
 	return nil
 }
 

@@ -12,8 +12,10 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -43,7 +45,7 @@ func copyWhere(t *testing.T, r *storetest.Rig, kept func(key string) bool) *back
 func rebuilt(t *testing.T, bucket *backingtest.Fake) *catalog.Catalog {
 	t.Helper()
 	c := catalog.New(memkv.New())
-	must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
 	return c
 }
 
@@ -51,8 +53,8 @@ func rebuilt(t *testing.T, bucket *backingtest.Fake) *catalog.Catalog {
 func expectRefusal(t *testing.T, bucket *backingtest.Fake, naming string) *catalog.Catalog {
 	t.Helper()
 	c := catalog.New(memkv.New())
-	err := commitlog.Recover(t.Context(), c, bucket, 1)
-	if !errors.Is(err, commitlog.ErrIncomplete) || !strings.Contains(err.Error(), naming) {
+	err := rebuild.Recover(t.Context(), c, bucket, 1)
+	if !errors.Is(err, rebuild.ErrIncomplete) || !strings.Contains(err.Error(), naming) {
 		t.Fatalf("without %s, the rebuild gave: %v", naming, err)
 	}
 	if _, err := c.Snapshot(t.Context()); !errors.Is(err, object.ErrUnavailable) {
@@ -87,7 +89,7 @@ func TestARebuildRefusesToGoOnWithoutAnyOneEntry(t *testing.T) {
 			data, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
 			must(t, bucket.Put(t.Context(), key, data))
-			must(t, commitlog.Recover(t.Context(), stuck, bucket, 1))
+			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
 			if obstacle, _ := stuck.Obstacle(t.Context()); obstacle != "" {
 				t.Errorf("gateways are still told %q", obstacle)
@@ -162,10 +164,10 @@ func TestTheLeaderRepairsALossByItself(t *testing.T) {
 			lost := choose()
 			must(t, r.Backing.Delete(t.Context(), lost...))
 			time.Sleep(time.Minute)
-			if health := r.CommitLog.Health(); health != (commitlog.Health{Repairs: int64(i + 1)}) {
+			if health := r.Upkeep.Health(); health != (upkeep.Health{Repairs: int64(i + 1)}) {
 				t.Fatalf("after losing %v: %+v", lost, health)
 			}
-			if proof, err := commitlog.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
+			if proof, err := rebuild.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
 				t.Fatalf("after losing %v: %+v, %v", lost, proof, err)
 			}
 			same(t, r.Catalog, rebuilt(t, r.Backing))
@@ -185,7 +187,7 @@ func TestALossThatCannotBeRepairedRaisesTheAlert(t *testing.T) {
 			return backingtest.None
 		})
 		time.Sleep(time.Minute)
-		if !r.CommitLog.Health().AtRisk {
+		if !r.Upkeep.Health().AtRisk {
 			t.Error("no alert")
 		}
 	})
@@ -196,7 +198,7 @@ func TestProve(t *testing.T) {
 		r := checkpointed(t)
 		expect := func(what string, bucket *backingtest.Fake, rebuilds bool, fault string) {
 			t.Helper()
-			proof, err := commitlog.Prove(t.Context(), r.Catalog, bucket)
+			proof, err := rebuild.Prove(t.Context(), r.Catalog, bucket)
 			faults := strings.Join(proof.Faults, "; ")
 			if err != nil || proof.Rebuilds != rebuilds || !strings.Contains(faults, fault) || (faults == "") != (fault == "") {
 				t.Errorf("%s: %+v, %v", what, proof, err)
@@ -232,7 +234,7 @@ func acceptLoss(t *testing.T, bucket *backingtest.Fake, stuck *catalog.Catalog, 
 	}
 	expectRefusal(t, bucket, naming)
 	must(t, salvaged.Accept(t.Context(), func() error { return nil }))
-	must(t, commitlog.Recover(t.Context(), stuck, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
 	snapshot, err := stuck.Snapshot(t.Context())
 	must(t, err)
 	return snapshot
@@ -294,13 +296,13 @@ func TestACatalogAnswersOnlyItsOwnStore(t *testing.T) {
 	ours, theirs := catalog.New(kv), catalog.New(kv)
 	ours.Expect(10)
 	theirs.Expect(20)
-	must(t, commitlog.Recover(t.Context(), ours, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), ours, bucket, 1))
 	_, err := ours.Snapshot(t.Context())
 	must(t, err)
 	if _, err := theirs.Snapshot(t.Context()); !errors.Is(err, catalog.ErrOtherStore) {
 		t.Errorf("another store's read: %v", err)
 	}
-	if err := commitlog.Recover(t.Context(), theirs, bucket, 2); !errors.Is(err, catalog.ErrOtherStore) {
+	if err := rebuild.Recover(t.Context(), theirs, bucket, 2); !errors.Is(err, catalog.ErrOtherStore) {
 		t.Errorf("another store's rebuild: %v", err)
 	}
 }
@@ -315,7 +317,7 @@ func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
 		unfinished := without(t, r, "checkpoint")
 		now, err := r.Catalog.Snapshot(t.Context())
 		must(t, err)
-		must(t, commitlog.WriteCheckpoint(t.Context(), unfinished, now.Head.Position, now.Records))
+		must(t, history.WriteCheckpoint(t.Context(), unfinished, now.Head.Position, now.Records))
 
 		for what, others := range map[string]struct {
 			from   *backingtest.Fake
@@ -378,14 +380,14 @@ func TestADeathBetweenAManifestAndItsCopyRaisesNoAlarm(t *testing.T) {
 		grow(t, r, 5)
 		s, err := r.Catalog.Snapshot(t.Context())
 		must(t, err)
-		must(t, commitlog.WriteCheckpoint(t.Context(), r.Backing, s.Head.Position, s.Records))
+		must(t, history.WriteCheckpoint(t.Context(), r.Backing, s.Head.Position, s.Records))
 		must(t, r.Backing.Delete(t.Context(), under(r, "checkpoints/")[1]))
-		if proof, err := commitlog.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
+		if proof, err := rebuild.Prove(t.Context(), r.Catalog, r.Backing); err != nil || len(proof.Faults) > 0 {
 			t.Errorf("%+v, %v", proof, err)
 		}
 
 		time.Sleep(time.Minute)
-		if health := r.CommitLog.Health(); health != (commitlog.Health{}) {
+		if health := r.Upkeep.Health(); health != (upkeep.Health{}) {
 			t.Errorf("%+v", health)
 		}
 		if manifests, entries := under(r, "checkpoints/"), under(r, "log/"); len(manifests) != 2 || len(entries) != 0 {

@@ -17,6 +17,8 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -54,7 +56,7 @@ func TestAGatewayNeverServesAnEarlierStateThanItHasSeen(t *testing.T) {
 			rebuildFrom := func(bucket *backingtest.Fake) *catalog.Catalog {
 				members.KV = memkv.New()
 				c := catalog.New(members.KV)
-				must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+				must(t, rebuild.Recover(t.Context(), c, bucket, 1))
 				return c
 			}
 			log := storetest.StartLog(t, rebuildFrom(earlier), earlier)
@@ -201,7 +203,7 @@ func TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob(t *testing.T) {
 			must(t, err)
 			putBack()
 
-			if err := r.CommitLog.CheckNotPutBack(ctx); !errors.Is(err, object.ErrUnavailable) {
+			if err := r.Upkeep.CheckNotPutBack(ctx); !errors.Is(err, object.ErrUnavailable) {
 				t.Errorf("in a part: %v; the check gives %v", inPart, err)
 			}
 		})
@@ -330,7 +332,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 		}
 		members.KV = memkv.New()
 		c := catalog.New(members.KV)
-		must(t, commitlog.Recover(ctx, c, bucket, 1))
+		must(t, rebuild.Recover(ctx, c, bucket, 1))
 		host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
 		host.Admit(0)
 		go host.Lead(ctx, c)
@@ -465,7 +467,7 @@ func timeToCheckIn(t *testing.T, objects int, wrap func(backing.Bucket) backing.
 			return backingtest.None
 		})
 		began := time.Now()
-		must(t, commitlog.New(commitlog.Config{Catalog: index, Bucket: wrap(bucket)}).CheckNotPutBack(t.Context()))
+		must(t, upkeep.New(upkeep.Config{Catalog: index, Bucket: wrap(bucket)}).CheckNotPutBack(t.Context()))
 		took = time.Since(began)
 	})
 	return took
@@ -501,7 +503,7 @@ func TestOneLostSegmentAmongManyShowsABucketThatWasPutBack(t *testing.T) {
 	for _, recentInAPage := range []int{3, 9, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			index, segments, bucket := afterManyWrites(t, 4000)
-			log := commitlog.New(commitlog.Config{Catalog: index, Bucket: crowded{bucket, recentInAPage}})
+			log := upkeep.New(upkeep.Config{Catalog: index, Bucket: crowded{bucket, recentInAPage}})
 			must(t, log.CheckNotPutBack(t.Context()))
 			must(t, bucket.Delete(t.Context(), segments[0]))
 			if err := log.CheckNotPutBack(t.Context()); !errors.Is(err, object.ErrUnavailable) {

@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -70,7 +70,7 @@ func TestCheckpointsBoundTheBucketAndRebuildTheCatalog(t *testing.T) {
 		r, old := storetest.New(t), catalog.New(memkv.New())
 		for epoch, n := range []int{10, 10, 20_000, 10, 20_000, 10} {
 			grow(t, r, n)
-			must(t, commitlog.Recover(t.Context(), old, r.Backing, uint64(epoch+1)))
+			must(t, rebuild.Recover(t.Context(), old, r.Backing, uint64(epoch+1)))
 			same(t, r.Catalog, old)
 		}
 		if entries, manifests := under(r, "log/"), under(r, "checkpoints/"); len(entries) > 10 || len(manifests) != 2 { // one and its copy
@@ -79,7 +79,7 @@ func TestCheckpointsBoundTheBucketAndRebuildTheCatalog(t *testing.T) {
 		if parts := under(r, "checkpoint-parts/"); len(parts) < 4 || parts[0][:50] != parts[len(parts)-1][:50] {
 			t.Fatalf("the bucket keeps these parts: %v", parts)
 		}
-		if commitlog.Recover(t.Context(), old, r.Backing, 1) == nil {
+		if rebuild.Recover(t.Context(), old, r.Backing, 1) == nil {
 			t.Fatal("the catalog went back to an earlier epoch")
 		}
 	})
@@ -98,7 +98,7 @@ func TestARebuildResumesAfterAnyFailureAndAnswersNothingBefore(t *testing.T) {
 				}
 				return backingtest.None
 			})
-			if commitlog.Recover(t.Context(), c, r.Backing, 1) == nil {
+			if rebuild.Recover(t.Context(), c, r.Backing, 1) == nil {
 				break
 			}
 			if _, err := c.Bucket(t.Context(), "b"); !errors.Is(err, object.ErrUnavailable) {
@@ -124,7 +124,7 @@ func TestDamageStopsARebuild(t *testing.T) {
 				for _, key := range copies {
 					must(t, r.Backing.Put(t.Context(), key, bad))
 				}
-				if commitlog.Recover(t.Context(), catalog.New(memkv.New()), r.Backing, 1) == nil {
+				if rebuild.Recover(t.Context(), catalog.New(memkv.New()), r.Backing, 1) == nil {
 					t.Errorf("a flipped bit in %s went unnoticed", key)
 				}
 			}
@@ -134,9 +134,9 @@ func TestDamageStopsARebuild(t *testing.T) {
 		}
 		c := catalog.New(memkv.New())
 		c.Expect(7)
-		must(t, commitlog.Recover(t.Context(), c, r.Backing, 1))
+		must(t, rebuild.Recover(t.Context(), c, r.Backing, 1))
 		c.Expect(8)
-		if commitlog.Recover(t.Context(), c, backingtest.New(), 2) == nil {
+		if rebuild.Recover(t.Context(), c, backingtest.New(), 2) == nil {
 			t.Error("a catalog was taken for that of another bucket")
 		}
 	})

@@ -117,7 +117,7 @@ func (s *looks) forget(name string, k *look) {
 }
 
 func (s *looks) inTurn(ctx context.Context, bucket backing.Bucket, blobs []stripe.Blob) ([]stripe.Blob, error) {
-	segments := int64(countSegments(blobs))
+	segments := int64(stripe.CountSegments(blobs))
 	lane := s.long
 	if segments <= tinyLook {
 		lane = s.tiny
@@ -143,13 +143,4 @@ func (s *looks) inTurn(ctx context.Context, bucket backing.Bucket, blobs []strip
 		return nil, fmt.Errorf("%w: the segments were not found: %w", object.ErrUnavailable, err)
 	}
 	return gone, nil
-}
-
-func countSegments(blobs []stripe.Blob) (count int) {
-	for _, b := range blobs {
-		for i := range b.Stripes() {
-			count += b.Stripe(i).SegmentCount()
-		}
-	}
-	return count
 }

@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/store/storetest"
 )
 
@@ -29,7 +29,7 @@ func TestOneObjectThatTheServerCannotReadCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 5)
-		must(t, r.CommitLog.Repair(t.Context()))
+		must(t, r.Upkeep.Repair(t.Context()))
 		for _, prefix := range []string{"log/", "log-copies/", "checkpoint-parts/", "checkpoints/"} {
 			grow(t, r, 5)
 			key := under(r, prefix)[0]
@@ -38,11 +38,11 @@ func TestOneObjectThatTheServerCannotReadCostsNothing(t *testing.T) {
 			}
 			same(t, r.Catalog, rebuilt(t, failToRead(without(t, r), key)))
 
-			repairs := r.CommitLog.Health().Repairs
+			repairs := r.Upkeep.Health().Repairs
 			failToRead(r.Backing, key)
 			time.Sleep(time.Minute)
-			if r.CommitLog.Health().Repairs != repairs+1 || slices.Contains(r.Backing.Keys(), key) {
-				t.Errorf("%s was not replaced: %+v", key, r.CommitLog.Health())
+			if r.Upkeep.Health().Repairs != repairs+1 || slices.Contains(r.Backing.Keys(), key) {
+				t.Errorf("%s was not replaced: %+v", key, r.Upkeep.Health())
 			}
 		}
 	})
@@ -60,7 +60,7 @@ func TestARebuildWaitsForAnUnreadableObjectThatItCannotDoWithout(t *testing.T) {
 			failToRead(without(t, r), entryKey(2), copyKey(2)),
 			failToRead(onlyACopy, copyKey(2)),
 		} {
-			if err := commitlog.Recover(t.Context(), catalog.New(memkv.New()), bucket, 1); err == nil || errors.Is(err, commitlog.ErrIncomplete) {
+			if err := rebuild.Recover(t.Context(), catalog.New(memkv.New()), bucket, 1); err == nil || errors.Is(err, rebuild.ErrIncomplete) {
 				t.Errorf("the rebuild gives %v", err)
 			}
 		}

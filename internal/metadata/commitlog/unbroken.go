@@ -25,14 +25,13 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// entriesPerListing fit one page, and the others are round numbers that were not measured.
+// These are round numbers that were not measured.
 const (
-	entriesPerListing = 999
-	parallelListings  = 32
-	longestSearch     = time.Minute
-	longestStep       = 3 * commitLimit
-	lateStep          = time.Second
-	retraceRest       = 5 // times as long as a search took
+	longestSearch = time.Minute
+	longestStep   = 3 * commitLimit
+	lateStep      = time.Second
+	retraceEvery  = 10 * time.Second
+	retraceRest   = 5 // times as long as a search took
 )
 
 var (
@@ -108,7 +107,7 @@ func (t *trail) adopt(found uint64) {
 // retrace searches the whole log now and then, so that a gap behind the trail stops this gateway's writes too.
 func (l *Log) retrace(ctx context.Context) {
 	searched := uint64(1)
-	for pause := checkEvery; sleep.For(ctx, pause); {
+	for pause := retraceEvery; sleep.For(ctx, pause); {
 		last, _ := l.trail.start(math.MaxUint64)
 		if last == searched {
 			continue
@@ -117,7 +116,7 @@ func (l *Log) retrace(ctx context.Context) {
 		if l.trail.follow(ctx, 1, last, l.trail.lastUnlisted) == nil {
 			searched = last
 		}
-		pause = max(checkEvery, retraceRest*time.Since(began))
+		pause = max(retraceEvery, retraceRest*time.Since(began))
 	}
 }
 
@@ -250,52 +249,9 @@ func (t *trail) lastUnread(ctx context.Context, first, last uint64) (uint64, err
 	return slices.Max(missing[:]), err
 }
 
-// lastUnlisted is lastUnread for many entries, and believes the listings. It goes backwards, since most
-// of the numbers that a new gateway asks about have been truncated.
+// lastUnlisted is lastUnread for many entries, and believes the listings.
 func (t *trail) lastUnlisted(ctx context.Context, first, last uint64) (uint64, error) {
-	for width := 1; last >= first; width = min(4*width, parallelListings) {
-		var missing [parallelListings]uint64
-		var listings errgroup.Group
-		for i := 0; i < width && last >= first; i++ {
-			from, to := last-min(last-first, entriesPerListing-1), last
-			listings.Go(func() (err error) {
-				missing[i], err = lastUnlistedIn(ctx, history.Insistent{Bucket: t.bucket}, from, to)
-				return err
-			})
-			last = from - 1
-		}
-		err := listings.Wait()
-		if highest := slices.Max(missing[:]); highest > 0 || err != nil {
-			return highest, err
-		}
-	}
-	return 0, nil
-}
-
-func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint64) (uint64, error) {
-	listed := map[uint64]bool{}
-	for _, prefix := range []string{history.LogPrefix, history.CopyPrefix} {
-		for after, more := history.Numbered(prefix, first-1), true; more && after < history.Numbered(prefix, last); {
-			page, err := bucket.List(ctx, prefix, after)
-			if err != nil {
-				return 0, err
-			}
-			for _, e := range page.Entries {
-				if number, ok := history.NumberIn(e.Key, prefix); ok && e.Size > 0 {
-					listed[number] = true
-				}
-				after = e.Key
-			}
-			more = page.More
-		}
-		for last >= first && listed[last] {
-			last--
-		}
-		if last < first {
-			return 0, nil
-		}
-	}
-	return last, nil
+	return history.LastUnlisted(ctx, t.bucket, first, last)
 }
 
 // holds is entryOrCopy for a search, to which either object will do. So it asks for the copy well before the original is late.

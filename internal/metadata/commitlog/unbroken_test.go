@@ -14,13 +14,15 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
 
 // witnessing is a gateway that confirms its clients' commits, and does no upkeep.
 type witnessing struct {
-	*commitlog.Log
+	storetest.Log
 	t       *testing.T
 	bucket  *backingtest.Fake
 	catalog *catalog.Catalog
@@ -30,14 +32,14 @@ func newWitnessing(t *testing.T) witnessing { return newGateway(t, false) }
 
 func newGateway(t *testing.T, direct bool) witnessing {
 	bucket, c := backingtest.New(), catalog.New(memkv.New())
-	must(t, commitlog.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Direct: direct, Others: alone})
 	host.Admit(c.Store())
 	var leading sync.WaitGroup
 	leading.Go(func() { host.Lead(t.Context(), c) })
 	t.Cleanup(leading.Wait)
-	cfg := commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host, Leads: func() bool { return false }}
-	return witnessing{commitlog.New(cfg), t, bucket, c}
+	cfg := commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host}
+	return witnessing{storetest.NewLog(cfg, upkeep.Config{Leads: func() bool { return false }}), t, bucket, c}
 }
 
 func (w witnessing) commitForAClient() error {
@@ -292,8 +294,8 @@ func TestARebuildJustAfterTheReturnFromACopyNeedsNoOperator(t *testing.T) {
 		t.Fatal("a write is acknowledged beyond the gap")
 	}
 
-	failure := commitlog.Recover(t.Context(), catalog.New(memkv.New()), w.bucket, 1)
-	if !errors.Is(failure, commitlog.ErrIncomplete) {
+	failure := rebuild.Recover(t.Context(), catalog.New(memkv.New()), w.bucket, 1)
+	if !errors.Is(failure, rebuild.ErrIncomplete) {
 		must(t, failure)
 	}
 	must(t, w.bucket.Put(t.Context(), entryKey(2), inTheCopy))

@@ -9,7 +9,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -20,7 +20,7 @@ func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
 		r := checkpointed(t)
 		b, err := r.Bucket(t.Context(), "b")
 		must(t, err)
-		following, err := commitlog.OpenView(t.Context(), r.Backing)
+		following, err := rebuild.OpenView(t.Context(), r.Backing)
 		must(t, err)
 		defer following.Close()
 		for i := range 3 {
@@ -34,10 +34,10 @@ func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
 				}
 				return backingtest.None
 			})
-			fresh, err := commitlog.OpenView(t.Context(), stopped)
+			fresh, err := rebuild.OpenView(t.Context(), stopped)
 			must(t, err)
 			must(t, following.Advance(t.Context()))
-			for _, view := range []*commitlog.View{fresh, following} {
+			for _, view := range []*rebuild.View{fresh, following} {
 				found, err := view.Lookup(t.Context(), b.BucketRef, key)
 				if err != nil || found.Version == nil || found.Version.Content != want.Content {
 					t.Errorf("%s: %+v, %v", key, found.Version, err)
@@ -61,7 +61,7 @@ func TestAViewOpensAlthoughTheLogGoesOnWhileItChecksTheEnd(t *testing.T) {
 		for range 3 {
 			grow(t, r, 5)
 		}
-		view, err := commitlog.OpenView(t.Context(), &overtaken{Bucket: r.Backing, earlier: seen})
+		view, err := rebuild.OpenView(t.Context(), &overtaken{Bucket: r.Backing, earlier: seen})
 		must(t, err)
 		defer view.Close()
 		snapshot, err := view.Snapshot(t.Context())

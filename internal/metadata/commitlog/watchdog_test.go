@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/store/storetest"
 )
 
 // watched runs a test with two gateways' watchdogs on one log, on a fake clock.
-func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog)) {
+func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle *upkeep.Watchdog)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
-		busy, idle := commitlog.NewWatchdog(r.CommitLog), commitlog.NewWatchdog(r.CommitLog)
+		busy, idle := r.Upkeep.NewWatchdog(), r.Upkeep.NewWatchdog()
 		var running sync.WaitGroup
 		running.Go(func() { _ = busy.Run(t.Context()) })
 		running.Go(func() { _ = idle.Run(t.Context()) })
@@ -27,13 +27,13 @@ func watched(t *testing.T, test func(t *testing.T, r *storetest.Rig, busy, idle 
 
 func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 	const next = "log/00000000000000000001"
-	watched(t, func(t *testing.T, r *storetest.Rig, busy, idle *commitlog.Watchdog) {
+	watched(t, func(t *testing.T, r *storetest.Rig, busy, idle *upkeep.Watchdog) {
 		for _, key := range []string{next, copyKey(1)} {
 			must(t, r.Backing.Put(t.Context(), key, []byte("no entry")))
 		}
 		busy.Suspect()
 		time.Sleep(20 * time.Second)
-		for _, w := range []*commitlog.Watchdog{busy, idle} {
+		for _, w := range []*upkeep.Watchdog{busy, idle} {
 			if err := w.Err(); err == nil || !strings.Contains(err.Error(), next) {
 				t.Fatalf("with an entry that cannot be applied: %v", err)
 			}
@@ -64,7 +64,7 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 // Reads go on from memory, so the gateway must stay in its load balancer.
 func TestAnOutageOfTheBucketIsNotTakenForStuckCommits(t *testing.T) {
 	for _, fault := range []backingtest.Fault{backingtest.Fail, backingtest.Hang} {
-		watched(t, func(t *testing.T, r *storetest.Rig, busy, _ *commitlog.Watchdog) {
+		watched(t, func(t *testing.T, r *storetest.Rig, busy, _ *upkeep.Watchdog) {
 			r.Backing.SetHook(func(backingtest.Call) backingtest.Fault { return fault })
 			for range 60 {
 				busy.Suspect()

@@ -50,7 +50,7 @@ func (c *Collector) collectAndNote(ctx context.Context) error {
 // collect works through the catalog's queue of released blobs. Nothing names
 // them or can again, so only reads that began before the release stand in the way.
 func (c *Collector) collect(ctx context.Context) error {
-	for after := uint64(0); c.cfg.CommitLog.Leads(); {
+	for after := uint64(0); c.cfg.Upkeep.Leads(); {
 		releases, err := c.cfg.Catalog.Released(ctx, after, releasePage)
 		if err == nil && len(releases) == 0 && after == 0 {
 			c.awaited.Store(nil)

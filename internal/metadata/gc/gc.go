@@ -57,16 +57,21 @@ const (
 type Log interface {
 	// CommitAll returns each op's result, or an error if their fate is unknown.
 	CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error)
+	CheckUnbroken(context.Context) error
+}
+
+// Upkeep is an upkeep.Keeper, as the collector uses it.
+type Upkeep interface {
 	// Leads says whether this gateway should do the collecting.
 	Leads() bool
 	CheckNotPutBack(context.Context) error
-	CheckUnbroken(context.Context) error
 }
 
 // Config connects a collector to its gateway.
 type Config struct {
 	Catalog   *catalog.Catalog
 	CommitLog Log
+	Upkeep    Upkeep
 	Bucket    backing.Bucket
 	Roster    Roster
 	Peers     *rpc.Client
@@ -180,7 +185,7 @@ type pass struct {
 func (c *Collector) repeat(ctx context.Context, p pass) {
 	for pause := p.pause; sleep.For(ctx, pause); {
 		pause = p.pause
-		if !p.everywhere && !c.cfg.CommitLog.Leads() {
+		if !p.everywhere && !c.cfg.Upkeep.Leads() {
 			c.held.Store(0) // the alert is the leader's to raise
 			c.holes.count.Store(0)
 			c.failure.Store(nil)

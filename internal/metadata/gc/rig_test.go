@@ -59,6 +59,7 @@ func (f *fakeRoster) set(members ...membership.Gateway) {
 
 // hookedLog lets a test slip something in just before the collector's next commit.
 type hookedLog struct {
+	Upkeep
 	Log
 	before func()
 }
@@ -74,7 +75,7 @@ func (h *hookedLog) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.
 func newRig(t *testing.T) *rig {
 	t.Parallel()
 	r := &rig{Rig: storetest.New(t), t: t, roster: &fakeRoster{}}
-	r.log = &hookedLog{Log: r.CommitLog}
+	r.log = &hookedLog{Log: r.CommitLog, Upkeep: r.Upkeep}
 	r.must(r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
 	b, err := r.Bucket(t.Context(), "b")
 	r.must(err)
@@ -96,7 +97,7 @@ func (r *rig) addGateway(name string, inUse func(context.Context) ([]stripe.Cont
 	r.must(err)
 	server, client := rpc.NewServer(secret), rpc.NewClient(plain, secret)
 	c := New(Config{
-		Catalog: r.Catalog, CommitLog: r.log, Bucket: r.Backing, Roster: r.roster, Peers: client, Server: server,
+		Catalog: r.Catalog, CommitLog: r.log, Upkeep: r.log, Bucket: r.Backing, Roster: r.roster, Peers: client, Server: server,
 		InUse: inUse, TimeScale: 1e6, Logger: slog.New(slog.DiscardHandler),
 	})
 	var serving sync.WaitGroup

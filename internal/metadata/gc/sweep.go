@@ -111,7 +111,7 @@ func (c *Collector) removeOrphans(ctx context.Context, found suspects, minutes s
 	if len(found) == 0 {
 		return nil
 	}
-	if err := c.cfg.CommitLog.CheckNotPutBack(ctx); err != nil {
+	if err := c.cfg.Upkeep.CheckNotPutBack(ctx); err != nil {
 		return err
 	}
 	if err := c.condemn(ctx, found); err != nil {

@@ -55,3 +55,12 @@ func Covered(ctx context.Context, bucket backing.Bucket, number uint64) (bool, e
 	key, err := NewestKey(ctx, bucket)
 	return key >= Numbered(ManifestPrefix, number), err
 }
+
+// WriteCheckpoint stores the records that a catalog had at a position.
+func WriteCheckpoint(ctx context.Context, bucket backing.Bucket, at catalog.Position, records catalog.Records) error {
+	m, err := PrepareCheckpoint(ctx, bucket, PartPrefix, at, records)
+	if err != nil {
+		return err
+	}
+	return m.Publish(ctx, bucket)
+}

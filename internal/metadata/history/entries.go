@@ -299,3 +299,8 @@ func CountListed(ctx context.Context, bucket backing.Bucket, first uint64, most 
 	}
 	return count, nil
 }
+
+// Contended reports whether a rival has taken the number, or moved the head, first.
+func Contended(err error) bool {
+	return errors.Is(err, ErrTaken) || errors.Is(err, catalog.ErrConflict)
+}

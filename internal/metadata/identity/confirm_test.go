@@ -12,6 +12,8 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -27,7 +29,7 @@ type writer struct {
 	direct  direct
 	catalog *catalog.Catalog
 	host    *commitlog.Host
-	log     *commitlog.Log
+	log     storetest.Log
 	// answered, if set, sees each outcome on its way to the gateway.
 	answered func(*catalog.Outcome)
 }
@@ -50,7 +52,7 @@ func newWriterWith(t *testing.T, d direct) *writer {
 	disk := newStore(t)
 	must(t, disk.Delete(t.Context(), "log/1"))
 	c := catalog.New(memkv.New())
-	must(t, commitlog.Recover(t.Context(), c, disk, 1))
+	must(t, rebuild.Recover(t.Context(), c, disk, 1))
 	w := &writer{direct: d, catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
 	w.gateway = startNode(t, addressOf(w.gatewayProxy))
 	w.leader = startNode(t, addressOf(w.leaderProxy))
@@ -59,7 +61,7 @@ func newWriterWith(t *testing.T, d direct) *writer {
 	w.host.Admit(c.Store())
 	go w.host.Lead(t.Context(), c)
 	time.Sleep(time.Second)
-	w.log = commitlog.New(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Direct: d.gateway, Trip: w.gateway.Trip, Members: w})
+	w.log = storetest.NewLog(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Direct: d.gateway, Trip: w.gateway.Trip, Members: w}, upkeep.Config{})
 	return w
 }
 
@@ -159,7 +161,7 @@ func TestACompletionThatOnlyACopyHoldsIsNotAcknowledgedWhenItIsRepeated(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		w := newWriter(t)
-		s := storetest.NewGateway(store.Config{Catalog: w.catalog, CommitLog: w.log, Tier: storetest.Tier{Bucket: w.gateway.Bucket}})
+		s := storetest.NewGateway(store.Config{Catalog: w.catalog, CommitLog: w.log.Log, Tier: storetest.Tier{Bucket: w.gateway.Bucket}})
 		must(t, s.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "data"}}))
 		b, err := s.Bucket(ctx, "data")
 		must(t, err)

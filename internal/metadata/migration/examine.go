@@ -10,9 +10,9 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
+	"mayfly/internal/metadata/rebuild"
 )
 
 // The epoch record cannot tell whether a store has been migrated, since it is raised first. So the history itself is asked.
@@ -88,7 +88,7 @@ func examine(ctx context.Context, bucket backing.Bucket) (f finding, err error) 
 	starts := pages[2].Entries
 	if f.newest != "" {
 		f.manifest, err = readEither(ctx, bucket, f.newest, parseManifest)
-		if !errors.Is(err, commitlog.ErrIncomplete) {
+		if !errors.Is(err, rebuild.ErrIncomplete) {
 			if err == nil && f.manifest.Format <= lastOldManifest {
 				f.age = old
 			}

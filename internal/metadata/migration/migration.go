@@ -22,9 +22,9 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
 )
 
 const (
@@ -37,8 +37,8 @@ const (
 var ErrOld = errors.New("the store has an earlier format, so only the release before this one can salvage it")
 
 // Run does nothing if the store has the present format. Otherwise it uses dir for the records, and removes it.
-// Like commitlog.Recover, it is for a caller that has opened the epoch, and may be called again after any error.
-func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, notes ...commitlog.Noted) error {
+// Like rebuild.Recover, it is for a caller that has opened the epoch, and may be called again after any error.
+func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, notes ...rebuild.Noted) error {
 	return withOldLog(ctx, bucket, dir, epoch > 1, notes, func(l *oldLog) error {
 		if err := l.seal(ctx); err != nil {
 			return err
@@ -48,7 +48,7 @@ func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, n
 			return err
 		}
 		at.Number += leap
-		return commitlog.WriteCheckpoint(ctx, bucket, at, catalog.WithAccounts(l.catalog.Records))
+		return history.WriteCheckpoint(ctx, bucket, at, catalog.WithAccounts(l.catalog.Records))
 	})
 }
 
@@ -90,7 +90,7 @@ func IsOld(ctx context.Context, bucket backing.Bucket) (bool, error) {
 
 // withOldLog calls use with an old log that has been read to its end. A store without any history counts as
 // old if it may have had a catalog, since the first releases would append to it however it goes on.
-func withOldLog(ctx context.Context, bucket backing.Bucket, dir string, hadCatalog bool, notes []commitlog.Noted, use func(*oldLog) error) error {
+func withOldLog(ctx context.Context, bucket backing.Bucket, dir string, hadCatalog bool, notes []rebuild.Noted, use func(*oldLog) error) error {
 	for {
 		found, err := examine(ctx, bucket)
 		if err != nil || found.age == current || found.age == blank && !hadCatalog {
@@ -98,7 +98,7 @@ func withOldLog(ctx context.Context, bucket backing.Bucket, dir string, hadCatal
 		}
 		l := &oldLog{bucket: bucket, notes: notes, start: found}
 		err = l.read(ctx, dir, use)
-		if errors.Is(err, commitlog.ErrIncomplete) {
+		if errors.Is(err, rebuild.ErrIncomplete) {
 			// What seems lost may have been truncated meanwhile.
 			if moved := l.checkStillNewest(ctx); moved != nil {
 				err = moved

@@ -27,6 +27,7 @@ import (
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -88,7 +89,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, f fixture)) {
 	}
 }
 
-func (f fixture) migrate(notes ...commitlog.Noted) error {
+func (f fixture) migrate(notes ...rebuild.Noted) error {
 	return Run(f.t.Context(), f, f.t.TempDir(), 2, notes...)
 }
 
@@ -121,7 +122,7 @@ func (f fixture) entries(back ...uint64) (keys []string) {
 func (f fixture) expectWhole() {
 	t, ctx, c := f.t, f.t.Context(), catalog.New(memkv.New())
 	t.Helper()
-	must(t, commitlog.Recover(ctx, c, f, 2))
+	must(t, rebuild.Recover(ctx, c, f, 2))
 	s, err := c.Snapshot(ctx)
 	must(t, err)
 	var got contents
@@ -188,7 +189,7 @@ func (f fixture) expectNoWriteBy(do func()) {
 func TestEveryEarlierStoreOpensWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, f fixture) {
 		f.expectNoWriteBy(func() { must(t, Rehearse(t.Context(), f, t.TempDir(), false)) })
-		must(t, f.migrate(commitlog.Noted{Number: f.want.Position.Number, Hash: f.want.Position.Hash}))
+		must(t, f.migrate(rebuild.Noted{Number: f.want.Position.Number, Hash: f.want.Position.Hash}))
 		f.expectWhole()
 		f.expectNoWriteBy(func() { must(t, f.migrate()) })
 	})
@@ -322,7 +323,7 @@ func TestADamagedOldStoreIsLeftToItsOwnRelease(t *testing.T) {
 		damage(f)
 		f.expectNoWriteBy(func() {
 			for _, err := range []error{Rehearse(t.Context(), f, t.TempDir(), false), f.migrate()} {
-				if !errors.Is(err, commitlog.ErrIncomplete) || !errors.Is(err, ErrOld) {
+				if !errors.Is(err, rebuild.ErrIncomplete) || !errors.Is(err, ErrOld) {
 					t.Errorf("if %s: %v", name, err)
 				}
 			}
@@ -337,7 +338,7 @@ func TestAnOldStoreThatLacksWhatAMemberHasSeenIsNotMigrated(t *testing.T) {
 	f := load(t, "fdd05c3")
 	for _, number := range []uint64{f.want.Position.Number, f.want.Position.Number + 1, f.want.Position.Number + leap} {
 		f.expectNoWriteBy(func() {
-			if err := f.migrate(commitlog.Noted{Number: number}); !errors.Is(err, commitlog.ErrLacksNoted) {
+			if err := f.migrate(rebuild.Noted{Number: number}); !errors.Is(err, rebuild.ErrLacksNoted) {
 				t.Errorf("with a note of entry %d: %v", number, err)
 			}
 		})
@@ -359,7 +360,7 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 			must(t, f.migrate())
 			synctest.Test(t, func(t *testing.T) {
 				ctx, c := t.Context(), catalog.New(memkv.New())
-				must(t, commitlog.Recover(ctx, c, f, 2))
+				must(t, rebuild.Recover(ctx, c, f, 2))
 				log := storetest.StartLog(t, c, f)
 				must(t, log.Repair(ctx)) // which truncates
 				last := f.want.Position.Number
@@ -376,7 +377,7 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 					must(t, results[0].Err())
 				}
 				time.Sleep(time.Minute)
-				if proof, err := commitlog.Prove(ctx, c, f); err != nil || len(proof.Faults) > 0 || log.Health().Repairs > 0 {
+				if proof, err := rebuild.Prove(ctx, c, f); err != nil || len(proof.Faults) > 0 || log.Health().Repairs > 0 {
 					t.Errorf("afterwards: %+v, %v, %+v", proof, err, log.Health())
 				}
 			})

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
+	"mayfly/internal/metadata/rebuild"
 )
 
 // This file reads a bucket as the rebuild of format 6 did, and refuses what that refused.
@@ -47,7 +47,7 @@ var (
 // oldLog is an old store's history, as far as it has been replayed.
 type oldLog struct {
 	bucket backing.Bucket
-	notes  []commitlog.Noted
+	notes  []rebuild.Noted
 	start  finding
 
 	// The newest mark says that the log was applied up to marked, and which hash it then had.
@@ -181,7 +181,7 @@ func (l *oldLog) apply(e oldcatalog.Entry) error {
 func (l *oldLog) checkNotes() error {
 	for _, n := range l.notes {
 		if n.Number == l.last && oldcatalog.Hash(n.Hash) != l.hash {
-			return fmt.Errorf("%w, and on from there: its entry %d is not the one that member %s has seen", commitlog.ErrLacksNoted, n.Number, n.Member)
+			return fmt.Errorf("%w, and on from there: its entry %d is not the one that member %s has seen", rebuild.ErrLacksNoted, n.Number, n.Member)
 		}
 	}
 	return nil
@@ -191,7 +191,7 @@ func (l *oldLog) checkNotes() error {
 func (l *oldLog) checkNotesAtEnd() error {
 	for _, n := range l.notes {
 		if n.Number > l.last && !(l.sealed && n.Number >= l.last+leap) {
-			return fmt.Errorf("%w: its log ends at entry %d, but member %s has seen entry %d", commitlog.ErrLacksNoted, l.last, n.Member, n.Number)
+			return fmt.Errorf("%w: its log ends at entry %d, but member %s has seen entry %d", rebuild.ErrLacksNoted, l.last, n.Member, n.Number)
 		}
 	}
 	return nil
@@ -313,5 +313,5 @@ func create(ctx context.Context, bucket backing.Bucket, key string, data []byte)
 }
 
 func lost(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", commitlog.ErrIncomplete, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", rebuild.ErrIncomplete, fmt.Sprintf(format, args...))
 }

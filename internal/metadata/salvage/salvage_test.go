@@ -14,7 +14,8 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	stored "mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -284,7 +285,7 @@ func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	must(h.t, salvaged.GiveBuckets(ctx, toHeir))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
 	c := catalog.New(memkv.New())
-	must(h.t, commitlog.Recover(ctx, c, bucket, 1))
+	must(h.t, rebuild.Recover(ctx, c, bucket, 1))
 	return report, c
 }
 
@@ -559,7 +560,7 @@ func (s script) checkpoint() {
 	ctx, bucket := s.t.Context(), backingtest.New()
 	snapshot, err := s.catalog.Snapshot(ctx)
 	must(s.t, err)
-	must(s.t, commitlog.WriteCheckpoint(ctx, bucket, s.head.Position, snapshot.Records))
+	must(s.t, stored.WriteCheckpoint(ctx, bucket, s.head.Position, snapshot.Records))
 	for number := range s.head.Number {
 		delete(s.objects, entryKey(number+1))
 	}
@@ -632,7 +633,7 @@ func (s script) checkpointWithoutBuckets() {
 	must(s.t, err)
 	lost := catalog.BucketRecord(b)
 	lost.Value = make([]byte, 16<<20) // it fills a table
-	must(s.t, commitlog.WriteCheckpoint(ctx, bucket, s.head.Position, func(ctx context.Context, visit func(catalog.Pair) error) error {
+	must(s.t, stored.WriteCheckpoint(ctx, bucket, s.head.Position, func(ctx context.Context, visit func(catalog.Pair) error) error {
 		must(s.t, visit(lost))
 		return snapshot.Records(ctx, func(p catalog.Pair) error {
 			if p.Key == lost.Key {

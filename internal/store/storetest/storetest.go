@@ -22,6 +22,8 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
@@ -64,6 +66,7 @@ type Rig struct {
 	Backing   *backingtest.Fake
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
+	Upkeep    *upkeep.Keeper
 	Leader    *commitlog.Host
 }
 
@@ -81,26 +84,52 @@ func NewIn(t testing.TB, direct bool) *Rig {
 	t.Helper()
 	r := &Rig{KV: memkv.New(), Backing: backingtest.New()}
 	r.Catalog = catalog.New(r.KV)
-	if err := commitlog.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
+	if err := rebuild.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.CommitLog, r.Leader = startLog(t, r.Catalog, r.Backing, direct)
+	log, leader := startLog(t, r.Catalog, r.Backing, direct)
+	r.CommitLog = log.Log
+	r.Upkeep = log.Keeper
+	r.Leader = leader
 	r.Gateway = NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
 	return r
 }
 
+// Log is a gateway's commit log, with its upkeep.
+type Log struct {
+	*commitlog.Log
+	*upkeep.Keeper
+}
+
+// NewLog fills in what the upkeep has in common with the log.
+func NewLog(cfg commitlog.Config, keeping upkeep.Config) Log {
+	keeping.Log = commitlog.New(cfg)
+	keeping.Catalog = cfg.Catalog
+	keeping.Bucket = cfg.Bucket
+	keeping.Unguarded = cfg.Unguarded
+	return Log{keeping.Log, upkeep.New(keeping)}
+}
+
+// Run runs both until ctx ends.
+func (l Log) Run(ctx context.Context) {
+	var both sync.WaitGroup
+	both.Go(func() { l.Keeper.Run(ctx) })
+	l.Log.Run(ctx)
+	both.Wait()
+}
+
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
-func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) *commitlog.Log {
+func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) Log {
 	log, _ := startLog(t, c, bucket, false)
 	return log
 }
 
-func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) (*commitlog.Log, *commitlog.Host) {
+func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) (Log, *commitlog.Host) {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	watched := backing.WithWatching(bucket)
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: watched, Direct: direct, Throttled: watched.ThrottledLately, Others: alone})
 	host.Admit(c.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host})
+	log := NewLog(commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host}, upkeep.Config{})
 	var running sync.WaitGroup
 	ctx := t.Context() // a fuzz test's may not be asked for once fuzzing has begun
 	running.Go(func() { host.Lead(ctx, c) })

@@ -15,7 +15,7 @@ import (
 
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -65,7 +65,7 @@ func (s *site) seed(ctx context.Context, objects int) error {
 			segments = append(segments, blob.SegmentKeys()...)
 		}
 	}
-	err = commitlog.WriteCheckpoint(ctx, s.bucket, at, catalog.WithAccounts(func(_ context.Context, visit func(catalog.Pair) error) error {
+	err = history.WriteCheckpoint(ctx, s.bucket, at, catalog.WithAccounts(func(_ context.Context, visit func(catalog.Pair) error) error {
 		err := visit(catalog.BucketRecord(bucket))
 		for from := 0; from < objects && err == nil; from += recordsAtOnce {
 			records := s.records(from, min(from+recordsAtOnce, objects), now.Stamp)

@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -52,7 +52,7 @@ func TestAnEntryIsAppliedThoughItsScanIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, b := emptiedBucket(t)
 		must(t, r.DeleteBucket(t.Context(), b))
-		must(t, commitlog.Recover(t.Context(), catalog.New(slowScans{memkv.New()}), r.Backing, 1))
+		must(t, rebuild.Recover(t.Context(), catalog.New(slowScans{memkv.New()}), r.Backing, 1))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
 )
 
 func TestIntentIsResolvedAheadOfADeleteOfACopy(t *testing.T) {
@@ -53,7 +53,7 @@ func TestIntentIsResolvedByACatalogThatHasBeenReplaced(t *testing.T) {
 		segment := s.hold("gateway-1", "bucket put", 0)
 		s.begin(1, request{put, 0, 2})
 		time.Sleep(time.Second)
-		if err := commitlog.Recover(s.ctx, catalog.New(memkv.New()), s.bucket, 2); err != nil {
+		if err := rebuild.Recover(s.ctx, catalog.New(memkv.New()), s.bucket, 2); err != nil {
 			t.Error(err)
 		}
 		segment.open(none)

@@ -9,7 +9,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog"
+	stored "mayfly/internal/metadata/history"
 )
 
 // A gateway of the old epoch finishes a checkpoint and truncates the log just
@@ -33,7 +33,7 @@ func overtake(forged bool) (*history, error) {
 	}
 	first := fmt.Sprintf("log/%020d", 1)
 	truncate := sync.OnceFunc(func() {
-		commitlog.WriteCheckpoint(h.ctx, h.bucket, old.Head.Position, old.Records)
+		stored.WriteCheckpoint(h.ctx, h.bucket, old.Head.Position, old.Records)
 		h.bucket.Delete(h.ctx, first, fmt.Sprintf("log/%020d", 2), fmt.Sprintf("log-copies/%020d", 1), fmt.Sprintf("log-copies/%020d", 2))
 		if forged { // a paused appender wakes, and wins the freed number
 			h.bucket.Create(h.ctx, first, (&catalog.Entry{Number: 1}).Seal())

@@ -23,7 +23,7 @@ func TestAStagedPartNeverArrives(t *testing.T) {
 		h := newUploadHistory(newWorld(1, eager), 1)
 		defer h.close()
 		h.inject(func(p *process, call string, _ *rand.Rand) fault {
-			if call == "bucket put " && p.log != nil {
+			if call == "bucket put " && p.log.Log != nil {
 				time.Sleep(time.Second)
 				return crashBefore
 			}
@@ -61,7 +61,7 @@ func randomUploads(seed uint64) (*uploadHistory, error) {
 		if call == "bucket put " || call == "bucket get " || call == "bucket head " { // a segment, which is what these runs are about
 			likelihood *= 4
 		}
-		if dice.Float64() >= likelihood || f == loseCatalog && (p.log == nil || dice.IntN(4) > 0) {
+		if dice.Float64() >= likelihood || f == loseCatalog && (p.log.Log == nil || dice.IntN(4) > 0) {
 			return none
 		}
 		return f

@@ -55,7 +55,7 @@ func randomRunOf(seed uint64, send sender) (*history, error) {
 	defer h.close()
 	h.inject(func(p *process, _ string, dice *rand.Rand) fault {
 		f := fault(kinds[dice.IntN(len(kinds))])
-		if dice.Float64() >= rate || f == loseCatalog && (p.log == nil && p.host == nil || dice.IntN(4) > 0) {
+		if dice.Float64() >= rate || f == loseCatalog && (p.log.Log == nil && p.host == nil || dice.IntN(4) > 0) {
 			return none // a catalog lost as often as a packet would never be rebuilt
 		}
 		return f

@@ -14,7 +14,10 @@ import (
 	"mayfly/internal/metadata/catalog/tables/tablestest"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 // Two gateways write checkpoints from one base, through members of which only one still has its tables.
@@ -78,7 +81,7 @@ func raceCheckpoints(t *testing.T, olderHasTables bool, steps ...string) error {
 	ctx, bucket := t.Context(), backingtest.New()
 	members := tablestest.New(t, bucket, 2)
 	live := catalog.New(members[0])
-	if err := commitlog.Recover(ctx, live, bucket, 1); err != nil {
+	if err := rebuild.Recover(ctx, live, bucket, 1); err != nil {
 		return err
 	}
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}})
@@ -86,8 +89,8 @@ func raceCheckpoints(t *testing.T, olderHasTables bool, steps ...string) error {
 	var running sync.WaitGroup
 	running.Go(func() { host.Lead(ctx, live) })
 	t.Cleanup(running.Wait)
-	gateway := func(member *tablestest.Member, g stepGate) *commitlog.Log {
-		return commitlog.New(commitlog.Config{Catalog: catalog.New(gatedMember{member, g}), Bucket: g, Members: host})
+	gateway := func(member *tablestest.Member, g stepGate) storetest.Log {
+		return storetest.NewLog(commitlog.Config{Catalog: catalog.New(gatedMember{member, g}), Bucket: g, Members: host}, upkeep.Config{})
 	}
 	first := gateway(members[0], stepGate{Bucket: bucket})
 	const name = "b"
@@ -115,7 +118,7 @@ func raceCheckpoints(t *testing.T, olderHasTables bool, steps ...string) error {
 		close(g.open)
 		time.Sleep(time.Minute)
 	}
-	view, err := commitlog.OpenView(ctx, bucket)
+	view, err := rebuild.OpenView(ctx, bucket)
 	if err != nil {
 		return err
 	}

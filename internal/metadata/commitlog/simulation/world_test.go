@@ -16,6 +16,8 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/etcdnode/handover"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -96,7 +98,7 @@ func newWorld(seed uint64, tuning settings) *world {
 	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	w.heal()
-	if err := commitlog.Recover(w.ctx, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
+	if err := rebuild.Recover(w.ctx, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
 		panic(err)
 	}
 	w.startCouncil()
@@ -165,12 +167,12 @@ func (w *world) gateway(i int) *process {
 
 func (w *world) startGateway(i int) {
 	p := w.newProcess(fmt.Sprint("gateway-", i), func() { w.startGateway(i) })
-	cfg := commitlog.Config{CheckpointEvery: w.tuning.CheckpointEvery, OnRelease: w.tuning.OnRelease, Direct: w.tuning.Way.isDirect(i)}
+	cfg := commitlog.Config{OnRelease: w.tuning.OnRelease, Direct: w.tuning.Way.isDirect(i)}
 	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
 	cfg.Members = catalogMembers{p, i}
-	cfg.Leads = func() bool { return i == 0 } // no roster tells the others when it is dead or paused
-	p.log = commitlog.New(cfg)
-	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
+	leads := func() bool { return i == 0 } // no roster tells the others when it is dead or paused
+	p.log = storetest.NewLog(cfg, upkeep.Config{CheckpointEvery: w.tuning.CheckpointEvery, Leads: leads})
+	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log.Log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()
@@ -196,7 +198,7 @@ func (w *world) replaceCatalog() {
 func (w *world) startRebuilder(name string, kv *memkv.KV, epoch uint64) {
 	p := w.newProcess(name, func() { w.startRebuilder(name, kv, epoch) })
 	w.start(func() {
-		for p.ctx.Err() == nil && commitlog.Recover(p.ctx, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
+		for p.ctx.Err() == nil && rebuild.Recover(p.ctx, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
@@ -217,7 +219,7 @@ type process struct {
 	deludedUntil moment // it believes that it leads, though another does
 
 	// Of a gateway.
-	log   *commitlog.Log
+	log   storetest.Log
 	store storetest.Gateway
 }
 

@@ -16,7 +16,8 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -140,7 +141,7 @@ func TestAVersionOfFormatFourLosesTheTimeAtItsEnd(t *testing.T) {
 // A gateway died with two parts announced. The bucket has the first, so that may have been acknowledged.
 func TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes(t *testing.T) {
 	ctx, s, bucket, ref := t.Context(), open(t), backingtest.New(), object.BucketRef{Name: "b"}
-	must(t, commitlog.Recover(ctx, catalog.New(memkv.New()), bucket, 1))
+	must(t, rebuild.Recover(ctx, catalog.New(memkv.New()), bucket, 1))
 	content := stripe.NewContentID()
 	u := object.Upload{Key: "k", ID: object.NewUploadID(time.Now(), content)}
 	must(t, s.perform(Command{Op: CreateBucket{object.Bucket{BucketRef: ref}}}))
@@ -155,10 +156,10 @@ func TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes(t *testing.T) {
 	at, err := s.Position()
 	must(t, err)
 	at.Number = 1000
-	must(t, commitlog.WriteCheckpoint(ctx, bucket, at, s.Records))
+	must(t, history.WriteCheckpoint(ctx, bucket, at, s.Records))
 
 	rebuilt := catalog.New(memkv.New())
-	must(t, commitlog.Recover(ctx, rebuilt, bucket, 2))
+	must(t, rebuild.Recover(ctx, rebuilt, bucket, 2))
 	_, snapshot, err := rebuilt.Upload(ctx, ref, "k", u.ID)
 	must(t, err)
 	if got, err := snapshot.Parts(ctx, u, 0, 10); err != nil || !reflect.DeepEqual(got, parts[:1]) || snapshot.Head.Parts != 1 {

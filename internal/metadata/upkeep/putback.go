@@ -1,4 +1,4 @@
-package commitlog
+package upkeep
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -26,6 +27,8 @@ import (
 const (
 	parallelLooks = 64
 	headsPerLook  = 32
+	// widestLook, in HEADs, lists all folders of segments in three rounds.
+	widestLook = 96 * backing.ListingWeight
 	// segmentsAtOnce bounds the versions that are looked for together, and so their memory. The more
 	// they are, the more of them one page of a listing shows.
 	segmentsAtOnce = 100_000
@@ -33,12 +36,12 @@ const (
 
 // CheckNotPutBack fails if entries and bytes are both gone, and from then on so does every read of this
 // gateway's catalog. Call it before anything is deleted that an earlier state of the store may need.
-func (l *Log) CheckNotPutBack(ctx context.Context) error {
-	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+func (k *Keeper) CheckNotPutBack(ctx context.Context) error {
+	snapshot, err := k.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	m, lost, err := l.lostEntry(ctx, snapshot.Head.Number)
+	m, lost, err := k.lostEntry(ctx, snapshot.Head.Number)
 	if err != nil || lost == 0 {
 		return err
 	}
@@ -51,21 +54,21 @@ func (l *Log) CheckNotPutBack(ctx context.Context) error {
 			if err != nil || !gone {
 				return err
 			}
-			return l.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of %s", lost, what))
+			return k.cfg.Catalog.NoteWentBack(fmt.Sprintf("it lacks entry %d, and the bytes of %s", lost, what))
 		})
 		return ctx.Err()
 	}
 	var recent recentVersions
 	lookForRecent := func() error {
-		suspects, err := recent.lacking(ctx, l.cfg.Bucket)
+		suspects, err := recent.lacking(ctx, k.cfg.Bucket)
 		for _, v := range suspects {
-			err = look(fmt.Sprintf("%q", v.bucket.Name+"/"+v.key), func() (bool, error) { return l.stillHolds(ctx, v) })
+			err = look(fmt.Sprintf("%q", v.bucket.Name+"/"+v.key), func() (bool, error) { return k.stillHolds(ctx, v) })
 		}
 		return err
 	}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		err := snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
-			return look(fmt.Sprintf("a part of %q", b.Name+"/"+u.Key), func() (bool, error) { return l.partIsGone(ctx, snapshot, b.BucketRef, u) })
+			return look(fmt.Sprintf("a part of %q", b.Name+"/"+u.Key), func() (bool, error) { return k.partIsGone(ctx, snapshot, b.BucketRef, u) })
 		})
 		if err != nil {
 			return err
@@ -103,7 +106,7 @@ type versionAt struct {
 func (r *recentVersions) add(b object.BucketRef, v object.Version) {
 	r.versions = append(r.versions, versionAt{b, v.Key, v.Content})
 	r.blobs = append(r.blobs, v.Blobs...)
-	r.segments += countSegments(v.Blobs)
+	r.segments += stripe.CountSegments(v.Blobs)
 }
 
 // lacking returns the versions that the bucket does not hold whole, and empties r.
@@ -119,41 +122,41 @@ func (r *recentVersions) lacking(ctx context.Context, bucket backing.Bucket) ([]
 }
 
 // lostEntry returns the newest checkpoint, and a number from there to last that has neither an entry nor a copy, or 0.
-func (l *Log) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
-	m, err := history.NewestCheckpoint(ctx, l.cfg.Bucket)
-	if errors.Is(err, ErrIncomplete) {
+func (k *Keeper) lostEntry(ctx context.Context, last uint64) (m manifest, lost uint64, _ error) {
+	m, err := history.NewestCheckpoint(ctx, k.cfg.Bucket)
+	if errors.Is(err, checkpoint.ErrIncomplete) {
 		return m, 0, nil // no earlier state of the bucket was like that
 	}
 	if err != nil {
 		return m, 0, err
 	}
-	lost, err = l.trail.lastUnlisted(ctx, m.Position.Number+1, last)
+	lost, err = history.LastUnlisted(ctx, k.cfg.Unguarded, m.Position.Number+1, last)
 	if err != nil || lost == 0 {
 		return m, 0, err
 	}
-	if truncated, err := history.Covered(ctx, l.cfg.Bucket, lost); truncated || err != nil {
+	if truncated, err := history.Covered(ctx, k.cfg.Bucket, lost); truncated || err != nil {
 		return m, 0, err
 	}
 	return m, lost, nil
 }
 
 // stillHolds is false for a version that has been replaced, whose bytes may have been collected.
-func (l *Log) stillHolds(ctx context.Context, v versionAt) (bool, error) {
-	found, err := l.cfg.Catalog.Lookup(ctx, v.bucket, v.key)
+func (k *Keeper) stillHolds(ctx context.Context, v versionAt) (bool, error) {
+	found, err := k.cfg.Catalog.Lookup(ctx, v.bucket, v.key)
 	return found.Version != nil && found.Version.Content == v.content, err
 }
 
 // partIsGone is false for a part that has been replaced.
-func (l *Log) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
+func (k *Keeper) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
 	parts, err := before.Parts(ctx, u, 0, object.MaxParts)
 	if err != nil {
 		return false, err
 	}
-	gone, err := backing.Lacking(ctx, l.cfg.Bucket, catalog.BlobsOf(parts...), headsPerLook)
+	gone, err := backing.Lacking(ctx, k.cfg.Bucket, catalog.BlobsOf(parts...), headsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
-	_, now, err := l.cfg.Catalog.Upload(ctx, b, u.Key, u.ID)
+	_, now, err := k.cfg.Catalog.Upload(ctx, b, u.Key, u.ID)
 	if _, closed := errors.AsType[object.Refusal](err); closed {
 		return false, fmt.Errorf("an upload of %q has just ended, and may have made a version without bytes", b.Name+"/"+u.Key)
 	}

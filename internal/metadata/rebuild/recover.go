@@ -1,4 +1,14 @@
-package commitlog
+// Package rebuild makes a catalog from the bucket alone: the newest checkpoint, and the entries after it.
+//
+// Recover does so for the members, and a View for a reader that has no cluster. Prove compares a view with the
+// live catalog. The package guarantees that
+//
+//   - the result has every write that was acknowledged, staged ones included (intents.go);
+//   - it fails with ErrIncomplete if the bucket, or a member's note, shows that something is lost;
+//   - once Recover has returned, no catalog of an earlier epoch can commit (history/takeover.go).
+//
+// Its tests, and those of package upkeep, need a log that runs, and so are among commitlog's.
+package rebuild
 
 import (
 	"cmp"
@@ -13,6 +23,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 )
@@ -35,7 +46,7 @@ var ErrIncomplete = checkpoint.ErrIncomplete
 // work at once, and any may crash. After an error, call it again.
 //
 // After ErrIncomplete the catalog stays unready, until the missing objects are
-// put back or the operator accepts the loss (see Salvage). So it is if the log lacks a noted entry.
+// put back or the operator accepts the loss (package salvage). So it is if the log lacks a noted entry.
 func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
 	return RecoverAloud(ctx, slog.New(slog.DiscardHandler), c, bucket, epoch, notes...)
 }
@@ -66,7 +77,7 @@ func (r recovery) run(ctx context.Context) error {
 		if errors.Is(err, ErrIncomplete) {
 			err = r.refuse(ctx, err)
 		}
-		if err != nil && !contended(err) {
+		if err != nil && !history.Contended(err) {
 			return err
 		}
 	}
@@ -133,7 +144,7 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 	return r.replay(ctx, head)
 }
 
-func (r recovery) load(ctx context.Context, head catalog.Head, m manifest) error {
+func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Manifest) error {
 	err := load(ctx, r.bucket, m, r.catalog, head, r.headAt(m.Position))
 	if errors.Is(err, ErrIncomplete) {
 		if replaced, err := history.Covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {
@@ -250,4 +261,18 @@ func (r recovery) secure(ctx context.Context, run history.Fetched, known history
 		return history.Create(ctx, r.bucket, history.Numbered(history.StartPrefix, last+1), nil, history.MaxHedgeDelay)
 	})
 	return requests.Wait()
+}
+
+// load gives a checkpoint's records to an empty catalog, and moves its head.
+func load(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, c *catalog.Catalog, from, to catalog.Head) error {
+	if err := m.CheckWhole(ctx, bucket); err != nil {
+		return err
+	}
+	if opener, hasTables := c.KV().(catalog.Opener); hasTables {
+		return opener.OpenCheckpoint(ctx, m.Folder, catalog.SwapHead(from, to))
+	}
+	if err := tables.Read(ctx, bucket, m, func(page []catalog.Pair) error { return c.Load(ctx, from, page) }); err != nil {
+		return err
+	}
+	return c.Move(ctx, from, to)
 }

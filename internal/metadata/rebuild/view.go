@@ -1,4 +1,4 @@
-package commitlog
+package rebuild
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/checkpoint"
 )
 
 // View is the catalog that the bucket alone gives: the newest checkpoint, and the entries after it.
@@ -41,7 +42,7 @@ func OpenView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 }
 
 func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
-	kv, err := tables.NewScratch(ctx, bucket, manifest{})
+	kv, err := tables.NewScratch(ctx, bucket, checkpoint.Manifest{})
 	return &View{Catalog: catalog.New(kv), kv: kv, bucket: bucket}, err
 }
 

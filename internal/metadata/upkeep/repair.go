@@ -1,4 +1,4 @@
-package commitlog
+package upkeep
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 )
 
@@ -28,32 +29,32 @@ type Health struct {
 }
 
 // Health returns what this gateway has found while it led.
-func (l *Log) Health() Health { return Health{l.atRisk.Load(), l.repairs.Load()} }
+func (k *Keeper) Health() Health { return Health{k.atRisk.Load(), k.repairs.Load()} }
 
 // checkAndRepair sees to it that the bucket holds all that a rebuild up to at needs.
-func (l *Log) checkAndRepair(ctx context.Context, at catalog.Position) error {
+func (k *Keeper) checkAndRepair(ctx context.Context, at catalog.Position) error {
 	// The mark comes first. If it is gone because the bucket was put back, the survey then shows that, and none is written.
-	known, err := history.NewestMark(ctx, l.cfg.Bucket)
+	known, err := history.NewestMark(ctx, k.cfg.Bucket)
 	if err != nil {
 		return err
 	}
-	m, faults, err := history.Survey(ctx, l.cfg.Bucket, at.Number, l.rotation.Next)
+	m, faults, err := history.Survey(ctx, k.cfg.Bucket, at.Number, k.rotation.Next)
 	if err == nil && len(faults) > 0 {
-		err = l.CheckNotPutBack(ctx)
+		err = k.CheckNotPutBack(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	if known.Number < at.Number { // the mark is lost, or its appender died before writing it
-		if err := history.MarkAt(at).Write(ctx, l.cfg.Bucket); err != nil {
+		if err := history.MarkAt(at).Write(ctx, k.cfg.Bucket); err != nil {
 			return err
 		}
 	}
 	if len(faults) > 0 {
-		return l.repairLoss(ctx, faults)
+		return k.repairLoss(ctx, faults)
 	}
-	l.atRisk.Store(false)
-	return finish(ctx, l.cfg.Bucket, m)
+	k.atRisk.Store(false)
+	return finish(ctx, k.cfg.Bucket, m)
 }
 
 // finish does what a gateway left undone if it died just after it wrote a manifest.
@@ -68,37 +69,37 @@ func finish(ctx context.Context, bucket backing.Bucket, m manifest) error {
 	return truncate(ctx, bucket, m.Position)
 }
 
-func (l *Log) repairLoss(ctx context.Context, faults []string) error {
-	l.atRisk.Store(true)
-	l.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
-	if err := l.Repair(ctx, faults...); err != nil {
+func (k *Keeper) repairLoss(ctx context.Context, faults []string) error {
+	k.atRisk.Store(true)
+	k.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
+	if err := k.Repair(ctx, faults...); err != nil {
 		return err
 	}
-	l.repairs.Add(1)
+	k.repairs.Add(1)
 	return nil
 }
 
 // Repair writes a checkpoint, after which no rebuild needs an earlier entry, or an object that one of the faults names.
 // It stores again only the tables that are hurt.
-func (l *Log) Repair(ctx context.Context, faults ...string) error {
-	if err := history.WriteLastKeys(ctx, l.cfg.Bucket); err != nil {
+func (k *Keeper) Repair(ctx context.Context, faults ...string) error {
+	if err := history.WriteLastKeys(ctx, k.cfg.Bucket); err != nil {
 		return err
 	}
 	// A command that does nothing gives the new checkpoint a higher number than the damaged one.
-	if _, err := l.Commit(ctx, catalog.Collected{}); err != nil {
+	if _, err := k.cfg.Log.Commit(ctx, catalog.Collected{}); err != nil {
 		return err
 	}
-	base, err := history.NewestCheckpoint(ctx, l.cfg.Bucket)
-	if err != nil && !errors.Is(err, ErrIncomplete) {
+	base, err := history.NewestCheckpoint(ctx, k.cfg.Bucket)
+	if err != nil && !errors.Is(err, checkpoint.ErrIncomplete) {
 		return err
 	}
-	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+	snapshot, err := k.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = l.checkpoint(ctx, snapshot, base, faults, func(context.Context) error { return nil })
+	_, err = k.checkpoint(ctx, snapshot, base, faults, func(context.Context) error { return nil })
 	if errors.Is(err, errOvertaken) { // the newer checkpoint may share the same tables
-		return l.Repair(ctx, faults...)
+		return k.Repair(ctx, faults...)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package commitlog
+package upkeep
 
 // Each command leaves a receipt and a fence's record, which go only some thousand entries later. After batches
 // of deletes there may be millions, which slow each rebuild for as long as the log is idle. They can also fill a
@@ -23,26 +23,26 @@ const (
 	busyEntries = 10
 	// outlive has idleCommits under way. idleGap leaves a client's command, whose life is counted in entries, more than its time.
 	idleCommits = 4
-	idleGap     = 2 * leastGap
+	idleGap     = 20 * time.Millisecond
 )
 
 // makeRoom is told the log's position at each poll, while this gateway leads.
-func (l *Log) makeRoom(ctx context.Context) {
+func (k *Keeper) makeRoom(ctx context.Context) {
 	var last catalog.Position
 	fewer := map[int]uint64{} // by limit, the stamp at which the receipts were last found below it, or outlived
 	for {
 		select {
-		case at := <-l.positions:
+		case at := <-k.positions:
 			idle := at.Number < last.Number+busyEntries
 			last = at
 			if !idle || at.Stamp < someReceipts {
 				continue
 			}
 			limit := manyReceipts
-			if l.cfg.Catalog.Full(ctx) {
+			if k.cfg.Catalog.Full(ctx) {
 				limit = someReceipts
 			}
-			if at.Stamp >= fewer[limit]+someReceipts && l.dropReceipts(ctx, limit) == nil {
+			if at.Stamp >= fewer[limit]+someReceipts && k.dropReceipts(ctx, limit) == nil {
 				fewer[limit] = at.Stamp
 			}
 		case <-ctx.Done():
@@ -52,27 +52,27 @@ func (l *Log) makeRoom(ctx context.Context) {
 }
 
 // dropReceipts does nothing if they are below the limit.
-func (l *Log) dropReceipts(ctx context.Context, limit int) error {
-	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+func (k *Keeper) dropReceipts(ctx context.Context, limit int) error {
+	snapshot, err := k.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	if many, err := snapshot.HasReceipts(ctx, limit); err != nil || !many {
 		return err
 	}
-	return l.outlive(ctx, snapshot.Head.Number+catalog.RecordLife)
+	return k.outlive(ctx, snapshot.Head.Number+catalog.RecordLife)
 }
 
 // outlive returns once the log has reached an entry, or another gateway leads.
-func (l *Log) outlive(ctx context.Context, until uint64) error {
+func (k *Keeper) outlive(ctx context.Context, until uint64) error {
 	turns := time.NewTicker(idleGap)
 	defer turns.Stop()
 	commits, ctx := errgroup.WithContext(ctx)
 	for range idleCommits {
 		commits.Go(func() (err error) {
-			for err == nil && l.Leads() && l.cfg.Catalog.Furthest().Number < until {
+			for err == nil && k.Leads() && k.cfg.Catalog.Furthest().Number < until {
 				<-turns.C
-				_, err = l.Commit(ctx, catalog.Collected{})
+				_, err = k.cfg.Log.Commit(ctx, catalog.Collected{})
 			}
 			return err
 		})

@@ -1,4 +1,4 @@
-package commitlog
+package upkeep
 
 import (
 	"context"
@@ -24,13 +24,13 @@ const watchEvery = time.Second
 // catalog tells) on another gateway, it tries a commit that changes nothing. While commits are
 // stuck it goes on trying, so it notices a repair even if no client writes any more.
 type Watchdog struct {
-	log       *Log
+	cfg       Config
 	suspected atomic.Bool
 	stuck     atomic.Pointer[error]
 }
 
 // NewWatchdog returns a Watchdog that looks at nothing until Run is called.
-func NewWatchdog(log *Log) *Watchdog { return &Watchdog{log: log} }
+func (k *Keeper) NewWatchdog() *Watchdog { return &Watchdog{cfg: k.cfg} }
 
 // Suspect tells the watchdog that a request has failed, perhaps at its commit.
 func (w *Watchdog) Suspect() { w.suspected.Store(true) }
@@ -48,14 +48,14 @@ func (w *Watchdog) Run(ctx context.Context) error {
 	for sleep.For(ctx, watchEvery) {
 		suspected := w.suspected.Swap(false)
 		wasStuck := w.Err() != nil
-		noted, _ := w.log.cfg.Catalog.StallNoted(ctx) // a catalog that does not answer has nothing to tell
+		noted, _ := w.cfg.Catalog.StallNoted(ctx) // a catalog that does not answer has nothing to tell
 		if !suspected && !wasStuck && !noted {
 			continue
 		}
 		stuck := w.examine(ctx)
 		w.stuck.Store(&stuck)
 		if stuck != nil && !wasStuck {
-			w.log.cfg.Logger.Error("no write can succeed", "error", stuck)
+			w.cfg.Logger.Error("no write can succeed", "error", stuck)
 		}
 	}
 	return nil
@@ -67,14 +67,14 @@ func (w *Watchdog) examine(ctx context.Context) error {
 	if !answered {
 		return nil
 	}
-	if _, err := w.log.Commit(ctx, catalog.Collected{}); err == nil {
+	if _, err := w.cfg.Log.Commit(ctx, catalog.Collected{}); err == nil {
 		return nil
 	}
 	after, answered := w.position(ctx)
 	if !answered || after != before {
 		return nil
 	}
-	_ = w.log.cfg.Catalog.NoteStall(ctx, after) // the next round notes it again
+	_ = w.cfg.Catalog.NoteStall(ctx, after) // the next round notes it again
 	return fmt.Errorf("commits are stuck: %s cannot be written or applied", history.Numbered(history.LogPrefix, after.Number+1))
 }
 
@@ -82,10 +82,10 @@ func (w *Watchdog) examine(ctx context.Context) error {
 func (w *Watchdog) position(ctx context.Context) (head catalog.Head, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, history.RequestLimit)
 	defer cancel()
-	snapshot, err := w.log.cfg.Catalog.Snapshot(ctx)
+	snapshot, err := w.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return head, false
 	}
-	_, err = w.log.cfg.Bucket.Get(ctx, history.Numbered(history.LogPrefix, snapshot.Head.Number+1))
+	_, err = w.cfg.Bucket.Get(ctx, history.Numbered(history.LogPrefix, snapshot.Head.Number+1))
 	return snapshot.Head, err == nil || errors.Is(err, backing.ErrNotFound)
 }

@@ -1,4 +1,4 @@
-package commitlog
+package upkeep
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 )
 
@@ -26,73 +27,73 @@ const (
 )
 
 // keepCheckpoints writes a checkpoint when one is due, or when the bucket has lost something.
-func (l *Log) keepCheckpoints(ctx context.Context) {
+func (k *Keeper) keepCheckpoints(ctx context.Context) {
 	var last catalog.Position
 	nextCheck := time.Now().Add(checkEvery)
 	for sleep.For(ctx, checkpointPoll) {
-		if !l.Leads() {
-			l.atRisk.Store(false)
+		if !k.Leads() {
+			k.atRisk.Store(false)
 			continue
 		}
-		snapshot, err := l.cfg.Catalog.Snapshot(ctx)
+		snapshot, err := k.cfg.Catalog.Snapshot(ctx)
 		if err != nil {
 			continue
 		}
 		select {
-		case l.positions <- snapshot.Head.Position:
+		case k.positions <- snapshot.Head.Position:
 		default:
 		}
 		switch {
-		case l.due(last, snapshot.Head.Position):
-			last, err = l.checkpointIfDue(ctx)
+		case k.due(last, snapshot.Head.Position):
+			last, err = k.checkpointIfDue(ctx)
 		case time.Now().After(nextCheck):
 			began := time.Now()
-			err = l.checkAndRepair(ctx, snapshot.Head.Position)
+			err = k.checkAndRepair(ctx, snapshot.Head.Position)
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
 		}
 		if err != nil && ctx.Err() == nil {
-			l.cfg.Logger.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
+			k.cfg.Logger.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
 		}
 	}
 }
 
 // due spaces the checkpoints of a large catalog further, since fewer tables are then stored that a compaction soon replaces.
-func (l *Log) due(last, now catalog.Position) bool {
+func (k *Keeper) due(last, now catalog.Position) bool {
 	work := now.Stamp - last.Stamp + entryWeight*(now.Number-last.Number)
-	return now.Number > last.Number && work >= max(l.cfg.CheckpointEvery, min(uint64(now.Objects)/4, longestReplay))
+	return now.Number > last.Number && work >= max(k.cfg.CheckpointEvery, min(uint64(now.Objects)/4, longestReplay))
 }
 
 // checkpointIfDue returns the position of the newest checkpoint.
-func (l *Log) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
-	newest, err := history.NewestCheckpoint(ctx, l.cfg.Bucket)
-	if errors.Is(err, ErrIncomplete) {
-		return catalog.Position{}, l.repairLoss(ctx, []string{err.Error()})
+func (k *Keeper) checkpointIfDue(ctx context.Context) (catalog.Position, error) {
+	newest, err := history.NewestCheckpoint(ctx, k.cfg.Bucket)
+	if errors.Is(err, checkpoint.ErrIncomplete) {
+		return catalog.Position{}, k.repairLoss(ctx, []string{err.Error()})
 	}
 	if err != nil {
 		return catalog.Position{}, err
 	}
-	snapshot, err := l.cfg.Catalog.Snapshot(ctx)
-	if err != nil || !l.due(newest.Position, snapshot.Head.Position) {
+	snapshot, err := k.cfg.Catalog.Snapshot(ctx)
+	if err != nil || !k.due(newest.Position, snapshot.Head.Position) {
 		return newest.Position, err
 	}
-	if err := l.CheckNotPutBack(ctx); err != nil {
+	if err := k.CheckNotPutBack(ctx); err != nil {
 		return newest.Position, err
 	}
-	return l.checkpoint(ctx, snapshot, newest, nil, l.CheckNotPutBack)
+	return k.checkpoint(ctx, snapshot, newest, nil, k.CheckNotPutBack)
 }
 
 var errOvertaken = errors.New("another checkpoint was written meanwhile")
 
 // checkpoint returns the position of the newest checkpoint that it knows.
 // It gives up if lastLook fails. That comes after the tables, which can take minutes.
-func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base manifest, faults []string, lastLook func(context.Context) error) (catalog.Position, error) {
+func (k *Keeper) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base manifest, faults []string, lastLook func(context.Context) error) (catalog.Position, error) {
 	start := time.Now()
-	m, err := l.draft(ctx, snapshot, base, faults)
+	m, err := k.draft(ctx, snapshot, base, faults)
 	if err != nil {
 		return base.Position, err
 	}
 	// The newer checkpoint's collector may have missed our draft, and may delete the tables that we share with base.
-	overtaken, err := history.Covered(ctx, l.cfg.Bucket, base.Position.Number+1)
+	overtaken, err := history.Covered(ctx, k.cfg.Bucket, base.Position.Number+1)
 	if overtaken && base.Exists() {
 		err = errOvertaken
 	}
@@ -101,14 +102,14 @@ func (l *Log) checkpoint(ctx context.Context, snapshot *catalog.Snapshot, base m
 	}
 	if err != nil {
 		// In a bucket that was put back, the parts would make a rebuild refuse.
-		return base.Position, errors.Join(err, deleteRange(ctx, l.cfg.Bucket, m.Folder+"/", "", m.Folder+"/~", nil))
+		return base.Position, errors.Join(err, deleteRange(ctx, k.cfg.Bucket, m.Folder+"/", "", m.Folder+"/~", nil))
 	}
-	if err := m.Publish(ctx, l.cfg.Bucket); err != nil {
+	if err := m.Publish(ctx, k.cfg.Bucket); err != nil {
 		return base.Position, err
 	}
-	l.atRisk.Store(false)
-	l.cfg.Logger.Info("checkpoint written", "entry", m.Position.Number, "objects", m.Position.Objects, "new_bytes", m.NewBytes(), "took", time.Since(start))
-	return m.Position, truncate(ctx, l.cfg.Bucket, m.Position)
+	k.atRisk.Store(false)
+	k.cfg.Logger.Info("checkpoint written", "entry", m.Position.Number, "objects", m.Position.Objects, "new_bytes", m.NewBytes(), "took", time.Since(start))
+	return m.Position, truncate(ctx, k.cfg.Bucket, m.Position)
 }
 
 // truncate deletes what a checkpoint makes useless. That includes what paused
