@@ -65,7 +65,7 @@ func (c *Catalog) publish(ctx context.Context, done *Applied, entries []Entry) e
 		}
 		head.Position = head.After(e)
 	}
-	if err := checkLevel(head.Level); err != nil {
+	if err := CheckLevel(head.Level); err != nil {
 		return err
 	}
 	batch.Writes = append(batch.Writes, Pair{headKey, head.record()})

@@ -69,7 +69,7 @@ func parseHead(record []byte) (Head, error) {
 	if err != nil {
 		return head, fmt.Errorf("%w: the catalog's members run another version: %w", object.ErrUnavailable, err)
 	}
-	return head, checkLevel(head.Level)
+	return head, CheckLevel(head.Level)
 }
 
 // ErrNotReady is the answer of a catalog that is empty or half built.

@@ -22,7 +22,8 @@ const Level = 0
 // ErrLaterLevel is the answer of a catalog whose level is above Level.
 var ErrLaterLevel = fmt.Errorf("%w: the store has been upgraded, and needs a later version of Mayfly than this one", object.ErrUnavailable)
 
-func checkLevel(level uint64) error {
+// CheckLevel fails if this build cannot read the records of a level.
+func CheckLevel(level uint64) error {
 	if level > Level {
 		return fmt.Errorf("%w: it has level %d, and this version knows level %d", ErrLaterLevel, level, Level)
 	}

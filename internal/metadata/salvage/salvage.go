@@ -20,25 +20,24 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
-	"mayfly/internal/stripe"
 )
 
 // parallelReads is a round number that was not measured.
 const parallelReads = 256
 
 // Salvaged is a private catalog, made of what is left of the store's history. The log is applied only as far as a
-// rebuild would apply it. The keys that later entries name are in doubt: see catalog.Salvager.
+// rebuild would apply it. The keys that later entries name are in doubt: see doubts.go.
 type Salvaged struct {
 	// Lost says what had to be left out. If it is empty, a rebuild needs no help.
 	Lost    []string `json:"lost"`
 	Objects int64    `json:"objects"`
 	Bytes   int64    `json:"bytes"`
-	catalog.Findings
+	Findings
 
 	bucket   backing.Bucket
 	records  *tables.Scratch
 	catalog  *catalog.Catalog
-	salvager *catalog.Salvager
+	salvager *salvager
 	number   uint64          // the last of the log, as far as it has an entry or is known to have had one
 	taken    map[uint64]bool // the numbers that have an entry, readable or not
 	claims   []catalog.Entry // of earlier salvages
@@ -99,7 +98,7 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 	if _, err := s.catalog.Apply(ctx, head, trusted); err != nil {
 		return nil, err
 	}
-	if s.salvager, err = catalog.NewSalvager(ctx, s.catalog); err != nil {
+	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil {
 		return nil, err
 	}
 	if len(s.Lost) > 0 {
@@ -114,31 +113,28 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 
 func (s *Salvaged) putInDoubt(ctx context.Context, entries []catalog.Entry) (err error) {
 	for _, e := range entries {
-		if err := s.salvager.Distrust(ctx, e); err != nil {
+		if err := s.salvager.distrust(ctx, e); err != nil {
 			return err
 		}
 	}
-	// Every segment is looked for, since the collector may have died halfway through a blob.
-	stored := func(ctx context.Context, blobs []stripe.Blob) (bool, error) {
-		gone, err := backing.Lacking(ctx, s.bucket, blobs, backing.ListingWeight)
-		return len(gone) == 0, err
-	}
-	s.Findings, err = s.salvager.Finish(ctx, stored, time.Now())
+	s.Findings, err = s.salvager.finish(ctx, s.bucket, time.Now())
 	return err
 }
 
 // Catalog returns the salvaged catalog, to be read.
 func (s *Salvaged) Catalog() *catalog.Catalog { return s.catalog }
 
-// GiveBuckets gives each Ownerless bucket to the account that owner names for it, unless that is "".
+// GiveBuckets gives each Ownerless bucket to the account that owner names for it, unless that is "". It is then private, and has no settings.
 func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) string) error {
-	// That lies beyond the old history's stamps, and not beyond the one that the new history begins after.
+	// No bucket may have had the incarnation, or a gateway that has run on would still admit the owner that it remembers.
+	// This lies beyond the old history's stamps, and not beyond the one that the new history begins after.
 	incarnation := history.SalvagedAt(s.number+1) * history.MaxCommands
-	var left []catalog.Ownerless
+	var left []Ownerless
 	for _, b := range s.Ownerless {
-		if owner(b.Bucket) == "" {
+		anew := object.Bucket{BucketRef: object.BucketRef{Name: b.Bucket, Incarnation: incarnation}, Stamp: incarnation, Owner: owner(b.Bucket), Created: time.Now()}
+		if anew.Owner == "" {
 			left = append(left, b)
-		} else if err := s.salvager.SetOwner(ctx, object.BucketRef{Name: b.Bucket, Incarnation: incarnation}, owner(b.Bucket), time.Now()); err != nil {
+		} else if err := s.salvager.SetBucket(ctx, anew); err != nil {
 			return err
 		}
 	}

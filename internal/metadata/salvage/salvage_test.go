@@ -418,7 +418,7 @@ func (o outcome) expectNoGuess(excused ...string) {
 
 // reportsBucket reports whether the operator has picked a bucket's owner, or been told that it outlives a request to delete it.
 func (o outcome) reportsBucket(name, owner string) bool {
-	if slices.ContainsFunc(o.report.Ownerless, func(b catalog.Ownerless) bool { return b.Bucket == name }) {
+	if slices.ContainsFunc(o.report.Ownerless, func(b salvage.Ownerless) bool { return b.Bucket == name }) {
 		return owner == "heir"
 	}
 	return o.want[name+"/"] == "" && strings.Contains(fmt.Sprint(o.report.Dropped), fmt.Sprintf("the ACL of %q", name))
