@@ -98,6 +98,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [catalog-on-pebble](catalog-on-pebble.md) | How does the catalog hold more objects than etcd can? |
 | [checkpoints-of-tables](checkpoints-of-tables.md) | How does a catalog of any size answer within seconds of losing every disk? |
+| [catalog-at-size](catalog-at-size.md) | What do lookups, listings and a lost member cost at 20 and 100 million objects? |
 | [quotas](quotas.md) | Who counts what a bucket or a user stores, and refuses more? |
 | [sweeps-by-the-minute](sweeps-by-the-minute.md) | How does upkeep cost what was written, and not what is stored? |
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
