@@ -40,6 +40,7 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/pace"
 	"mayfly/internal/relay"
 )
 
@@ -71,6 +72,7 @@ type Agent struct {
 	monitor     *monitor
 	buffers     *buffers
 	inlet       *inlet
+	outlet      *pace.Link
 	series      *allSeries
 	serving     context.Context // ends when the agent is told to stop
 	table       *blocks.Table
@@ -123,7 +125,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), series: newAllSeries(),
+		inlet: newInlet(c.NetworkGbit), outlet: newOutlet(c.NetworkGbit), series: newAllSeries(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
@@ -150,7 +152,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		monitoring.Go(func() { a.keepKey(background) })
 	}
 	if address := a.config.relayAddress(); address != "" {
-		relays, err := relay.Listen(address, &a.cores)
+		relays, err := relay.Listen(address, &a.cores, a.outlet)
 		if err != nil {
 			return fmt.Errorf("--relay-listen: %w", err)
 		}

@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/pace"
 )
 
 // discardLimit is a round number that was not measured.
@@ -36,6 +37,7 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := newUpload(w, r)
 	u.kept.table = a.table
+	u.outlet = a.outlet
 	defer u.kept.release()
 	defer u.discardRest()
 	u.lag = cmp.Or(u.client().lag, "0")
@@ -175,6 +177,7 @@ type upload struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	control *http.ResponseController
+	outlet  *pace.Link
 
 	continued bool   // the client has been sent 100 Continue
 	lag       string // of the client, before this write
@@ -247,13 +250,14 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 	buffer, release := buffers.get(false)
 	defer release()
+	gateway := pacedBody{u.r.Context(), u.outlet, c}
 	if chunked {
-		u.sendErr = u.copyBody(httputil.NewChunkedWriter(c), buffer)
+		u.sendErr = u.copyBody(httputil.NewChunkedWriter(gateway), buffer)
 		if u.sendErr == nil {
 			_, u.sendErr = io.WriteString(c, "0\r\n\r\n")
 		}
 	} else {
-		u.sendErr = u.copyBody(c, buffer)
+		u.sendErr = u.copyBody(gateway, buffer)
 	}
 	cutShort := u.clientErr != nil
 	close(u.sending)

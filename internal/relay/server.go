@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/datapath/pace"
 )
 
 // An agent has room for fanOut children in a third of its bytes. So it sends at most four thirds of what it
@@ -48,6 +49,7 @@ type Lend func(ctx context.Context, had int64, found func() error, give func([]b
 type Server struct {
 	listener         net.Listener
 	cores            *turns.Line
+	link             *pace.Link // on which this machine sends
 	waiting, sending *semaphore.Weighted
 	buffers          sync.Pool // of *[Frame]byte
 
@@ -58,25 +60,26 @@ type Server struct {
 }
 
 type offered struct {
-	key  Key
-	lend Lend
+	key   Key
+	slack time.Duration
+	lend  Lend
 }
 
 // Listen opens the port. Nothing is served until Serve.
-func Listen(address string, cores *turns.Line) (*Server, error) {
+func Listen(address string, cores *turns.Line, link *pace.Link) (*Server, error) {
 	l, err := network.Listen(address)
 	return &Server{
-		listener: l, cores: cores, waiting: semaphore.NewWeighted(mostWaiting), sending: semaphore.NewWeighted(mostSending),
+		listener: l, cores: cores, link: link, waiting: semaphore.NewWeighted(mostWaiting), sending: semaphore.NewWeighted(mostSending),
 		phase:   rand.Int64N(roomEvery), // so that agents differ in the blocks for which they have room
 		buffers: sync.Pool{New: func() any { return new([Frame]byte) }},
 	}, err
 }
 
-// Offer makes so many bytes available for a few seconds, under a new key.
-func (s *Server) Offer(length int64, lend Lend) Offer {
+// Offer makes so many bytes available for a few seconds, under a new key. They let others pass for as long as slack.
+func (s *Server) Offer(length int64, slack time.Duration, lend Lend) Offer {
 	key := newKey()
 	token := key.token()
-	s.offers.Store(token, offered{key, lend})
+	s.offers.Store(token, offered{key, slack, lend})
 	time.AfterFunc(offerLife, func() { s.offers.Delete(token) })
 	return Offer{Port: s.listener.Addr().(*net.TCPAddr).AddrPort().Port(), Key: key, Room: s.roomFor(length)}
 }
@@ -138,12 +141,18 @@ func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64) 
 	sealed := s.buffers.Get().(*[Frame]byte)
 	defer s.buffers.Put(sealed)
 	cipher := o.key.cipher(had)
+	crossesLink := !network.IsLoopback(conn.RemoteAddr().String())
 	// If this fails, the receiver finds the stream short, and asks the home.
 	_ = o.lend(ctx, had, func() error {
 		began = true
 		_, err := receiver.Write([]byte{bytesFollow})
 		return err
 	}, func(plain []byte) error {
+		due := time.Now().Add(o.slack)
+		s.cores.Yield(ctx, due)
+		if crossesLink {
+			s.link.Wait(ctx, due, int64(len(plain)))
+		}
 		s.cores.Do(turns.Serving, len(plain), func() { cipher.XORKeyStream(sealed[:], plain) })
 		_, err := receiver.Write(sealed[:len(plain)])
 		return err
