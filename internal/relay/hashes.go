@@ -55,8 +55,10 @@ func (s *Hashes) change(step func()) {
 	s.changed = make(chan struct{})
 }
 
-// awaitFirst returns once the home has begun to send the block, or something has gone wrong.
-func (s *Hashes) awaitFirst(ctx context.Context) {
+// awaitFirst returns once the home has begun to send the block, something has gone wrong, or so long has passed.
+func (s *Hashes) awaitFirst(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	s.mu.Lock()
 	waits, changed := len(s.sums) == 0 && s.tee != nil, s.changed
 	s.mu.Unlock()

@@ -82,8 +82,12 @@ type record struct {
 	sent    int       // readers that the home has sent it to
 }
 
+func (rec *record) isCrowd() bool { return len(rec.sources) >= fewestInCrowd }
+
 type source struct {
 	Source
+	root           *source   // the one of its branch to which the home sends the block
+	sent           time.Time // for a root, when that ended
 	joined         time.Time
 	depth          int // 0 if the home sends it the block
 	children, room int
@@ -96,6 +100,8 @@ type Request struct {
 	From   netip.Addr
 	Offer  Offer
 	Failed Failure
+	// Small says that the download is so short that its client takes each block as soon as it has come.
+	Small bool
 }
 
 func (r Request) source() Source {
@@ -117,23 +123,29 @@ func (h *Home) Refer(ctx context.Context, r Request) (Source, *Hashes) {
 	return h.place(r)
 }
 
-// awaitBranches lets the agents with room come before a leaf.
+// awaitBranches lets a crowd's agents with room come before a leaf. If no crowd forms, the leaf had better dial while the bytes are fetched.
 func (h *Home) awaitBranches(ctx context.Context, b Block) {
-	var rec record
-	h.mu.Lock()
-	if known := h.records[b]; known != nil {
-		rec = *known
-	}
-	h.mu.Unlock()
-	if rec.hashes == nil {
+	hashes, crowd := h.look(b)
+	switch {
+	case hashes == nil:
 		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, mostLeafWait)
-	defer cancel()
-	if len(rec.sources) >= fewestInCrowd {
+	case crowd:
 		sleep.For(ctx, leastLeafWait)
+	default:
+		hashes.awaitFirst(ctx, leastLeafWait)
 	}
-	rec.hashes.awaitFirst(ctx)
+	if _, crowd := h.look(b); crowd {
+		hashes.awaitFirst(ctx, mostLeafWait)
+	}
+}
+
+func (h *Home) look(b Block) (_ *Hashes, crowd bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if rec := h.records[b]; rec != nil {
+		return rec.hashes, rec.isCrowd()
+	}
+	return nil, false
 }
 
 func (h *Home) place(r Request) (Source, *Hashes) {
@@ -147,11 +159,9 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 	if rec == nil || rec.hashes == nil || r.Offer.Direct {
 		return Source{}, nil
 	}
-	finished, broken := rec.hashes.state()
-	if broken {
+	if _, broken := rec.hashes.state(); broken {
 		return Source{}, nil
 	}
-	over := !h.agentsKeep && !finished.IsZero() && now.Sub(finished) > briefLife
 	asker := r.source()
 	var best *source
 	for _, s := range rec.sources {
@@ -159,7 +169,7 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 			break // later ones may be waiting for the asker
 		}
 		s.failed = s.failed || s.Address == r.Failed.Address
-		gone := s.failed || over && now.Sub(s.joined) > briefLife
+		gone := s.failed || !h.stillHas(rec, s, r.Small, now)
 		// A loopback address means another machine to each.
 		reachable := s.Address != asker.Address && s.Address.Addr().IsLoopback() == r.From.IsLoopback()
 		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
@@ -173,8 +183,20 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		return Source{}, nil
 	}
 	best.children++
-	rec.add(r, best.depth+1)
+	rec.add(r, best)
 	return best.Source, rec.hashes
+}
+
+// stillHas reports whether an agent probably has the block, or is getting it. Without a cache it drops the block once its client
+// and its children have had it. A large download's blocks wait in its window for a while, and in a crowd they spread for a while.
+func (h *Home) stillHas(rec *record, s *source, small bool, now time.Time) bool {
+	switch {
+	case h.agentsKeep || s.root.sent.IsZero():
+		return true
+	case rec.isCrowd():
+		return min(now.Sub(s.root.sent), now.Sub(s.joined)) <= briefLife
+	}
+	return !small && now.Sub(s.root.sent) <= briefLife
 }
 
 // beyondRoom is how many children it would have too many, with one more.
@@ -184,12 +206,28 @@ func (s *source) better(than *source) bool {
 	return cmp.Or(cmp.Compare(s.beyondRoom(), than.beyondRoom()), cmp.Compare(s.depth, than.depth), cmp.Compare(s.children, than.children)) < 0
 }
 
-func (rec *record) add(r Request, depth int) {
-	s := r.source()
-	known := slices.ContainsFunc(rec.sources, func(other *source) bool { return other.Source == s })
-	if !known && len(rec.sources) < mostSources {
-		rec.sources = append(rec.sources, &source{Source: s, joined: time.Now(), depth: depth, room: min(int(r.Offer.Room), fanOut)})
+// add makes an agent a source, unless it is one. Without a parent it is a root.
+func (rec *record) add(r Request, parent *source) {
+	if rec.find(r) != nil || len(rec.sources) >= mostSources {
+		return
 	}
+	s := &source{Source: r.source(), joined: time.Now(), room: min(int(r.Offer.Room), fanOut)}
+	s.root = s
+	if parent != nil {
+		s.root = parent.root
+		s.depth = parent.depth + 1
+	}
+	rec.sources = append(rec.sources, s)
+}
+
+func (rec *record) find(r Request) *source {
+	asker := r.source()
+	for _, s := range rec.sources {
+		if s.Source == asker {
+			return s
+		}
+	}
+	return nil
 }
 
 // Send notes that the home sends the block itself. If it returns a Tee, the bytes must pass through that.
@@ -200,30 +238,43 @@ func (h *Home) Send(r Request) *Tee {
 		return nil
 	}
 	rec := h.records[r.Block]
-	if rec == nil {
+	if rec == nil || !slices.ContainsFunc(rec.sources, func(s *source) bool { return h.stillHas(rec, s, r.Small, time.Now()) }) {
 		if len(h.records) < mostRecords && r.Length <= longestRun {
 			rec = &record{sent: 1}
-			rec.add(r, 0)
+			rec.add(r, nil)
 			h.records[r.Block] = rec
-			time.AfterFunc(recordLife, func() { h.forget(r.Block) })
+			time.AfterFunc(recordLife, func() { h.forget(r.Block, rec) })
 		}
 		return nil
 	}
 	rec.sent++
 	if rec.hashes != nil {
 		if _, broken := rec.hashes.state(); !broken {
-			rec.add(r, 0)
+			rec.add(r, nil)
 			return nil
 		}
 		rec.sources = nil // they were waiting for the same bytes, and are asking again
 	}
-	rec.add(r, 0)
+	rec.add(r, nil)
 	rec.hashes = &Hashes{length: r.Length, cores: h.cores, changed: make(chan struct{})}
 	return rec.hashes.takeOver()
 }
 
-func (h *Home) forget(b Block) {
+// Sent follows Send, when the last byte has left or the agent has.
+func (h *Home) Sent(r Request) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	delete(h.records, b)
+	if rec := h.records[r.Block]; rec != nil {
+		if s := rec.find(r); s != nil {
+			s.sent = time.Now()
+		}
+	}
+}
+
+func (h *Home) forget(b Block, rec *record) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.records[b] == rec {
+		delete(h.records, b)
+	}
 }

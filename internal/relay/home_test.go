@@ -171,6 +171,7 @@ func TestWhoIsNoSource(t *testing.T) {
 		"one that may keep its blocks is": {true, time.Second, func(*Request) {}, true},
 		"one that may not is, at once":    {false, time.Millisecond, func(*Request) {}, true},
 		"but not later":                   {false, time.Second, func(*Request) {}, false},
+		"nor a small download's at once":  {false, time.Millisecond, func(r *Request) { r.Small = true }, false},
 		"nor any after two seconds":       {true, 2 * time.Second, func(*Request) {}, false},
 		"nor another user's":              {true, 0, func(r *Request) { r.Account = "bob" }, false},
 		"nor one with other bytes":        {true, 0, func(r *Request) { r.Offset++ }, false},
@@ -180,6 +181,8 @@ func TestWhoIsNoSource(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := NewHome(c.keep, nil)
 			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
+			h.Sent(agent(0))
+			h.Sent(agent(1))
 			time.Sleep(c.after)
 			r := agent(2)
 			if c.change(&r); referred(h, r) != c.want {
@@ -187,6 +190,43 @@ func TestWhoIsNoSource(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReaderIsSentToTheAgentThatIsStillGettingTheBlock(t *testing.T) {
+	for finished := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			h := NewHome(false, nil)
+			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, int64(finished)*block.Length))
+			h.Sent(agent(finished))
+			time.Sleep(time.Second)
+			if from, _ := h.Refer(t.Context(), agent(2)); from != agent(1-finished).source() {
+				t.Errorf("agent %d has long finished, and the source is %v", finished, from)
+			}
+		})
+	}
+}
+
+// Old hashes would make each frame overdue before the home has fetched it again.
+func TestReadersWhoComeAfterAllOthersHaveFinishedGetNewHashes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHome(false, nil)
+		for range 2 {
+			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
+			h.Sent(agent(0))
+			h.Sent(agent(1))
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestOneOfAFewReadersIsReferredBeforeTheBytesHaveCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := NewHome(false, nil), time.Now()
+		begin(t, h)
+		if !referred(h, agent(2)) || time.Since(began) > leastLeafWait {
+			t.Errorf("it was not, or only after %v", time.Since(began))
+		}
+	})
 }
 
 func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {

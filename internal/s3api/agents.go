@@ -310,6 +310,7 @@ func (c *call) resumeRead() error {
 	if relays {
 		tee = c.relays.Send(asked)
 		defer tee.Close()
+		defer c.relays.Sent(asked)
 	}
 	t.Begun = offset > 0
 	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)

@@ -28,7 +28,7 @@ func (c *call) relayRequest(reading *store.Reading, t ticket.Ticket, offset, len
 	e := reading.Excerpt(t.Offset+offset-offer.Had, offer.Had+length)
 	return relay.Request{
 		Block: relay.Block{Account: c.user.Name, Zone: c.served.Zone, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
-		From:  from.Addr().Unmap(), Offer: offer, Failed: relay.ParseFailure(c.header(protocol.FailedHeader)),
+		From:  from.Addr().Unmap(), Offer: offer, Failed: relay.ParseFailure(c.header(protocol.FailedHeader)), Small: t.Slack == 0,
 	}, true
 }
 

@@ -53,8 +53,8 @@ func (r *Reader) Close() {
 		t.large--
 	}
 	for _, e := range slices.Clone(o.extents) {
-		if e.claims == 0 && !e.mayStay() {
-			t.drop(e, ErrDropped)
+		if e.claims == 0 && !e.spent && !e.mayStay() {
+			t.retire(e)
 		}
 	}
 	t.forgetIfUnused(o)
@@ -127,6 +127,9 @@ func (r *Reader) Claim(from, to int64, ahead bool, fetch Fetch) *Claim {
 // find returns the extent that has the byte at from, if any, and how far up to another offset that answer holds.
 func (o *object) find(from, to int64) (*extent, int64) {
 	for _, e := range o.extents {
+		if e.spent {
+			continue
+		}
 		if e.from <= from && from < e.to {
 			return e, min(to, e.to)
 		}
@@ -195,13 +198,13 @@ func (c *Claim) Release() {
 	if c.held {
 		defer t.unpin(e)
 	}
-	switch {
-	case e.claims > 0 || e.err != nil:
-	case e.mayStay():
-		t.idle = append(t.idle, e)
-		t.claimed -= len(e.frames)
-	default:
-		t.drop(e, ErrDropped)
+	if e.claims > 0 || e.err != nil {
+		return
+	}
+	t.idle = append(t.idle, e)
+	t.claimed -= len(e.frames)
+	if e.spent || !e.mayStay() {
+		t.retire(e)
 	}
 }
 

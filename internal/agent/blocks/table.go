@@ -34,6 +34,10 @@ const (
 	// It is also how long `mayfly evict` takes to reach agents.
 	Life = 1800 * time.Millisecond
 
+	// linger is how long an extent that this machine has finished with can still be lent. Its home refers others to
+	// it up to the last byte, and one that came too late would have the block fetched from instances again.
+	linger = 20 * time.Millisecond
+
 	// mostFilling bounds the connections that the table has to gateways.
 	mostFilling = 128
 	// restAfter is how long the table is empty before its memory goes back to the system.
@@ -93,6 +97,7 @@ type extent struct {
 
 	claims   int
 	expected bool // one of those is kept for a download that has yet to begin
+	spent    bool // it only lingers, and no download finds it
 	pins     int  // goroutines that are using its frames outside the lock
 }
 
@@ -175,6 +180,22 @@ func (t *Table) expire(e *extent) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.drop(e, ErrDropped)
+}
+
+// retire ends an idle extent that no download of this machine may use any more.
+func (t *Table) retire(e *extent) {
+	if e.filled < e.to-e.from {
+		t.drop(e, ErrDropped)
+		return
+	}
+	e.spent = true
+	time.AfterFunc(linger, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if e.claims == 0 {
+			t.drop(e, ErrDropped)
+		}
+	})
 }
 
 // frameAt returns the bytes from one offset in the extent up to another, or to the end of their frame.

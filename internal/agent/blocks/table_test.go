@@ -189,3 +189,27 @@ func TestBytesThatAreExpectedInVainTakeHalfOfTheTableAndOnlyForTheirLife(t *test
 		}
 	})
 }
+
+func TestBytesThatMayNotBeKeptAreLentForAMomentAndServeNoDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTable(t, 8*mib)
+		var fetched atomic.Int64
+		discard := func([]byte) error { return nil }
+		for range 2 {
+			r := table.Open(Download{Object: "a", To: mib})
+			c := r.Claim(0, mib, false, quick(&fetched))
+			read := c.Copy(t.Context(), discard)
+			c.Release()
+			r.Close()
+			lent := table.Lend(t.Context(), "a", 0, mib, func() error { return nil }, discard)
+			if read != nil || lent != nil {
+				t.Errorf("reading gives %v, and lending %v", read, lent)
+			}
+		}
+		if fetched.Load() != 2*mib {
+			t.Errorf("two reads in a row fetched %d bytes", fetched.Load())
+		}
+		time.Sleep(linger)
+		table.expectEmpty(t)
+	})
+}
