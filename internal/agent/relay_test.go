@@ -168,6 +168,24 @@ func TestOnlyOneUsersAgentsAreSentToEachOther(t *testing.T) {
 	})
 }
 
+func TestARevokedTicketIsReferredToNobody(t *testing.T) {
+	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s.eventually("the guest had been referred just before", func() bool {
+		s.putLong("/bkt/k", oneBlock)
+		s.do("PUT /bkt/k?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)
+		idle := func(net.Conn, relay.Key) {}
+		first, other := s.newImpostor("bob", idle), s.newImpostor("bob", idle)
+		first.ask().is(200)
+		first.ask().is(200)
+		before := other.ask().StatusCode
+		s.do("PUT /bkt/k?acl", nil, "X-Amz-Acl: private").is(200)
+		if source := other.ask().is(403).Header.Get(protocol.SourceHeader); source != "" {
+			t.Fatalf("the refusal names the source %s", source)
+		}
+		return before == protocol.StatusReferred
+	})
+}
+
 func TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey(t *testing.T) {
 	s := newSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("an agent has relayed the block", func() bool {
