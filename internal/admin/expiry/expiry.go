@@ -4,6 +4,7 @@ package expiry
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/url"
@@ -75,6 +76,9 @@ func (t Target) Preview(ctx context.Context, hours, keys int, progress func(obje
 
 // Set gives the target a rule, in place of any that counts hours for just that prefix. The bucket's other rules stay.
 func (t Target) Set(ctx context.Context, hours int) error {
+	if !survivesXML(t.Prefix) {
+		return fmt.Errorf("the prefix %q has a character that a lifecycle rule's XML cannot hold", t.Prefix)
+	}
 	rules, _, err := t.otherRules(ctx)
 	if err != nil {
 		return err
@@ -85,6 +89,14 @@ func (t Target) Set(ctx context.Context, hours int) error {
 		Filter:     &types.LifecycleRuleFilter{Prefix: &t.Prefix},
 		Expiration: &types.LifecycleExpiration{Days: aws.Int32(int32(days))},
 	}))
+}
+
+// survivesXML reports whether text is the same after a trip through XML. An encoder replaces control
+// characters and invalid UTF-8 without a word, and the rule would then delete another prefix's objects.
+func survivesXML(text string) bool {
+	var decoded string
+	encoded, err := xml.Marshal(text)
+	return err == nil && xml.Unmarshal(encoded, &decoded) == nil && decoded == text
 }
 
 // Remove takes away the rule that Set gave.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,5 +30,22 @@ func TestAPreviewGoesByTheStoresClockOverAllPages(t *testing.T) {
 	got, err := target.Preview(t.Context(), 6, 1, func(int64) {})
 	if want := (Preview{Now: Count{2, 20}, Later: Count{1, 10}, Keys: []string{"a\x01 b"}}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	}
+}
+
+func TestNoRuleIsSentForAPrefixThatXMLWouldChange(t *testing.T) {
+	var sent atomic.Int32
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			sent.Add(1)
+		}
+	}))
+	defer store.Close()
+	client := s3.New(s3.Options{BaseEndpoint: &store.URL, Region: "us-east-1", UsePathStyle: true})
+	for prefix, fits := range map[string]bool{"a\x01/": false, "a\xff/": false, "a\uffff/": false, "a\ufffd/": true, "<é & \r\n\t>": true, "": true} {
+		err := Target{Client: client, Bucket: "runs", Prefix: prefix}.Set(t.Context(), 2)
+		if rules := sent.Swap(0); (err == nil) != fits || (rules == 1) != fits {
+			t.Errorf("%q: %d rules were sent, and the error is %v", prefix, rules, err)
+		}
 	}
 }
