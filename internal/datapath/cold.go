@@ -28,11 +28,13 @@ const (
 	OverBudget
 	// Loaded means that no client had asked yet: the stripe was just written in another zone.
 	Loaded
+	// Bypassed means that another gateway could have sent them, but its link was full.
+	Bypassed
 	misses
 )
 
 func (m Miss) String() string {
-	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded"}[m]
+	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded", "bypassed"}[m]
 }
 
 // noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket

@@ -56,6 +56,8 @@ type Intent struct {
 	Skim bool
 	// Slack is what SlackOf gives for its request. It is needed only if the read is a part of that.
 	Slack time.Duration
+	// SendSlack is further slack, for sending the bytes to the client. Fetches have none of it, since other readers may share them.
+	SendSlack time.Duration `cbor:"-"`
 	// Begun says that the read goes on with a download, which a refusal would break.
 	Begun bool `cbor:"-"`
 	// Stored says that the bytes will be stored again, so they must come from the bucket. A hostile instance
@@ -71,6 +73,20 @@ func SlackOf(objectSize, length int64) time.Duration {
 		slack *= oneStreamFactor
 	}
 	return min(time.Duration(slack), maxSlack)
+}
+
+// DirectIntent describes a client that has no agent, and asks for length bytes of an object.
+//
+// All of its download crosses this gateway's link, where it may meet all of an upload, and a crowd's other
+// readers. So it has half the usual slack, which puts downloads of up to 1 GB before uploads. A large file in one stream is
+// sent as if it were eight times larger, since the bucket would take about so much longer over it than over ten ranges.
+// See journal/without-agents.md.
+func DirectIntent(objectSize, length int64, skim bool) Intent {
+	intent := Intent{Skim: skim, Slack: SlackOf(min(objectSize, rangesPerDownload*length), length) / 2}
+	if length == objectSize && intent.Slack > 0 && !skim {
+		intent.SendSlack = 3 * slackPerDoubling / 2
+	}
+	return intent
 }
 
 // writeSlack is how long so many bytes that are being written can be put off. A part has to wait for

@@ -38,7 +38,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	left := j.pieces
 	s := left[0].span.Stripe
 	if peer := t.peerFor(s, d); peer != "" {
-		left = t.fetchFromPeer(ctx, peer, j, d)
+		left = t.fetchViaPeer(ctx, peer, j, d)
 	}
 	if len(left) == 0 {
 		return
@@ -49,9 +49,7 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 		location, miss = t.locate(ctx, s, d.peek)
 	}
 	j.origin.setLocated(miss == Absent)
-	if j.standing == heavy {
-		d.due = time.Now().Add(max(0, time.Until(d.due)) + heavySlack)
-	}
+	d.due = j.dueAtHolders(d.due)
 	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all
 		location.Holders, miss = nil, OverBudget
 	}
@@ -146,6 +144,7 @@ type fetcher struct {
 	done     []bool
 	miss     Miss
 	err      error
+	visiting bool // the holders are another home's. See bypass.go
 	heldUp   bool // the try has ended because it needs a bucket that is behind
 	// readingLinked is by piece. See linked.go.
 	readingLinked []bool
@@ -257,6 +256,9 @@ func (f *fetcher) wake(column int) {
 	wake := f.cfg.Hub.WakeUnhurried
 	if f.stripe.ID.First() { // a read's first byte waits for it
 		wake = f.cfg.Hub.Wake
+	}
+	if f.visiting {
+		wake = f.cfg.Hub.Visit
 	}
 	session, err := wake(f.ctx, f.holders[column].Instance)
 	if err == nil {

@@ -8,13 +8,15 @@ package datapath
 //
 //  1. A gateway that reads a stripe asks its home for the pieces, and checks them against their tags.
 //  2. A gateway that has written a stripe tells its home, which takes the pieces from it in the same way.
-//  3. If the other gateway is silent, full or slow, the first does the work itself.
+//  3. If the other gateway is silent, full or slow, the first does the work itself. So it
+//     does if the other's link is full, and the pieces are not urgent: see bypass.go.
 //
 // A gateway that is asked never asks a third. Two that disagree about a home can still wait
 // for each other's fetches, until pieceTimeout. See journal/young-generation.md.
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -48,19 +50,34 @@ type Peers struct {
 	Client  *rpc.Client
 }
 
-// piecesRequest asks for pieces of one stripe. The answer begins with a byte that is 1 if they
-// must come from the bucket. The data columns of each piece follow.
+// piecesRequest asks for pieces of one stripe. The answer begins with a peerAnswer, and
+// the data columns of each piece follow.
 type piecesRequest struct {
 	Spans []stripe.Span
 	Slack time.Duration // until the pieces are due
 	Peek  bool          // see demand
 	User  fair.User
+	// MayDecline says that the asking gateway can bypass this one.
+	MayDecline bool
 }
+
+// peerAnswer says what follows it.
+type peerAnswer byte
+
+const (
+	sendingFromMemory peerAnswer = iota
+	sendingFromBucket
+	declinedUnfetched
+	declinedInHand // the pieces are young, cached or being fetched
+)
+
+func (a peerAnswer) isDeclined() bool { return a == declinedUnfetched || a == declinedInHand }
 
 // takeRequest tells a stripe's home that the gateway at From has just written it.
 type takeRequest struct {
 	Stripe stripe.Stripe
 	From   string
+	Writer fair.User // whose share of both gateways the stripe uses
 }
 
 // validSpans reports whether spans that came from another process are rising runs of one stripe's rows, each within a whole piece.
@@ -80,6 +97,11 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	if !validSpans(request.Spans...) {
 		return
 	}
+	if answer, declined := t.declines(request); declined {
+		to.Begin(1)
+		_ = to.Send([]byte{byte(answer)}) // if it is lost, the other does the work too
+		return
+	}
 	ctx = fair.WithUser(ctx, request.User)
 	due := time.Now().Add(request.Slack)
 	pieces, _ := t.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, forPeer: true}) // only waiting can fail
@@ -94,11 +116,11 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 		size += length * int(span.Stripe.Data)
 	}
 	to.Begin(size)
-	absent := []byte{0}
+	answer := sendingFromMemory
 	if pieces[0].isAbsent(ctx) {
-		absent[0] = 1
+		answer = sendingFromBucket
 	}
-	if to.Send(absent) != nil {
+	if to.Send([]byte{byte(answer)}) != nil {
 		return
 	}
 	for _, span := range request.Spans {
@@ -116,31 +138,34 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	}
 }
 
-// fetchFromPeer finishes those of a job's pieces that another gateway sends, and returns the rest.
-func (t *Tier) fetchFromPeer(ctx context.Context, address string, j *job, d demand) (left []*piece) {
-	j.origin.timeline.Enter(trace.Peer, time.Now())
-	request := &piecesRequest{Slack: time.Until(d.due), Peek: d.peek, User: fair.UserOf(ctx)}
-	for _, p := range j.pieces {
+// patienceFor is how long another gateway may take over each piece that has so much slack.
+func patienceFor(slack time.Duration) time.Duration { return pieceTimeout + max(0, slack/4) }
+
+// fetchFromPeer finishes those of one job's pieces that another gateway sends, and returns the rest.
+func (t *Tier) fetchFromPeer(ctx context.Context, address string, pieces []*piece, d demand) (left []*piece, answer peerAnswer) {
+	origin := pieces[0].origin
+	origin.timeline.Enter(trace.Peer, time.Now())
+	request := &piecesRequest{Slack: time.Until(d.due), Peek: d.peek, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
+	for _, p := range pieces {
 		request.Spans = append(request.Spans, p.span)
 	}
 	transfer, abandon := context.WithCancel(ctx)
 	defer abandon()
-	patience := pieceTimeout + max(0, request.Slack/4)
+	patience := patienceFor(request.Slack)
 	timeout := time.AfterFunc(patience, abandon)
 	defer timeout.Stop()
 
-	left = j.pieces
+	left = pieces
 	err := t.cfg.Directory.Guard(transfer, address, func(ctx context.Context) error {
 		body, err := piecesMethod.Open(ctx, t.cfg.Peers.Client, address, request)
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		absent := []byte{0}
-		if _, err := io.ReadFull(body, absent); err != nil {
+		if err := binary.Read(body, binary.BigEndian, &answer); err != nil || answer.isDeclined() {
 			return err
 		}
-		j.origin.setLocated(absent[0] == 1)
+		origin.setLocated(answer == sendingFromBucket)
 		for ; len(left) > 0; left = left[1:] {
 			timeout.Reset(patience)
 			if err := t.receivePiece(body, left[0]); err != nil {
@@ -152,7 +177,7 @@ func (t *Tier) fetchFromPeer(ctx context.Context, address string, j *job, d dema
 	if err != nil && ctx.Err() == nil {
 		t.cfg.Logger.Debug("another gateway did not send its pieces", "peer", address, "error", err)
 	}
-	return left
+	return left, answer
 }
 
 // receivePiece reads a piece's data columns, and finishes it if they are right.
@@ -179,7 +204,7 @@ func (t *Tier) handOver(y *youngStripe, home string) {
 	ctx, cancel := context.WithTimeout(y.ctx, batchAge)
 	defer cancel()
 	err := t.cfg.Directory.Guard(ctx, home, func(ctx context.Context) error {
-		_, err := takeMethod.Call(ctx, t.cfg.Peers.Client, home, &takeRequest{y.stripe, t.cfg.Peers.Address})
+		_, err := takeMethod.Call(ctx, t.cfg.Peers.Client, home, &takeRequest{y.stripe, t.cfg.Peers.Address, fair.UserOf(ctx)})
 		return err
 	})
 	if err == nil {
@@ -195,13 +220,14 @@ func (t *Tier) take(ctx context.Context, request *takeRequest) (*struct{}, error
 	if !s.Valid() {
 		return nil, errBadSpans
 	}
-	d := demand{due: time.Now().Add(handOverSlack), peek: true, writer: request.From}
+	ctx = fair.WithUser(ctx, request.Writer)
+	d := demand{due: time.Now().Add(handOverSlack), peek: true, writer: request.From, mayBypass: !mayBeOfSmallFile(s)}
 	pieces, _ := t.acquire(ctx, cut(s.Whole(), pieceRows), d) // only waiting can fail
 	if pieces == nil || slices.ContainsFunc(pieces, func(p *piece) bool { return p.await(ctx) != nil }) {
 		t.pieces.release(pieces...)
 		return nil, ErrBusy
 	}
-	y := t.beginYoung(context.Background(), pieces, fleet.Written)
+	y := t.beginYoung(fair.WithUser(context.Background(), request.Writer), pieces, fleet.Written)
 	if y == nil {
 		return nil, ErrBusy
 	}

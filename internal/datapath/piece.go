@@ -132,6 +132,8 @@ type demand struct {
 	peek bool      // it is not a client, so this is not a use of the stripe
 	// forPeer means that another gateway has asked for them, so this one does not ask their home.
 	forPeer bool
+	// mayBypass means that they need not come from a peer whose link is full. See bypass.go.
+	mayBypass bool
 	// writer, if set, is the peer address of a gateway that has them.
 	writer string
 	// private means that its pieces come from the bucket alone, and are shared with nobody. See Intent.Stored.

@@ -140,6 +140,14 @@ func (s *Stream) readAheadShare() int64 {
 	return share / 2 / max(1, r.streams[s.class])
 }
 
+// dueAtHolders is the due time that instances are told for a job.
+func (j *job) dueAtHolders(due time.Time) time.Time {
+	if j.standing != heavy {
+		return due
+	}
+	return time.Now().Add(max(0, time.Until(due)) + heavySlack)
+}
+
 // inboundCost is what a job counts for on the link. If that is faster than the cores, it lets replies pile up in the
 // instances' sockets, where no user can pass another. So between users, fetches start no faster than the cores can follow.
 func (t *Tier) inboundCost(j *job) int64 {

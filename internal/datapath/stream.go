@@ -61,6 +61,7 @@ type Stream struct {
 	private, begun bool
 	// requestSlack is that of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
+	sendSlack    time.Duration // see Intent
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
@@ -135,7 +136,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, private: intent.Stored, begun: intent.Begun,
+		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, sendSlack: intent.SendSlack,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
@@ -268,8 +269,9 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 			return nil
 		}
 		span := st.Cover(from, to)
+		slack := s.slack()
 		d := demand{
-			wait: wait && len(s.ahead) == 0, due: time.Now().Add(s.slack()),
+			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
 			divisible: true, firstRow: span.From, private: s.private,
 		}
 		if rows == pieceRows && s.takesWholePieces() {
@@ -279,7 +281,7 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		if pieces == nil {
 			return err
 		}
-		s.extend(pieces, at, from, to, d.due)
+		s.extend(pieces, at, from, to, d.due.Add(s.sendSlack))
 	}
 	return nil
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Key       stripe.Key
 	ZoneFill  ZoneFill
 	WideParts int // see Shapes
+	// ZoneInstances is the most instances that this gateway's zone can have.
+	ZoneInstances int
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
 	// keep bytes between requests.
 	MemoryLimit int64
@@ -97,6 +99,7 @@ type Tier struct {
 
 	fromBucket     [misses]atomic.Int64
 	leftToRecovery atomic.Int64
+	bypassed       atomic.Int64
 
 	served, fromMemory, fromPeers, written    atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
@@ -109,6 +112,7 @@ type Stats struct {
 	ServedBytes    int64 // given to readers
 	MemoryBytes    int64 // fetched from instances
 	PeerBytes      int64 // taken from other gateways
+	BypassedBytes  int64 // fetched here because another gateway's link was full
 	BucketBytes    int64 // fetched from the bucket
 	WrittenBytes   int64 // made durable
 	Decoded        int64 // pieces that needed parity
@@ -171,7 +175,7 @@ func (t *Tier) Stats() Stats {
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
 		Spool:      t.cfg.Spool.Stats(),
-		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(),
+		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(), BypassedBytes: t.bypassed.Load(),
 	}
 	for miss := range misses {
 		stats.MissedBytes[miss] = t.fromBucket[miss].Load()

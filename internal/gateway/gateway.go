@@ -207,6 +207,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
 		Invoker: invoker, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
+		ZoneGateways: func() []string { return g.keeper.ZoneLinks() },
 		Budget: link.Budget{
 			DollarsPerHour: c.Tuning.FunctionBudget, Gateways: func() int { return len(g.roster.Members()) }, InstanceMemory: int64(c.Functions.InstanceMemory),
 		},
@@ -219,7 +220,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts, ZoneFill: c.Tuning.ZoneFill,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: c.cacheSize(),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
-		Spool: g.spool, Cores: &g.cores, Logger: g.logger,
+		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
 	})
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/payload"
@@ -54,7 +55,7 @@ func (c *call) getObject() error {
 		c.beginObject(v, part)
 		return nil
 	}
-	stream, err := reading.Open(c.ctx, part.offset, part.length, c.intent(v, part))
+	stream, err := reading.Open(c.ctx, part.offset, part.length, c.directIntent(v, part))
 	if err != nil {
 		return err
 	}
@@ -73,6 +74,11 @@ func (c *call) skims(part span) bool {
 
 func (c *call) intent(v object.Version, part span) store.Intent {
 	return store.IntentOf(v.Size, part.length, c.skims(part))
+}
+
+// directIntent is for bytes that all leave through this gateway.
+func (c *call) directIntent(v object.Version, part span) store.Intent {
+	return datapath.DirectIntent(v.Size, part.length, c.skims(part))
 }
 
 func (c *call) sendBody(stream store.Stream, length int64) {

@@ -130,6 +130,7 @@ func (e emitter) tier(t datapath.Stats) {
 		e.with("source", source).counter("fetched_bytes_total", "Object bytes fetched for readers.", float64(n))
 	}
 	e.counter("shared_bytes_total", "Object bytes taken from other gateways, in place of a fetch.", float64(t.PeerBytes))
+	e.counter("bypassed_bytes_total", "Object bytes fetched here because the gateway that should have sent them had a full link.", float64(t.BypassedBytes))
 	for miss, n := range t.MissedBytes {
 		e.with("reason", datapath.Miss(miss).String()).counter("missed_bytes_total", "Fetched bytes that came from the bucket, by why.", float64(n))
 	}

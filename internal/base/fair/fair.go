@@ -48,6 +48,7 @@ type Queue[T comparable] struct {
 	lanes  []*lane[T] // those that have items, or are ahead of level
 	level  float64    // the count of the lane that was served last, before its item was added to it
 	length int
+	cost   int64
 }
 
 type lane[T comparable] struct {
@@ -65,6 +66,9 @@ type entry[T comparable] struct {
 // Len is the number of items.
 func (q *Queue[T]) Len() int { return q.length }
 
+// Cost is that of all the items.
+func (q *Queue[T]) Cost() int64 { return q.cost }
+
 // Push adds an item that will take cost of the resource. It goes behind those of its user that are due no later.
 func (q *Queue[T]) Push(u User, item T, due time.Time, cost int64) {
 	l := q.laneOf(u)
@@ -75,6 +79,7 @@ func (q *Queue[T]) Push(u User, item T, due time.Time, cost int64) {
 	l.user = u // its weight may have changed
 	l.entries = bydue.Insert(l.entries, entry[T]{item, time.Now(), due, cost}, func(e entry[T]) time.Time { return e.due })
 	q.length++
+	q.cost += cost
 }
 
 func (q *Queue[T]) laneOf(u User) *lane[T] {
@@ -106,7 +111,7 @@ func (q *Queue[T]) Pop() T {
 	l.entries = l.entries[1:]
 	q.level = l.served
 	l.served += l.user.Charge(e.cost)
-	q.shrink()
+	q.shrink(e.cost)
 	return e.item
 }
 
@@ -114,8 +119,9 @@ func (q *Queue[T]) Pop() T {
 func (q *Queue[T]) Remove(item T) (found bool) {
 	for _, l := range q.lanes {
 		if i := slices.IndexFunc(l.entries, func(e entry[T]) bool { return e.item == item }); i >= 0 {
+			cost := l.entries[i].cost
 			l.entries = slices.Delete(l.entries, i, i+1)
-			q.shrink()
+			q.shrink(cost)
 			return true
 		}
 	}
@@ -123,7 +129,8 @@ func (q *Queue[T]) Remove(item T) (found bool) {
 }
 
 // shrink notes that an item has gone. Once nobody waits, nobody owes anything.
-func (q *Queue[T]) shrink() {
+func (q *Queue[T]) shrink(cost int64) {
+	q.cost -= cost
 	q.length--
 	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane[T]) bool { return q.length == 0 || len(l.entries) == 0 && l.served <= q.level })
 	if q.length == 0 {

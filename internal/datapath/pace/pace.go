@@ -96,6 +96,16 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
+// Backlog is how long the link needs for the turns that are waiting.
+func (l *Link) Backlog() time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Duration(float64(l.waiting.Cost()) / l.rate * float64(time.Second))
+}
+
 // AddWaits adds the turns that are waiting. A download takes many turns, one after another,
 // so one that is overdue counts from when it was due.
 func (l *Link) AddWaits(to fair.Waits) {

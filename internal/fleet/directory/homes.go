@@ -54,6 +54,16 @@ func (k *Keeper) Links(slot wire.Slot) (addresses []string) {
 	return addresses
 }
 
+// ZoneLinks returns the addresses at which instances dial the gateways of this zone.
+func (k *Keeper) ZoneLinks() (addresses []string) {
+	for _, m := range k.cfg.Roster.Members() {
+		if m.Zone == k.cfg.Fleet.ZoneName(k.zone) && !m.Slow && !k.detector.refuses(m.Peer) { // an instance stays awake until all have answered
+			addresses = append(addresses, m.Link)
+		}
+	}
+	return addresses
+}
+
 // followRoster runs apart from own, which may wait for the catalog.
 func (k *Keeper) followRoster() {
 	for {

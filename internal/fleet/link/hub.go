@@ -71,8 +71,10 @@ type Config struct {
 	Invoker   Invoker
 	// Gateways returns the advertised addresses to which a slot's instance should keep sockets.
 	Gateways func(wire.Slot) []string
-	Budget   Budget
-	Logger   *slog.Logger
+	// ZoneGateways returns those of all the gateways in this one's zone.
+	ZoneGateways func() []string
+	Budget       Budget
+	Logger       *slog.Logger
 }
 
 // Hub is one gateway's links to all instances.

@@ -60,6 +60,7 @@ type remote struct {
 type shift struct {
 	waker
 	users   int
+	visit   bool          // see Hub.Visit
 	started time.Time     // when it was first confirmed
 	ready   chan struct{} // closed then, or on failure
 	err     error
@@ -126,6 +127,8 @@ const (
 	unhurried
 	// probing is unhurried, ignores past failures, and tells the instance of its shard's homes.
 	probing
+	// visiting is unhurried, and tells an instance that must dial of all the zone's gateways.
+	visiting
 )
 
 // join adds a user to the shift, and starts one if need be.
@@ -147,6 +150,7 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 		}
 		s = r.shift
 		s.users++
+		s.visit = s.visit || why == visiting
 	})
 	return s, err
 }
@@ -238,6 +242,9 @@ func (r *remote) payload() wire.Wake {
 		w.Secret = r.hub.secret(w.Instance)
 		w.CA = r.hub.cfg.CA
 		w.Gateways = r.hub.cfg.Gateways(r.slot)
+		if r.shift.visit {
+			w.Gateways = r.hub.cfg.ZoneGateways()
+		}
 		r.introduce = false
 	}
 	return w

@@ -30,6 +30,13 @@ func (h *Hub) WakeUnhurried(ctx context.Context, inst wire.Instance) (*Session, 
 	return h.wake(ctx, inst, unhurried)
 }
 
+// Visit is WakeUnhurried for a gateway that is no home of the instance's shard. Others may be about to visit
+// for the same crowd, and can reach an instance that is awake only over a socket. So if it has to dial this gateway,
+// it dials all of the zone. Its owner's next probe closes those sockets again.
+func (h *Hub) Visit(ctx context.Context, inst wire.Instance) (*Session, error) {
+	return h.wake(ctx, inst, visiting)
+}
+
 func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose) (*Session, error) {
 	r := h.learn(inst)
 	if r == nil {

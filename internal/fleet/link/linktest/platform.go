@@ -71,13 +71,14 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.gateways = append(p.gateways, l.Addr().String())
+	all := func() []string {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return append([]string(nil), p.gateways...)
+	}
 	hub := link.New(link.Config{
 		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Logger: slog.New(slog.DiscardHandler),
-		Gateways: func(wire.Slot) []string {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			return append([]string(nil), p.gateways...)
-		},
+		Gateways: func(wire.Slot) []string { return all() }, ZoneGateways: all,
 	})
 	go hub.Serve(p.t.Context(), nonblock.Listener(l, nil))
 	return hub, l.Addr().String()
