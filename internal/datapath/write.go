@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/spool"
@@ -31,19 +32,18 @@ const (
 
 // Writer is what is known of a blob's writer.
 type Writer struct {
-	Client string // whose share of a slow bucket it uses
 	// Encryption, if set, is what the bucket must confirm for each segment.
 	Encryption object.Encryption
 }
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
 // the bucket. It waits for no instance: see young.go. Writes share a slow bucket
-// fairly by client.
+// fairly by the context's user.
 func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
 	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
 		return fmt.Errorf("the blob was not shaped by this tier (%w)", ErrNothingSent)
 	}
-	w := &write{Tier: t, blob: blob, bucket: backing.WithEncryption(t.cfg.Bucket, by.Encryption), body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(by.Client, blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, bucket: backing.WithEncryption(t.cfg.Bucket, by.Encryption), body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 

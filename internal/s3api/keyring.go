@@ -18,10 +18,10 @@ import (
 // Expiring keys and tickets are stored nowhere, so they cannot be revoked one by one. Each
 // carries the fingerprint of its grantor instead, and is honoured only while the keyring has that.
 type keyring struct {
-	users    map[string]User           // by access key
-	weights  map[string]float64        // of every account, by name
-	tenants  map[stripe.Tenant]float64 // the same weights
-	roles    map[string]grantor        // by name
+	users    map[string]User          // by access key
+	weights  map[string]float64       // of every account, by name
+	tenants  map[stripe.Tenant]string // the accounts' names
+	roles    map[string]grantor       // by name
 	grantors map[fingerprint]grantor
 	// unknown marks an empty keyring that stands for a file which cannot be read.
 	unknown bool
@@ -75,7 +75,7 @@ func (k *keyring) roleTrusting(token string, wanted Role) Role {
 }
 
 func newKeyring(users []User) (*keyring, error) {
-	k := &keyring{users: map[string]User{}, weights: map[string]float64{}, tenants: map[stripe.Tenant]float64{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
+	k := &keyring{users: map[string]User{}, weights: map[string]float64{}, tenants: map[stripe.Tenant]string{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
 	for i, u := range users {
 		_, taken := k.users[u.AccessKey]
 		switch {
@@ -101,7 +101,7 @@ func newKeyring(users []User) (*keyring, error) {
 	}
 	for _, u := range users {
 		k.weights[u.Name] = cmp.Or(k.weights[u.Name], 1)
-		k.tenants[stripe.TenantOf(u.Name)] = k.weights[u.Name]
+		k.tenants[stripe.TenantOf(u.Name)] = u.Name
 	}
 	return k, nil
 }

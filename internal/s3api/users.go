@@ -190,4 +190,7 @@ func (s *Server) HasUser(name string) bool {
 }
 
 // Weight returns the weight of an account in the users file, or 0 if the file has no such account.
-func (s *Server) Weight(t stripe.Tenant) float64 { return s.keyring.Load().tenants[t] }
+func (s *Server) Weight(t stripe.Tenant) float64 {
+	keys := s.keyring.Load()
+	return keys.weights[keys.tenants[t]]
+}

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -10,11 +12,10 @@ import (
 
 func TestNewContentNamesItsWriterAsItsTenant(t *testing.T) {
 	run(t, func(f fixture) {
-		body := storetest.Body(make([]byte, 100_000))
-		body.User = "aligner"
-		put, err := f.put("key", object.Condition{}, body)
+		as := func(name string) context.Context { return fair.WithUser(f.t.Context(), fair.User{Name: name}) }
+		put, err := f.Put(as("aligner"), f.b, "key", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 100_000)))
 		f.want(err, nil)
-		id, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "key", Initiator: "caller"})
+		id, err := f.CreateUpload(as("caller"), f.b, object.Upload{Key: "key"})
 		f.want(err, nil)
 		upload, _ := object.UploadContent(id)
 		if put.Content.Tenant() != stripe.TenantOf("aligner") || upload.Tenant() != stripe.TenantOf("caller") {

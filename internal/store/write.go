@@ -21,8 +21,6 @@ const maxAbandoned = 8192
 type Body struct {
 	Reader io.Reader
 	Size   int64
-	Client string // whose share of the write backlog it uses
-	User   string // whose share of the fleet's memory it uses
 	// Spread says that its sender spreads bodies evenly over the gateways, as an agent does.
 	Spread bool
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
@@ -53,7 +51,7 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		return object.Version{}, err
 	}
 
-	content := newContent(body.User)
+	content := newContent(ctx)
 	defer w.store.inUse.hold(content)()
 	versionOf := func(part object.Part) object.Version {
 		return object.Version{
@@ -145,7 +143,7 @@ func (c *commit) receive(ctx context.Context, part object.Part, body Body, opOf 
 				return opOf(whole), err
 			})
 		}}
-		err = c.store.tier.Write(ctx, part.Blob, Writer{Client: body.Client, Encryption: body.Encryption}, watched)
+		err = c.store.tier.Write(ctx, part.Blob, Writer{Encryption: body.Encryption}, watched)
 	} else if body.Size > 0 {
 		part.Inline = make([]byte, body.Size)
 		_, err = io.ReadFull(body.Reader, part.Inline)

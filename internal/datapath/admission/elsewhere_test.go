@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 // passStripe takes a write's next stripe through the gate, to a bucket that takes so long over it.
@@ -27,7 +29,7 @@ func forEver(ctx context.Context) { <-ctx.Done() }
 
 func TestAWaitForTheLinkCountsAsAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, start := NewGate(defaultMemory).NewWriter("client", "job", 3*stripeSize), time.Now()
+		w, start := NewGate(defaultMemory).NewWriter(fair.User{Name: "client"}, "job", 3*stripeSize), time.Now()
 		defer w.Close()
 		err := w.WaitElsewhere(t.Context(), func(context.Context) { time.Sleep(10 * time.Second) })
 		if left := w.StallLeft(); err != nil || left != maxStall-10*time.Second {
@@ -43,14 +45,14 @@ func TestAWaitForTheLinkCountsAsAStall(t *testing.T) {
 func TestAWriteThatWaitsForTheLinkHoldsUpNoSmallOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(defaultMemory)
-		long := g.NewWriter("client", "long", 100*stripeSize)
+		long := g.NewWriter(fair.User{Name: "client"}, "long", 100*stripeSize)
 		defer long.Close()
 		passStripe(t, long, stripeSize, 1500*time.Millisecond) // so the bucket seems strained
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go long.WaitElsewhere(ctx, forEver)
 
-		small, start := g.NewWriter("client", "small", 1000), time.Now()
+		small, start := g.NewWriter(fair.User{Name: "client"}, "small", 1000), time.Now()
 		defer small.Close()
 		passStripe(t, small, 1000, 0)
 		if took := time.Since(start); took > time.Second {

@@ -85,7 +85,7 @@ func (g *Gate) AddWaits(to fair.Waits) {
 	defer g.mu.Unlock()
 	for _, p := range slices.Concat(g.queue.room.waiting, g.queue.turns.waiting) {
 		if !p.slow {
-			to.Add(p.writer.job.client, p.since)
+			to.Add(p.writer.job.user.Name, p.since)
 		}
 	}
 }
@@ -156,7 +156,7 @@ type Writer struct {
 
 // NewWriter starts a write of size bytes. Writes that name the same job share its
 // place in line. Close the writer when it asks for no more turns.
-func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
+func (g *Gate) NewWriter(user fair.User, jobName string, size int64) *Writer {
 	gateways := 1
 	if g.Gateways != nil {
 		gateways = g.Gateways()
@@ -167,7 +167,7 @@ func (g *Gate) NewWriter(client, jobName string, size int64) *Writer {
 	j := g.jobs[jobName]
 	if j == nil {
 		g.lastJob++
-		j = &job{client: client, number: g.lastJob}
+		j = &job{user: user, number: g.lastJob}
 		g.jobs[jobName] = j
 	}
 	j.open++
@@ -304,8 +304,7 @@ func (p *Pass) wait(ctx context.Context, l *line) error {
 	start := time.Now()
 	defer func() { w.stalled += time.Since(start) }()
 	w.gate.update(func(*queue) {
-		w.job.user = fair.UserOf(ctx)
-		if w.dismissed() || !w.job.begun && l.fullFor(w.job.client) {
+		if w.dismissed() || !w.job.begun && l.fullFor(w.job.user.Name) {
 			p.verdict <- ErrFull
 		} else {
 			l.waiting = append(l.waiting, p)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 const (
@@ -76,7 +78,7 @@ func (l load) String() string {
 
 // write does as the tier does.
 func (w *world) write(g *Gate, client, job string, l load) (err error) {
-	writer := g.NewWriter(client, job, l.size)
+	writer := g.NewWriter(fair.User{Name: client}, job, l.size)
 	var uploads sync.WaitGroup
 	var givenUp atomic.Bool
 	defer func() {
@@ -289,7 +291,7 @@ func TestARushOfLargeObjectsKeepsNoneWaitingForTheOthers(t *testing.T) {
 		w.with(func() { w.rate = 600 * mb })
 		var longest time.Duration
 		for i := range 48 {
-			writer := w.gates[0].NewWriter("client", fmt.Sprint(i), 10*stripeSize)
+			writer := w.gates[0].NewWriter(fair.User{Name: "client"}, fmt.Sprint(i), 10*stripeSize)
 			w.writers.Go(func() {
 				defer writer.Close()
 				progress := time.Now()

@@ -45,7 +45,7 @@ type line struct {
 
 func (l *line) use(p *Pass, bytes int64) {
 	l.used += bytes
-	l.clients.add(p.writer.job.client, bytes)
+	l.clients.add(p.writer.job.user.Name, bytes)
 }
 
 // mayOverdraw reports whether a pass may go beyond a limit. A flood's stripes end in bunches, so a place can
@@ -53,7 +53,7 @@ func (l *line) use(p *Pass, bytes int64) {
 func (l *line) mayOverdraw(p *Pass, limit int64) bool {
 	overdraft := p.size
 	for client, bytes := range l.clients {
-		if bytes <= limit/8 || client == p.writer.job.client {
+		if bytes <= limit/8 || client == p.writer.job.user.Name {
 			overdraft += bytes
 		}
 	}
@@ -67,7 +67,7 @@ func (l *line) fullFor(client string) bool {
 	}
 	own := 0
 	for _, p := range l.waiting {
-		if p.writer.job.client == client {
+		if p.writer.job.user.Name == client {
 			own++
 		}
 	}
@@ -91,8 +91,8 @@ func (l *line) next(eligible func(*Pass) bool, order func(a, b *Pass) int) (firs
 }
 
 func (l *line) compare(a, b *Pass, order func(a, b *Pass) int) int {
-	if a, b := a.writer.job, b.writer.job; a.client != b.client {
-		if fairer := cmp.Compare(a.user.Charge(l.clients[a.client]), b.user.Charge(l.clients[b.client])); fairer != 0 {
+	if a, b := a.writer.job, b.writer.job; a.user.Name != b.user.Name {
+		if fairer := cmp.Compare(a.user.Charge(l.clients[a.user.Name]), b.user.Charge(l.clients[b.user.Name])); fairer != 0 {
 			return fairer
 		}
 	}
@@ -101,15 +101,14 @@ func (l *line) compare(a, b *Pass, order func(a, b *Pass) int) int {
 
 // job is the writes that are of use only together: one PUT, or an upload's parts.
 type job struct {
-	client        string
-	user          fair.User // for its weight
-	number        uint64    // in order of arrival
-	begun         bool      // it has had a turn
-	refusals      int       // before it began
-	finishedOne   bool      // and finished one
-	left          int64     // bytes of its open writes that have had none
-	readyBytes    int64     // how many of them it could be ready to upload soon
-	open, writers int       // the latter counts those that closed lately too
+	user          fair.User
+	number        uint64 // in order of arrival
+	begun         bool   // it has had a turn
+	refusals      int    // before it began
+	finishedOne   bool   // and finished one
+	left          int64  // bytes of its open writes that have had none
+	readyBytes    int64  // how many of them it could be ready to upload soon
+	open, writers int    // the latter counts those that closed lately too
 }
 
 // compare puts first the job that has begun, then the older.
@@ -187,7 +186,7 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		reserved := q.reservedAhead(p, strained)
 		// Other clients would take what it left free, so near its own share it may go on. It may
 		// plan for more than that share, since reservations lie idle for part of the time.
-		own := q.turns.clients[p.writer.job.client]
+		own := q.turns.clients[p.writer.job.user.Name]
 		share := limit / int64(max(1, len(q.turns.clients)))
 		fits := q.turns.used+reserved+p.size <= limit || own+reserved+p.size <= (share+limit)/2
 		return reserved == 0 || fits || deadlocked && q.turns.used == 0
@@ -217,7 +216,7 @@ func (q *queue) reservedAhead(p *Pass, strained bool) (reserved int64) {
 		return 0
 	}
 	for other := range q.running {
-		if other.client == j.client && other.compare(j) < 0 && (strained || !other.finishedOne) {
+		if other.user.Name == j.user.Name && other.compare(j) < 0 && (strained || !other.finishedOne) {
 			reserved += min(other.left, other.readyBytes)
 		}
 	}
@@ -242,7 +241,7 @@ func (q *queue) grantRoom(now time.Time) (granted []*Pass) {
 	}
 	eligible := func(p *Pass) bool {
 		j := p.writer.job
-		return j.begun || q.room.clients[j.client] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open || q.room.mayOverdraw(p, q.memory))
+		return j.begun || q.room.clients[j.user.Name] < ration && (q.unbegun == 0 || q.unbegun+p.size <= open || q.room.mayOverdraw(p, q.memory))
 	}
 	for {
 		p := q.choose(now, &q.room, eligible)
@@ -261,7 +260,7 @@ func (q *queue) farBack(now time.Time, p *Pass) bool {
 	j := p.writer.job
 	ahead := int64(0)
 	for _, other := range q.room.waiting {
-		if o := other.writer.job; o.client == j.client && o.compare(j) < 0 {
+		if o := other.writer.job; o.user.Name == j.user.Name && o.compare(j) < 0 {
 			ahead += other.writer.left
 		}
 	}

@@ -4,17 +4,19 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 func TestOnlyTheSendersOwnDelaysGetAStripeEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, clock := NewGate(stripeSize), &SenderClock{}
-		pass, err := gate.NewWriter("client", "first", stripeSize).Enter(WithSenderClock(t.Context(), clock), stripeSize)
+		pass, err := gate.NewWriter(fair.User{Name: "client"}, "first", stripeSize).Enter(WithSenderClock(t.Context(), clock), stripeSize)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer pass.Leave()
-		go gate.NewWriter("client", "next", stripeSize).Enter(t.Context(), stripeSize)
+		go gate.NewWriter(fair.User{Name: "client"}, "next", stripeSize).Enter(t.Context(), stripeSize)
 
 		clock.Start()
 		time.Sleep(receiveLimit / 2)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/fair"
 )
 
 // stall starts a stripe whose sender stops until resume is closed, as the tier would.
@@ -55,7 +57,7 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 				}
 
 				// One sender has begun, and so reserves turns, before it stops.
-				begun := gate.NewWriter("client", "begun", 1000*mb)
+				begun := gate.NewWriter(fair.User{Name: "client"}, "begun", 1000*mb)
 				first, _ := begun.Enter(t.Context(), stripeSize)
 				if err := first.AwaitTurn(t.Context()); err != nil {
 					t.Fatal(err)
@@ -70,7 +72,7 @@ func TestSendersThatStopKeepNobodyWaiting(t *testing.T) {
 				var stalled sync.WaitGroup
 				stalled.Go(func() { w.stall(t, begun, stripeSize, resume) })
 				for i := range crowd.senders {
-					writer := gate.NewWriter("client", fmt.Sprint(i), crowd.size)
+					writer := gate.NewWriter(fair.User{Name: "client"}, fmt.Sprint(i), crowd.size)
 					stalled.Go(func() { w.stall(t, writer, crowd.size, resume) })
 				}
 
@@ -98,7 +100,7 @@ func TestSendersThatStopInTheirSecondStripeKeepNobodyWaiting(t *testing.T) {
 		gate, resume := w.gates[0], make(chan struct{})
 		var crowd sync.WaitGroup
 		for i := range senders {
-			writer := gate.NewWriter("client", fmt.Sprint(i), 2*size)
+			writer := gate.NewWriter(fair.User{Name: "client"}, fmt.Sprint(i), 2*size)
 			crowd.Go(func() {
 				first, err := writer.Enter(t.Context(), size)
 				if err != nil || first.AwaitTurn(t.Context()) != nil {
@@ -134,7 +136,7 @@ func TestSendersThatStopInTheirSecondStripeKeepNobodyWaiting(t *testing.T) {
 func TestNoSenderIsEvictedForNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := NewGate(2 * stripeSize)
-		writer := gate.NewWriter("client", "slow", stripeSize)
+		writer := gate.NewWriter(fair.User{Name: "client"}, "slow", stripeSize)
 		pass, _ := writer.Enter(t.Context(), stripeSize)
 		time.Sleep(time.Minute)
 		if pass.Evicted().Err() != nil {
@@ -147,7 +149,7 @@ func TestNoSenderIsEvictedForNothing(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := gate.NewWriter("client", "next", 2*stripeSize).Enter(ctx, 2*stripeSize)
+		_, err := gate.NewWriter(fair.User{Name: "client"}, "next", 2*stripeSize).Enter(ctx, 2*stripeSize)
 		if err == nil || pass.Evicted().Err() != nil {
 			t.Errorf("a stripe was evicted with no slow sender about: %v", err)
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"mayfly/internal/base/knownissue"
+
+	"mayfly/internal/base/fair"
 )
 
 func TestPromptWritersDoNotStarveASlowOne(t *testing.T) {
@@ -19,7 +21,7 @@ func TestPromptWritersDoNotStarveASlowOne(t *testing.T) {
 		resume := make(chan struct{})
 		time.AfterFunc(3*time.Second, func() { close(resume) })
 		began := time.Now()
-		w.stall(t, w.gates[0].NewWriter("client", "slow", stripeSize), stripeSize, resume)
+		w.stall(t, w.gates[0].NewWriter(fair.User{Name: "client"}, "slow", stripeSize), stripeSize, resume)
 		if took := time.Since(began); took > 6*time.Second {
 			t.Errorf("the slow write took %v", took)
 		}
@@ -30,7 +32,7 @@ func TestPromptWritersDoNotStarveASlowOne(t *testing.T) {
 // abandon starts stripes whose senders stop, until ctx ends.
 func (w *world) abandon(ctx context.Context, count int) {
 	for i := range count {
-		writer := w.gates[0].NewWriter("client", fmt.Sprint(time.Now(), i), stripeSize)
+		writer := w.gates[0].NewWriter(fair.User{Name: "client"}, fmt.Sprint(time.Now(), i), stripeSize)
 		w.writers.Go(func() {
 			defer writer.Close()
 			pass, err := writer.Enter(ctx, stripeSize)
@@ -95,7 +97,7 @@ func TestSendersThatStopKeepNobodyWaitingWhoCameAmongThemWithoutADisk(t *testing
 func TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(defaultMemory)
-		writer := w.gates[0].NewWriter("client", "hangs", mb)
+		writer := w.gates[0].NewWriter(fair.User{Name: "client"}, "hangs", mb)
 		hung, _ := writer.Enter(t.Context(), mb)
 		if err := hung.AwaitTurn(t.Context()); err != nil {
 			t.Fatal(err)

@@ -9,7 +9,7 @@ import (
 
 func standInLine(q *queue, user fair.User, stripes int) {
 	for range stripes {
-		j := &job{client: user.Name, user: user, begun: true}
+		j := &job{user: user, begun: true}
 		q.room.waiting = append(q.room.waiting, &Pass{writer: &Writer{job: j}, size: 1 << 20, since: time.Now()})
 	}
 }
