@@ -168,6 +168,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [overload](overload.md) | What does a full gateway refuse, and when? |
 | [slow-nodes-and-zones](slow-nodes-and-zones.md) | How are nodes slowed, and the borders of zones delayed, counted and cut? |
 | [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
+| [without-agents](without-agents.md) | Why were reads through DNS slower than the bucket, and what is their floor? |
 | [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
 | [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
 | [scaling-measurements](scaling-measurements.md) | What did the early runs on many machines, and with 5,000 instances, measure? |

@@ -1777,3 +1777,9 @@ It aborted the upload of a part that had taken effect, and demanded 503. That re
 The rule that no refusal of such a repeat reaches the client stands, and the test now shows it with a 403. Its helper `loseAnswer` became `loseAnswers`, which can lose several.
 
 Second reading: pending.
+
+## Tests name a user in the one way that is left
+
+`TestNewContentNamesItsWriterAsItsTenant` gives its two users in the context, since `Body.User` is gone. The tests of `datapath/admission` pass `NewWriter` a `fair.User` with the name that they passed before. No assertion changed.
+
+Second reading: pending.

@@ -1,0 +1,45 @@
+# Reads without agents
+
+Three figures in a row are p99s in ms, for one stream, ten ranges and the AWS CLI.
+
+**The problem.** Through DNS, six of the peak's nine cells were worse than the bare bucket's. Since [homes](homes.md), most bytes leave two gateways, and the outgoing links were 64 to 82 % full.
+
+## The cause, and the floor
+
+A run takes three minutes of 32 cores, so the options were compared in a queueing model. It plays the peak's own plans, a piece at a time, through each gateway's two links and cores, earliest due first.
+Processor costs were estimated from two measured runs, and no wait was fitted. It loses no packets. It agreed well enough:
+
+| a fifth of the peak, five gateways | small | medium | large | links out, % |
+| --- | --- | --- | --- | --- |
+| the bare bucket, measured | 744, 146, 253 | 5,126, 589, 967 | 17,922, 1,866, 2,956 | |
+| through DNS, measured (seed 301) | 558, 388, 466 | 3,968, 1,819, 3,058 | 8,808, 3,167, 4,370 | 64 to 82 |
+| modelled, that seed alone | 93, 80, 86 | 3,138, 1,222, 2,422 | 8,149, 1,558, 2,588 | 79 |
+| modelled, 8 seeds | 266, 156, 264 | 4,416, 1,204, 3,397 | 12,599, 2,754, 8,291 | 77 |
+| with free cores | 224, 208, 271 | 4,402, 1,189, 3,379 | 12,639, 2,971, 8,334 | 77 |
+| **the floor:** every piece is at every gateway after 20 ms | 103, 94, 97 | 1,657, 603, 913 | 6,495, 1,380, 2,366 | 50 |
+
+A few large downloads fill one gateway's link. That gateway is home to a fifth of every file, so all downloads everywhere then wait for it.
+**The floor for medium files is level with the bucket**, because a crowd's readers who chose one gateway share its 3 GB/s.
+
+## The options (modelled, each by itself unless it says "and")
+
+| option | small | medium | large | GB from the bucket, of 60 read |
+| --- | --- | --- | --- | --- |
+| a gateway keeps what it fetched, for 2 s | 151, 126, 140 | 4,292, 1,132, 3,064 | 12,478, 2,903, 8,271 | 0 |
+| instances always send to the reader's gateway | 152, 118, 124 | 2,860, 1,076, 2,055 | 10,523, 2,128, 6,020 | 0 |
+| only if the home's link has a line | 152, 132, 121 | 2,495, 991, 2,308 | 10,624, 2,546, 6,138 | 0 |
+| **and young stripes then come from the bucket** | 150, 116, 121 | 2,201, 795, 1,388 | 7,962, 1,894, 4,454 | 9 |
+| and old ones too | 149, 113, 124 | 2,131, 796, 1,499 | 8,283, 2,267, 4,890 | 18 |
+| bytes are due when the bucket would have sent them | 886, 549, 617 | 4,738, 1,656, 2,525 | 11,680, 2,066, 6,471 | 0 |
+| one stream has more slack, also for its fetches | 997, 489, 383 | 5,558, 1,755, 3,293 | 13,929, 2,686, 10,822 | 0 |
+| **half the slack, and one stream is sent last** | 390, 350, 391 | 3,736, 869, 1,952 | 10,526, 1,761, 7,192 | 0 |
+| **both bold rows** (16 seeds) | 147, 120, 119 | 2,254, 583, 982 | 7,263, 1,535, 3,498 | 8 |
+| none of this, and eight gateways | 129, 96, 105 | 2,685, 670, 1,062 | 6,183, 1,602, 2,559 | 0 |
+
+They are [`bypass.go`](../internal/datapath/bypass.go) and `DirectIntent`. A redirect to the home was not modelled, since it breaks the AWS CLI.
+
+- **A home is bypassed only while it is full**, so a calm store still fetches once for a crowd, and an instance keeps few sockets. A visited instance dials every gateway of its zone until its owner's next probe.
+  In a zone of over 8,192 instances that would take too many descriptors, so the bypass there reads only the bucket.
+- **A stripe on its way to its home may bypass its writer too.** Without that, the p99 of medium uploads was 2,300 in place of 1,850.
+- **A wrong guess:** that the bucket's own pace makes the best deadline. Large downloads then become overdue, and go before small ones.
+- **A bug on the way.** A stripe that was handed over had no user, and so had a lane of its own on both gateways' links. It took half of them, whatever was due.
