@@ -849,7 +849,7 @@ def exchange(url, method, body=None, headers={}, key=None):
         return reply.status, reply.headers, reply.read()
 
 
-def add_user(c, name, **more):
+def add_user(c, name, /, **more):
     users = [u for u in json.load(open(c.dir + "/users.json")) if u["access_key"] != name]
     with open(os.open(c.dir + "/users.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as f:
         json.dump(users + [dict(name=users[0]["name"], access_key=name, secret_key=name + "-secret") | more], f)
