@@ -267,6 +267,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A Complete that named other parts than the object was made of got 200](repeated-complete-with-other-parts.md)
 - [A catalog that had been replaced acknowledged a write that was lost](replaced-catalog-acknowledges-a-write.md)
 - [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)
+- [The replay of a long log swamps a bucket that queues its requests](replay-swamps-a-slow-bucket.md)
 - [If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator](restart-after-the-return-from-a-copy.md)
 - [A restart of the gateways ended every pin](restart-ends-a-pin.md)
 - [A restart right after `warm` brought back the pins that it had ended](restart-revives-an-ended-pin.md)
