@@ -1762,19 +1762,44 @@ Second reading: as strict. The script has the same judge, and passed 20 times of
 
 It failed once, because a staged write finishes its body beside the upload. It now waits for the segment before it sweeps. Its assertions are unchanged.
 
-Second reading: pending.
+Second reading: as strict. The commit still waits for `Finish`, so the sweep meets a stored segment that no record names, and a segment that never comes still fails the test.
 
 ## `TestUtilisationRisesAndFallsWithAGatewaysOwnLoad` draws an object that is at home
 
 It failed once, because the gateway that should be idle was not. A gateway now gets a stripe from its home, which is the other one in half of the runs, and both then truly have the load.
 The test writes its object again until three reads take nothing from the other gateway. With one read, one run of 20 still failed, since that read had given up on the home. The load and every assertion are unchanged.
 
-Second reading: pending.
+Second reading: as strict. Only the premise is restored, that one gateway has all the load, and by a counter that the assertions do not use. A home's utilisation is not tested, and was not before.
 
 ## `TestARefusalOfARepeatWhoseFirstTryTookEffectBecomes503` has its repeat refused for its signature
 
 It aborted the upload of a part that had taken effect, and demanded 503. That repeat now succeeds, as `TestARepeatedPartSucceedsThoughItsUploadIsGone` demands.
 The rule that no refusal of such a repeat reaches the client stands, and the test now shows it with a 403. Its helper `loseAnswer` became `loseAnswers`, which can lose several.
+
+Second reading: as strict. The old story must now succeed with the right ETag, and the new one also demands that the first try took effect.
+
+## The outside cases that no longer run as written
+
+Six Go cases no longer compile. With only their calls changed, all six held at 72d2660. These tests of the project's own hold the same faults:
+
+| case | test | why it is as strict |
+| --- | --- | --- |
+| `TestBugALateCopyTakesALaterSource` | `TestACopyThatWasGivenUpDoesNotTakeALaterSource` | It is the same test. |
+| `TestBugALateDeleteBucketTakesAnOpenUpload` | `TestADeleteBucketThatWasGivenUpDoesNotTakeABucketThatWasEmptiedSince` | The same demand, with one write fewer to overtake the DeleteBucket. |
+| `TestBugAWriteThatGivesWayIsToldItsSuccessorsDate` | `TestAWriteThatGivesWayIsToldADateOfItsOwn` | The same, and also behind a delete. |
+| `TestBugAFailedSalvageSpoilsPuttingTheEntryBack` | `TestAfterAFailedSalvagePuttingTheEntryBackIsEnough` | It fails each kind of write in turn. |
+| `TestBugAPausedSalvageUndoesLaterWrites`, `TestBugASalvageThatGaveUpStopsTheNextRebuild` | `TestAPausedSalvageUndoesNoLaterWrite` | The store goes on before each kind of write. Salvage must give up, and the next rebuild must have every object. |
+| `fsck-hides-the-lost-writes` | `TestSalvageNamesAllThatTheSweepWillDelete` | It has 1,500 lost writes of any age. It now also demands, as the case does, that each is printed. |
+
+Second reading: pending.
+
+## Two tests that failed now and then
+
+`TestSegmentsLeaveRoomForTheLogAtTheRateLimit` failed 2 runs of 90. Its bucket took exactly 50 ms, in which the limit frees exactly five requests, so the writers fell into step with it.
+The log was then refused either hardly ever or many times in a row: 5 % of its tries, but up to ten on end. That bucket now takes 30 to 70 ms.
+The log is refused more often, for 28 % of its tries, but independently: six in a row at most in 107 runs, where about 14 fail the test. The rate, the writers and the assertions are unchanged.
+
+`TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` had a data race of its own: it replaced its catalog while a copy's look for its bytes read that field. The field is now atomic.
 
 Second reading: pending.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
@@ -11,8 +12,10 @@ import (
 func TestSalvageNamesAllThatTheSweepWillDelete(t *testing.T) {
 	const lostWrites = 1500
 	ctx, bucket := t.Context(), backingtest.New()
+	var segments []string
 	for range lostWrites {
 		blob := stripe.NewBlob(stripe.NewContentID(), 5000, stripe.Shape{Data: 10, Rows: 64})
+		segments = append(segments, blob.SegmentKeys()[0])
 		if err := bucket.Put(ctx, blob.SegmentKeys()[0], []byte("x")); err != nil {
 			t.Fatal(err)
 		}
@@ -21,7 +24,15 @@ func TestSalvageNamesAllThatTheSweepWillDelete(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report, err := reportOn(ctx, salvaged, bucket); err != nil || len(report.Unnamed) != lostWrites {
-		t.Errorf("it names %d of %d: %v", len(report.Unnamed), lostWrites, err)
+	report, err := reportOn(ctx, salvaged, bucket)
+	if err != nil || len(report.Unnamed) != lostWrites {
+		t.Fatalf("it names %d of %d: %v", len(report.Unnamed), lostWrites, err)
+	}
+	var printed strings.Builder
+	printSalvaged(&printed, report)
+	for _, segment := range segments {
+		if !strings.Contains(printed.String(), segment) {
+			t.Fatalf("it does not print %s", segment)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,12 +24,16 @@ func asAGatewayHasIt(b backing.Bucket) backing.Bucket { return backing.WithRetry
 
 // rateLimited returns a bucket that answers in 50 ms, and refuses what is beyond so many requests a second.
 func rateLimited(t *testing.T, perSecond int) *backingtest.Fake {
+	return rateLimitedAfter(t, perSecond, func() time.Duration { return 50 * time.Millisecond })
+}
+
+func rateLimitedAfter(t *testing.T, perSecond int, latency func() time.Duration) *backingtest.Fake {
 	fake, limit := backingtest.New(), rate.NewLimiter(rate.Limit(perSecond), perSecond/10)
 	if err := fake.Put(t.Context(), "00/segment", []byte("x")); err != nil {
 		t.Fatal(err)
 	}
 	fake.SetHook(func(backingtest.Call) backingtest.Fault {
-		defer time.Sleep(50 * time.Millisecond)
+		defer time.Sleep(latency())
 		if limit.Allow() {
 			return backingtest.None
 		}
@@ -72,7 +77,9 @@ func TestSegmentsLeaveRoomForTheLogAtTheRateLimit(t *testing.T) {
 	for _, gateways := range []int{2, 8} {
 		synctest.Test(t, func(t *testing.T) {
 			const perSecond, length = 100, 20 * time.Second
-			fake := rateLimited(t, perSecond)
+			// With one exact latency, a writer that has been served comes back just as another request
+			// becomes free. The writers can then fall into step with the limit, and leave none to anybody else.
+			fake := rateLimitedAfter(t, perSecond, func() time.Duration { return 30*time.Millisecond + rand.N(40*time.Millisecond) })
 			writing, stop := context.WithTimeout(t.Context(), length)
 			defer stop()
 			var stored atomic.Int64

@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,11 +18,29 @@ import (
 
 // restarting is a catalog of one member, which can lose its memory and be rebuilt.
 type restarting struct {
-	catalog.KV
+	kv     atomic.Pointer[memkv.KV] // which a write may be reading beside its commit
 	host   *commitlog.Host
 	stop   func()
 	before func() // the next commit's arrival
 }
+
+func (m *restarting) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return m.kv.Load().Get(ctx, keys...)
+}
+
+func (m *restarting) Peek(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	return m.kv.Load().Peek(ctx, keys...)
+}
+
+func (m *restarting) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	return m.kv.Load().Scan(ctx, q)
+}
+
+func (m *restarting) Write(ctx context.Context, b catalog.Batch) error {
+	return m.kv.Load().Write(ctx, b)
+}
+
+func (m *restarting) Usage(ctx context.Context) (int64, int64, error) { return m.kv.Load().Usage(ctx) }
 
 func (m *restarting) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
 	if do := m.before; do != nil {
@@ -33,8 +52,8 @@ func (m *restarting) Submit(ctx context.Context, offer commitlog.Offer) (catalog
 
 func (m *restarting) rebuild(f fixture) {
 	m.stop()
-	m.KV = memkv.New()
-	c := catalog.New(m.KV)
+	m.kv.Store(memkv.New())
+	c := catalog.New(m.kv.Load())
 	f.want(rebuild.Recover(f.t.Context(), c, f.Backing, 1), nil)
 	m.host.Admit(c.Store())
 	ctx, cancel := context.WithCancel(f.t.Context())
