@@ -1808,3 +1808,11 @@ Second reading: pending.
 `TestNewContentNamesItsWriterAsItsTenant` gives its two users in the context, since `Body.User` is gone. The tests of `datapath/admission` pass `NewWriter` a `fair.User` with the name that they passed before. No assertion changed.
 
 Second reading: pending.
+
+## `TestRivalCheckpointsKeepEachOthersTables` compacts just before its base is saved
+
+Its planted bug "publish a checkpoint whose base has been replaced" escaped in 35 runs of 100. The test compacted the tables one commit too early, so the rival's flush was the second, and began a compaction that could replace the shared table first.
+It now compacts after that commit. The scenarios and assertions are unchanged.
+`TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` also calls `synctest.Wait` after its sleep, since the race detector once missed the order that the sleep gives.
+
+Second reading: pending.

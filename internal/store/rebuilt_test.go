@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -96,6 +97,7 @@ func TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill(t *testing.T) {
 					ctx, putBack := f.t.Context(), f.Backing.Snapshot()
 					member.before = func() {
 						time.Sleep(time.Millisecond) // the bytes are stored, or found, meanwhile
+						synctest.Wait()              // which tells the race detector so
 						if want != nil {
 							putBack()
 							f.loseBytes(source.Blobs[0])

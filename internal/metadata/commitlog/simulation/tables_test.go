@@ -69,6 +69,12 @@ type gatedMember struct {
 }
 
 func (m gatedMember) Save(ctx context.Context, request checkpoint.Request) (string, error) {
+	if request.Base == "" {
+		// The base's only table is then in the last level, and one more flush starts no compaction that would replace it.
+		if err := m.Tables.Reclaim(ctx); err != nil {
+			return "", err
+		}
+	}
 	draft, err := m.Upload(ctx, request)
 	if err != nil {
 		return "", err
@@ -95,9 +101,6 @@ func raceCheckpoints(t *testing.T, olderHasTables bool, steps ...string) error {
 	first := gateway(members[0], stepGate{Bucket: bucket})
 	const name = "b"
 	if _, err := first.Commit(ctx, catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: name}}}); err != nil {
-		return err
-	}
-	if err := members[0].Tables.Reclaim(ctx); err != nil { // in the last level, the table outlives further flushes
 		return err
 	}
 	if err := first.Repair(ctx); err != nil {
