@@ -47,10 +47,11 @@ func bitOf(index int, segment stripe.Segment) int { return index*stripe.MaxData 
 
 func (d *draft) inventory(ctx context.Context, p piece) (inventory, error) {
 	all := inventory{}
-	return all, d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
+	_, err := d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
 		all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = &wanted{blob: b}
 		return nil
 	})
+	return all, err
 }
 
 // find lists the target, and notes which segments it has. It reports whether there are others too.

@@ -174,7 +174,7 @@ func TestACatalogThatIsAheadOfItsLogIsNotTakenForDamaged(t *testing.T) {
 		snapshot, err := f.Catalog.Snapshot(f.t.Context())
 		f.want(err, nil)
 		unsettled, _ := snapshot.Unsettled(f.t.Context())
-		lost, _ := snapshot.LostRecords(f.t.Context())
+		lost, _ := snapshot.BlobsIn(f.t.Context(), stripe.Minutes{}, nil)
 		proof, err := rebuild.Prove(f.t.Context(), f.Catalog, f.Backing)
 		if len(unsettled) != 1 || lost != 0 || err != nil || !proof.Rebuilds {
 			f.t.Errorf("with %d intents unsettled, %d records count as lost, and the proof is %+v, %v", len(unsettled), lost, proof, err)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mayfly/internal/object"
-	"mayfly/internal/stripe"
 )
 
 // Each page is a call to a member, so scans that read everything take large ones. These are round numbers that were not measured.
@@ -346,76 +345,6 @@ func (c *Catalog) Versions(ctx context.Context, bucket, prefix string, visit fun
 		rest.From = end
 	}
 	return nil
-}
-
-// Blobs visits every blob that a version, an open upload or a release names; a
-// shared one, once for each copy. Only if it returns nil is the list whole.
-func (s *Snapshot) Blobs(ctx context.Context, visit func(stripe.Blob) error) error {
-	return s.BlobsIn(ctx, stripe.AllMinutes(), visit)
-}
-
-// BlobsIn is Blobs for the contents of some minutes. It reads all records, but decodes few.
-func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
-	all := eachIn(minutes, visit)
-	unsettled, err := s.Unsettled(ctx)
-	if err == nil {
-		err = all(unsettled.blobs())
-	}
-	if err == nil {
-		err = s.LiveBlobsIn(ctx, minutes, visit)
-	}
-	if err == nil {
-		err = visitAll(ctx, s, releaseKeys, codeRelease, func(r Release) error { return all(r.Blobs) })
-	}
-	return err
-}
-
-// LiveBlobsIn is BlobsIn for those of versions and open uploads alone.
-func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
-	all := eachIn(minutes, visit)
-	skim := func(c *coder, v *object.Version) {
-		if len(c.buf) < len(v.Content) || minutes.Hold(stripe.ContentID(c.buf)) {
-			skimVersion(c, v)
-		}
-		c.buf = nil
-	}
-	if err := visitAll(ctx, s, versionKeys, skim, func(v object.Version) error { return all(v.Blobs) }); err != nil {
-		return err
-	}
-	return visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error { return all(BlobsOf(p)) })
-}
-
-func eachIn(minutes stripe.Minutes, visit func(stripe.Blob) error) func([]stripe.Blob) error {
-	return func(blobs []stripe.Blob) error {
-		for _, b := range blobs {
-			if !minutes.Hold(b.Content) {
-				continue
-			}
-			if err := visit(b); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-}
-
-// LostRecords returns how many of the objects and parts that the log has made, by the head's counts, have no record.
-func (s *Snapshot) LostRecords(ctx context.Context) (int64, error) {
-	unsettled, err := s.Unsettled(ctx)
-	if err != nil {
-		return 0, err
-	}
-	lost := s.Head.Objects + s.Head.Parts + unsettled.records()
-	for _, prefix := range []string{versionKeys, partKeys} {
-		err := s.each(ctx, under(prefix), func(Pair) error {
-			lost--
-			return nil
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	return lost, nil
 }
 
 // HasReceipts reports whether the catalog holds at least so many.

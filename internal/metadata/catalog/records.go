@@ -129,9 +129,13 @@ func summariseVersion(c *coder, v *object.Version) {
 	c.buf = nil
 }
 
-func codeUpToAttributes(c *coder, v *object.Version) {
+func codeUpToSize(c *coder, v *object.Version) {
 	c.fixed(v.Content[:]) // first, for contentOf
 	c.flagged(&v.Stamp, &v.First)
+}
+
+func codeUpToAttributes(c *coder, v *object.Version) {
+	codeUpToSize(c, v)
 	number(c, &v.Size)
 	c.time(&v.Modified)
 	codeDigest(c, &v.Digest)

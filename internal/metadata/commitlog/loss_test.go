@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 // without returns a copy of the rig's bucket that has lost the keys with these prefixes. Nobody repairs it.
@@ -365,7 +366,7 @@ func TestSalvageKeepsTheObjectsOfABucketWhoseRecordIsLost(t *testing.T) {
 		must(t, err)
 		s, err := c.Snapshot(t.Context())
 		must(t, err)
-		if lost, err := s.LostRecords(t.Context()); lost != 0 || err != nil {
+		if lost, err := s.BlobsIn(t.Context(), stripe.Minutes{}, nil); lost != 0 || err != nil {
 			t.Fatalf("the head counts %d records too many: %v", lost, err)
 		}
 		if keys := keysOf(t, s, "b"); b.Owner != "heir" || len(keys) < 10_000 {

@@ -126,11 +126,11 @@ func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
 	if err != nil {
 		return err
 	}
-	blobs, _, err := namedIn(ctx, snapshot, stripe.AllMinutes())
+	named, err := namedIn(ctx, snapshot, stripe.AllMinutes())
 	if err != nil {
 		return err
 	}
-	c.reserve = reserve{silent, taken, blobs}
+	c.reserve = reserve{silent, taken, named.blobFilter}
 	c.cfg.Logger.Warn("a gateway is silent, so only what is written from now on is collected", "entries", registerPrefix, "boots", silent)
 	return nil
 }

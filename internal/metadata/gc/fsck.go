@@ -114,7 +114,7 @@ func (r *Report) add(ctx context.Context, cat *catalog.Catalog, bucket backing.B
 	if err != nil {
 		return err
 	}
-	if err := before.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
+	if _, err := before.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).expect(b); return nil }); err != nil {
 		return err
 	}
 	err = WalkSegments(ctx, bucket, minutes, auditListings, func(a catalog.Attempt, e backing.Entry) error {
@@ -131,7 +131,7 @@ func (r *Report) add(ctx context.Context, cat *catalog.Catalog, bucket backing.B
 	if err != nil {
 		return err
 	}
-	if err := after.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).namedAfter = true; return nil }); err != nil {
+	if _, err := after.BlobsIn(ctx, minutes, func(b stripe.Blob) error { books.of(attemptOf(b)).namedAfter = true; return nil }); err != nil {
 		return err
 	}
 	r.Objects, r.Uploads = 0, 0 // each piece counts them all

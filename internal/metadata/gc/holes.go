@@ -77,20 +77,22 @@ func (c *Collector) findHoles(ctx context.Context) error {
 
 // newestKeys returns the keys that were last written, until they have the given number of segments.
 func newestKeys(ctx context.Context, c *catalog.Catalog, snapshot *catalog.Snapshot, segments int) (keys []recentKey, _ error) {
+	var oldest uint64 // stamp that can still be among them
 	trim := func() {
 		slices.SortFunc(keys, func(a, b recentKey) int { return cmp.Compare(b.stamp, a.stamp) })
-		n := 0
-		for left := segments; n < len(keys) && left > 0; n++ {
-			left -= keys[n].segments
+		left := segments
+		for i, k := range keys {
+			if left -= k.segments; left <= 0 {
+				keys = keys[:i+1]
+				oldest = k.stamp
+				return
+			}
 		}
-		keys = keys[:n]
 	}
 	err := snapshot.Buckets(ctx, func(b object.Bucket) error {
-		return c.Versions(ctx, b.Name, "", func(v object.Version) error {
-			if len(v.Blobs) > 0 {
-				// A segment holds about 4 MiB at most, and the exact count would cost more than the scan.
-				keys = append(keys, recentKey{b.BucketRef, v.Key, v.Stamp, len(v.Blobs) + int(v.Size>>22)})
-			}
+		return c.RecentVersions(ctx, b.Name, func() uint64 { return oldest }, func(v object.Version) error {
+			// A segment holds about 4 MiB at most, and the exact count would cost more than the scan.
+			keys = append(keys, recentKey{b.BucketRef, v.Key, v.Stamp, len(v.Blobs) + int(v.Size>>22)})
 			if len(keys) > 2*segments {
 				trim()
 			}

@@ -96,13 +96,33 @@ func (c *Collector) sweepMinutes(ctx context.Context, snapshot *catalog.Snapshot
 }
 
 // findOrphans is findSuspects, less those that are being written. It fails if the catalog is known to be damaged.
+// It also returns how many segments the bucket has: as listed, or else as estimated.
 func (c *Collector) findOrphans(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (suspects, int, error) {
-	found, listed, err := c.findSuspects(ctx, snapshot, minutes)
+	began := time.Now()
+	cutoff := c.cfg.Clock.Earlier().Add(-c.scaled(orphanAge, leastOrphanAge))
+	named, err := namedIn(ctx, snapshot, minutes)
+	if pieces := named.counts.cut(minutes, mostFilteredBlobs); err == nil && len(pieces) > 1 {
+		// An overfull filter would hide every orphan, so this sweep takes one piece, and leaves the others to later ones.
+		minutes = pieces[rand.IntN(len(pieces))]
+		named, err = namedIn(ctx, snapshot, minutes)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	scanned := time.Now()
+	found, listed, err := c.findSuspects(ctx, named.blobFilter, minutes, cutoff)
+	if err == nil && rest(time.Since(began)) > 0 {
+		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
+			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
+	}
+	if minutes != stripe.AllMinutes() {
+		listed = max(listed, int(segmentsOf(snapshot.Head.Position)))
+	}
 	if err == nil && len(found) > 0 {
 		err = c.spareInUse(ctx, found)
 	}
 	if err == nil {
-		err = c.checkCatalog(ctx, found)
+		err = c.checkCatalog(found, named.lostRecords)
 	}
 	return found, listed, err
 }
@@ -131,17 +151,9 @@ func (c *Collector) spareInUse(ctx context.Context, found suspects) error {
 
 // checkCatalog fails, and raises the alert, if the catalog has lost the record of even one object or part.
 // Any suspect may then be that object's, also one that was condemned just after its commit.
-func (c *Collector) checkCatalog(ctx context.Context, found suspects) error {
-	if len(found) == 0 {
+func (c *Collector) checkCatalog(found suspects, lost int64) error {
+	if len(found) == 0 || lost <= 0 {
 		return nil
-	}
-	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	lost, err := snapshot.LostRecords(ctx)
-	if err != nil || lost <= 0 {
-		return err
 	}
 	c.held.Store(int64(found.segments()))
 	c.cfg.Logger.Error("the sweep has stopped, because the catalog lacks objects or parts that its log has made: restart all members, which rebuilds it", "records", lost)
@@ -198,26 +210,13 @@ func (c *Collector) condemnAbandoned(ctx context.Context) error {
 	return nil
 }
 
-// findSuspects also returns how many segments the bucket has: as listed, or else as estimated.
-func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (suspects, int, error) {
-	began := time.Now()
-	cutoff := c.cfg.Clock.Earlier().Add(-c.scaled(orphanAge, leastOrphanAge))
-	named, counts, err := namedIn(ctx, snapshot, minutes)
-	if pieces := counts.cut(minutes, mostFilteredBlobs); err == nil && len(pieces) > 1 {
-		// An overfull filter would hide every orphan, so this sweep takes one piece, and leaves the others to later ones.
-		minutes = pieces[rand.IntN(len(pieces))]
-		named, _, err = namedIn(ctx, snapshot, minutes)
-	}
-	if err != nil {
-		return nil, 0, err
-	}
-
-	scanned := time.Now()
+// findSuspects returns the segments that are older than cutoff and not named, and how many it has listed.
+func (c *Collector) findSuspects(ctx context.Context, named *blobFilter, minutes stripe.Minutes, cutoff time.Time) (suspects, int, error) {
 	listed := 0
 	found := suspects{}
 	segments := 0
 	enough := errors.New("enough for one sweep")
-	err = WalkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
+	err := WalkSegments(ctx, c.cfg.Bucket, minutes, sweepListings, func(a catalog.Attempt, e backing.Entry) error {
 		listed++
 		if e.Modified.After(cutoff) || isPlug(e) || named.mayHave(a) {
 			return nil
@@ -231,13 +230,6 @@ func (c *Collector) findSuspects(ctx context.Context, snapshot *catalog.Snapshot
 	})
 	if errors.Is(err, enough) {
 		err = nil
-	}
-	if err == nil && rest(time.Since(began)) > 0 {
-		c.cfg.Logger.Info("looked for orphans", "objects", snapshot.Head.Objects, "scanning", scanned.Sub(began),
-			"segments", listed, "listing", time.Since(scanned), "suspects", len(found))
-	}
-	if minutes != stripe.AllMinutes() {
-		listed = max(listed, int(segmentsOf(snapshot.Head.Position)))
 	}
 	return found, listed, err
 }
@@ -261,7 +253,11 @@ func (c *Collector) acquit(ctx context.Context, found suspects, minutes stripe.M
 		return err
 	}
 	c.horizon.note(time.Now(), snapshot.Head.Number)
-	return snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
+	lost, err := snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error { delete(found, attemptOf(b)); return nil })
+	if err != nil {
+		return err
+	}
+	return c.checkCatalog(found, lost)
 }
 
 // blobFilter is a Bloom filter, since a full catalog names too many blobs to
@@ -274,15 +270,21 @@ type blobFilter struct {
 // A filter has 128 MiB at most.
 const blobsPerWord, mostFilteredBlobs = 4, 64 << 20
 
-func namedIn(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (*blobFilter, minuteCounts, error) {
-	named := newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize)
-	counts := minuteCounts{}
-	err := snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error {
+// names is what one scan of the catalog has found.
+type names struct {
+	*blobFilter
+	counts      minuteCounts
+	lostRecords int64
+}
+
+func namedIn(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (named names, err error) {
+	named = names{blobFilter: newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize), counts: minuteCounts{}}
+	named.lostRecords, err = snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error {
 		named.add(attemptOf(b))
-		counts.add(b)
+		named.counts.add(b)
 		return nil
 	})
-	return named, counts, err
+	return named, err
 }
 
 func newBlobFilter(blobs int64) *blobFilter {

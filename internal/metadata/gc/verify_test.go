@@ -11,6 +11,8 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 func TestAuditFindsSpoiltSegments(t *testing.T) {
@@ -136,4 +138,18 @@ func TestAuditFindsASegmentOnTheWrongServer(t *testing.T) {
 	if err != nil || !slices.Equal(read.Damaged, []Damage{{Bucket: "b", Key: "key", Missing: 1}}) {
 		t.Errorf("%+v, %v", read, err)
 	}
+}
+
+func TestTheSweepTakesNothingIfTheCatalogLosesARecordDuringIt(t *testing.T) {
+	r := newRig(t)
+	r.put("lost", nil)
+	storetest.StoreZeros(r.Backing, storetest.Tier{}.NewBlob(stripe.NewContentID(), 1))
+	time.Sleep(leastOrphanAge)
+	r.log.before = func() {
+		r.must(r.KV.Write(t.Context(), catalog.Batch{If: catalog.Pair{Key: "absent"}, Writes: []catalog.Pair{{Key: "ob/lost"}}}))
+	}
+	if err := r.collector.sweep(t.Context()); err == nil {
+		t.Error("the sweep has gone on")
+	}
+	r.expectSegments(2)
 }

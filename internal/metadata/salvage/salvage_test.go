@@ -295,7 +295,7 @@ func contents(t *testing.T, c *catalog.Catalog) (values map[string]string, blobs
 	values, blobs = map[string]string{}, map[stripe.Blob]bool{}
 	s, err := c.Snapshot(ctx)
 	must(t, err)
-	if lost, err := s.LostRecords(ctx); lost != 0 || err != nil {
+	if lost, err := s.BlobsIn(ctx, stripe.Minutes{}, nil); lost != 0 || err != nil {
 		t.Fatalf("the head counts %d records too many: %v", lost, err)
 	}
 	must(t, storetest.CheckAccounts(ctx, s))

@@ -73,10 +73,7 @@ func (k *Keeper) CheckNotPutBack(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return snapshot.Versions(ctx, b.Name, "", func(v object.Version) error {
-			if v.Stamp <= m.Position.Stamp || len(v.Blobs) == 0 {
-				return nil
-			}
+		return k.cfg.Catalog.RecentVersions(ctx, b.Name, func() uint64 { return m.Position.Stamp + 1 }, func(v object.Version) error {
 			recent.add(b.BucketRef, v)
 			if recent.segments < segmentsAtOnce {
 				return nil

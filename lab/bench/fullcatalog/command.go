@@ -220,8 +220,10 @@ func (s *site) timeUpkeep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return timed("garbage pass, catalog side", func() error {
-		return snapshot.Blobs(ctx, func(stripe.Blob) error { return nil })
+	return timed("a day's sweep, catalog side", func() error {
+		now := stripe.MinuteAt(time.Now())
+		_, err := snapshot.BlobsIn(ctx, stripe.Minutes{From: now - 24*60, To: now + 1}, func(stripe.Blob) error { return nil })
+		return err
 	})
 }
 

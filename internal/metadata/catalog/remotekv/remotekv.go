@@ -78,6 +78,7 @@ const (
 	usageCall
 	saveCall
 	listCall
+	siftCall
 )
 
 // Get implements catalog.KV.
@@ -120,19 +121,32 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 
 // Scan implements catalog.KV.
 func (kv *KV) Scan(ctx context.Context, q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
-	request := message{}.number(scanCall).span(q.Range).number(q.Revision).bytes(q.Head).number(int64(q.Limit)).groups(q.Groups).flag(q.Bulk)
-	// A member that has just copied its tables lacks the earlier revisions, so a scan tries two.
-	ways := []way{kv.members.Records, kv.members.RecordsAside}
-	if q.Bulk { // which stays out of the way of lookups
-		slices.Reverse(ways)
-	}
-	reply, err := call(ctx, request, timeFor(q.Limit<<4), ways...)
+	reply, err := kv.callToScan(ctx, q, message{}.number(scanCall).query(q))
 	if err != nil {
 		return nil, false, err
 	}
 	more = reply.flag()
 	pairs = reply.pairs()
 	return pairs, more, reply.err
+}
+
+// Sift implements catalog.Sifter.
+func (kv *KV) Sift(ctx context.Context, q catalog.Query, f catalog.Filter) (catalog.Sifted, error) {
+	reply, err := kv.callToScan(ctx, q, message{}.number(siftCall).query(q).filter(f))
+	if err != nil {
+		return catalog.Sifted{}, err
+	}
+	sifted := catalog.Sifted{Examined: reply.number(), Next: reply.text(), Chosen: reply.pairs()}
+	return sifted, reply.err
+}
+
+func (kv *KV) callToScan(ctx context.Context, q catalog.Query, request message) (*fields, error) {
+	// A member that has just copied its tables lacks the earlier revisions, so a scan tries two.
+	ways := []way{kv.members.Records, kv.members.RecordsAside}
+	if q.Bulk { // which stays out of the way of lookups
+		slices.Reverse(ways)
+	}
+	return call(ctx, request, timeFor(q.Limit<<4), ways...)
 }
 
 // List implements catalog.Lister.
@@ -178,6 +192,8 @@ func Serve(ctx context.Context, kv catalog.KV, encoded []byte) ([]byte, error) {
 		return serveGet(ctx, kv, request)
 	case scanCall:
 		return serveScan(ctx, kv, request)
+	case siftCall:
+		return serveSift(ctx, kv, request)
 	case listCall:
 		return serveList(ctx, kv, request)
 	case writeCall:
@@ -212,12 +228,22 @@ func serveGet(ctx context.Context, kv catalog.KV, request *fields) (message, err
 }
 
 func serveScan(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
-	q := catalog.Query{Range: request.span(), Revision: request.number(), Head: request.bytes(), Limit: int(request.number()), Groups: request.groups(), Bulk: request.flag()}
+	q := request.query()
 	if request.err != nil {
 		return nil, request.err
 	}
 	pairs, more, err := kv.Scan(ctx, q)
 	return message{}.flag(more).pairs(pairs), err
+}
+
+func serveSift(ctx context.Context, kv catalog.KV, request *fields) (message, error) {
+	q := request.query()
+	f := request.filter()
+	if request.err != nil {
+		return nil, request.err
+	}
+	sifted, err := catalog.Sift(ctx, kv, q, f)
+	return message{}.number(sifted.Examined).text(sifted.Next).pairs(sifted.Chosen), err
 }
 
 func serveList(ctx context.Context, kv catalog.KV, request *fields) (message, error) {

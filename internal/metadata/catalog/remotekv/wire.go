@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/stripe"
 )
 
 var errMalformed = errors.New("malformed message from the catalog")
@@ -22,6 +23,14 @@ func (m message) bytes(b []byte) message       { return protowire.AppendBytes(m,
 func (m message) span(r catalog.Range) message { return m.text(r.From).text(r.To) }
 
 func (m message) groups(g catalog.Groups) message { return m.number(int64(g.Offset)).text(g.Delimiter) }
+
+func (m message) query(q catalog.Query) message {
+	return m.span(q.Range).number(q.Revision).bytes(q.Head).number(int64(q.Limit)).groups(q.Groups).flag(q.Bulk)
+}
+
+func (m message) filter(f catalog.Filter) message {
+	return m.number(int64(f.Minutes.From)).number(int64(f.Minutes.To)).number(int64(f.FromStamp))
+}
 
 // pairs must come last.
 func (m message) pairs(pairs []catalog.Pair) message {
@@ -75,6 +84,14 @@ func (f *fields) pair() catalog.Pair  { return catalog.Pair{Key: f.text(), Value
 
 func (f *fields) groups() catalog.Groups {
 	return catalog.Groups{Offset: int(f.number()), Delimiter: f.text()}
+}
+
+func (f *fields) query() catalog.Query {
+	return catalog.Query{Range: f.span(), Revision: f.number(), Head: f.bytes(), Limit: int(f.number()), Groups: f.groups(), Bulk: f.flag()}
+}
+
+func (f *fields) filter() catalog.Filter {
+	return catalog.Filter{Minutes: stripe.Minutes{From: stripe.Minute(f.number()), To: stripe.Minute(f.number())}, FromStamp: uint64(f.number())}
 }
 
 func (f *fields) pairs() (pairs []catalog.Pair) {

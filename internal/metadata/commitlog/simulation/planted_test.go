@@ -88,7 +88,7 @@ var plantedUploadBugs = []plantedBug{
 		"s.intents.metBy(h.scope) != nil || s.mayBeLate(h)", "false"},
 	{"resolve a part that was swept", "../../catalog/ops_garbage.go",
 		"sc.changes = append(sc.changes, tombstoneKey(a.Content, a.Attempt))", "_ = a"},
-	{"sweep a part", "../../catalog/read.go",
+	{"sweep a part", "../../catalog/sift.go",
 		"return all(BlobsOf(p))", "return nil"},
 }
 
