@@ -20,7 +20,7 @@ do not, and the design is in how everyone else finds that out.
 | Let the segments be the record | Complete and ListParts list the bucket. | Not built. Segments are spread over 256 prefixes, so each part needs one more PUT as a marker, and Complete again takes two trips. Nothing but a clock would order two attempts at one part. |
 | Note the arrival in etcd alone | The writer writes a hint before it answers. | Not built. It adds a write to etcd, not batched, to each part's time, and after a rebuild every part would have to be looked for. |
 
-[The format](../docs/design/format.md#parts) has the rules, and `internal/store/part.go` has a worked example.
+[The format](../docs/design/format.md#intents) has the rules, and `internal/store/part.go` has a worked example.
 
 **Only a part's first attempt is announced.** My first design, which was never built, kept a list of pending attempts for each part, with the newest whole one
 in effect. That list needs a bound, and nothing on it may be dropped, since any entry may have been acknowledged. Clients send a part
