@@ -25,10 +25,7 @@ const absentTimeout = time.Second
 // askAbsent asks the registered gateways that are no longer on the roll, and adds their contents to count.
 // It returns the boots of those that are silent, and strikes out the dead.
 func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []string, _ error) {
-	if c.cfg.Register == nil {
-		return nil, nil
-	}
-	registered, err := readRegister(ctx, c.cfg.Register)
+	registered, err := readRegister(ctx, c.cfg.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -51,14 +48,14 @@ func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []s
 	slices.Sort(awaited)
 	c.awaited.Store(new(slices.Compact(awaited))) // one that is cut off has two entries
 	if len(dead) > 0 {
-		err = c.cfg.Register.Delete(ctx, dead...)
+		err = c.cfg.Bucket.Delete(ctx, dead...)
 	}
 	return silent, err
 }
 
 // nameOf is for the operator, who may have to delete the entry.
 func (c *Collector) nameOf(ctx context.Context, r registration) string {
-	name, _ := c.cfg.Register.Get(ctx, r.key) // without it, the key still has its address
+	name, _ := c.cfg.Bucket.Get(ctx, r.key) // without it, the key still has its address
 	return fmt.Sprintf("%s (%s)", name, strings.TrimSuffix(r.key, cutOffSuffix))
 }
 

@@ -17,7 +17,6 @@ import (
 )
 
 func (r *rig) register(boot, peer string) {
-	r.collector.cfg.Register = r.Backing
 	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer), []byte(strings.ToLower(boot))))
 }
 
@@ -76,7 +75,6 @@ func TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead(t *testing.T) {
 	r := newRig(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(errors.Join(err, listener.Close()))
-	r.collector.cfg.Register = r.Backing
 	expectEntries := func(count int, suffix string) {
 		t.Helper()
 		for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {

@@ -76,10 +76,8 @@ type Config struct {
 	Roster    Roster
 	Peers     *rpc.Client
 	Server    *rpc.Server
-	// Self is this gateway. Register is the bucket in which gateways say that they run. If it is nil, none do.
-	Self     membership.Gateway
-	Register backing.Bucket
-	// Leases, if set, are kept in Register too.
+	// Self is this gateway. It notes in Bucket that it runs, and its Leases.
+	Self   membership.Gateway
 	Leases Leases
 	// InUse lists the contents that this gateway is reading or writing. It must
 	// cover every read whose catalog lookup began before the call.
@@ -162,12 +160,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })
 	}
-	if c.cfg.Register != nil {
-		passes.Go(func() { stayRegistered(ctx, c.cfg.Register, c.cfg.Self, c.cfg.Roster) })
-	}
-	if c.cfg.Leases != nil {
-		passes.Go(func() { c.keepLeasesSaved(ctx) })
-	}
+	passes.Go(func() { stayRegistered(ctx, c.cfg.Bucket, c.cfg.Self, c.cfg.Roster) })
+	passes.Go(func() { c.keepLeasesSaved(ctx) })
 	c.census.follow(ctx)
 	passes.Wait()
 	return nil

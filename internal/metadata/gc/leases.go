@@ -65,9 +65,9 @@ func (c *Collector) saveLeases(ctx context.Context) (tried bool, err error) {
 	case !r.unsure && bytes.Equal(leases, r.stored):
 		return false, nil
 	case len(leases) == 0:
-		err = c.cfg.Register.Delete(ctx, key)
+		err = c.cfg.Bucket.Delete(ctx, key)
 	default:
-		err = c.cfg.Register.Put(ctx, key, leases)
+		err = c.cfg.Bucket.Put(ctx, key, leases)
 	}
 	r.stored = leases
 	r.unsure = err != nil
@@ -76,17 +76,14 @@ func (c *Collector) saveLeases(ctx context.Context) (tried bool, err error) {
 
 // inherit takes over the leases of the gateways that have neither answered nor are silent, and adds them to count.
 func (c *Collector) inherit(ctx context.Context, count *headcount, silent []string) error {
-	if c.cfg.Leases == nil {
-		return nil
-	}
 	var left []string
-	err := backing.Walk(ctx, c.cfg.Register, leasePrefix, "", func(e backing.Entry) error {
+	err := backing.Walk(ctx, c.cfg.Bucket, leasePrefix, "", func(e backing.Entry) error {
 		boot := strings.TrimPrefix(e.Key, leasePrefix)
 		stray := boot == "" || strings.Trim(boot, bootLetters) != ""
 		if stray || boot == c.cfg.Self.Boot || count.answered[boot] || slices.Contains(silent, boot) {
 			return nil
 		}
-		saved, err := c.cfg.Register.Get(ctx, e.Key)
+		saved, err := c.cfg.Bucket.Get(ctx, e.Key)
 		if err != nil && !errors.Is(err, backing.ErrNotFound) {
 			return err
 		}
@@ -102,5 +99,5 @@ func (c *Collector) inherit(ctx context.Context, count *headcount, silent []stri
 	if _, err := c.saveLeases(ctx); err != nil {
 		return err
 	}
-	return c.cfg.Register.Delete(ctx, left...)
+	return c.cfg.Bucket.Delete(ctx, left...)
 }

@@ -23,13 +23,12 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 
 	leases := store.New(store.Config{})
 	leases.Lease("paused", store.Excerpt{Blobs: leased.Blobs}, time.Hour)
-	first := &Collector{cfg: Config{Register: r.Backing, Leases: leases}}
+	first := &Collector{cfg: Config{Bucket: r.Backing, Leases: leases}}
 	first.cfg.Self.Boot = "FIRST"
 	ended, end := context.WithCancel(t.Context())
 	end()
 	first.keepLeasesSaved(ended)
 
-	r.collector.cfg.Register = r.Backing
 	for _, boot := range []string{"SECOND", "THIRD"} {
 		r.collector.cfg.Self.Boot = boot
 		r.collector.cfg.Leases = store.New(store.Config{})
@@ -58,7 +57,6 @@ func TestALeaseThatWasNeverSavedOutlastsItsGateway(t *testing.T) {
 	store.New(store.Config{}).Lease("paused", store.Excerpt{Blobs: leased.Blobs}, time.Hour) // on a gateway that is killed at once
 	r.delete("leased")
 
-	r.collector.cfg.Register = r.Backing
 	r.collector.cfg.Leases = store.New(store.Config{})
 	r.collect()
 	_, failure := r.Backing.Get(t.Context(), leased.Blobs[0].SegmentKeys()[0])
@@ -69,7 +67,7 @@ func TestALeaseThatWasNeverSavedOutlastsItsGateway(t *testing.T) {
 func TestALeaseIsSavedSoonAfterItIsGiven(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket, leases := backingtest.New(), store.New(store.Config{})
-		running := &Collector{cfg: Config{Register: bucket, Leases: leases}}
+		running := &Collector{cfg: Config{Bucket: bucket, Leases: leases}}
 		go running.keepLeasesSaved(t.Context())
 		for i := range 3 {
 			leases.Lease("paused", store.Excerpt{Blobs: []stripe.Blob{{Content: stripe.ContentID{byte(i)}}}}, time.Hour)

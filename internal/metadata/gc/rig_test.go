@@ -98,7 +98,7 @@ func (r *rig) addGateway(name string, inUse func(context.Context) ([]stripe.Cont
 	server, client := rpc.NewServer(secret), rpc.NewClient(plain, secret)
 	c := New(Config{
 		Catalog: r.Catalog, CommitLog: r.log, Upkeep: r.log, Bucket: r.Backing, Roster: r.roster, Peers: client, Server: server,
-		InUse: inUse, TimeScale: 1e6, Logger: slog.New(slog.DiscardHandler),
+		InUse: inUse, Leases: store.New(store.Config{}), TimeScale: 1e6, Logger: slog.New(slog.DiscardHandler),
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(r.t.Context(), listener) })
