@@ -68,6 +68,10 @@ func TestPackagesThatTheArchitectureCallsPureDoNoIOAndReadNoClock(t *testing.T) 
 	}
 }
 
+func TestTheClustersPlumbingDoesNotImportWhatRestsOnIt(t *testing.T) {
+	refuse(t, []string{"mayfly/internal/cluster/..."}, "mayfly/internal/metadata", "mayfly/internal/backing")
+}
+
 func TestTheProductDoesNotImportTheLab(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/...", "mayfly/internal/..."}, "mayfly/lab")
 }

@@ -25,10 +25,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/cluster/storeid"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"mayfly/internal/metadata/identity"
 )
 
 // EpochKey holds the number of the catalog's epoch, in decimal.
@@ -77,7 +77,7 @@ func New(cfg Config) (*Client, error) {
 	etcd.Cluster = clientv3.NewClusterFromClusterClient(pb.NewClusterClient(r), etcd)
 	etcd.Maintenance = clientv3.NewMaintenanceFromMaintenanceClient(pb.NewMaintenanceClient(r), etcd)
 
-	c := &Client{Client: etcd, endpoints: endpoints, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]identity.Store{}}}
+	c := &Client{Client: etcd, endpoints: endpoints, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]storeid.Store{}}}
 	for _, e := range endpoints {
 		c.probes.Go(func() { e.probe(etcd.Ctx(), r, c.stores) })
 	}

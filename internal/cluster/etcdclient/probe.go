@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/metadata/identity"
+	"mayfly/internal/cluster/storeid"
 )
 
 // These are round numbers that were not measured.
@@ -81,13 +81,13 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 		asked := time.Now()
 		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
 		var trailer metadata.MD
-		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(identity.CatalogKey)}, grpc.Trailer(&trailer))
+		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(storeid.CatalogKey)}, grpc.Trailer(&trailer))
 		cancel()
 		slowName := trailer[slowTrailer]
 		e.slowName.Store(&slowName)
 		switch {
 		case err == nil:
-			named, err := identity.InRecords(resp.Kvs)
+			named, err := storeid.InRecords(resp.Kvs)
 			admitted := false
 			if err == nil {
 				admitted = stores.admit(e.address, named)

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"sync"
 
-	"mayfly/internal/metadata/identity"
+	"mayfly/internal/cluster/storeid"
 )
 
 // One of a client's addresses may lead to another store's catalog, by a slip or because the
@@ -23,12 +23,12 @@ type storeCheck struct {
 	off bool
 
 	mu        sync.Mutex
-	own       identity.Store
-	strangers map[string]identity.Store // by address
+	own       storeid.Store
+	strangers map[string]storeid.Store // by address
 }
 
 // admit reports whether calls may go to the member at address, which has named that store.
-func (c *storeCheck) admit(address string, named identity.Store) bool {
+func (c *storeCheck) admit(address string, named storeid.Store) bool {
 	if c.off || named.ID == "" {
 		return c.off
 	}
@@ -53,15 +53,15 @@ func (c *storeCheck) forget(address string) {
 
 // KeepTo makes store the client's own. Calls may go to the former one for as long as a probe takes,
 // so the caller must not have begun to rely on them, and waits until identity.InCatalog names store.
-func (c *Client) KeepTo(store identity.Store) {
+func (c *Client) KeepTo(store storeid.Store) {
 	c.stores.mu.Lock()
 	defer c.stores.mu.Unlock()
 	c.stores.own = store
-	maps.DeleteFunc(c.stores.strangers, func(_ string, named identity.Store) bool { return store.Is(named) })
+	maps.DeleteFunc(c.stores.strangers, func(_ string, named storeid.Store) bool { return store.Is(named) })
 }
 
 // Strangers returns the addresses at which another store's catalog answers now, and those stores.
-func (c *Client) Strangers() map[string]identity.Store {
+func (c *Client) Strangers() map[string]storeid.Store {
 	c.stores.mu.Lock()
 	defer c.stores.mu.Unlock()
 	return maps.Clone(c.stores.strangers)

@@ -21,10 +21,10 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/cluster/storeid"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/replica"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/identity"
 )
 
 // These are round numbers that were not measured.
@@ -74,7 +74,7 @@ func (m *Member) sendTables(request *copyRequest, to io.Writer) error {
 // probeRecords makes a client's probe, which reads the store's name, wait as a lookup would.
 // So gateways leave a member whose tables lag or are gone, as they do one whose etcd lags.
 func (s *server) probeRecords(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if read, isRead := request.(*pb.RangeRequest); isRead && string(read.Key) == identity.CatalogKey {
+	if read, isRead := request.(*pb.RangeRequest); isRead && string(read.Key) == storeid.CatalogKey {
 		if err := s.records.Sync(ctx); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}

@@ -12,66 +12,26 @@ package identity
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/cluster/storeid"
 )
-
-// CatalogKey is where an etcd says which store it is the catalog of.
-const CatalogKey = "mayfly/store"
 
 // ErrMismatch means that a node was given the bucket of one store and the catalog of another.
 var ErrMismatch = errors.New("wrong bucket or wrong catalog")
 
 // Store names a store, and says how one node reaches its bucket.
-type Store struct {
-	// ID is empty if the bucket holds no store yet, or has not been read yet.
-	ID     string `json:"id"`
-	Bucket string `json:"bucket"`
-	// Endpoint is empty on AWS. Nodes may reach one bucket by different endpoints.
-	Endpoint string `json:"endpoint"`
-}
+type Store = storeid.Store
 
 // At returns the store that flags point to. Its id is not known yet.
 func At(flags backing.Flags) Store {
 	return Store{Bucket: flags.BackingBucket, Endpoint: strings.Join(flags.BackingEndpoint, ",")}
-}
-
-// Is reports whether both are known to be the same store. The bucket's name counts,
-// because a copy of a bucket holds the same id as the original.
-func (s Store) Is(other Store) bool {
-	return s.ID != "" && s.ID == other.ID && s.Bucket == other.Bucket
-}
-
-// SameAddress reports whether both were given the same bucket in the same words. That
-// is enough for a node to rejoin, and to serve reads, while the bucket is unreachable.
-func (s Store) SameAddress(other Store) bool {
-	return s.Bucket == other.Bucket && s.Endpoint == other.Endpoint
-}
-
-// Tag is a short form of what Is compares, for the catalog's head.
-func (s Store) Tag() uint64 {
-	sum := sha256.Sum256([]byte(s.ID + "/" + s.Bucket))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-func (s Store) String() string {
-	place := fmt.Sprintf("bucket %q", s.Bucket)
-	if s.Endpoint != "" {
-		place += " at " + s.Endpoint
-	}
-	if s.ID == "" {
-		return place + " (no store id)"
-	}
-	return place + " (store " + s.ID + ")"
 }
 
 // Match returns ErrMismatch, with the names of both, unless they are the same store.
@@ -91,19 +51,11 @@ func InBucket(ctx context.Context, bucket backing.Bucket, at Store) (Store, erro
 
 // InCatalog returns the store that an etcd is the catalog of. The id is empty if it has none yet.
 func InCatalog(ctx context.Context, etcd clientv3.KV) (Store, error) {
-	found, err := etcd.Get(ctx, CatalogKey)
+	found, err := etcd.Get(ctx, storeid.CatalogKey)
 	if err != nil {
 		return Store{}, err
 	}
-	return InRecords(found.Kvs)
-}
-
-// InRecords is InCatalog for a caller that has read CatalogKey by itself.
-func InRecords(found []*mvccpb.KeyValue) (s Store, err error) {
-	if len(found) > 0 {
-		err = json.Unmarshal(found[0].Value, &s)
-	}
-	return s, err
+	return storeid.InRecords(found.Kvs)
 }
 
 // Bind makes an etcd the catalog of s, for good. It returns ErrMismatch if it is another store's.
@@ -112,8 +64,8 @@ func Bind(ctx context.Context, etcd clientv3.KV, s Store) error {
 	if err != nil {
 		return err
 	}
-	unbound := clientv3.Compare(clientv3.CreateRevision(CatalogKey), "=", 0)
-	if _, err := etcd.Txn(ctx).If(unbound).Then(clientv3.OpPut(CatalogKey, string(value))).Commit(); err != nil {
+	unbound := clientv3.Compare(clientv3.CreateRevision(storeid.CatalogKey), "=", 0)
+	if _, err := etcd.Txn(ctx).If(unbound).Then(clientv3.OpPut(storeid.CatalogKey, string(value))).Commit(); err != nil {
 		return err
 	}
 	bound, err := InCatalog(ctx, etcd)
