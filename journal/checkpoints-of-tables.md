@@ -65,4 +65,3 @@ Only the chosen ones were built, so the others are reasoned.
 - A change of the saving member in an old, large catalog uploads most of it, at about 160 MB/s (arithmetic). The log's tail grows meanwhile, and with it the time of a rebuild.
 - A lone joiner copies a peer's tables whole before it votes.
 - A view cannot keep a running store from deleting its tables. Its reader must go on from a newer one.
-- Salvage reads the checkpoint in place, but still counts shares in a map of all contents.

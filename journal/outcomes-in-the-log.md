@@ -77,7 +77,6 @@ That gave 600 to 700 entries. A program built on that release's own packages the
 
 - **Salvage still puts in doubt every key that an entry beyond a gap changes.** Its candidates are now exact, and refused commands leave none. Entries whose hashes lead to a mark are known to have counted, and could be applied.
   A version that they replace must still be kept, since a lost entry may have copied it.
-- `catalog` still holds the half of salvage that knows the records, and the notes of linked buckets. `commitlog` still holds the rebuild, the proof, and the leading gateway's repairs.
 - `identity/former.go` still knows old epoch records, which stay in the bucket.
 - Members of fdd05c3 also say format 7, so nothing keeps them from sharing an epoch with later ones, which cannot read their head. Stop them all first. One at a time was not tried.
 - The old log and checkpoint stay until the first ordinary checkpoint. A migration of millions of objects has not run with real processes.

@@ -24,13 +24,16 @@ a segment is listed at most 20 times on average, which costs 2 % of its PUT.
 | expiry, and the search for holes | pieces of 40,000 records, each from a new snapshot. Rules that cover 500,000 objects run once a day |
 | `fsck`'s comparison | pieces of a million records, each at its own entry |
 | `fsck`'s audit | some minutes at a time, up to 8 million blobs. Each piece scans the catalog three times |
+| the sweep, the search for holes, `CheckNotPutBack` | [the member filters each page](../internal/metadata/catalog/sift.go), and sends only recent versions. The last two take each page from a new snapshot |
+| salvage's count of copies | 16 million contents at a time |
 | a repair | uploads the new and the hurt tables |
 | all of them | on a follower, while the gateway reaches one |
 
 ## What is left
 
-- **A sweep still reads every record**, in pages from one snapshot, and twice more if it has suspects. Pieces from several snapshots are not safe there: a copy and a delete can move a blob's only name behind the cursor.
-  The pacing makes that 100 to 300 records a command. The first option above would end it, and could be added as a hint that only skips a sweep without suspects.
+- **A follower still reads every record for a sweep**, in pages of one snapshot, and once more if there are suspects. The pacing makes that 100 to 200 records a command.
+  Pieces from several snapshots could be made safe if a copy noted that it names a condemned blob. But the count that shows a lost record needs one snapshot anyway, and it guards against deleting live bytes.
+  An index by content, as a hint, would skip only the sweeps without suspects, and a large store has few of those.
 - A sweep whose minutes hold over 64 million blobs takes a random piece of them. So in a very large store, an orphan that appears weeks after its id was drawn may stay for long. `fsck` reports it.
 - The filter that spares a silent gateway's reads still covers all blobs. When it is full, nothing is collected until that gateway is known to be dead.
-- When an entry is lost with its copy, `CheckNotPutBack` reads every version to find the recent ones, and writes are refused meanwhile.
+- When an entry is lost with its copy, a follower reads every version to find the recent ones, and writes are refused meanwhile.

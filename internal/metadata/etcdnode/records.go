@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -113,13 +114,15 @@ type Space struct {
 
 // measure keeps s.space fresh, and nil while the member has no tables.
 func (l *incarnation) measure(ctx context.Context, s *server) {
+	spare := ballast{path: filepath.Join(s.etcd.Cfg.DataDir, "ballast")}
 	for ; ctx.Err() == nil; sleep.For(ctx, measureEvery) {
+		free, reserve := l.member.disk()
+		spare.adjust(free, reserve)
 		if !s.records.HasTables() {
 			s.space.Store(nil)
 			continue
 		}
 		used := s.records.Size()
-		free, reserve := l.member.disk()
 		missing := s.records.Missing()
 		limit := used + max(0, free-reserve-missing)
 		if l.member.cfg.DiskLimit > 0 {
