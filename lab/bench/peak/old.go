@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// The stock has reached the instances once they take in less than quietBytes in quietFor.
+	// longestHold is how long a gateway with no cache may keep bytes that are on their way to instances.
+	longestHold = 2 * time.Second
+	// After that, the stock has reached the instances once they take in less than quietBytes in quietFor.
 	quietBytes = 1e6
-	quietFor   = 2 * time.Second // as long as a gateway with no cache may hold them
+	quietFor   = 250 * time.Millisecond
 	// settleAfterRestart lets the new gateways share out the shards and learn what the instances hold.
 	settleAfterRestart = 2 * time.Second
 	readyLimit         = time.Minute
@@ -56,6 +58,9 @@ func (t trial) stockOldFiles(ctx context.Context) error {
 
 // awaitQuiet gives a store that moves bytes to its instances late the time that it would have had for a file of some age.
 func (t trial) awaitQuiet(ctx context.Context) error {
+	if err := sleepUntil(ctx, time.Now().Add(longestHold)); err != nil {
+		return err
+	}
 	taken := -float64(quietBytes)
 	for range readyLimit / quietFor {
 		stats, err := t.up.API.Stats(ctx)
