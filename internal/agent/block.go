@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
@@ -52,6 +53,7 @@ type block struct {
 
 	next, end int64   // the offsets in the body of the bytes that are still to come
 	source    *answer // nil when it has to be replaced
+	trace     blockTrace
 }
 
 func (b *block) done() bool { return b.next == b.end }
@@ -72,7 +74,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 		if b.source != nil {
 			c := b.source.conn
 			if !c.local {
-				b.inlet.admit(b.ctx, c.socket, b.slack, len(p))
+				b.awaitLink(c.socket, len(p))
 			}
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
 			n, err := c.readBody(p, whole)
@@ -89,6 +91,13 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+// awaitLink returns when so many of the block's bytes may be read from a socket.
+func (b *block) awaitLink(socket net.Conn, bytes int) {
+	began := time.Now()
+	b.inlet.admit(b.ctx, socket, b.slack, bytes)
+	b.trace.link += time.Since(began)
 }
 
 func (b *block) advance(n int) {
@@ -152,6 +161,7 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 		return refusal(found.address, found.Response, found.whole)
 	}
 	b.source = found
+	b.trace.request = found.Header.Get("X-Amz-Request-Id")
 	return nil
 }
 

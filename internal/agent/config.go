@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
@@ -38,6 +39,9 @@ type Config struct {
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for all but blocks. It bounds connections and buffers."`
 	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads, and for uploads that may have to be sent again. It is taken only while they run."`
+	// SlowRead gains a line for each slow block. It is off because a busy agent would fill its log. Set it, and the gateways' flag of the same name,
+	// while you look for the cause of a tail. journal/the-tail-at-the-peak.md shows it in use.
+	SlowRead time.Duration `help:"Log every block of a download that takes longer than this, with the id of its request to a gateway. 0 logs none." placeholder:"DURATION"`
 }
 
 // check finds what is wrong with the flags before anything is opened.

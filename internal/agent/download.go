@@ -220,10 +220,11 @@ func (d *download) fetchAt(key route.Key) blocks.Fetch {
 	return func(ctx context.Context, from, to int64) blocks.Source {
 		b := d.newBlock(ctx, key, from-start, to-start)
 		b.impatient = from == start
-		if d.relays == nil {
-			return d.inlet.counting(b, d.slack)
+		var source blocks.Source = b
+		if d.relays != nil {
+			source = &sharedBlock{block: b, object: d.place.Object, start: start}
 		}
-		return d.inlet.counting(&sharedBlock{block: b, object: d.place.Object, start: start}, d.slack)
+		return d.logIfSlow(d.inlet.counting(source, d.slack), b)
 	}
 }
 

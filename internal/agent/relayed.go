@@ -68,6 +68,7 @@ func (b *sharedBlock) ask(failed relay.Failure) error {
 		}
 		b.hashes, b.source = b.source, nil
 		b.tried++
+		b.trace.relays++
 		err := b.follow()
 		if err == nil {
 			return nil
@@ -143,7 +144,7 @@ func (b *sharedBlock) readFrame(p []byte) error {
 		return err
 	}
 	if !b.from.Address.Addr().IsLoopback() {
-		b.inlet.admit(b.ctx, b.peer.Socket(), b.slack, len(p))
+		b.awaitLink(b.peer.Socket(), len(p))
 	}
 	if err := b.peer.ReadFrame(p, hash); err != nil {
 		return err

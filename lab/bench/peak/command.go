@@ -62,13 +62,14 @@ type Setup struct {
 type Command struct {
 	traffic.Settings
 	Setup
-	Reads   int    `default:"1000" help:"Play one seed after another, from --seed on, until each p99 of small reads rests on so many. With 0, play one seed."`
-	Cores   string `placeholder:"LIST" help:"The cores to use, such as 0-15 (default: all). The gateways take the last ones."`
-	Out     string `default:"results" type:"path" help:"Folder for the records. The bare bucket is played only if its records for this traffic are not there yet."`
-	Scratch string `placeholder:"DIR" help:"Where the bucket's bytes are kept during the run (default: the system's folder for temporary files)."`
-	Logs    string `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and the gateways' last metrics in this folder."`
-	Slowest int    `placeholder:"N" help:"List the N slowest reads of each size class."`
-	Inside  bool   `hidden:"" help:"The command has already entered namespaces of its own."`
+	Reads    int    `default:"1000" help:"Play one seed after another, from --seed on, until each p99 of small reads rests on so many. With 0, play one seed."`
+	Cores    string `placeholder:"LIST" help:"The cores to use, such as 0-15 (default: all). The gateways take the last ones."`
+	Out      string `default:"results" type:"path" help:"Folder for the records. The bare bucket is played only if its records for this traffic are not there yet."`
+	Scratch  string `placeholder:"DIR" help:"Where the bucket's bytes are kept during the run (default: the system's folder for temporary files)."`
+	Logs     string `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and the gateways' last metrics in this folder."`
+	Slowest  int    `placeholder:"N" help:"List the N slowest reads of each size class. Through agents, also have the nodes log what they waited for."`
+	NoBucket bool   `help:"Do not play the bare bucket. Gains are then known only if its records are there."`
+	Inside   bool   `hidden:"" help:"The command has already entered namespaces of its own."`
 }
 
 // Run plays the traffic and prints the report. It fails if an operation did.
@@ -129,6 +130,8 @@ func (c *Command) settle() error {
 		return fmt.Errorf("--gateways and --machines must be from 1 to %d", mostMachines)
 	case !(c.Gbit > 0) || !(c.Overload >= 0):
 		return errors.New("--gbit must be above 0, and --overload must not be negative")
+	case c.NoBucket && c.WayIn == bareBucket:
+		return errors.New("--no-bucket and --way-in bucket leave nothing to play")
 	case c.Crowd && (c.Fault != noFault || c.Overload > 0):
 		return errors.New("--crowd goes with no --fault and no --overload")
 	case (c.Fault == slowLeader || c.losesZone()) && c.TLS:
@@ -157,7 +160,10 @@ func (s stage) playSeed(ctx context.Context) (run, bucket result, err error) {
 	}
 	bucketFile := filepath.Join(s.Out, name+"-bucket.json")
 	bucket, err = readResult(bucketFile)
-	if errors.Is(err, os.ErrNotExist) || s.WayIn == bareBucket || bucket.withheld() > mostWithheld {
+	switch absent := errors.Is(err, os.ErrNotExist); {
+	case s.NoBucket && absent:
+		err = nil
+	case !s.NoBucket && (absent || s.WayIn == bareBucket || bucket.withheld() > mostWithheld):
 		bucket, err = s.record(ctx, forTheBucket(s.Settings), Setup{WayIn: bareBucket, Fault: noFault}, bucketFile)
 	}
 	if err != nil || s.WayIn == bareBucket {

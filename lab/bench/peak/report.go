@@ -314,12 +314,12 @@ func printSlowest(w io.Writer, runs pool, count int) {
 	if count <= 0 {
 		return
 	}
-	fmt.Fprintln(w, "\nslowest reads, ms\tdue at, s\tway\tMB\told\tmachine\treaders at once\tkey\tlast request")
+	fmt.Fprintln(w, "\nslowest reads, ms\tdue at, s\tway\tMB\told\tmachine\treaders at once\tkey\tlast request\twaited for")
 	for _, class := range traffic.Classes() {
 		reads := runs.counted(func(r traffic.Record) bool { return isRead(r) && class.Holds(r.Size) })
 		slices.SortFunc(reads, func(a, b traffic.Record) int { return cmp.Compare(b.Wait, a.Wait) })
 		for _, r := range reads[:min(count, len(reads))] {
-			fmt.Fprintf(w, "%d\t%.3f\t%s\t%d\t%t\t%d\t%d\t%s\t%s\n", r.Wait.Milliseconds(), r.Due.Seconds(), r.Way, r.Size/1e6, r.Old, r.Machine, r.Together, r.Key, r.Request)
+			fmt.Fprintf(w, "%d\t%.3f\t%s\t%d\t%t\t%d\t%d\t%s\t%s\t%s\n", r.Wait.Milliseconds(), r.Due.Seconds(), r.Way, r.Size/1e6, r.Old, r.Machine, r.Together, r.Key, r.Request, describeCauses(r))
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/base/bytesize"
+	"mayfly/lab/bench/host"
 	"mayfly/lab/bench/peak/traffic"
 	"mayfly/lab/bench/slowmotion"
 	"mayfly/lab/cluster"
@@ -66,6 +68,9 @@ func (s stage) record(ctx context.Context, settings traffic.Settings, setup Setu
 	}
 	t := trial{stage: s, traffic: settings, setup: setup}
 	t.say("starting")
+	if err := host.TouchMemory(t.memoryGB()); err != nil {
+		return r, err
+	}
 	if err := os.Mkdir(filepath.Join(dir, gatewayScratch), 0o700); err != nil {
 		return r, err
 	}
@@ -86,6 +91,22 @@ func (s stage) record(ctx context.Context, settings traffic.Settings, setup Setu
 	return r, r.save(file)
 }
 
+// memoryGB is about how much of the host's memory the trial will use. Each byte that is written
+// ends up in the bucket or the page cache, and for a while in gateways and instances too.
+func (t trial) memoryGB() float64 {
+	written := t.traffic.Share * traffic.WriteRate / 1e9 * t.traffic.End().Seconds() * (1 + t.traffic.Old/100)
+	if t.traffic.Crowd {
+		written = 1
+	}
+	if t.setup.WayIn == bareBucket {
+		return written
+	}
+	const copies, gatewayGB, agentGB = 2.3, 1, 0.1
+	var cache bytesize.Size
+	_ = cache.UnmarshalText([]byte(t.setup.Cache)) // the gateways will say what is wrong with it
+	return copies*written + float64(t.setup.Gateways)*(gatewayGB+float64(cache)/1e9) + agentGB*float64(t.traffic.Machines)
+}
+
 // say shows progress, with the real time.
 func (t trial) say(format string, arguments ...any) {
 	fmt.Fprintf(os.Stderr, "%s %s, seed %d: %s\n", slowmotion.RealNow().Format(time.TimeOnly), t.setup.WayIn, t.traffic.Seed, fmt.Sprintf(format, arguments...))
@@ -99,6 +120,8 @@ func (s stage) keepLogs(dir string, setup Setup) error {
 	fmt.Fprintf(os.Stderr, "%s: the logs are in %s\n", setup.WayIn, to)
 	return os.CopyFS(to, os.DirFS(filepath.Join(dir, "logs")))
 }
+
+func (s stage) explains(setup Setup) bool { return s.Slowest > 0 && setup.WayIn == throughAgents }
 
 // scaled returns this run's share of something that the full peak has so many of.
 func (s stage) scaled(atPeak float64) int { return int(math.Round(atPeak * s.Share)) }
@@ -130,6 +153,9 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 		"--gateway-flag=--scratch-dir="+filepath.Join(dir, gatewayScratch))
 	if setup.WayIn == throughAgents {
 		flags = append(flags, fmt.Sprint("--agents=", s.Machines))
+	}
+	if s.explains(setup) {
+		flags = append(flags, explainingFlags()...)
 	}
 	flags = append(flags, fmt.Sprint("--zones=", setup.Zones))
 	if setup.Product != "" {
@@ -199,6 +225,11 @@ func (t trial) play(ctx context.Context) (result, error) {
 	r.Setup = &t.setup
 	r.Usage = used
 	r.Timeline = t.moments(timeline)
+	if t.stage.explains(t.setup) {
+		if err := r.explain(filepath.Join(t.up.Dir, "logs"), start); err != nil {
+			return r, err
+		}
+	}
 	drops, err := t.dropsAtPipelines()
 	r.Drops = drops - earlierDrops
 	return r, err

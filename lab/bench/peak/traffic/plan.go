@@ -111,12 +111,15 @@ type File struct {
 	Linked bool
 }
 
+// StockSuffix follows a file's key in that of its stock.
+const StockSuffix = "-stock"
+
 // input returns what the file's readers read.
 func (f File) input() load.Object {
 	if !f.Old {
 		return f.Object
 	}
-	return load.Object{Key: f.Key + "-stock", Size: f.Size, Content: ^f.Content}
+	return load.Object{Key: f.Key + StockSuffix, Size: f.Size, Content: ^f.Content}
 }
 
 // Read is one task's read of a whole file.

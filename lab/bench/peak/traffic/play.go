@@ -45,6 +45,8 @@ type Record struct {
 	// Request is the id of the GET that ended last.
 	Request string `json:",omitempty"`
 	Error   string `json:",omitempty"`
+	// Causes divides a read's Wait, if the nodes have logged what it waited for.
+	Causes map[string]time.Duration `json:",omitempty"`
 	// Refused says that the error was a 503 SlowDown.
 	Refused bool `json:",omitempty"`
 }

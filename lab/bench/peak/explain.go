@@ -1,0 +1,133 @@
+package peak
+
+// This file says what each read waited for, from the lines that agents and gateways log under --slow-read.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"mayfly/lab/bench/peak/traffic"
+)
+
+// explainingFlags have the nodes log every block that is slower than one from an idle gateway's memory.
+func explainingFlags() (flags []string) {
+	for _, role := range []string{"gateway", "agent"} {
+		flags = append(flags, "--"+role+"-flag=--slow-read=10ms", "--"+role+"-flag=--log-format=json")
+	}
+	return flags
+}
+
+// slowLine is an agent's "slow block", or a gateway's "slow read" for the same Request.
+type slowLine struct {
+	Msg, Path, Request string
+	Began              time.Time
+	Duration, Link     time.Duration
+	Relays             int
+	Waited             map[string]time.Duration
+}
+
+func (l slowLine) end() time.Time { return l.Began.Add(l.Duration) }
+
+func readSlowLines(file string) (lines []slowLine, err error) {
+	text, err := os.ReadFile(file)
+	for line := range bytes.Lines(text) {
+		var l slowLine
+		if json.Unmarshal(line, &l) == nil && (l.Msg == "slow block" || l.Msg == "slow read") {
+			lines = append(lines, l)
+		}
+	}
+	return lines, err
+}
+
+// explain fills in the causes of the reads of a run that began at start.
+func (r *result) explain(logs string, start time.Time) error {
+	atGateways := map[string]slowLine{}
+	for i := range r.Setup.Gateways {
+		lines, err := readSlowLines(filepath.Join(logs, gatewayName(i)+".log"))
+		if err != nil {
+			return err
+		}
+		for _, l := range lines {
+			atGateways[l.Request] = l
+		}
+	}
+	for machine := range r.Traffic.Machines {
+		lines, err := readSlowLines(filepath.Join(logs, machineName(machine)+".log"))
+		if err != nil {
+			return err
+		}
+		byKey := map[string][]slowLine{}
+		for _, l := range lines {
+			l.Waited = atGateways[l.Request].Waited
+			_, key, _ := strings.Cut(strings.TrimPrefix(l.Path, "/"), "/")
+			key = strings.TrimSuffix(key, traffic.StockSuffix)
+			byKey[key] = append(byKey[key], l)
+		}
+		for i, record := range r.Records {
+			if blocks := byKey[record.Key]; record.Machine == machine && isRead(record) && len(blocks) > 0 {
+				r.Records[i].Causes = causesOf(record, blocks, start)
+			}
+		}
+	}
+	return nil
+}
+
+// causesOf divides a read's wait. A small read asks for all its blocks at once, so only the last to end
+// matters. A larger one is held up by many in turn, and is divided as their summed time is.
+func causesOf(read traffic.Record, blocks []slowLine, start time.Time) map[string]time.Duration {
+	causes := map[string]time.Duration{}
+	if traffic.Classes()[0].Holds(read.Size) {
+		last := slices.MaxFunc(blocks, func(a, b slowLine) int { return a.end().Compare(b.end()) })
+		last.addTo(causes, 1)
+		causes["plan"] = last.Began.Sub(start) - read.Due
+		causes["client"] = read.Due + read.Wait - last.end().Sub(start)
+		return causes
+	}
+	var all time.Duration
+	for _, b := range blocks {
+		all += b.Duration
+	}
+	for _, b := range blocks {
+		b.addTo(causes, float64(read.Wait)/float64(all))
+	}
+	return causes
+}
+
+// addTo adds a block's time. Its agent and its gateway can wait at the same moment, and the first cause then counts.
+func (l slowLine) addTo(causes map[string]time.Duration, scale float64) {
+	left := l.Duration
+	add := func(cause string, waited time.Duration) {
+		waited = min(waited, left)
+		left -= waited
+		causes[cause] += time.Duration(scale * float64(waited))
+	}
+	add("own link", l.Link)
+	if l.Relays > 0 {
+		add("relay", left)
+	}
+	for _, phase := range slices.Sorted(maps.Keys(l.Waited)) {
+		if phase != "send" { // that is the gateway's wait for the agent, or for the network
+			add(phase, l.Waited[phase])
+		}
+	}
+	add("send", left)
+}
+
+// describeCauses lists those that make up a twentieth of a wait or more, the largest first.
+func describeCauses(read traffic.Record) string {
+	var words []string
+	for _, cause := range slices.SortedFunc(maps.Keys(read.Causes), func(a, b string) int { return cmp.Compare(read.Causes[b], read.Causes[a]) }) {
+		if waited := read.Causes[cause]; waited >= read.Wait/20 {
+			words = append(words, fmt.Sprint(cause, " ", waited.Milliseconds()))
+		}
+	}
+	return strings.Join(words, ", ")
+}
