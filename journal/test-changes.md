@@ -1816,3 +1816,11 @@ It now compacts after that commit. The scenarios and assertions are unchanged.
 `TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` also calls `synctest.Wait` after its sleep, since the race detector once missed the order that the sleep gives.
 
 Second reading: pending.
+
+## A replay from a bucket that queues, and the count of lost records
+
+`TestALongLogIsReplayedFromABucketThatQueuesItsRequests` was an expected failure, and is now a plain test with the same workload and limit.
+Three tests that called `Snapshot.LostRecords` take the same number from `BlobsIn`. The migration's tests leave the new accounts out of their comparison with the old release's records, and check them against the objects instead.
+Tests that called `Repair`, `Health` or `CheckNotPutBack` on the log call them on its `upkeep.Keeper`, and planted bugs have moved with their lines.
+
+Second reading: pending.

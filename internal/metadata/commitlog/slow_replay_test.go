@@ -1,7 +1,6 @@
 package commitlog_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,12 +8,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/store/storetest"
 )
 
-// The bucket refuses nothing, but serves its requests in turn. Both copies of all entries take it 8 s.
+// The bucket refuses nothing, but serves its requests in turn. Each call of grow makes two entries, and both copies of all take it 16 s.
 func TestALongLogIsReplayedFromABucketThatQueuesItsRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entries, perSecond = 600, 150
@@ -35,8 +33,7 @@ func TestALongLogIsReplayedFromABucketThatQueuesItsRequests(t *testing.T) {
 			view.Close()
 		}
 		if err != nil || took > 20*time.Second {
-			err = fmt.Errorf("the replay took %v, and ended in: %v", took, err)
+			t.Errorf("the replay took %v, and ended in: %v", took, err)
 		}
-		knownissue.Expect(t, "bugs/replay-swamps-a-slow-bucket.md", err)
 	})
 }

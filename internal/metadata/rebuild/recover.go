@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,13 +27,6 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
-)
-
-// Replay fetches this many entries at once, starting small for the usual short tail.
-// These are round numbers that were not measured.
-const (
-	firstReplayBatch = 4
-	maxReplayBatch   = 256
 )
 
 // ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.
@@ -163,9 +157,12 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	if r.isView() { // which somebody at a terminal waits for
 		first = maxReplayBatch / 4
 	}
-	for batch := first; ; batch = min(4*batch, maxReplayBatch) {
+	var took time.Duration
+	for batch := first; ; batch = nextBatch(batch, took) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
-		run, err := history.Fetch(ctx, r.bucket, head.Number+1, count, known.Number)
+		began := time.Now()
+		run, err := history.Fetch(ctx, newPatient(r.bucket), head.Number+1, count, known.Number)
+		took = time.Since(began)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return err
 		}

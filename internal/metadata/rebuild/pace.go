@@ -1,0 +1,60 @@
+package rebuild
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/history"
+)
+
+// Replay asks for hundreds of entries at once. A bucket that serves its requests in turn answers most of them late, although
+// none is lost. Sending those again would only lengthen its queue, until all ran out of time.
+// See journal/bugs/replay-swamps-a-slow-bucket.md.
+
+// These are round numbers that were not measured.
+const (
+	// Replay fetches this many entries at once, starting small for the usual short tail.
+	firstReplayBatch = 4
+	maxReplayBatch   = 256
+	// batchTime leaves the last request of a batch most of its time limit.
+	batchTime = history.RequestLimit / 3
+	// quietAfter is how long a bucket must have answered nothing to show that it has no queue.
+	quietAfter = history.MaxHedgeDelay / 2
+)
+
+// nextBatch grows quickly, but not beyond what the bucket serves in batchTime.
+func nextBatch(last int, took time.Duration) int {
+	fitting := int(time.Duration(last) * batchTime / max(took, 1))
+	return min(4*last, max(fitting, 4*firstReplayBatch), maxReplayBatch)
+}
+
+// patient is a bucket that holds back a second GET of a key for as long as other GETs are being answered.
+type patient struct {
+	backing.Bucket
+	asked    sync.Map // the keys whose GETs are under way
+	answered atomic.Pointer[time.Time]
+}
+
+func newPatient(bucket backing.Bucket) *patient {
+	p := &patient{Bucket: bucket}
+	p.answered.Store(new(time.Now()))
+	return p
+}
+
+func (p *patient) Get(ctx context.Context, key string) ([]byte, error) {
+	if _, again := p.asked.LoadOrStore(key, true); !again {
+		defer p.asked.Delete(key)
+		defer func() { p.answered.Store(new(time.Now())) }()
+		return p.Bucket.Get(ctx, key)
+	}
+	for time.Since(*p.answered.Load()) < quietAfter {
+		if !sleep.For(ctx, quietAfter) {
+			return nil, ctx.Err()
+		}
+	}
+	return p.Bucket.Get(ctx, key)
+}
