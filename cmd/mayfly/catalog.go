@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/bill"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
@@ -82,6 +83,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
+		TakeBill: func() bill.Counts { return backing.TakeBill(opened) },
 		Examine: func(ctx context.Context) error {
 			if err := vetted.Examine(ctx, logger); err != nil {
 				return err

@@ -23,9 +23,9 @@ type usageCommand struct {
 	From time.Time  `help:"Count requests from this time on, as in 2027-01-01T00:00:00Z." placeholder:"TIME"`
 	To   time.Time  `help:"Count requests before this time." placeholder:"TIME"`
 	By   string     `default:"user" enum:"user,bucket,prefix" help:"Print a row for each user, bucket or top-level prefix. JSON has all three."`
-	// Stored gains the objects and bytes that each row holds now. It is off because it needs the store's bucket, and reads the whole catalog.
-	// Turn it on to share out the bill for storage. See journal/backup-and-export.md for its time.
-	Stored          bool     `help:"Add what is stored now, which is read from --backing-bucket. It counts for the owners of the buckets."`
+	// Stored gains the objects and bytes of each prefix. It is off because it needs the store's bucket, and reads the whole catalog.
+	// Turn it on to share out a bucket's storage among its folders. See journal/backup-and-export.md for its time.
+	Stored          bool     `help:"Find what each prefix stores now, by reading the whole catalog from --backing-bucket."`
 	BackingBucket   string   `help:"The store's bucket, for --stored." placeholder:"NAME"`
 	BackingEndpoint []string `help:"S3 endpoint of that bucket, if not AWS." placeholder:"URL"`
 	Region          string   `default:"us-east-1" help:"AWS region."`
@@ -33,8 +33,8 @@ type usageCommand struct {
 }
 
 func (*usageCommand) Help() string {
-	return `The dollars are an estimate from bytes alone, at what a byte cost at the measured peak.
-They cover the functions and the bucket's requests, and not gateways, the catalog or storage.
+	return `Gateways log what the store is charged for: the instances' memory and calls, the
+bucket's requests, and storage. This shares that out, so give it every gateway's log.
 
 Examples:
 
@@ -44,9 +44,12 @@ Examples:
 }
 
 func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
-	var report audit.Report
+	if !c.To.IsZero() && !c.From.Before(c.To) {
+		return errors.New("--to must be later than --from")
+	}
+	report := audit.NewReport()
 	if c.Stored {
-		if err := c.addStored(ctx, &report); err != nil {
+		if err := c.addStored(ctx, report); err != nil {
 			return err
 		}
 	}
@@ -55,33 +58,35 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 			return fmt.Errorf("%s: %w", log.Name(), err)
 		}
 	}
+	report.Finish()
 	return c.print(out, report, func(w io.Writer) {
 		c.printRows(w, report)
-		fmt.Fprint(w, "\nThe dollars cover the functions and the bucket's requests, and not gateways, the catalog or storage.\n")
+		if report.Metered {
+			fmt.Fprint(w, "\nThe dollars are shares of what the nodes have counted, at US list prices. They leave out machines.\n")
+		} else {
+			fmt.Fprint(w, "\nThese logs record no bill, so the dollars are a guess from bytes alone.\n")
+		}
 		if report.LostLines+report.DamagedLines > 0 {
 			fmt.Fprintf(w, "Warning: these sums are too low. The logs lack %d lines, and %d are damaged.\n", report.LostLines, report.DamagedLines)
 		}
 	})
 }
 
-func (c *usageCommand) printRows(w io.Writer, report audit.Report) {
+func (c *usageCommand) printRows(w io.Writer, report *audit.Report) {
 	rows := map[string]map[string]audit.Usage{"user": report.Users, "bucket": report.Buckets, "prefix": report.Prefixes}[c.By]
 	unnamed := "(no bucket)"
 	if c.By == "user" {
 		unnamed = "(anonymous)"
 	}
-	fmt.Fprint(w, strings.ToUpper(c.By), "\tREQUESTS\tREAD\tWRITTEN\tESTIMATED DOLLARS")
-	if c.Stored {
-		fmt.Fprint(w, "\tOBJECTS\tSTORED")
+	printRow := func(name string, u audit.Usage) {
+		fmt.Fprintf(w, "%s\t%d\t%v\t%v\t%.4f\t%.4f\t%.4f\t%.4f\t%.1f\t%d\t%v\n", name, u.Requests, size(u.BytesRead), size(u.BytesWritten),
+			u.Dollars, u.MemoryDollars(), u.RequestDollars(), u.StorageDollars(), u.GBSeconds, u.Objects, size(u.BytesStored))
 	}
+	fmt.Fprint(w, strings.ToUpper(c.By), "\tREQUESTS\tREAD\tWRITTEN\tESTIMATED DOLLARS\tFOR MEMORY\tFOR REQUESTS\tFOR STORAGE\tMEMORY GB-S\tOBJECTS\tSTORED\n")
 	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		u := rows[name]
-		fmt.Fprintf(w, "\n%s\t%d\t%v\t%v\t%.4f", cmp.Or(quotedIfOdd(name), unnamed), u.Requests, size(u.BytesRead), size(u.BytesWritten), u.Dollars)
-		if c.Stored {
-			fmt.Fprintf(w, "\t%d\t%v", u.Objects, size(u.BytesStored))
-		}
+		printRow(cmp.Or(quotedIfOdd(name), unnamed), rows[name])
 	}
-	fmt.Fprintln(w)
+	printRow("(total)", report.Total)
 }
 
 func (c *usageCommand) addStored(ctx context.Context, report *audit.Report) error {
@@ -94,7 +99,7 @@ func (c *usageCommand) addStored(ctx context.Context, report *audit.Report) erro
 	}
 	return export.Buckets(ctx, store, func(b object.Bucket) error {
 		return export.Objects(ctx, store, b.Name, "", func(v object.Version) error {
-			report.AddStored(b.Owner, b.Name, v.Key, v.Size)
+			report.AddObject(b.Owner, b.Name, v.Key, v.Size)
 			return nil
 		})
 	})

@@ -157,6 +157,7 @@ func (l *lookout) reopenEyes() {
 	}
 	l.eyes = NewS3(l.server.config)
 	l.eyes.transport.breaks = l.server.transport.breaks // the eyes may have the only open connection
+	l.eyes.transport.bill = l.server.transport.bill
 	l.eyesOpened = time.Now()
 }
 

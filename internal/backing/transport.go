@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/bill"
 	"mayfly/internal/base/clock"
 )
 
@@ -32,6 +33,7 @@ type transport struct {
 	stalls *stallDetector
 	probe  func() // sends a small request through this transport
 	clock  clock.Clock
+	bill   *bill.Tally
 
 	breaks *breaks
 
@@ -42,7 +44,7 @@ type transport struct {
 func newTransport(c Config, probe func()) *transport {
 	stall := cmp.Or(c.Stall, defaultStall)
 	t := &transport{
-		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe, breaks: new(breaks),
+		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe, breaks: new(breaks), bill: new(bill.Tally),
 		http: &http.Transport{
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleLifetime,
@@ -55,7 +57,8 @@ func newTransport(c Config, probe func()) *transport {
 }
 
 func (t *transport) Do(request *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(request.Context())
+	caller := request.Context()
+	ctx, cancel := context.WithCancelCause(caller)
 	abandon := func(cause error) {
 		// After a partition the idle connections are as dead as this one.
 		t.http.CloseIdleConnections()
@@ -73,6 +76,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	response, err := t.http.RoundTrip(request)
 	stop()
 	t.stalls.end(time.Now(), f, err == nil)
+	t.bill.Add(chargeFor(request, response, caller.Err() != nil))
 	if err != nil {
 		cancel(err)
 		return nil, context.Cause(ctx)

@@ -12,6 +12,9 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"mayfly/internal/admin/audit"
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 )
 
@@ -53,6 +56,45 @@ func (g *gateway) openAuditTrail() (*auditTrail, error) {
 	}
 	a.log = audit.NewLog(out, a.gateway, g.registry, g.logger)
 	return a, nil
+}
+
+// runAudit keeps the log open until it has the last of the bill.
+func (g *gateway) runAudit(ctx context.Context) error {
+	logsStored := func() bool { return g.config.Operators.AccessLog != "" && g.roster.First() }
+	biller := audit.Biller{Log: g.audit.log, Take: g.takeBill, Leads: logsStored, Stored: g.stored}
+	billing, billed := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer billed()
+		biller.Run(ctx)
+	}()
+	return g.audit.run(billing)
+}
+
+func (g *gateway) takeBill() audit.Spent {
+	return audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
+}
+
+// stored leaves out the buckets that are empty.
+func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
+	snapshot, err := g.catalog.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := snapshot.Accounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	used := map[string]catalog.Amount{}
+	for _, a := range accounts {
+		used[a.Bucket] = a.Used
+	}
+	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
+		if u := used[b.Name]; u != (catalog.Amount{}) {
+			all = append(all, audit.Stored{Bucket: b.Name, Owner: b.Owner, Objects: u.Objects, Bytes: u.Bytes})
+		}
+		return nil
+	})
+	return all, err
 }
 
 func openLogFile(path string, limitMiB int) (*lumberjack.Logger, error) {

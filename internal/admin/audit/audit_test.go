@@ -38,12 +38,13 @@ func (d *disk) Write(p []byte) (int, error) {
 }
 
 // start returns a running log, and a function that ends it and sums what the disk holds.
-func start(t *testing.T, d *disk) (*Log, func() Report) {
+func start(t *testing.T, d *disk) (*Log, func() *Report) {
 	l := NewLog(d, "g", prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = l.Run(ctx) })
-	return l, func() (r Report) {
+	return l, func() *Report {
+		r := NewReport()
 		stop()
 		running.Wait()
 		d.mu.Lock()
@@ -110,7 +111,7 @@ func TestAnHourOfThePeakCostsWhatWasMeasured(t *testing.T) {
 	for hour := range 3 {
 		log.Write(encode(Entry{Time: noon.Add(time.Duration(hour) * time.Hour), User: "ada", Operation: "Any", BytesRead: 90e12, BytesWritten: 21.6e12}))
 	}
-	var r Report
+	r := NewReport()
 	if err := r.Add(&log, noon.Add(time.Hour), noon.Add(2*time.Hour)); err != nil || math.Abs(r.Users["ada"].Dollars-74.6) > 0.001 {
 		t.Errorf("%+v, %v", r, err)
 	}

@@ -1,12 +1,11 @@
 // Package audit tells an auditor who did what: as an access log with one JSON line for each
-// request, and as each user's bytes and estimated dollars.
+// request, and as each user's share of the bill.
 //
 // It guarantees that:
 //   - a line holds no secret, signature, token or ticket, because it quotes no header and no query;
 //   - no request waits for the log's disk, and the log's memory and disk are both bounded;
 //   - a line that cannot be written is counted, and the log itself says so once it can.
 //
-// The metrics and `mayfly usage` are summed from the same entries by the same rule.
 // docs/guide/audit.md describes the fields.
 package audit
 

@@ -1,146 +1,276 @@
 package audit
 
+// This file sums access logs, and shares out the bill that they record.
+//
+// One invocation or one entry of the commit log serves many users, so no request has a cost of its own.
+// Each item of the bill is instead shared in proportion to what drives it. See journal/usage.md.
+
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"io"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"mayfly/internal/base/bill"
+	"mayfly/internal/object"
 )
 
-// The prices of a byte are those of the measured peak in docs/guide/cost.md, through agents:
-// the dollars of an hour, over the bytes of that hour. They leave out gateways, the catalog and storage.
-const (
-	peakRead    = 25e9 * 3600
-	peakWritten = 6e9 * 3600
-	// functionDollars is the instances' time and their calls, for each byte read or written.
-	functionDollars = (27.2 + 17.5) / (peakRead + peakWritten)
-	// bucketDollars is the bucket's requests, which are nearly all writes, for each byte written.
-	bucketDollars = 29.9 / peakWritten
-)
-
-// Usage is what the requests of one user, bucket or top-level prefix come to.
+// Usage is what one user, bucket or top-level prefix comes to.
 type Usage struct {
-	Requests     int64   `json:"requests"`
-	BytesRead    int64   `json:"bytes_read"`
-	BytesWritten int64   `json:"bytes_written"`
-	Dollars      float64 `json:"estimated_dollars"`
-	// These are what is stored now, and are not priced.
-	Objects     int64 `json:"objects,omitempty"`
-	BytesStored int64 `json:"bytes_stored,omitempty"`
+	Requests     int64 `json:"requests"`
+	BytesRead    int64 `json:"bytes_read"`
+	BytesWritten int64 `json:"bytes_written"`
+	// These are what is stored at the end.
+	Objects     int64 `json:"objects"`
+	BytesStored int64 `json:"bytes_stored"`
+	// Counts is its share of the bill, and Dollars the price of that.
+	bill.Counts
+	Dollars float64 `json:"estimated_dollars"`
+
+	work work
 }
 
-func (e Entry) dollars() float64 {
-	return float64(e.BytesRead+e.BytesWritten)*functionDollars + float64(e.BytesWritten)*bucketDollars
-}
-
-// Meter counts each user's usage of one gateway, as metrics. Only users whom the gateway has
-// authenticated get a label, so a stranger cannot make it grow.
-type Meter struct {
-	requests, read, written, dollars *prometheus.CounterVec
-}
-
-// NewMeter registers the metrics. They name users, so the registry must not be open to all.
-func NewMeter(registry prometheus.Registerer) *Meter {
-	counter := func(name, help string) *prometheus.CounterVec {
-		c := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"user"})
-		registry.MustRegister(c)
-		return c
-	}
-	return &Meter{
-		requests: counter("mayfly_user_requests_total", "Requests, refused ones and agents' blocks included."),
-		read:     counter("mayfly_user_read_bytes_total", "Bytes of objects sent to the user."),
-		written:  counter("mayfly_user_written_bytes_total", "Bytes of objects and parts stored for the user."),
-		dollars:  counter("mayfly_user_estimated_dollars_total", "Functions and the bucket's requests, estimated from those bytes. No gateways, catalog or storage."),
+func (u Usage) plus(v Usage) Usage {
+	return Usage{
+		u.Requests + v.Requests, u.BytesRead + v.BytesRead, u.BytesWritten + v.BytesWritten, u.Objects + v.Objects, u.BytesStored + v.BytesStored,
+		u.Counts.Plus(v.Counts), u.Dollars + v.Dollars, u.work.plus(v.work),
 	}
 }
 
-// Add counts a request.
-func (m *Meter) Add(e Entry) {
-	m.requests.WithLabelValues(e.User).Inc()
-	m.read.WithLabelValues(e.User).Add(float64(e.BytesRead))
-	m.written.WithLabelValues(e.User).Add(float64(e.BytesWritten))
-	m.dollars.WithLabelValues(e.User).Add(e.dollars())
+// work is what requests have asked of the store. Only proportions matter.
+type work struct {
+	bytes, chunks                 float64 // to and from instances
+	segmentsWritten, segmentsRead float64
+	changes                       float64
 }
 
-// Report is the sum of some access logs.
+func (w work) plus(v work) work {
+	return work{w.bytes + v.bytes, w.chunks + v.chunks, w.segmentsWritten + v.segmentsWritten, w.segmentsRead + v.segmentsRead, w.changes + v.changes}
+}
+
+// These are the usual sizes. journal/usage.md compares the shares that they give with what each workload costs alone.
+const (
+	chunkSize   = 1 << 20
+	segmentSize = 4 << 20
+	withParity  = 1.4
+	// An instance could send callSize bytes in the time that it is awake for an empty call.
+	callSize = 256 << 10
+)
+
+func (e Entry) work() (w work) {
+	if e.BytesRead > object.MaxInline {
+		w.bytes = float64(e.BytesRead)
+		w.segmentsRead = math.Ceil(w.bytes / segmentSize)
+	}
+	if e.BytesWritten > object.MaxInline {
+		w.bytes = withParity * float64(e.BytesWritten)
+		w.segmentsWritten = math.Ceil(float64(e.BytesWritten) / segmentSize)
+	}
+	w.chunks = math.Ceil(w.bytes / chunkSize)
+	w.bytes += w.chunks * callSize
+	changes := func(verb string) bool { return strings.HasPrefix(e.Operation, verb) }
+	if e.Status/100 == 2 && slices.ContainsFunc([]string{"Put", "Upload", "Copy", "Create", "Complete", "Delete", "Abort"}, changes) {
+		w.changes = 1
+	}
+	return w
+}
+
+// shareOf returns the part of what was spent that some of all the work has caused.
+func (s Spent) shareOf(some, all work) bill.Counts {
+	return bill.Counts{
+		GBSeconds:    s.Gateway.GBSeconds * fraction(some.bytes, all.bytes),
+		Invocations:  s.Gateway.Invocations * fraction(some.chunks, all.chunks),
+		BucketWrites: s.Gateway.BucketWrites*fraction(some.segmentsWritten, all.segmentsWritten) + s.Members.BucketWrites*fraction(some.changes, all.changes),
+		BucketReads: s.Gateway.BucketReads*fraction(some.segmentsRead+some.segmentsWritten, all.segmentsRead+all.segmentsWritten) +
+			s.Members.BucketReads*fraction(some.changes, all.changes),
+	}
+}
+
+func fraction(some, all float64) float64 {
+	if all == 0 {
+		return 0
+	}
+	return some / all
+}
+
+// idleWork has a unit of each kind of work that nobody has asked for. So it takes all of the items that would have no payer.
+func idleWork(all work) work {
+	unless := func(asked float64) float64 { return 1 - fraction(asked, asked) }
+	return work{unless(all.bytes), unless(all.chunks), unless(all.segmentsWritten), 0, unless(all.changes)}
+}
+
+// Report is the sum of some access logs. Add them, then any objects, and then call Finish.
 type Report struct {
-	Users map[string]Usage `json:"users"`
-	// Buckets and Prefixes have the same totals as Users. Requests that name no bucket are under "".
+	// Users, Buckets and Prefixes each add up to Total. Requests that name no bucket are under "".
+	Users   map[string]Usage `json:"users"`
 	Buckets map[string]Usage `json:"buckets"`
-	// Prefixes are named BUCKET/FOLDER/, or BUCKET/ for all that is in no folder.
+	// Prefixes are named BUCKET/FOLDER/, or BUCKET/ for what is in no folder. What is stored in unknown folders is under BUCKET/*.
 	Prefixes map[string]Usage `json:"prefixes"`
+	Total    Usage            `json:"total"`
+	// Metered is false if the logs record no bill, as earlier releases' do not. The dollars are then those of the Meter.
+	Metered bool `json:"metered"`
 	// LostLines is what the logs admit to lacking, and DamagedLines what could not be read of them.
 	LostLines    int64 `json:"lost_lines"`
 	DamagedLines int64 `json:"damaged_lines"`
+
+	spent    Spent
+	storage  map[holder]*storage
+	storedAt time.Time // of the latest line that says what is stored
 }
 
-// Add sums one log's requests that arrived at from or later, and before to. A zero time is no bound.
+type holder struct{ owner, bucket string }
+
+// storage is what is known of one bucket's contents.
+type storage struct {
+	gbMonths float64
+	latest   Stored
+	at       time.Time
+	// folders has the objects that were added, by their row of Prefixes.
+	folders map[string]Usage
+}
+
+// NewReport returns an empty one.
+func NewReport() *Report {
+	return &Report{Users: map[string]Usage{}, Buckets: map[string]Usage{}, Prefixes: map[string]Usage{}, storage: map[holder]*storage{}}
+}
+
+// Add sums one log's lines that are dated from or later, and before to. A zero time is no bound.
 func (r *Report) Add(log io.Reader, from, to time.Time) error {
-	r.prepare()
 	lines := bufio.NewScanner(log)
 	lines.Buffer(nil, maxWaiting)
 	for lines.Scan() {
 		var line struct {
 			Entry
+			charges
 			Lost int64 `json:"lost_lines"`
 		}
-		err := json.Unmarshal(lines.Bytes(), &line)
+		err := json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), []byte("\uFEFF")), &line)
 		switch {
-		case err != nil || line.Operation == "" && line.Lost == 0:
+		case err != nil || line.Operation == "" && line.Lost == 0 && line.Spent == nil && line.Seconds == 0:
 			r.DamagedLines++
 		case line.Time.Before(from):
 		case line.Lost > 0: // a gap is noted when it ends, so a later one may reach back into the period
 			r.LostLines += line.Lost
-		case to.IsZero() || line.Time.Before(to):
-			r.count(line.User, line.Bucket, line.Key, Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars()})
+		case !to.IsZero() && !line.Time.Before(to):
+		case line.Spent != nil:
+			r.Metered = true
+			r.spent = r.spent.plus(*line.Spent)
+		case line.Seconds != 0:
+			r.addStorage(line.Time, line.charges)
+		default:
+			r.count(line.User, line.Bucket, prefixOf(line.Bucket, line.Key),
+				Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars(), work: line.work()})
 		}
 	}
 	return lines.Err()
 }
 
-// AddStored counts an object, against the owner of its bucket.
-func (r *Report) AddStored(owner, bucket, key string, size int64) {
-	r.prepare()
-	r.count(owner, bucket, key, Usage{Objects: 1, BytesStored: size})
-}
-
-func (r *Report) prepare() {
-	if r.Users == nil {
-		r.Users = map[string]Usage{}
-		r.Buckets = map[string]Usage{}
-		r.Prefixes = map[string]Usage{}
+func (r *Report) addStorage(at time.Time, c charges) {
+	if at.After(r.storedAt) {
+		r.storedAt = at
+	}
+	for _, stored := range c.Stored {
+		s := r.storageOf(holder{stored.Owner, stored.Bucket})
+		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes, time.Second).GBMonths
+		if at.After(s.at) {
+			s.at = at
+			s.latest = stored
+		}
 	}
 }
 
-func (r *Report) count(user, bucket, key string, more Usage) {
-	prefix := ""
-	if bucket != "" {
-		prefix = bucket + "/" + key[:strings.Index(key, "/")+1]
+func (r *Report) storageOf(h holder) *storage {
+	if r.storage[h] == nil {
+		r.storage[h] = &storage{folders: map[string]Usage{}}
 	}
+	return r.storage[h]
+}
+
+// AddObject tells which folder holds some of a bucket's bytes, which the logs do not say. Add all of a bucket's objects, or none.
+func (r *Report) AddObject(owner, bucket, key string, size int64) {
+	row := addTo(r.Prefixes, prefixOf(bucket, key), Usage{})
+	addTo(r.storageOf(holder{owner, bucket}).folders, row, Usage{Objects: 1, BytesStored: size})
+}
+
+// Finish shares out the bill.
+func (r *Report) Finish() {
+	for h, s := range r.storage {
+		r.shareStorage(h, s)
+	}
+	if !r.Metered {
+		return
+	}
+	idle := idleWork(r.Total.work)
+	if r.spent.shareOf(idle, idle.plus(r.Total.work)) != (bill.Counts{}) {
+		r.count(idleRow, idleRow, idleRow, Usage{work: idle})
+	}
+	all := r.Total.work
+	priced := func(u Usage) Usage {
+		u.Counts = u.Plus(r.spent.shareOf(u.work, all))
+		u.Dollars = u.Counts.Dollars()
+		return u
+	}
+	for _, rows := range []map[string]Usage{r.Users, r.Buckets, r.Prefixes} {
+		for name, u := range rows {
+			rows[name] = priced(u)
+		}
+	}
+	r.Total = priced(r.Total)
+}
+
+// shareStorage charges a bucket's owner. Its folders pay in proportion to what they hold now.
+func (r *Report) shareStorage(h holder, s *storage) {
+	var inFolders float64
+	for _, u := range s.folders {
+		inFolders += float64(u.BytesStored)
+	}
+	for row, u := range s.folders {
+		u.GBMonths = s.gbMonths * fraction(float64(u.BytesStored), inFolders)
+		r.count(h.owner, h.bucket, row, u)
+	}
+	var rest Usage
+	if inFolders == 0 {
+		rest.GBMonths = s.gbMonths
+	}
+	if len(s.folders) == 0 && s.at.Equal(r.storedAt) { // or else the bucket has been emptied since
+		rest.Objects = s.latest.Objects
+		rest.BytesStored = s.latest.Bytes
+	}
+	if rest != (Usage{}) {
+		r.count(h.owner, h.bucket, h.bucket+"/*", rest)
+	}
+}
+
+func prefixOf(bucket, key string) string {
+	if bucket == "" {
+		return ""
+	}
+	return bucket + "/" + key[:strings.Index(key, "/")+1]
+}
+
+func (r *Report) count(user, bucket, prefix string, more Usage) {
 	addTo(r.Users, user, more)
 	addTo(r.Buckets, bucket, more)
 	addTo(r.Prefixes, prefix, more)
+	r.Total = r.Total.plus(more)
 }
 
-// Any client can make up names, so those beyond mostRows share the row otherRows. It is a round number that was not measured.
 const (
+	// Any client can make up names, so those beyond mostRows share the row otherRows. It is a round number that was not measured.
 	mostRows  = 1_000_000
 	otherRows = "(others)"
+	// idleRow has the items that nobody has caused in the period, such as keeping instances warm while nobody reads.
+	idleRow = "(idle)"
 )
 
-func addTo(rows map[string]Usage, name string, more Usage) {
+func addTo(rows map[string]Usage, name string, more Usage) (row string) {
 	if _, known := rows[name]; !known && len(rows) >= mostRows {
 		name = otherRows
 	}
-	u := rows[name]
-	u.Requests += more.Requests
-	u.BytesRead += more.BytesRead
-	u.BytesWritten += more.BytesWritten
-	u.Dollars += more.Dollars
-	u.Objects += more.Objects
-	u.BytesStored += more.BytesStored
-	rows[name] = u
+	rows[name] = rows[name].plus(more)
+	return name
 }

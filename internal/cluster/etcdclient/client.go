@@ -60,6 +60,7 @@ type Client struct {
 	endpoints []endpoint
 	router    *router
 	stores    *storeCheck
+	bills     membersBills
 	probes    sync.WaitGroup
 }
 
@@ -79,6 +80,7 @@ func New(cfg Config) (*Client, error) {
 
 	c := &Client{Client: etcd, endpoints: endpoints, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]storeid.Store{}}}
 	for _, e := range endpoints {
+		e.bills = &c.bills
 		c.probes.Go(func() { e.probe(etcd.Ctx(), r, c.stores) })
 	}
 	return c, nil

@@ -42,6 +42,7 @@ type endpoint struct {
 	answered *atomic.Pointer[time.Time]
 	// slowName is the member's name if its last probe said that it is slow, and otherwise empty.
 	slowName *atomic.Pointer[[]string]
+	bills    *membersBills
 }
 
 // slowTrailer holds the member's name in the answer to a probe, while that member is far slower than the others.
@@ -81,8 +82,9 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 		asked := time.Now()
 		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
 		var trailer metadata.MD
-		resp, err := kv.Range(callCtx, &pb.RangeRequest{Key: []byte(storeid.CatalogKey)}, grpc.Trailer(&trailer))
+		resp, err := kv.Range(e.bills.askIn(callCtx), &pb.RangeRequest{Key: []byte(storeid.CatalogKey)}, grpc.Trailer(&trailer))
 		cancel()
+		e.bills.addFrom(trailer)
 		slowName := trailer[slowTrailer]
 		e.slowName.Store(&slowName)
 		switch {

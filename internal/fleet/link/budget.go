@@ -11,11 +11,13 @@ package link
 import (
 	"sync"
 	"time"
+
+	"mayfly/internal/base/bill"
 )
 
 // Dollars is the bill for some use of Lambda, at its list prices on x86 in the US.
 func Dollars(gbSeconds, invocations float64) float64 {
-	return gbSeconds*0.0000166667 + invocations*0.20/1e6
+	return bill.Counts{GBSeconds: gbSeconds, Invocations: invocations}.Dollars()
 }
 
 // Budget limits what one gateway spends on instances. The zero value is no limit.
@@ -69,11 +71,10 @@ func (h *Hub) pay(ran time.Duration) {
 		return
 	}
 	perSecond := b.perSecond()
-	billed := ran.Truncate(time.Millisecond) + time.Millisecond
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.earn(perSecond)
-	p.spent += Dollars(billed.Seconds()*float64(b.InstanceMemory)/(1<<30), 1)
+	p.spent += bill.Invocation(ran, b.InstanceMemory).Dollars()
 }
 
 // Affords reports whether the budget has room for more of some work now.

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/bill"
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network/bulktls"
 	"mayfly/internal/fleet/wire"
@@ -85,6 +86,7 @@ type Hub struct {
 	trouble troubleRecord
 	delays  delayRecord
 	purse   purse
+	bill    bill.Tally
 
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote
@@ -234,6 +236,7 @@ func (h *Hub) invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err erro
 	if err == nil { // Lambda bills none that it refuses
 		h.pay(woke.Ran)
 	}
+	h.billInvocation(w, woke, took, err)
 	h.trouble.invoked(w, err)
 	switch {
 	case err == nil && woke.Boot == w.Instance.Boot: // any other copy may have had a cold start

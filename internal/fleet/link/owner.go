@@ -126,6 +126,9 @@ func (h *Hub) Fill(ctx context.Context, inst wire.Instance, fill wire.Fill) erro
 	if err == nil {
 		_, err = h.order(ctx, inst, wire.KindFill, meta)
 	}
+	if err == nil {
+		h.billFill(fill)
+	}
 	return err
 }
 

@@ -42,6 +42,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/bill"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
@@ -96,6 +97,8 @@ type Config struct {
 	Examine func(ctx context.Context) error
 	// Sweep, if set, runs for as long as this member votes, and must return when ctx ends.
 	Sweep func(ctx context.Context, etcd clientv3.KV)
+	// TakeBill, if set, returns what this process has spent since the last call, for a gateway to log.
+	TakeBill func() bill.Counts
 	// Appender, if set, is the commit log's part of this process.
 	Appender *Appender
 	Logger   *slog.Logger

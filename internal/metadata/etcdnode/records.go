@@ -82,6 +82,9 @@ func (s *server) probeRecords(ctx context.Context, request any, _ *grpc.UnarySer
 		if s.leads() {
 			etcdclient.SayLeads(ctx)
 		}
+		if take := s.member.cfg.TakeBill; take != nil {
+			etcdclient.HandOverBill(ctx, take)
+		}
 		if s.member.slow.Load() {
 			etcdclient.SaySlow(ctx, s.member.cfg.Name)
 		}

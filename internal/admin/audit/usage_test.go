@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/base/bill"
+)
+
+func expectNear(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if !(math.Abs(got-want) <= 1e-6*want) {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func expectAllAddUpTo(t *testing.T, r *Report, dollars float64) {
+	t.Helper()
+	for name, rows := range map[string]map[string]Usage{"users": r.Users, "buckets": r.Buckets, "prefixes": r.Prefixes, "total": {"": r.Total}} {
+		sum := 0.0
+		for _, u := range rows {
+			sum += u.Dollars
+		}
+		expectNear(t, name, sum, dollars)
+	}
+}
+
+func reportOf(t *testing.T, lines ...any) *Report {
+	log, r := bytes.NewBufferString("\uFEFF"), NewReport()
+	for _, line := range lines {
+		log.Write(bytes.ReplaceAll(encode(line), []byte("\n"), []byte("\r\n")))
+	}
+	if err := r.Add(log, time.Time{}, time.Time{}); err != nil || r.DamagedLines > 0 {
+		t.Fatalf("%d lines are damaged (%v)", r.DamagedLines, err)
+	}
+	return r
+}
+
+func TestEachItemOfTheBillGoesToThoseWhoCauseIt(t *testing.T) {
+	spent := Spent{Gateway: bill.Counts{GBSeconds: 100, Invocations: 900, BucketWrites: 50, BucketReads: 7}, Members: bill.Counts{BucketWrites: 30, BucketReads: 3}}
+	tiny := Entry{User: "tiny", Operation: "PutObject", Bucket: "b", Key: "t/k", Status: 200, BytesWritten: 10}
+	r := reportOf(t, tiny, tiny, billLine{charges: charges{Spent: &spent}},
+		Entry{User: "writer", Operation: "UploadPart", Bucket: "b", Key: "w/k", Status: 200, BytesWritten: 100 << 20},
+		Entry{User: "reader", Operation: "GetObject", Bucket: "c", Key: "k", Status: 200, BytesRead: 420 << 20},
+		Entry{Operation: "PutObject", Bucket: "b", Key: "refused", Status: 403})
+	r.Finish()
+	expectAllAddUpTo(t, r, spent.total().Dollars())
+	expectNear(t, "the reader's memory", r.Users["reader"].GBSeconds, 75)
+	expectNear(t, "the reader's writes", r.Users["reader"].BucketWrites, 0)
+	expectNear(t, "the writer's writes", r.Prefixes["b/w/"].BucketWrites, 60)
+	expectNear(t, "the tiny objects", r.Users["tiny"].Dollars, bill.Counts{BucketWrites: 20, BucketReads: 2}.Dollars())
+	expectNear(t, "the stranger", r.Users[""].Dollars, 0)
+
+	idle := reportOf(t, billLine{charges: charges{Spent: &spent}})
+	idle.Finish()
+	expectNear(t, "an idle store", idle.Users[idleRow].Dollars, spent.total().Dollars())
+}
+
+func TestStorageIsPaidForAsLongAsItWasHeld(t *testing.T) {
+	const gb, halfMonth = 1 << 30, 365 * 3600
+	day := time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC)
+	lines := []any{
+		billLine{Time: day.AddDate(0, 0, 15), charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 2, 4 * gb}}}},
+		billLine{Time: day, charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 1, 2 * gb}, {"gone", "bob", 9, 10 * gb}}}},
+	}
+	r := reportOf(t, lines...)
+	r.Finish()
+	expectNear(t, "ada", r.Prefixes["kept/*"].GBMonths, 3)
+	expectNear(t, "bob", r.Users["bob"].GBMonths, 5)
+	if r.Users["ada"].BytesStored != 4*gb || r.Total.Objects != 2 {
+		t.Errorf("at the end: %+v", r.Users)
+	}
+
+	r = reportOf(t, lines...)
+	r.AddObject("ada", "kept", "a/k", gb)
+	r.AddObject("ada", "kept", "b/k", 3*gb)
+	r.Finish()
+	expectNear(t, "a folder", r.Prefixes["kept/a/"].GBMonths, 0.75)
+	expectNear(t, "all", r.Total.GBMonths, 8)
+	expectNear(t, "bytes", float64(r.Total.BytesStored), 4*gb)
+}
+
+func TestTheLogGetsTheWholeBillInFewLines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, began := &disk{room: math.MaxInt}, time.Now()
+		l, finish := start(t, d)
+		var taken bill.Counts
+		b := &Biller{Log: l, Leads: func() bool { return time.Since(began) > 30*time.Minute }}
+		b.Take = func() Spent {
+			taken.BucketWrites++
+			return Spent{Members: bill.Counts{BucketWrites: 1}}
+		}
+		b.Stored = func(context.Context) ([]Stored, error) {
+			if time.Since(began) < 40*time.Minute {
+				return nil, errors.New("the catalog is down")
+			}
+			return []Stored{{"b", "ada", 1, 1 << 40}}, nil
+		}
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour+time.Millisecond)
+		defer stop()
+		b.Run(ctx)
+		d.mu.Lock()
+		size := d.held.Len()
+		d.mu.Unlock()
+		r := finish()
+		r.Finish()
+		expectNear(t, "writes", r.Total.BucketWrites, taken.BucketWrites)
+		if minutes := r.Total.GBMonths / bill.Storage(1<<40, time.Minute).GBMonths; minutes < 30 || minutes > 30.2 || size > 100_000 {
+			t.Errorf("%v minutes of storage, in %d bytes of log", minutes, size)
+		}
+	})
+}
