@@ -3,6 +3,7 @@ package linked
 // This file reads the operator's list of links.
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"regexp"
@@ -50,24 +51,26 @@ func Load(file string) (links []Link, err error) {
 }
 
 // stillListed returns what a broken file leaves of the links that were in force. It grants nothing, and one slip locks
-// nobody out, but a link or a user that it no longer has is gone. So it goes by the text, in which each entry begins with a brace.
+// nobody out, but a link or a user that it no longer has is gone.
 func stillListed(links []Link, text []byte) (left []Link) {
-	entries := strings.Split(string(strictjson.WithoutComments(strictjson.UTF8(text))), "{")
-	names := func(text, name string) bool { return strings.Contains(text, `"`+name+`"`) }
+	var entries [][]byte
+	for _, entry := range strictjson.Entries(text) {
+		entries = append(entries, bytes.Split(entry, []byte("{"))...) // no link has an inner brace, so one that has lost its end lends the next nothing
+	}
 	for _, l := range links {
-		isOwn := regexp.MustCompile(`"bucket"\s*:\s*"` + regexp.QuoteMeta(l.Bucket) + `"`).MatchString
+		isOwn := regexp.MustCompile(`"bucket"\s*:\s*"` + regexp.QuoteMeta(l.Bucket) + `"`).Match
 		at := slices.IndexFunc(entries, isOwn)
 		if at < 0 {
 			continue
 		}
-		_, writers, _ := strings.Cut(entries[at], `"users"`)
-		writers, _, _ = strings.Cut(writers, "]")
+		_, writers, _ := bytes.Cut(entries[at], []byte(`"users"`))
+		writers, _, _ = bytes.Cut(writers, []byte("]"))
 		users, readers := l.Users, l.Readers
 		l.Users, l.Readers = nil, nil
 		for i, name := range slices.Concat(users, readers) {
-			if i < len(users) && names(writers, name) {
+			if i < len(users) && strictjson.HasString(writers, name) {
 				l.Users = append(l.Users, name)
-			} else if names(entries[at], name) {
+			} else if strictjson.HasString(entries[at], name) {
 				l.Readers = append(l.Readers, name)
 			}
 		}

@@ -60,15 +60,17 @@ func TestABrokenLinksFileGrantsNothingAndStillRevokes(t *testing.T) {
 	in, out := entry("in", `"readers": ["a", "b"]`), entry("out", `"users": ["a", "b"]`)
 	const before = "in:ab out:AB "
 	for text, want := range map[string]string{
-		string(file(in, out)) + ",":                                        before,
-		string(file(in, out, entry("mayfly", `"users": ["a"]`))):           before,
-		string(file(in, out, in)):                                          before,
-		string(file(in, entry("out", `"users": ["a", "b", "c"], "x": 1`))): before,
-		string(file(in, entry("out", `"users": ["a"], "x": 1`))):           "in:ab out:A ",
-		string(file(in, entry("out", `"users": ["a"] "readers": ["b"]`))):  "in:ab out:Ab ",
-		string(file(entry("in", `"users": ["a"], "x": "out"`))):            "in:a ",
-		string(file(in, "\n// "+out+"\n")):                                 "in:ab ",
-		string(file(in, entry("out", `"users": ["a" /* , "b" */]`))):       "in:ab out:A ",
+		string(file(in, out)) + ",":                                                 before,
+		string(file(in, out, entry("mayfly", `"users": ["a"]`))):                    before,
+		string(file(in, out, in)):                                                   before,
+		string(file(in, entry("out", `"users": ["a", "b", "c"], "x": 1`))):          before,
+		string(file(in, entry("out", `"users": ["a"], "x": 1`))):                    "in:ab out:A ",
+		string(file(in, entry("out", `"users": ["a"] "readers": ["b"]`))):           "in:ab out:Ab ",
+		string(file(entry("in", `"users": ["a"], "x": "out"`))):                     "in:a ",
+		string(file(in, "\n// "+out+"\n")):                                          "in:ab ",
+		string(file(in, entry("out", `"users": ["a" /* , "b" */]`))):                "in:ab out:A ",
+		string(file(entry("in", `"readers": ["a"]`), out[1:])):                      "in:a out:AB ",
+		string(file(strings.TrimSuffix(entry("in", `"readers": ["a"]`), "}"), out)): "in:a out:AB ",
 		"": "",
 	} {
 		set := following(t, file(in, out))

@@ -13,10 +13,10 @@ import (
 
 func routesOfAbsentFeatures() []route {
 	setting := func(name, subresource string, serve func(*call) error) route {
-		return route{name, http.MethodGet, onBucket, subresource, need{}, serve}
+		return route{name, http.MethodGet, onBucket, subresource, need{}, serve, (*call).passSetting}
 	}
 	ofObject := func(name, subresource string, serve func(*call) error) route {
-		return route{name, http.MethodGet, onObject, subresource, need{permission: acl.Read, ofObject: true}, serve}
+		return route{name, http.MethodGet, onObject, subresource, need{permission: acl.Read, ofObject: true}, serve, (*call).passSetting}
 	}
 	return []route{
 		setting("GetBucketAbac", "abac", says("AbacStatus", struct{ Status string }{"Disabled"})),

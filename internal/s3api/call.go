@@ -55,6 +55,7 @@ type call struct {
 	bucket     object.Bucket  // set once access is settled
 	links      linked.Buckets // as they were when the request came
 	link       *linked.Bucket // nil unless the bucket is a linked one
+	passed     linked.Request // the change that is being passed on to link, if one is
 	change     *store.Write   // nil unless the request may change something
 	held       int64          // of the budget for XML bodies
 	endListing func()         // set while it has a turn at making a listing

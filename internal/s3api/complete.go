@@ -27,8 +27,14 @@ type completion struct {
 }
 
 func (c *call) completeUpload() error {
-	asked, err := c.readCompletion()
+	asked, text, err := c.readCompletion()
 	if err != nil {
+		return err
+	}
+	if c.link != nil {
+		return c.completeLinked(text)
+	}
+	if asked.parts, err = parseChosenParts(text); err != nil {
 		return err
 	}
 	finish := func(u object.Upload, parts []object.Part) (object.Digest, error) {
@@ -61,21 +67,18 @@ func (c *call) location() string {
 	return scheme + c.r.Host + auth.Escape(c.r.URL.Path, "/")
 }
 
-func (c *call) readCompletion() (completion, error) {
+// readCompletion leaves the list of parts as text.
+func (c *call) readCompletion() (_ completion, parts []byte, _ error) {
 	algorithm, value, err := payload.ChecksumHeader(c.r.Header)
 	if err != nil {
-		return completion{}, err
+		return completion{}, nil, err
 	}
 	if algorithm != "" { // it is the object's, and must not be held against this body
 		c.r.Header.Del(algorithm.Header())
 	}
-	text, err := c.readDocument(maxDocument)
-	if err != nil {
-		return completion{}, err
-	}
-	parts, err := parseChosenParts(text)
+	parts, err = c.readDocument(maxDocument)
 	sum := object.Checksum{Algorithm: string(algorithm), Type: strings.ToUpper(c.header("X-Amz-Checksum-Type")), Value: value}
-	return completion{parts: parts, checksum: sum, size: c.header("X-Amz-Mp-Object-Size")}, err
+	return completion{checksum: sum, size: c.header("X-Amz-Mp-Object-Size")}, parts, err
 }
 
 func parseChosenParts(text []byte) ([]object.ChosenPart, error) {

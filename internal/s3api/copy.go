@@ -133,10 +133,13 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	mayRewrite := algorithm != "" || order.Attributes.Encryption().Algorithm != ""
+	mayRewrite := algorithm != "" || c.header(object.EncryptionHeader) != ""
 	if from.bucket.Name == c.bucketName && from.key == c.key && !order.ReplaceMetadata && !mayRewrite &&
 		c.header("X-Amz-Storage-Class") == "" {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	if c.link != nil {
+		return c.copyObjectToLinked(order, algorithm)
 	}
 	v, made := c.change.MadeEarlier(c.key)
 	switch {
@@ -177,7 +180,9 @@ func (c *call) copyOrder(from source) (order object.Copy, err error) {
 	if err != nil {
 		return order, err
 	}
-	order.Attributes, err = c.attributes()
+	if c.link == nil { // a linked bucket judges its attributes itself
+		order.Attributes, err = c.attributes()
+	}
 	return order, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 )
 
@@ -31,6 +32,10 @@ func (c *call) deleteObject() error {
 	asked, err := deleteCondition(joined(c.r.Header, "If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
 	if err != nil {
 		return err
+	}
+	if c.link != nil {
+		c.passed.Header = linked.DeleteHeader(asked) // a server may ignore a condition that it cannot read
+		return c.relayChange(c.passDocument())
 	}
 	if err := c.change.Delete(c.ctx, c.bucket.BucketRef, c.key, asked); err != nil {
 		return err

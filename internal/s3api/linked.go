@@ -1,6 +1,6 @@
 package s3api
 
-// This file and linkedwrite.go serve linked buckets (package linked).
+// This file and linkedwrite.go serve linked buckets (package linked). The last column of routes says how each operation does.
 //
 // A request for one is parsed, verified and authorised like any other. Reads of an object's bytes then
 // take the usual way, through resolve. Other operations on objects are passed on to the bucket, under
@@ -86,35 +86,22 @@ func (c *call) serveLinked(r route) error {
 			return err
 		}
 	}
-	switch c.served.Operation {
-	case "GetObject", "HeadObject":
-		return c.readLinked(r)
-	case "GetObjectAttributes":
-		return c.passAttributes(r)
-	case "HeadBucket", "ListObjects", "ListMultipartUploads", "ListParts", "GetObjectTagging":
-		return c.passRead(r)
-	case "GetObjectAcl", "GetBucketAcl":
-		return c.passACL(r)
-	case "ListObjectVersions":
-		return errLinkedVersions()
-	case "PutObject", "UploadPart":
-		return c.passUpload(r)
-	case "CopyObject", "UploadPartCopy":
-		return c.copyToLinked(r)
-	case "CreateMultipartUpload", "CompleteMultipartUpload", "AbortMultipartUpload", "DeleteObject", "PutObjectTagging", "DeleteObjectTagging":
-		return c.passDocument(r)
-	case "DeleteObjects", "GetBucketLocation":
-		return r.serve(c)
-	case "CreateBucket":
-		return object.ErrBucketOwned
+	return r.inLinked(c, r)
+}
+
+// alike is for an operation whose handler serves both kinds of bucket as it is.
+func alike(c *call, r route) error { return r.serve(c) }
+
+// passedOn is for a change whose handler reads and checks the request as usual, and then sends c.passed to the bucket in place of calling the store.
+func passedOn(c *call, r route) (err error) {
+	if c.passed, err = c.beginPassing(r); err != nil {
+		return err
 	}
-	if !r.changes() {
-		return c.passSetting(r)
-	}
-	if r.name != "PutObjectAcl" { // s3cmd sends one after each copy, and fails on any refusal but 501
-		return apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly.")
-	}
-	return errNotImplemented(c.served.Operation + " on a linked bucket")
+	return r.serve(c)
+}
+
+func refusedWith(err error) func(*call, route) error {
+	return func(*call, route) error { return err }
 }
 
 var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has taken", object.ErrUnavailable)

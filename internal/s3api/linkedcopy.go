@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/linked"
@@ -24,51 +23,66 @@ import (
 	"mayfly/internal/store"
 )
 
+func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm) error {
+	source, wanted, err := c.readSourceRange()
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	client := c.linkedClient()
+	if c.isOwnKey(source) { // it writes back what it read, which must not undo a write made meanwhile
+		if err := c.writeCondition().Check(&source.Version); err != nil {
+			return err
+		}
+		c.passed.Header.Set("If-Match", quoted(source.Version.ETag))
+		client = c.whileUnchanged(client, source.Version)
+	}
+	if !order.ReplaceMetadata {
+		setAttributes(c.passed.Header, source.Version.Attributes)
+	}
+	if !order.ReplaceTags {
+		setTags(c.passed.Header, source.Version.Tags)
+	}
+	return c.copyToLinked(source, wanted, cmp.Or(algorithm, algorithmOf(source.Version)), client)
+}
+
+func (c *call) copyPartToLinked() error {
+	source, wanted, err := c.readSourceRange()
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	algorithm, err := c.algorithmOfLinkedUpload()
+	if err == nil && c.isOwnKey(source) {
+		err = c.noteSource(source.Version.ETag)
+	}
+	if err == nil {
+		err = c.noteCopiedRange(c.copiedRange(source, wanted))
+	}
+	if err != nil {
+		return err
+	}
+	return c.copyToLinked(source, wanted, algorithm, c.linkedClient())
+}
+
 // copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
 // never asked to copy, since it would judge the source by the link's rights and not by the caller's.
-func (c *call) copyToLinked(r route) error {
-	request, err := c.beginPassing(r)
-	if err != nil {
-		return err
-	}
-	reading, wanted, err := c.readSourceRange()
-	if err != nil {
-		return err
-	}
-	defer reading.Close()
-	promise := payload.Promise{Size: wanted.length}
-	root := "CopyObjectResult"
-	if r.name == "UploadPart" {
-		root = "CopyPartResult"
-		promise.Algorithm, err = c.algorithmOfLinkedUpload()
-		if err == nil && c.isOwnKey(reading) {
-			err = c.noteSource(reading.Version.ETag)
-		}
-		if err == nil {
-			err = c.noteCopiedRange(c.copiedRange(reading, wanted))
-		}
-	} else {
-		promise.Algorithm, err = c.describeCopy(request.Header, reading)
-	}
-	if err != nil {
-		return err
-	}
-	request.Header.Del("Content-Md5") // it is that of the copy's own, empty body
-	stream, err := c.openSource(reading, wanted)
+func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client) error {
+	c.passed.Header.Del("Content-Md5") // it is that of the copy's own, empty body
+	stream, err := c.openSource(source, wanted)
 	if err != nil {
 		return err
 	}
 	closeStream := sync.OnceFunc(func() { stream.Close() })
 	defer closeStream()
-	client := c.linkedClient()
-	if r.name == "PutObject" && c.isOwnKey(reading) {
-		client = c.whileUnchanged(client, reading.Version)
-	}
+	client.Since = time.Now() // the wait for the source is not one for the bucket
 	stop := c.keepAlive()
-	answer, err := c.sendToLinked(request, promise, stream, client)
+	answer, err := c.sendToLinked(c.passed, payload.Promise{Size: wanted.length, Algorithm: algorithm}, stream, client)
 	closeStream()
+	root := "CopyPartResult"
 	modified := time.Now() // no condition goes by a part's date
-	if err == nil && r.name == "PutObject" {
+	if err == nil && c.served.Operation == "CopyObject" {
+		root = "CopyObjectResult"
 		modified = c.link.DateOfWritten(c.ctx, c.key, answer.Header.Get("ETag"), c.start)
 	}
 	stop()
@@ -77,7 +91,7 @@ func (c *call) copyToLinked(r route) error {
 	}
 	defer answer.Body.Close()
 	c.returnHeaders(answer.Header, c.linkedWords.reported)
-	sum := object.Checksum{Algorithm: string(promise.Algorithm), Value: answer.Header.Get(promise.Algorithm.Header())}
+	sum := object.Checksum{Algorithm: string(algorithm), Value: answer.Header.Get(algorithm.Header())}
 	return c.replyXML(root, copyResult{LastModified: timestamp(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
 }
 
@@ -120,14 +134,14 @@ func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
 func atStart(upload string) string { return upload + "/start" }
 
 // beginLinkedUpload makes that note, in case the upload turns out to copy its key.
-func (c *call) beginLinkedUpload(request linked.Request, body linked.Body) error {
+func (c *call) beginLinkedUpload() error {
 	var etag string
 	var looking errgroup.Group // the upload begins at any moment of this call, so the HEAD need not come first
 	looking.Go(func() (err error) {
-		etag, err = c.link.ETag(c.ctx, request)
+		etag, err = c.link.ETag(c.ctx, c.passed)
 		return err
 	})
-	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	answer, err := c.passDocument()
 	if err := cmp.Or(err, looking.Wait()); err != nil {
 		return err
 	}
@@ -179,38 +193,6 @@ func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
 	algorithm, _ := payload.ParseAlgorithm(name) // an unknown one is left to the bucket
 	return algorithm, err
-}
-
-// describeCopy gives a request the source's attributes, unless the client replaces them. It
-// returns the algorithm of the checksum that the client wants.
-func (c *call) describeCopy(h http.Header, source *store.Reading) (payload.Algorithm, error) {
-	replacesMetadata, err := c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
-	if err != nil {
-		return "", err
-	}
-	replacesTags, err := c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
-	if err != nil {
-		return "", err
-	}
-	ontoItself := c.isOwnKey(source)
-	changesStorage := h.Get("X-Amz-Storage-Class")+h.Get("X-Amz-Server-Side-Encryption")+h.Get("X-Amz-Checksum-Algorithm") != ""
-	if ontoItself && !replacesMetadata && !changesStorage {
-		return "", s3err.GetAPIError(s3err.ErrInvalidCopyDest)
-	}
-	if ontoItself { // it writes back what it read, which must not undo a write made meanwhile
-		if err := c.writeCondition().Check(&source.Version); err != nil {
-			return "", err
-		}
-		h.Set("If-Match", quoted(source.Version.ETag))
-	}
-	if !replacesMetadata {
-		setAttributes(h, source.Version.Attributes)
-	}
-	if !replacesTags {
-		setTags(h, source.Version.Tags)
-	}
-	asked, err := payload.ParseAlgorithm(c.header("X-Amz-Checksum-Algorithm"))
-	return cmp.Or(asked, algorithmOf(source.Version)), err
 }
 
 func setAttributes(h http.Header, a object.Attributes) {

@@ -23,20 +23,12 @@ import (
 )
 
 // passUpload passes on the body of a PUT or a part as it arrives.
-func (c *call) passUpload(r route) error {
-	request, err := c.beginPassing(r)
-	if err != nil {
-		return err
-	}
+func (c *call) passUpload() error {
 	promise, from, err := c.uploadSource()
 	if err != nil {
 		return err
 	}
-	answer, err := c.sendToLinked(request, promise, from, c.linkedClient())
-	if err != nil {
-		return err
-	}
-	return c.relay(answer)
+	return c.relayChange(c.sendToLinked(c.passed, promise, from, c.linkedClient()))
 }
 
 // sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
@@ -103,60 +95,38 @@ func unlessWanted(doubt error) error {
 	return fmt.Errorf("%w: the client may have given up: %w", object.ErrUnavailable, doubt)
 }
 
-// passDocument passes on a change whose body is XML or nothing, once that has been verified.
-func (c *call) passDocument(r route) error {
-	request, err := c.beginPassing(r)
-	if err != nil {
-		return err
-	}
-	if r.name == "CompleteMultipartUpload" { // its checksum is the object's, and must not be held against this body
-		algorithm, _, _ := payload.ChecksumHeader(c.r.Header) // readDocument reports what is wrong with it
-		c.r.Header.Del(algorithm.Header())
-	}
-	if r.name == "DeleteObject" { // a server may ignore a condition that it cannot read
-		asked, err := deleteCondition(joined(c.r.Header, "If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
-		if err != nil {
-			return err
-		}
-		request.Header = linked.DeleteHeader(asked)
-	}
-	text, err := c.readDocument(maxDocument)
-	if err != nil {
-		return err
-	}
-	if r.name == "PutObjectTagging" {
-		var document tagging
-		if decodeXML(text, &document) != nil || document.TagSet == nil { // a server may take it for no tags
-			return errMalformedXML()
-		}
-		request.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
-	}
+// documentBody is XML that has been verified, or nothing.
+func documentBody(text []byte) linked.Body {
 	hash := sha256.Sum256(text)
-	body := linked.Body{
+	return linked.Body{
 		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
 		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
 	}
-	switch r.name {
-	case "CreateMultipartUpload":
-		return c.beginLinkedUpload(request, body)
-	case "CompleteMultipartUpload":
-		if err := c.checkCopiedRanges(text); err != nil {
-			return err
-		}
-		return c.completeLinked(request, body)
+}
+
+// passDocument makes a change whose body the handler has no need to look at, and returns the bucket's answer.
+func (c *call) passDocument() (*http.Response, error) {
+	text, err := c.readDocument(maxDocument)
+	if err != nil {
+		return nil, err
 	}
-	answer, err := c.link.Change(c.ctx, request, body, c.linkedClient())
+	return c.link.Change(c.ctx, c.passed, documentBody(text), c.linkedClient())
+}
+
+// relayChange answers with the outcome of a change.
+func (c *call) relayChange(answer *http.Response, err error) error {
 	if err != nil {
 		return err
-	}
-	if r.name == "AbortMultipartUpload" {
-		c.forgetSource()
 	}
 	return c.relay(answer)
 }
 
 // completeLinked keeps its client waiting while the bucket joins the parts.
-func (c *call) completeLinked(request linked.Request, body linked.Body) error {
+func (c *call) completeLinked(parts []byte) error {
+	if err := c.checkCopiedRanges(parts); err != nil {
+		return err
+	}
+	request := c.passed
 	client, err := c.requireSource(request)
 	if err != nil {
 		return err
@@ -167,7 +137,7 @@ func (c *call) completeLinked(request linked.Request, body linked.Body) error {
 	}
 	request.LikelyAbsent = held == "" // as it was when the upload began
 	stop := c.keepAlive()
-	answer, err := c.link.Change(c.ctx, request, body, client)
+	answer, err := c.link.Change(c.ctx, request, documentBody(parts), client)
 	stop()
 	if err != nil {
 		return err

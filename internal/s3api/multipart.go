@@ -13,6 +13,9 @@ import (
 )
 
 func (c *call) createUpload() (err error) {
+	if c.link != nil {
+		return c.beginLinkedUpload()
+	}
 	u := object.Upload{Key: c.key, Initiator: c.user.Name}
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
@@ -72,6 +75,12 @@ func (c *call) putOrCopyPart() error {
 	if err != nil {
 		return err
 	}
+	if c.link != nil && c.isCopy() {
+		return c.copyPartToLinked()
+	}
+	if c.link != nil {
+		return c.passUpload()
+	}
 	u, err := c.store.Upload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
 	if err != nil && !c.tookEffectEarlier() { // the upload may have been closed since
 		return err
@@ -106,6 +115,13 @@ func (c *call) putPart(u object.Upload, number int) error {
 }
 
 func (c *call) abortUpload() error {
+	if c.link != nil {
+		answer, err := c.passDocument()
+		if err == nil {
+			c.forgetSource()
+		}
+		return c.relayChange(answer, err)
+	}
 	if err := c.change.Abort(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId")); err != nil {
 		return err
 	}

@@ -35,6 +35,9 @@ func (c *call) putOrCopyObject() error {
 }
 
 func (c *call) putObject() error {
+	if c.link != nil {
+		return c.passUpload()
+	}
 	attributes, err := c.attributes()
 	if err != nil {
 		return err

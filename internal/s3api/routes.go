@@ -5,6 +5,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 )
 
@@ -25,6 +26,8 @@ type route struct {
 	subresource string // the query parameter that selects it, if any
 	needs       need
 	serve       func(*call) error
+	// inLinked is how a linked bucket serves it. See linked.go.
+	inLinked func(*call, route) error
 }
 
 func (r route) changes() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
@@ -51,44 +54,47 @@ func routes() []route {
 		lister      = need{permission: acl.Read}
 		quickLister = need{permission: acl.Read, mayCache: true}
 		reader      = need{permission: acl.Read, ofObject: true, mayCache: true}
+
+		notHere = refusedWith(apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly."))
+		noACL   = refusedWith(errNotImplemented("PutObjectAcl on a linked bucket")) // s3cmd sends one after each copy, and fails on any refusal but 501
 	)
 	return append([]route{
-		{"GetObject", get, onObject, "", reader, (*call).getObject},
-		{"HeadObject", head, onObject, "", reader, (*call).headObject},
-		{"GetObjectAttributes", get, onObject, "attributes", reader, (*call).getObjectAttributes},
-		{"PutObject", put, onObject, "", writer, (*call).putOrCopyObject},
-		{"DeleteObject", del, onObject, "", writer, (*call).deleteObject},
-		{"DeleteObjects", post, onBucket, "delete", writer, (*call).deleteObjects},
+		{"GetObject", get, onObject, "", reader, (*call).getObject, (*call).readLinked},
+		{"HeadObject", head, onObject, "", reader, (*call).headObject, (*call).readLinked},
+		{"GetObjectAttributes", get, onObject, "attributes", reader, (*call).getObjectAttributes, (*call).passAttributes},
+		{"PutObject", put, onObject, "", writer, (*call).putOrCopyObject, passedOn},
+		{"DeleteObject", del, onObject, "", writer, (*call).deleteObject, passedOn},
+		{"DeleteObjects", post, onBucket, "delete", writer, (*call).deleteObjects, alike},
 
-		{"CreateMultipartUpload", post, onObject, "uploads", writer, (*call).createUpload},
-		{"UploadPart", put, onObject, "uploadId", quickWriter, (*call).putOrCopyPart},
-		{"CompleteMultipartUpload", post, onObject, "uploadId", writer, (*call).completeUpload},
-		{"AbortMultipartUpload", del, onObject, "uploadId", writer, (*call).abortUpload},
-		{"ListParts", get, onObject, "uploadId", writer, (*call).listParts},
-		{"ListMultipartUploads", get, onBucket, "uploads", lister, (*call).listUploads},
+		{"CreateMultipartUpload", post, onObject, "uploads", writer, (*call).createUpload, passedOn},
+		{"UploadPart", put, onObject, "uploadId", quickWriter, (*call).putOrCopyPart, passedOn},
+		{"CompleteMultipartUpload", post, onObject, "uploadId", writer, (*call).completeUpload, passedOn},
+		{"AbortMultipartUpload", del, onObject, "uploadId", writer, (*call).abortUpload, passedOn},
+		{"ListParts", get, onObject, "uploadId", writer, (*call).listParts, (*call).passRead},
+		{"ListMultipartUploads", get, onBucket, "uploads", lister, (*call).listUploads, (*call).passRead},
 
-		{"ListObjects", get, onBucket, "", quickLister, (*call).listObjects},
-		{"ListObjectVersions", get, onBucket, "versions", quickLister, (*call).listVersions},
+		{"ListObjects", get, onBucket, "", quickLister, (*call).listObjects, (*call).passRead},
+		{"ListObjectVersions", get, onBucket, "versions", quickLister, (*call).listVersions, refusedWith(errLinkedVersions())},
 
-		{"GetObjectTagging", get, onObject, "tagging", reader, (*call).getObjectTags},
-		{"PutObjectTagging", put, onObject, "tagging", owner, (*call).putObjectTags},
-		{"DeleteObjectTagging", del, onObject, "tagging", owner, (*call).deleteObjectTags},
-		{"GetObjectAcl", get, onObject, "acl", need{permission: acl.ReadACP, ofObject: true}, (*call).getObjectACL},
-		{"PutObjectAcl", put, onObject, "acl", need{permission: acl.WriteACP, ofObject: true}, (*call).putObjectACL},
+		{"GetObjectTagging", get, onObject, "tagging", reader, (*call).getObjectTags, (*call).passRead},
+		{"PutObjectTagging", put, onObject, "tagging", owner, (*call).putObjectTags, passedOn},
+		{"DeleteObjectTagging", del, onObject, "tagging", owner, (*call).deleteObjectTags, passedOn},
+		{"GetObjectAcl", get, onObject, "acl", need{permission: acl.ReadACP, ofObject: true}, (*call).getObjectACL, (*call).passACL},
+		{"PutObjectAcl", put, onObject, "acl", need{permission: acl.WriteACP, ofObject: true}, (*call).putObjectACL, noACL},
 
-		{"ListBuckets", get, onService, "", signedIn, (*call).listBuckets},
-		{"CreateBucket", put, onBucket, "", signedIn, (*call).createBucket},
-		{"HeadBucket", head, onBucket, "", lister, (*call).headBucket},
-		{"DeleteBucket", del, onBucket, "", owner, (*call).deleteBucket},
-		{"GetBucketLocation", get, onBucket, "location", owner, (*call).getBucketLocation},
-		{"GetBucketTagging", get, onBucket, "tagging", owner, (*call).getBucketTags},
-		{"PutBucketTagging", put, onBucket, "tagging", owner, (*call).putBucketTags},
-		{"DeleteBucketTagging", del, onBucket, "tagging", owner, (*call).deleteBucketTags},
-		{"GetBucketAcl", get, onBucket, "acl", need{permission: acl.ReadACP}, (*call).getBucketACL},
-		{"PutBucketAcl", put, onBucket, "acl", need{permission: acl.WriteACP}, (*call).putBucketACL},
-		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*call).getLifecycle},
-		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*call).putLifecycle},
-		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*call).deleteLifecycle},
+		{"ListBuckets", get, onService, "", signedIn, (*call).listBuckets, alike},
+		{"CreateBucket", put, onBucket, "", signedIn, (*call).createBucket, refusedWith(object.ErrBucketOwned)},
+		{"HeadBucket", head, onBucket, "", lister, (*call).headBucket, (*call).passRead},
+		{"DeleteBucket", del, onBucket, "", owner, (*call).deleteBucket, notHere},
+		{"GetBucketLocation", get, onBucket, "location", owner, (*call).getBucketLocation, alike},
+		{"GetBucketTagging", get, onBucket, "tagging", owner, (*call).getBucketTags, (*call).passSetting},
+		{"PutBucketTagging", put, onBucket, "tagging", owner, (*call).putBucketTags, notHere},
+		{"DeleteBucketTagging", del, onBucket, "tagging", owner, (*call).deleteBucketTags, notHere},
+		{"GetBucketAcl", get, onBucket, "acl", need{permission: acl.ReadACP}, (*call).getBucketACL, (*call).passACL},
+		{"PutBucketAcl", put, onBucket, "acl", need{permission: acl.WriteACP}, (*call).putBucketACL, notHere},
+		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*call).getLifecycle, (*call).passSetting},
+		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*call).putLifecycle, notHere},
+		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*call).deleteLifecycle, notHere},
 	}, routesOfAbsentFeatures()...)
 }
 

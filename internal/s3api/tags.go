@@ -78,16 +78,19 @@ func parseTagHeader(header string) (map[string]string, error) {
 	return tagMap(tags, maxObjectTags)
 }
 
-func (c *call) readTags(limit int) (object.Settings, error) {
+// readTags also returns the document as it came.
+func (c *call) readTags() (_ []tag, text []byte, err error) {
+	if text, err = c.readDocument(4 * smallDocument); err != nil {
+		return nil, nil, err
+	}
 	var document tagging
-	if err := c.readXML(4*smallDocument, &document); err != nil {
-		return object.Settings{}, err
+	if err := decodeXML(text, &document); err != nil {
+		return nil, nil, err
 	}
-	if document.TagSet == nil {
-		return object.Settings{}, errMalformedXML()
+	if document.TagSet == nil { // which must not be taken for no tags
+		return nil, nil, errMalformedXML()
 	}
-	tags, err := tagMap(document.TagSet.Tag, limit)
-	return object.Settings{Tags: &tags}, err
+	return document.TagSet.Tag, text, nil
 }
 
 func (c *call) replyTags(tags map[string]string) error {
@@ -109,14 +112,25 @@ func (c *call) getObjectTags() error {
 }
 
 func (c *call) putObjectTags() error {
-	change, err := c.readTags(maxObjectTags)
+	listed, text, err := c.readTags()
 	if err != nil {
 		return err
 	}
-	return c.setObject(object.Condition{}, change, http.StatusOK)
+	if c.link != nil {
+		c.passed.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
+		return c.relayChange(c.link.Change(c.ctx, c.passed, documentBody(text), c.linkedClient()))
+	}
+	tags, err := tagMap(listed, maxObjectTags)
+	if err != nil {
+		return err
+	}
+	return c.setObject(object.Condition{}, object.Settings{Tags: &tags}, http.StatusOK)
 }
 
 func (c *call) deleteObjectTags() error {
+	if c.link != nil {
+		return c.relayChange(c.passDocument())
+	}
 	return c.setObject(object.Condition{}, noTags(), http.StatusNoContent)
 }
 
@@ -135,11 +149,15 @@ func (c *call) getBucketTags() error {
 }
 
 func (c *call) putBucketTags() error {
-	change, err := c.readTags(maxBucketTags)
+	listed, _, err := c.readTags()
 	if err != nil {
 		return err
 	}
-	return c.setBucket(change, http.StatusNoContent)
+	tags, err := tagMap(listed, maxBucketTags)
+	if err != nil {
+		return err
+	}
+	return c.setBucket(object.Settings{Tags: &tags}, http.StatusNoContent)
 }
 
 func (c *call) deleteBucketTags() error { return c.setBucket(noTags(), http.StatusNoContent) }

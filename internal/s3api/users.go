@@ -129,7 +129,7 @@ func (s *Server) followUsers(text []byte, readErr error, now time.Time) {
 	case f.faultySince.IsZero():
 		f.faultySince = now
 	case readErr == nil && now.Sub(f.faultySince) >= usersSettle:
-		keys, _ := newKeyring(stillListed(f.sound, strictjson.UTF8(text))) // less than a sound list is sound
+		keys, _ := newKeyring(stillListed(f.sound, text)) // less than a sound list is sound
 		s.keyring.Store(keys)
 		f.inForce = nil
 	case now.Sub(f.lastRead) >= usersUnreadLimit:

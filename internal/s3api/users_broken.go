@@ -7,7 +7,6 @@ package s3api
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -16,39 +15,12 @@ import (
 	"mayfly/internal/base/strictjson"
 )
 
-// entryToken matches a string or a brace.
-var entryToken = regexp.MustCompile(strictjson.StringPattern + `|[{}]`)
-
-// splitEntries returns the outermost pairs of braces, without their comments.
-// The last may lack its end.
-func splitEntries(text []byte) (entries [][]byte) {
-	text = strictjson.WithoutComments(text)
-	var start, depth int
-	for _, span := range entryToken.FindAllIndex(text, -1) {
-		switch text[span[0]] {
-		case '{':
-			depth++
-		case '}':
-			depth = max(depth-1, 0)
-			if depth == 0 {
-				entries = append(entries, text[start:span[1]])
-				start = span[1]
-			}
-		}
-		if text[span[0]] == '{' && depth == 1 {
-			entries = append(entries, text[start:span[0]]) // fields that have lost their opening brace
-			start = span[0]
-		}
-	}
-	return append(entries, text[start:])
-}
-
 // stillListed returns those of the users that a broken file still has, each with no right
 // that it did not have before, and none that its entry is seen to have lost.
 func stillListed(users []User, text []byte) (kept []User) {
 	readable := map[string][]User{} // by access key
 	var unreadable []byte
-	for _, entry := range splitEntries(text) {
+	for _, entry := range strictjson.Entries(text) {
 		var u User
 		err := json.Unmarshal(entry, &u, jsontext.AllowDuplicateNames(true))
 		if err == nil && u.Name != "" && u.AccessKey != "" && u.SecretKey != "" {
@@ -59,7 +31,7 @@ func stillListed(users []User, text []byte) (kept []User) {
 	}
 	for _, u := range users {
 		entries := readable[u.AccessKey]
-		stays := len(entries) > 0 || hasString(unreadable, u.AccessKey) && hasString(unreadable, u.SecretKey)
+		stays := len(entries) > 0 || strictjson.HasString(unreadable, u.AccessKey) && strictjson.HasString(unreadable, u.SecretKey)
 		for _, entry := range entries {
 			var anythingLeft bool
 			u, anythingLeft = narrow(u, entry)
@@ -70,11 +42,6 @@ func stillListed(users []User, text []byte) (kept []User) {
 		}
 	}
 	return kept
-}
-
-func hasString(text []byte, s string) bool {
-	quoted, _ := jsontext.AppendQuote(nil, s) // s came out of JSON, so it is valid
-	return bytes.Contains(text, quoted)
 }
 
 // narrow returns the rights that two versions of a key's entry both give, and whether there are any.

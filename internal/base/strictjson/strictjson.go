@@ -5,7 +5,6 @@ package strictjson
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -36,20 +35,4 @@ func Unmarshal(text []byte, into any) error {
 func UTF8(text []byte) []byte {
 	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // it replaces what it cannot decode
 	return text
-}
-
-// StringPattern is a regular expression for a JSON string.
-const StringPattern = `"(?:[^"\\\n]|\\.)*"`
-
-var stringOrComment = regexp.MustCompile(StringPattern + `|(?:\B//|\B#)[^\n]*|\B/\*(?s:.*?)\*/`)
-
-// WithoutComments is for a text that Unmarshal has refused. JSON has no comments, but
-// what somebody has commented out is meant to be gone.
-func WithoutComments(text []byte) []byte {
-	return stringOrComment.ReplaceAllFunc(text, func(token []byte) []byte {
-		if token[0] == '"' {
-			return token
-		}
-		return nil
-	})
 }
