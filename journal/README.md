@@ -104,6 +104,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
+| [usage](usage.md) | Who has spent what, when one call serves many users? |
 | [backup-and-export](backup-and-export.md) | How is a busy store copied whole, and left without a cluster? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
