@@ -2,13 +2,18 @@ package commitlog_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -70,6 +75,36 @@ func TestAViewOpensAlthoughTheLogGoesOnWhileItChecksTheEnd(t *testing.T) {
 			t.Errorf("the view has %d keys", len(keys))
 		}
 	})
+}
+
+func TestAViewGoesOnFromWhereAnOutageStoppedIt(t *testing.T) {
+	for outage, opens := range map[time.Duration]bool{20 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := storetest.New(t)
+			for i := range 100 {
+				must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: fmt.Sprint("b", i)}}))
+			}
+			bucket, began := without(t, r), time.Now()
+			var firstEntryReads atomic.Int64
+			bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+				if c.Key == history.Numbered(history.LogPrefix, 1) {
+					firstEntryReads.Add(1)
+				}
+				if strings.HasSuffix(c.Key, "00090") && time.Since(began) < outage {
+					return backingtest.Hang
+				}
+				return backingtest.None
+			})
+			view, err := rebuild.OpenView(t.Context(), bucket)
+			if (err == nil) != opens || firstEntryReads.Load() != 1 || time.Since(began) > 2*time.Minute {
+				t.Fatalf("beside an outage of %v: %v after %v, and %d reads of the first entry", outage, err, time.Since(began), firstEntryReads.Load())
+			}
+			if opens {
+				_, err := view.Bucket(t.Context(), "b99")
+				must(t, errors.Join(err, view.Close()))
+			}
+		})
+	}
 }
 
 // overtaken answers the first read of each key from an earlier state.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -48,7 +49,29 @@ func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 
 // Advance moves the view to the present end of the log. Earlier snapshots of it can no longer be read.
 // Like a rebuild, it commits each staged write whose bytes are in the bucket, since that may have been acknowledged.
+//
+// A read of the log is given up after a few seconds, which suits a member, since it is called again. Advance goes on from there by itself.
 func (v *View) Advance(ctx context.Context) error {
+	reached, progressed := uint64(0), time.Now()
+	for {
+		err := v.tryAdvance(ctx)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if head, _ := v.Head(ctx); head.Number > reached { // without a head there is no progress
+			reached = head.Number
+			progressed = time.Now()
+		}
+		if time.Since(progressed) > longestOutage {
+			return err
+		}
+	}
+}
+
+// longestOutage is how long a view may go without progress. It is a round number that was not measured.
+const longestOutage = time.Minute
+
+func (v *View) tryAdvance(ctx context.Context) error {
 	if v.judged != (catalog.Head{}) {
 		if err := v.Move(ctx, v.judged, catalog.Head{Loading: "nothing yet"}); err != nil { // so the rebuild starts over
 			return err
