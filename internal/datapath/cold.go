@@ -68,6 +68,15 @@ func (b watchedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// startBucket starts reading one data column of the pieces [from, end). The caller holds f.mu.
+func (f *fetcher) startBucket(column, from, end int) {
+	if !f.bySegments {
+		go f.readBucket(column, from, end, f.miss)
+	} else if segment, _ := f.stripe.FindColumn(column); column == segment.From { // with no holders, the race asks for everything at once
+		go f.readSegment(segment, f.miss)
+	}
+}
+
 // readBucket reads one data column of the pieces [from, end).
 func (f *fetcher) readBucket(column, from, end int, why Miss) {
 	next := from
@@ -94,7 +103,32 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 		return next, false, err // the bucket's own wrapper has retried already
 	}
 	defer answer.Close()
-	body := f.watch(answer)
+	next, err = f.deliverColumn(f.watch(answer), column, next, end, why)
+	return next, err != nil && f.ctx.Err() == nil, err
+}
+
+// readSegment is readBucket for all of a segment's columns and all of the stripe's pieces, in one request.
+// That takes longer than a request for each column, so it is for fetches that no client has asked for.
+func (f *fetcher) readSegment(segment stripe.Segment, why Miss) {
+	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, 0, segment.Size)
+	if err == nil {
+		defer answer.Close()
+	}
+	for column := segment.From; column < segment.To; column++ {
+		next := 0
+		if err == nil {
+			next, err = f.deliverColumn(answer, column, 0, len(f.wanted), why)
+		}
+		if err != nil {
+			go f.readBucket(column, next, len(f.wanted), why)
+		}
+	}
+}
+
+// deliverColumn gives the race one column of the pieces [next, end), out of a body that
+// begins with the first of them. It returns the first piece that it did not deliver.
+func (f *fetcher) deliverColumn(body io.Reader, column, next, end int, why Miss) (int, error) {
+	offset, _ := f.wanted[next].span.InChunk()
 	for ; next < end; next++ {
 		i := next
 		span := f.wanted[next].span
@@ -109,12 +143,12 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 		}
 		if err != nil {
 			f.buffers.Put(b)
-			return next, f.ctx.Err() == nil, err
+			return next, err
 		}
 		f.cfg.Key.Adopt(span, column, b)
 		offset = at + size
 		f.fromBucket[why].Add(int64(size))
 		f.update(func() { f.keep(i, column, b, f.race.Delivered(time.Now(), i, column)) })
 	}
-	return end, false, nil
+	return end, nil
 }

@@ -133,6 +133,7 @@ type fetcher struct {
 	wanted     []*piece
 	due        time.Time
 	inTurn     bool
+	bySegments bool // see readSegment
 	assembling sync.WaitGroup
 
 	mu       sync.Mutex
@@ -168,6 +169,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 			held = held.With(int(h.Column))
 		}
 	}
+	f.bySegments = d.load && held == 0 && sizeOf(pieces) == int64(s.Size) && int(s.Size) <= s.SegmentCount()*longestLoad
 	f.race = hedge.New(time.Now(), hedge.Plan{
 		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: d.due, HedgeDelay: t.hedgeDelay(),
 	})
@@ -237,7 +239,7 @@ func (f *fetcher) perform(a hedge.Action) {
 		if f.stripe.ID.Linked() {
 			f.startLinked(a.Piece, a.End)
 		} else {
-			go f.readBucket(a.Column, a.Piece, a.End, f.miss)
+			f.startBucket(a.Column, a.Piece, a.End)
 		}
 	case hedge.Assemble:
 		columns := slices.Clone(f.columns[a.Piece])

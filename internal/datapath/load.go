@@ -21,24 +21,15 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// ZoneFill is how a zone gets the stripes that were written in another.
-type ZoneFill string
-
-const (
-	// FillEarly loads them at once, and sends them on to instances.
-	FillEarly ZoneFill = "early"
-	// FillCache loads them at once into the cache. Only those that are read go on to instances.
-	FillCache ZoneFill = "cache"
-	// FillAtFirstRead leaves them in the bucket until they are read.
-	FillAtFirstRead ZoneFill = "first-read"
-)
-
 // These are round numbers that were not measured.
 const (
 	// mostUnread is how many bytes a gateway loads while no client reads anything from it. It is about
 	// half a minute's worth at the peak. So a zone in which no pipeline runs soon costs nothing.
 	mostUnread  = 16e9
 	loadTimeout = 2 * time.Second
+	// longestLoad is the largest segment that a load reads with one request. It is the range of the
+	// usual clients, so a reader who comes meanwhile waits no longer than on the bare bucket.
+	longestLoad = 8 << 20
 
 	loadMethod rpc.Method[loadRequest, struct{}] = "LoadStripe"
 )
@@ -50,9 +41,6 @@ type loadRequest struct {
 
 // tellOtherZones has a stripe loaded that has just become durable. It does not block.
 func (t *Tier) tellOtherZones(s stripe.Stripe, writer fair.User) {
-	if t.cfg.ZoneFill == FillAtFirstRead {
-		return
-	}
 	for _, home := range t.cfg.Directory.OtherHomes(s.ID) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
@@ -82,7 +70,7 @@ func (t *Tier) load(ctx context.Context, s stripe.Stripe) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	// The last part of the young generation is for this gateway's own writes.
-	forInstances := t.cfg.ZoneFill == FillEarly && t.young.usage() < t.young.limit*3/4 && t.cfg.Directory.Expect(s)
+	forInstances := t.young.usage() < t.young.limit*3/4 && t.cfg.Directory.Expect(s)
 	if !forInstances && t.cfg.CacheSize == 0 {
 		return
 	}

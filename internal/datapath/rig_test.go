@@ -129,7 +129,6 @@ type options struct {
 	diskDir       string
 	linkRate      float64
 	linked        datapath.Linked
-	fill          datapath.ZoneFill
 	batches       bool // otherwise new stripes leave for instances at once, which keeps tests quick
 }
 
@@ -203,7 +202,7 @@ func (r *rig) addGateway() gateway {
 	hub, _ := r.platform.NewHub()
 	o := r.options
 	g := gateway{hub: hub, address: peers.Address, Tier: datapath.New(datapath.Config{
-		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, ZoneFill: o.fill, Key: o.key,
+		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, Key: o.key,
 		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	if !o.batches {

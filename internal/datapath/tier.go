@@ -47,7 +47,6 @@ type Config struct {
 	Peers     Peers
 	Shape     stripe.Shape
 	Key       stripe.Key
-	ZoneFill  ZoneFill
 	WideParts int // see Shapes
 	// ZoneInstances is the most instances that this gateway's zone can have.
 	ZoneInstances int

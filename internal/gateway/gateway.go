@@ -217,7 +217,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Fleet: fleet, Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
 	g.tier = datapath.New(datapath.Config{
-		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts, ZoneFill: c.Tuning.ZoneFill,
+		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: c.cacheSize(),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
