@@ -79,6 +79,7 @@ func (p *piece) isAbsent(ctx context.Context) bool {
 
 // origin is what can be known of the fetch that brings a piece, by those who wait for it.
 type origin struct {
+	began    time.Time
 	timeline trace.Timeline
 	// located is closed once the directory has answered the fetch, or failed to.
 	located chan struct{}

@@ -34,13 +34,17 @@ type pieceTable struct {
 	pieces  map[stripe.ID][]*piece
 	used    int64
 	cache   cache
+	behind  behind
 	waiting fair.Queue[*pieceRequest]
 	readers map[string]*reader // by user; see readshares.go
 	pruned  time.Time
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
-	return &pieceTable{buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}, readers: map[string]*reader{}}
+	return &pieceTable{
+		buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}, readers: map[string]*reader{},
+		behind: behind{downloads: map[stripe.ContentID]map[string]*progress{}, kept: map[*piece]struct{}{}},
+	}
 }
 
 // cut splits a span at multiples of rows.
@@ -171,7 +175,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	}
 
 	_, standing := pt.shareOf(pt.readerOf(c.user))
-	j := &job{standing: standing, origin: &origin{located: make(chan struct{})}}
+	j := &job{standing: standing, origin: &origin{began: time.Now(), located: make(chan struct{})}}
 	for i, p := range pieces {
 		if p == nil {
 			p = &piece{span: spans[i], ready: make(chan struct{}), job: j, origin: j.origin, user: c.user}
@@ -203,6 +207,7 @@ func (pt *pieceTable) addReader(p *piece) {
 		pt.cache.queueOf(p).idle.Remove(p.idle)
 		p.idle = nil
 	}
+	delete(pt.behind.kept, p)
 	p.readers++
 }
 
@@ -250,6 +255,8 @@ func (pt *pieceTable) release(pieces ...*piece) {
 		case p.err == nil && p.cached:
 			p.idle = pt.cache.queueOf(p).idle.PushFront(p)
 			pt.refund(p)
+		case p.err == nil && pt.isAwaited(p):
+			pt.behind.kept[p] = struct{}{}
 		default:
 			pt.discard(p)
 		}
@@ -264,6 +271,7 @@ func (j *job) drop() {
 }
 
 func (pt *pieceTable) discard(p *piece) {
+	delete(pt.behind.kept, p)
 	pt.unlist(p)
 	pt.refund(p)
 	pt.buffers.Put(p.columns...)

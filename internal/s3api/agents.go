@@ -298,6 +298,7 @@ func (c *call) resumeRead() error {
 		defer c.config.Linked.Hold(t.Linked)()
 		c.resumeLinked(reading, t)
 	}
+	defer c.store.Follow(t.Origin.ReadID, t.Excerpt, offset+length)()
 	wanted := reading.Excerpt(t.Offset+offset, length)
 	asked, relays := c.relayRequest(reading, t, offset, length)
 	if relays && c.refer(asked, reading, t.Offset+offset+length, t.Intent) {

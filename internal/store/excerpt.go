@@ -89,3 +89,9 @@ func (s *Store) Resume(e Excerpt) *Reading {
 	}
 	return &Reading{Version: v, tier: s.tier, release: s.inUse.hold(v.Content)}
 }
+
+// Follow is a hint that the download of an excerpt has asked for its first bytes, and
+// will ask for the rest. Call done once that request has been answered.
+func (s *Store) Follow(download string, e Excerpt, first int64) (done func()) {
+	return s.tier.Follow(download, e.Blobs, e.Offset+first, e.Offset+e.Length)
+}

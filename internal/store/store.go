@@ -35,6 +35,8 @@ type Tier interface {
 	Confirm(ctx context.Context, blob stripe.Blob) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
+	// Follow is a hint that a download has asked for the bytes before blockEnd, and will go on to end.
+	Follow(download string, blobs []stripe.Blob, blockEnd, end int64) (done func())
 	// Forget is a hint that blobs will not be read.
 	Forget(blobs []stripe.Blob)
 }

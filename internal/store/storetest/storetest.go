@@ -254,6 +254,9 @@ func gather(blob stripe.Blob, stored []byte) []byte {
 // Forget implements store.Tier.
 func (Tier) Forget([]stripe.Blob) {}
 
+// Follow implements store.Tier.
+func (Tier) Follow(string, []stripe.Blob, int64, int64) func() { return func() {} }
+
 type stream struct{ *bytes.Reader }
 
 func (stream) Close() error { return nil }
