@@ -19,7 +19,7 @@ import (
 // Ties are broken at random, so that no two stripes share their fate.
 // See journal/bursts.md.
 //
-// New stripes are an exception to the second rule. A gateway places them in batches, and the
+// New stripes and fills are an exception to the second rule. They are placed in batches, and the
 // chunks of a batch that go to one instance share an invocation. See dealInBatch.
 
 // See journal/young-generation.md.
@@ -105,7 +105,7 @@ func (p *Pool) deal(content stripe.ContentID, open []*instance, n int) []*instan
 	return open[:n]
 }
 
-// dealInBatch is deal for a new stripe. As far as the first rule allows, it picks instances that the batch will wake anyway.
+// dealInBatch is deal for a new stripe or a fill. As far as the first rule allows, it picks instances that the batch will wake anyway.
 func (p *Pool) dealInBatch(e *entry, open []*instance, n int) []*instance {
 	content := e.stripe.ID.Content
 	ofObject := p.dealer.roundOf(content)

@@ -21,6 +21,8 @@ const (
 	// Urgencies run from 0, unreadable, through one for each column to spare, to
 	// leisure: nothing is lost, and copies are only being moved or added.
 	leisure = stripe.MaxParity + 1
+	// shortLine is how much of the budget's time the stripes in line may need, and still wait for fills. See journal/instances-bill.md.
+	shortLine = 500 * time.Millisecond
 	// yieldFor bridges the gaps between the uploads of a backlog. See journal/recovery-source.md.
 	yieldFor = 2 * time.Second
 )
@@ -209,10 +211,16 @@ func (p *Pool) rebuild(e *entry) bool {
 	if p.budget.has(p.now, requests) {
 		return p.fill(e, columns, open)
 	}
-	if readable && p.cfg.RecoverySource == FromBoth && p.hasCallsToSpare() {
+	if readable && p.cfg.RecoverySource == FromBoth && p.cannotWait(e) && p.hasCallsToSpare() {
 		return p.restore(e, 0, maxRestores/2)
 	}
 	return false
+}
+
+// cannotWait reports whether a stripe is worth a restore, which costs several times as much as a fill. It is
+// if it has no column to spare, or if the budget will not get through the line soon.
+func (p *Pool) cannotWait(e *entry) bool {
+	return e.held() <= int(e.stripe.Data) || float64(p.backlog.queued) > p.budget.rate()*shortLine.Seconds()
 }
 
 // hasCallsToSpare reports whether the shard is a quarter below the platform's limit. A fill
@@ -264,7 +272,7 @@ func bytesToFill(c stripe.Chunk) int {
 
 func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
 	open = slices.DeleteFunc(open, func(in *instance) bool { return in.fills >= fillsPerInstance || in.filling >= fillBytes })
-	for i, in := range p.deal(e.stripe.ID.Content, open, len(columns)) {
+	for i, in := range p.dealInBatch(e, open, len(columns)) { // fills that go together share the wait for the bucket
 		p.addCopy(e, columns[i], in, false)
 		p.budget.spend(fillRequests(e, columns[i:i+1]))
 		in.fills++
