@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mayfly/internal/cluster/network/nonblock"
 )
 
 // See journal/the-peak.md.
@@ -42,8 +44,8 @@ func ResendSoon(conn net.Conn) (undo func()) {
 
 func limitResending(conn net.Conn, pause, total time.Duration) {
 	control(conn, func(fd int) {
-		if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(pause.Milliseconds())) == nil {
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
+		if known := nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(pause.Milliseconds())); known {
+			nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
 		}
 	})
 }
@@ -51,14 +53,14 @@ func limitResending(conn net.Conn, pause, total time.Duration) {
 // LimitResending has the kernel drop the connection once bytes have gone unacknowledged for so long.
 func LimitResending(conn net.Conn, total time.Duration) {
 	control(conn, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
+		nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(total.Milliseconds()))
 	})
 }
 
 // HoldBack has the kernel keep the end of what is written, until release is called or for 200 ms.
 func HoldBack(conn net.Conn) (release func()) {
 	cork := func(on int) {
-		control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, on) })
+		control(conn, func(fd int) { nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_CORK, on) })
 	}
 	cork(1)
 	return func() { cork(0) }
@@ -67,7 +69,7 @@ func HoldBack(conn net.Conn) (release func()) {
 // LimitUnsent has the kernel accept only so many bytes that it cannot send yet; zero
 // restores the system's default. It serves speed alone, so failure is ignored.
 func LimitUnsent(conn net.Conn, bytes int) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+	control(conn, func(fd int) { nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 // LimitIncoming bounds the bytes that a nearby machine may have on their way to us.
@@ -87,9 +89,9 @@ func LimitIncoming(conn net.Conn) {
 // are worked off. See journal/four-failed-runs.md.
 func LimitUnread(conn net.Conn) {
 	control(conn, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && time.Duration(info.Rtt)*time.Microsecond < nearby {
-			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer)
+		info, ok := nonblock.TCPInfo(fd)
+		if ok && time.Duration(info.Rtt)*time.Microsecond < nearby {
+			nonblock.SetOption(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer)
 		}
 	})
 }
@@ -97,9 +99,9 @@ func LimitUnread(conn net.Conn) {
 // LimitWindow bounds those bytes further, and can be changed at any time. The socket still holds as many unread as before.
 func LimitWindow(conn net.Conn, bytes int) {
 	control(conn, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond < nearby/2 { // or the window would bound the speed
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
+		info, ok := nonblock.TCPInfo(fd)
+		if ok && time.Duration(info.Min_rtt)*time.Microsecond < nearby/2 { // or the window would bound the speed
+			nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
 		}
 	})
 }

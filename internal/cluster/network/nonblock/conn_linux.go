@@ -158,8 +158,7 @@ func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
 // wakeAt sets how many bytes must have come before the socket counts as readable. Setting it
 // cannot fail on an open TCP socket, and the kernel wakes the reader sooner if memory is short.
 func wakeAt(fd uintptr, bytes int) {
-	value := int32(bytes)
-	syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	SetOption(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
 }
 
 // ReadFrom replaces the one of net.TCPConn, which would write in the ordinary way.
