@@ -5,6 +5,7 @@ package nonblock
 import (
 	"io"
 	"net"
+	"time"
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
@@ -18,6 +19,9 @@ func WrapDialled(conn net.Conn, _ *turns.Line) net.Conn { return conn }
 
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }
+
+// ReadMuch is Read.
+func ReadMuch(conn net.Conn, p []byte, _ time.Duration) (int, error) { return conn.Read(p) }
 
 // Charge does nothing here.
 func Charge(net.Conn, fair.User) {}
