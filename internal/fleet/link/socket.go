@@ -17,10 +17,11 @@ type socket struct {
 	calls    map[uint32]*call
 	lastCall uint32
 	// Small frames overtake puts, which take the instance milliseconds to read.
-	small  net.Buffers
-	puts   []*call
-	kick   chan struct{}
-	closed chan struct{}
+	small   net.Buffers
+	puts    []*call
+	writing bool // the writer has taken frames from those queues
+	kick    chan struct{}
+	closed  chan struct{}
 }
 
 // call is a request that awaits its reply.
@@ -157,6 +158,7 @@ func (r *remote) write(s *socket) {
 			s.puts = s.puts[1:]
 			frames = append(append(frames, put.head), put.body...)
 		}
+		s.writing = len(frames) > 0
 		r.mu.Unlock()
 
 		if len(frames) == 0 {
@@ -178,9 +180,15 @@ func (r *remote) write(s *socket) {
 	}
 }
 
+// sendSmall does not block. It writes the frame itself if it can, since waking the writer costs more than that.
 func (s *socket) sendSmall(frame []byte) {
-	s.small = append(s.small, frame)
-	s.prompt()
+	if !s.writing && len(s.small) == 0 {
+		frame = frame[nonblock.TryWrite(s.conn, frame):]
+	}
+	if len(frame) > 0 {
+		s.small = append(s.small, frame)
+		s.prompt()
+	}
 }
 
 func (s *socket) sendPut(put *call) {

@@ -126,6 +126,15 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	return int64(r.n), nil
 }
 
+// TryWrite writes as much of p as the socket takes at once, which is nothing unless conn is a *Conn.
+// No other write may be under way. It leaves any error for the next one to find.
+func TryWrite(conn net.Conn, p []byte) (n int) {
+	if c, ok := conn.(*Conn); ok {
+		_ = c.raw.Control(func(fd uintptr) { n, _ = call(syscall.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p)) })
+	}
+	return n
+}
+
 // ReadMuch is Read for bytes that the peer owes, and may be writing in small pieces. If conn is a *Conn that
 // has none yet, the kernel wakes the reader only once p can be filled, or after so long for any byte.
 func ReadMuch(conn net.Conn, p []byte, patience time.Duration) (int, error) {

@@ -20,6 +20,9 @@ func WrapDialled(conn net.Conn, _ *turns.Line) net.Conn { return conn }
 // ReadFull is io.ReadFull.
 func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p) }
 
+// TryWrite writes nothing here.
+func TryWrite(net.Conn, []byte) int { return 0 }
+
 // ReadMuch is Read.
 func ReadMuch(conn net.Conn, p []byte, _ time.Duration) (int, error) { return conn.Read(p) }
 
