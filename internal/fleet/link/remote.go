@@ -51,6 +51,7 @@ type remote struct {
 	invoking   bool
 	landings   landings
 	introduce  bool // the next invocation lists the shard's homes
+	onlyHome   bool // the last such list had this gateway alone, so no other wakes the instance
 	failure    error
 	failedAt   time.Time
 	timer      *time.Timer
@@ -157,7 +158,7 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 
 // putOff is how long to wait for a hold to be confirmed before invoking.
 func (r *remote) putOff(why purpose) time.Duration {
-	if why != urgent && r.socket != nil {
+	if why != urgent && r.socket != nil && !r.onlyHome {
 		return listening
 	}
 	return 0
@@ -245,6 +246,7 @@ func (r *remote) payload() wire.Wake {
 		if r.shift.visit {
 			w.Gateways = r.hub.cfg.ZoneGateways()
 		}
+		r.onlyHome = len(w.Gateways) == 1 && w.Gateways[0] == w.Caller
 		r.introduce = false
 	}
 	return w
