@@ -201,7 +201,7 @@ func (t *Tier) receivePiece(body io.Reader, p *piece) error {
 
 // handOver asks a young stripe's home to take it. If that fails, this gateway sends it to instances itself.
 func (t *Tier) handOver(y *youngStripe, home string) {
-	ctx, cancel := context.WithTimeout(y.ctx, batchAge)
+	ctx, cancel := context.WithTimeout(y.ctx, BatchAge)
 	defer cancel()
 	err := t.cfg.Directory.Guard(ctx, home, func(ctx context.Context) error {
 		_, err := takeMethod.Call(ctx, t.cfg.Peers.Client, home, &takeRequest{y.stripe, t.cfg.Peers.Address, fair.UserOf(ctx)})

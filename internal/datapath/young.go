@@ -7,8 +7,8 @@ package datapath
 // of one batch on the same instance, so they share an invocation. A stripe that is deleted before its batch
 // leaves takes none.
 //
-// For example, a gateway is home to 30 new parts a second. When the oldest has waited for batchAge, the 24
-// that have waited for leastAge are placed together. Their 170 chunks go to about 60 instances, which are woken
+// For example, a gateway is home to 30 new parts a second. When the oldest has waited for BatchAge, the 24
+// that have waited for LeastAge are placed together. Their 170 chunks go to about 60 instances, which are woken
 // one after another over the next third of a second. The other six parts begin the next batch.
 //
 // Nothing here is needed for a right answer. If a stripe finds no room or runs out of time, the
@@ -32,10 +32,10 @@ import (
 const (
 	// YoungLife is the longest that a stripe is young. A gateway with no cache may keep bytes for 2 s at most.
 	YoungLife = 1900 * time.Millisecond
-	// batchAge is the longest that a stripe waits for its batch to leave.
-	batchAge = 1100 * time.Millisecond
-	// leastAge keeps a stripe here for the readers that come as its upload ends.
-	leastAge = 300 * time.Millisecond
+	// BatchAge is the longest that a stripe waits for its batch to leave.
+	BatchAge = 1100 * time.Millisecond
+	// LeastAge keeps a stripe here for the readers that come as its upload ends.
+	LeastAge = 300 * time.Millisecond
 	// chunkSlack lets small reads pass chunks on the link. With more, a burst of large reads would outlast YoungLife.
 	chunkSlack = 200 * time.Millisecond
 	// youngBatches fit in the young generation. A batch leaves early once it has that share of the room.
@@ -144,18 +144,18 @@ func (t *Tier) sendDueBatch() {
 	if hurry || g.draining || g.waitingBytes >= g.limit/youngBatches {
 		count = len(g.waiting)
 	}
-	for waited >= batchAge && count < len(g.waiting) && now.Sub(g.waiting[count].born) >= leastAge {
+	for waited >= BatchAge && count < len(g.waiting) && now.Sub(g.waiting[count].born) >= LeastAge {
 		count++
 	}
 	// The faster batches follow each other, the sooner each must be out of the way.
-	b := batch{start: now, spread: min(waited, batchAge) / 4, slack: chunkSlack}
+	b := batch{start: now, spread: min(waited, BatchAge) / 4, slack: chunkSlack}
 	for _, y := range g.waiting[:count] {
 		g.waitingBytes -= weight(y.stripe)
 		go t.promote(y, b)
 	}
 	g.waiting = slices.Delete(g.waiting, 0, count)
 	if len(g.waiting) > 0 {
-		g.timer.Reset(batchAge - now.Sub(g.waiting[0].born))
+		g.timer.Reset(BatchAge - now.Sub(g.waiting[0].born))
 	}
 }
 

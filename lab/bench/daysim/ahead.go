@@ -23,34 +23,34 @@ func (w *world) newDownload(o *object, kind readKind) *download {
 }
 
 // readAhead starts on the ranges that will probably follow [from, to).
-func (w *world) readAhead(g gateway, d *download, from, to int64) {
+func (w *world) readAhead(d *download, from, to int64) {
 	step := to - from
 	if !ranges.MayBeInSeries(from, step) {
 		return
 	}
 	next, end := d.series.Note(asTime(w.now), from, step)
 	for next = max(next, d.expected); next < min(end, d.size); next += step {
-		w.fetchEarly(w.balance(g), d, next, min(next+step, d.size))
+		w.fetchEarly(d, next, min(next+step, d.size))
 		d.expected = next + step
 	}
 }
 
-func (w *world) fetchEarly(g gateway, d *download, from, to int64) {
+func (w *world) fetchEarly(d *download, from, to int64) {
 	if d.early == nil {
 		d.early = map[int64]fetched{}
 	}
 	first, end := d.stripesOf(from, to)
 	for i := first; i < end; i++ {
 		start, size := d.overlap(i, from, to)
-		d.early[start] = w.fetch(caller{gateway: g}, d.stripes[i], size)
+		d.early[start] = w.fetchAtHome(d.stripes[i], size)
 	}
 }
 
 // fetchForClient gets some bytes of the download's i-th stripe.
-func (w *world) fetchForClient(g gateway, d *download, i int, start, size int64) fetched {
+func (w *world) fetchForClient(d *download, i int, start, size int64) fetched {
 	f, early := d.early[start]
 	if !early || w.now >= f.lastPiece+blocks.Life {
-		return w.fetch(caller{gateway: g}, d.stripes[i], size)
+		return w.fetchAtHome(d.stripes[i], size)
 	}
 	f.firstPiece = max(f.firstPiece, w.now)
 	f.lastPiece = max(f.lastPiece, w.now)

@@ -2,11 +2,11 @@ package daysim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"mayfly/internal/datapath"
-	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -34,8 +34,10 @@ func (w *world) newObject(size int64) *object {
 	o, part := &object{}, cmp.Or(int64(w.PartSize), size)
 	shapes := datapath.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64}, WideParts: w.WideParts, Largest: readAhead}
 	w.objects++
+	var content stripe.ContentID
+	binary.BigEndian.PutUint64(content[:], w.objects)
 	for number := 1; o.size < size; number++ {
-		b := stripe.Blob{Attempt: w.objects<<16 | uint64(number), Size: min(part, size-o.size)}
+		b := stripe.Blob{Content: content, Attempt: w.objects<<16 | uint64(number), Size: min(part, size-o.size)}
 		b.Shape = shapes.Of(number, b.Size)
 		for i := range b.Stripes() {
 			s := b.Stripe(i)
@@ -47,31 +49,18 @@ func (w *world) newObject(size int64) *object {
 	return o
 }
 
-// balance returns the gateway for a client's next request.
-func (w *world) balance(last gateway) gateway {
-	if w.Sticky {
-		return last
-	}
-	return w.anyGateway()
-}
-
-func (w *world) anyGateway() gateway { return gateway(w.rng.IntN(w.Gateways)) }
-
 // write stores an object, and calls done once it is acknowledged.
 func (w *world) write(o *object, done func()) {
 	w.meter.written += o.size
 	w.countUpload(o)
-	g := w.anyGateway()
 	var next func(i int)
 	next = func(i int) {
 		s := o.stripes[i]
-		if s.ID.Index == 0 {
-			g = w.balance(g)
-		}
 		w.meter.puts.add(w.now, s.SegmentCount())
-		w.distribute(caller{gateway: g}, s, fleet.Written, w.now+coldStartWait, func() {
+		w.after(w.bucketDelay()+transfer(int(s.Size)/s.SegmentCount(), connectionRate), func() {
+			w.keep(s)
 			if i == len(o.stripes)-1 {
-				w.after(w.bucketDelay()+w.bucketDelay(), done) // its segments, then its commit
+				done() // its commit went to the bucket beside its segments
 			}
 		})
 		if i+1 < len(o.stripes) {
@@ -83,7 +72,7 @@ func (w *world) write(o *object, done func()) {
 
 // read gets an object to one client, in one request or in ranges.
 func (w *world) read(o *object, kind readKind) {
-	step, g := cmp.Or(int64(w.RangeSize), o.size), w.anyGateway()
+	step := cmp.Or(int64(w.RangeSize), o.size)
 	d := w.newDownload(o, kind)
 	var (
 		asked int64
@@ -92,9 +81,9 @@ func (w *world) read(o *object, kind readKind) {
 	next = func() {
 		if asked < o.size {
 			from := asked
-			asked, g = min(asked+step, o.size), w.balance(g)
-			w.readAhead(g, d, from, asked)
-			w.stream(g, d, from, asked, next)
+			asked = min(asked+step, o.size)
+			w.readAhead(d, from, asked)
+			w.stream(d, from, asked, next)
 		}
 	}
 	begin := func() {
@@ -111,7 +100,7 @@ func (w *world) read(o *object, kind readKind) {
 }
 
 // stream answers one request, for the bytes [from, to).
-func (w *world) stream(g gateway, d *download, from, to int64, done func()) {
+func (w *world) stream(d *download, from, to int64, done func()) {
 	first, end := d.stripesOf(from, to)
 	var (
 		reach     = readAhead
@@ -124,7 +113,7 @@ func (w *world) stream(g gateway, d *download, from, to int64, done func()) {
 	next = func() {
 		s := d.stripes[i]
 		start, size := d.overlap(i, from, to)
-		f := w.fetchForClient(g, d, i, start, size)
+		f := w.fetchForClient(d, i, start, size)
 		w.meter.countRead(d, size, size*int64(f.fromBucket)/int64(s.Data))
 		if f.absent {
 			reach = coldReadAhead

@@ -34,14 +34,11 @@ type Command struct {
 	Churn      float64       `default:"3.5" help:"Percentage of instances that the platform kills in an hour."`
 	Storm      float64       `default:"8" help:"Percentage killed within a minute, once as traffic returns and once at each peak."`
 
-	Gateways int `default:"20" help:"Gateways that the requests are spread over, up to 32."`
-	// Sticky gains the lower bill of clients that keep to one gateway. It is off because a plain balancer does not keep them so. Turn it on if
-	// yours goes by address. journal/simulated-day.md has the simulated figures; nothing was measured on a real fleet.
-	Sticky         bool          `help:"All the requests of one upload or download go to one gateway, as when the balancer goes by address."`
+	Gateways       int           `default:"20" help:"Gateways that the stripes' homes are spread over, up to 32."`
 	MaxInstances   int           `default:"5000" help:"Most instances."`
 	InstanceMemory bytesize.Size `default:"1536MiB" help:"Memory of one instance."`
 	Parity         int           `default:"4" help:"Parity columns beside the 10 of data."`
-	WideParts      int           `default:"1" help:"Parts of an upload that get all the columns. Later ones get half."`
+	WideParts      int           `default:"8" help:"Parts of an upload that get all the columns. Later ones get half."`
 	Window         time.Duration `default:"60m" help:"How long data stays after its last use."`
 	TrialShare     float64       `default:"0.05" help:"Share of a full pool for data read only once. 0, with an endless window, is plain LRU."`
 	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"Where lost chunks come from: both, bucket or parity."`

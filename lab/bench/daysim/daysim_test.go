@@ -59,7 +59,7 @@ func TestNarrowPartsTakeFewerCallsHoweverTheyAreRead(t *testing.T) {
 	t.Parallel()
 	for _, ranges := range []string{"--range-size=0", "--range-size=8MiB"} {
 		flags := []string{"--duration=20m", "--steady", "--read-lag=5s", "--part-size=8MiB", ranges}
-		narrow, wide := day(t, flags...), day(t, append(flags, "--wide-parts=10000")...)
+		narrow, wide := day(t, append(flags, "--wide-parts=1")...), day(t, append(flags, "--wide-parts=10000")...)
 		if a, b := float64(narrow.Invocations.Total)/narrow.ReadTB, float64(wide.Invocations.Total)/wide.ReadTB; a > 0.85*b {
 			t.Errorf("%s: %.0f calls for each TB read, against %.0f with wide parts", ranges, a, b)
 		}
@@ -87,7 +87,8 @@ func TestTheBillIsForTheFullSizeWhateverTheScale(t *testing.T) {
 func TestAFunctionTakesTenCallsASecond(t *testing.T) {
 	t.Parallel()
 	const instances, burst = 14, 10
-	r := day(t, "--duration=2m", "--steady", "--read-lag=1s", "--max-instances=14", "--instance-memory=8GiB", "--churn=0", "--gateways=1")
+	r := day(t, "--duration=2m", "--steady", "--read-lag=5s", "--part-size=8MiB", "--stream-rate=200MB", "--scale=0.02",
+		"--max-instances=14", "--instance-memory=8GiB", "--churn=0", "--gateways=1")
 	if ran := r.Invocations.Total - r.Refused.Total; r.Refused.Total == 0 || ran > instances*(120*10+burst) {
 		t.Errorf("%d calls ran, and %d were refused", ran, r.Refused.Total)
 	}

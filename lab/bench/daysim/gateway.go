@@ -83,6 +83,17 @@ func (s sender) sent(t, column time.Duration) time.Duration {
 	return min(t-s.linkFree, column)
 }
 
+// homeOf is the gateway at which a stripe's readers meet.
+func (w *world) homeOf(s stripe.Stripe) gateway { return gateway(s.ID.Position().Shard(w.Gateways)) }
+
+// fetchAtHome gets size bytes of a stripe for a client.
+func (w *world) fetchAtHome(s stripe.Stripe, size int64) fetched {
+	if w.young.stripes[s.ID] {
+		return fetched{firstPiece: w.now, lastPiece: w.now}
+	}
+	return w.fetch(caller{gateway: w.homeOf(s)}, s, size)
+}
+
 // fetch gets size bytes of a stripe.
 func (w *world) fetch(c caller, s stripe.Stripe, size int64) fetched {
 	p := w.poolOf(s)

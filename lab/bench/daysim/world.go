@@ -30,6 +30,7 @@ type world struct {
 	instances []instance                   // by slot
 	boots     wire.Boot
 	objects   uint64
+	young     youngGeneration
 	meter     *meter
 }
 
@@ -38,6 +39,7 @@ func newWorld(c *Command) *world {
 		MaxInstances: c.MaxInstances, InstanceMemory: int64(c.InstanceMemory), Data: dataColumns, Parity: c.Parity,
 		Window: c.Window, RecoverySource: c.RecoverySource,
 	}}
+	w.young.stripes = map[stripe.ID]bool{}
 	w.flagged = map[*pool.Pool]time.Duration{}
 	w.instances = make([]instance, w.fleet.Shards()*wire.SlotsPerShard)
 	for shard := range w.fleet.Shards() {
@@ -74,7 +76,7 @@ func (w *world) tick() {
 func (w *world) poolOf(s stripe.Stripe) *pool.Pool { return w.pools[w.fleet.ShardOf(s.ID, 0)] }
 
 func (w *world) ownerOf(shard int) caller {
-	return caller{gateway: gateway(shard % w.Gateways), upkeep: true}
+	return caller{gateway: gateway(shard * w.Gateways / w.fleet.Shards()), upkeep: true}
 }
 
 // perform starts whatever a pool has decided on.
