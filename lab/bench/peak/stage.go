@@ -249,7 +249,7 @@ func (t trial) runLoads(ctx context.Context, realStart time.Time, job func(machi
 	common := []string{
 		self, "peak-load", fmt.Sprint("--share=", s.Share), fmt.Sprint("--machines=", s.Machines), fmt.Sprint("--seed=", s.Seed),
 		fmt.Sprint("--warmup=", s.Warmup), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--old=", s.Old), fmt.Sprint("--crowd=", s.Crowd),
-		"--cases=" + s.Cases, "--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--region=" + t.up.Region, "--ca=" + t.up.CA,
+		fmt.Sprint("--keep=", s.Keep), "--cases=" + s.Cases, "--peers=" + strings.Join(peers, ","), fmt.Sprint("--start=", realStart.Unix()), "--region=" + t.up.Region, "--ca=" + t.up.CA,
 	}
 	loads, ctx := errgroup.WithContext(ctx)
 	for machine := range s.Machines {

@@ -76,6 +76,7 @@ type Settings struct {
 	Warmup   time.Duration `default:"3s" help:"Time under load before operations count."`
 	Duration time.Duration `default:"18s" help:"Time in which operations count."`
 	Old      float64       `default:"50" placeholder:"PERCENT" help:"Percentage of the files that have left every gateway and agent when their first reader comes."`
+	Keep     time.Duration `default:"0s" help:"How long a file stays after its last reader. A long run needs that to fill the instances, and room for as much in the bucket."`
 	Crowd    bool          `help:"In place of the peak's traffic, have all machines read one 100 MB file at once: fresh and old, own and linked. Then have eight tasks on one machine do so."`
 	Cases    string        `placeholder:"LIST" help:"With --crowd, play only these of first, fresh, old, fresh-linked, old-linked and one-machine. With no old one, nothing is restarted."`
 }

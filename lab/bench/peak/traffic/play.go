@@ -181,6 +181,9 @@ func (p *Player) haveRead(ctx context.Context, file int, exists bool) error {
 	if err := readers.Wait(); err != nil {
 		return err
 	}
+	if err := await(ctx, time.After(min(p.Keep, time.Until(p.Start.Add(p.End()+coolDown))))); err != nil {
+		return err
+	}
 	store := p.storeOf(f)
 	if err := store.Delete(ctx, rand.IntN(store.Endpoints()), f.input().Key); err != nil {
 		slog.Warn("a file was left behind", "key", f.input().Key, "error", err)
