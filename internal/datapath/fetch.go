@@ -33,7 +33,7 @@ var errCorrupt = errors.New("chunk failed its checksum")
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	t.cfg.Cores.Yield(ctx, d.due)
-	t.inbound.Wait(ctx, d.due, t.inboundCost(j))
+	t.inbound.Wait(ctx, d.due, t.inboundCost(j, d.due))
 
 	left := j.pieces
 	s := left[0].span.Stripe

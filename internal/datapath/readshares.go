@@ -21,6 +21,9 @@ const (
 	readerMemory = 10 * time.Second
 	// heavySlack is how long instances put off a heavy reader, since they know nothing of users.
 	heavySlack = time.Second
+	// unhurriedShare is how much of the link fetches get that are not due yet. Their holders wake at random, so at the
+	// full rate a queue stands in front of the link, and instances are billed while they wait. See journal/instances-bill.md.
+	unhurriedShare = 0.8
 	// coreRate is a little more than the bytes a second that one core can fetch and send on.
 	coreRate = 1.25e9
 )
@@ -150,10 +153,13 @@ func (j *job) dueAtHolders(due time.Time) time.Time {
 
 // inboundCost is what a job counts for on the link. If that is faster than the cores, it lets replies pile up in the
 // instances' sockets, where no user can pass another. So between users, fetches start no faster than the cores can follow.
-func (t *Tier) inboundCost(j *job) int64 {
-	size := sizeOf(j.pieces)
-	if j.standing == alone || t.cfg.Cores == nil {
-		return size
+func (t *Tier) inboundCost(j *job, due time.Time) int64 {
+	factor := 1.0
+	if time.Until(due) > fetchBurst {
+		factor = 1 / unhurriedShare
 	}
-	return int64(float64(size) * max(1, t.cfg.LinkRate/(coreRate*float64(t.cfg.Cores.Capacity()))))
+	if j.standing != alone && t.cfg.Cores != nil {
+		factor = max(factor, t.cfg.LinkRate/(coreRate*float64(t.cfg.Cores.Capacity())))
+	}
+	return int64(float64(sizeOf(j.pieces)) * factor)
 }
