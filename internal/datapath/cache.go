@@ -75,6 +75,18 @@ func (pt *pieceTable) admit(p *piece) {
 	p.cached = true
 }
 
+// admitAll reports whether the cache has found room for all the pieces.
+func (pt *pieceTable) admitAll(pieces []*piece) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	all := true
+	for _, p := range pieces {
+		pt.admit(p)
+		all = all && p.cached
+	}
+	return all
+}
+
 // evict takes a piece out of the table and the cache. Readers that have it keep it.
 func (pt *pieceTable) evict(p *piece) {
 	q := pt.cache.queueOf(p)

@@ -146,7 +146,7 @@ func New(cfg Config) *Tier {
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
 		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
-		young:     youngGeneration{limit: memory / 8, stripes: map[stripe.ID]*youngStripe{}},
+		young:     youngGeneration{stripes: map[stripe.ID]*youngStripe{}},
 		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
@@ -156,6 +156,7 @@ func New(cfg Config) *Tier {
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
+	t.young.size(cfg.CacheSize, memory)
 	t.young.timer = time.AfterFunc(time.Hour, t.sendDueBatch)
 	t.young.timer.Stop()
 	loadMethod.Handle(cfg.Peers.Server, t.startLoad)

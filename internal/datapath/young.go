@@ -38,6 +38,8 @@ const (
 	LeastAge = 300 * time.Millisecond
 	// chunkSlack lets small reads pass chunks on the link. With more, a burst of large reads would outlast YoungLife.
 	chunkSlack = 200 * time.Millisecond
+	// cacheGrace is added to both where a cache holds the young stripes. All reads then pass their chunks.
+	cacheGrace = maxSlack
 	// youngBatches fit in the young generation. A batch leaves early once it has that share of the room.
 	youngBatches = 3
 )
@@ -45,6 +47,9 @@ const (
 // youngGeneration is the young stripes of one gateway.
 type youngGeneration struct {
 	limit int64
+	// uncachedLimit is the lower one for stripes that find no room in the cache.
+	uncachedLimit int64
+	grace         time.Duration
 
 	mu           sync.Mutex
 	stripes      map[stripe.ID]*youngStripe
@@ -53,6 +58,16 @@ type youngGeneration struct {
 	waitingBytes int64
 	timer        *time.Timer
 	draining     bool // nothing waits for a batch any more
+}
+
+// size sets the limits, given the cache and the rest of the gateway's memory.
+func (g *youngGeneration) size(cache, memory int64) {
+	g.uncachedLimit = memory / 8
+	g.limit = g.uncachedLimit
+	if cache/2 >= g.limit {
+		g.limit = cache / 2
+		g.grace = cacheGrace
+	}
 }
 
 // youngStripe holds a stripe's pieces, as a reader would.
@@ -92,12 +107,16 @@ func (t *Tier) beginYoung(ctx context.Context, pieces []*piece, why fleet.Reason
 	g := &t.young
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.stripes[s.ID] != nil || g.bytes > 0 && g.bytes+weight(s) > g.limit {
+	limit := g.limit
+	if cached := t.pieces.admitAll(pieces); !cached {
+		limit = g.uncachedLimit
+	}
+	if g.stripes[s.ID] != nil || g.bytes > 0 && g.bytes+weight(s) > limit {
 		t.pieces.release(pieces...)
 		return nil
 	}
 	y := &youngStripe{stripe: s, pieces: pieces, why: why, born: time.Now(), ended: make(chan struct{})}
-	y.ctx, y.cancel = context.WithTimeout(ctx, YoungLife)
+	y.ctx, y.cancel = context.WithTimeout(ctx, YoungLife+g.grace)
 	g.stripes[s.ID] = y
 	g.bytes += weight(s)
 	t.pieces.setYoung(pieces, true)
@@ -148,7 +167,7 @@ func (t *Tier) sendDueBatch() {
 		count++
 	}
 	// The faster batches follow each other, the sooner each must be out of the way.
-	b := batch{start: now, spread: min(waited, BatchAge) / 4, slack: chunkSlack}
+	b := batch{start: now, spread: min(waited, BatchAge) / 4, slack: chunkSlack + g.grace}
 	for _, y := range g.waiting[:count] {
 		g.waitingBytes -= weight(y.stripe)
 		go t.promote(y, b)

@@ -42,12 +42,16 @@ func (d *placements) Place(ctx context.Context, _ stripe.Stripe, _ fleet.Reason)
 
 // newFakeClockRig needs no sockets.
 func newFakeClockRig(t *testing.T, d *placements, memory int64) *rig {
+	return newFakeClockRigWithCache(t, d, memory, 0)
+}
+
+func newFakeClockRigWithCache(t *testing.T, d *placements, memory, cache int64) *rig {
 	d.directory = &directory{}
 	logger := slog.New(slog.DiscardHandler)
 	r := &rig{T: t, directory: d.directory, bucket: backingtest.New(), random: rand.NewChaCha8([32]byte{1})}
 	r.Tier = datapath.New(datapath.Config{
 		Bucket: r.bucket, Hub: link.New(link.Config{Logger: logger}), Directory: d,
-		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: memory, Logger: logger,
+		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: memory, CacheSize: cache, Logger: logger,
 	})
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	return r
@@ -127,6 +131,22 @@ func TestAFullYoungGenerationLeavesStripesToRecovery(t *testing.T) {
 			t.Errorf("%d bytes are young and %d stripes are left to recovery, after %v", young, unplaced, time.Since(began))
 		}
 		r.settle()
+	})
+}
+
+func TestYoungStripesMayTakeHalfOfALargeCacheAndStayLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cache, stripes, size = 32 << 20, 20, 1 << 20
+		r := newFakeClockRigWithCache(t, &placements{hangs: true}, 2*cache, cache)
+		r.write(slices.Repeat([]int64{size}, stripes)...)
+		time.Sleep(datapath.YoungLife + time.Second)
+		if s := r.Stats(); s.YoungBytes < cache/2-2*size || s.YoungBytes > cache/2 || s.CachedBytes < s.YoungBytes || s.CachedBytes > cache {
+			t.Errorf("%d bytes are young, and %d cached", s.YoungBytes, s.CachedBytes)
+		}
+		time.Sleep(2 * time.Second)
+		if young := r.Stats().YoungBytes; young != 0 {
+			t.Errorf("%d bytes are young for longer than the directory waits for them", young)
+		}
 	})
 }
 

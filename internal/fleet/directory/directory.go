@@ -28,7 +28,7 @@ const (
 	// coldStartWait is how long a placement waits for instances that are starting.
 	coldStartWait = 1500 * time.Millisecond
 	// arrivalWait outlasts the time that a gateway keeps a new stripe from instances.
-	arrivalWait = 3 * time.Second
+	arrivalWait = 5 * time.Second
 	// evictionWait outlasts the probes by which a silent instance is given up. It is a round number that was not measured.
 	evictionWait = 20 * time.Second
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
