@@ -23,13 +23,6 @@ const stallLimit = 5 * time.Minute
 // long before the gateway has the bytes.
 const mostUnsent = 512 << 10
 
-// See journal/processor-time.md.
-const (
-	// leastGathered is more than net/http or TLS ever read ahead. So a read of that size is for bytes of a body that are sure to come.
-	leastGathered = 96 << 10
-	gatherFor     = 5 * time.Millisecond
-)
-
 // clientListener hands out connections that drop a client who stops reading.
 type clientListener struct {
 	net.Listener
@@ -54,13 +47,7 @@ type clientConn struct {
 	lag       string // see protocol.LagHeader
 }
 
-// Read gathers the small writes of an upload, each of which would otherwise wake the agent and then a gateway.
-func (c *clientConn) Read(p []byte) (int, error) {
-	if len(p) < leastGathered {
-		return c.cheap.Read(p)
-	}
-	return nonblock.ReadMuch(c.cheap, p, gatherFor)
-}
+func (c *clientConn) Read(p []byte) (int, error) { return c.cheap.Read(p) }
 
 func (c *clientConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.write) }
 

@@ -3,10 +3,8 @@ package backing
 import (
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"net/http/httptrace"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,18 +30,6 @@ func (c *datedConn) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
-
-// ReadFrom is how net/http sends a body. By itself it would make a system call for every 32 KiB.
-func (c *datedConn) ReadFrom(body io.Reader) (int64, error) {
-	buffer := bodyBuffers.Get().(*bodyBuffer)
-	defer bodyBuffers.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{c.Conn}, body, buffer[:])
-}
-
-// bodyBuffer fits in a core's own cache. See journal/processor-time.md.
-type bodyBuffer [128 << 10]byte
-
-var bodyBuffers = sync.Pool{New: func() any { return new(bodyBuffer) }}
 
 func (c *datedConn) Close() error {
 	c.closed.Store(true)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"mayfly/internal/base/buffer"
@@ -69,20 +68,14 @@ func wrap(conn net.Conn, cores *turns.Line, writes turns.Work) net.Conn {
 }
 
 // Read implements net.Conn.
-func (c *Conn) Read(p []byte) (int, error) { return c.read(p, func(uintptr) {}) }
-
-func (c *Conn) read(p []byte, beforeWaiting func(fd uintptr)) (int, error) {
+func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
 	var r result
 	err := c.raw.Read(func(fd uintptr) (done bool) {
 		r.n, r.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
-		if r.errno != syscall.EAGAIN {
-			return true
-		}
-		beforeWaiting(fd)
-		return false
+		return r.errno != syscall.EAGAIN
 	})
 	if err != nil || r.errno != 0 {
 		return 0, c.failure("read", err, r.errno)
@@ -135,31 +128,6 @@ func TryWrite(conn net.Conn, p []byte) (n int) {
 	return n
 }
 
-// ReadMuch is Read for bytes that the peer owes, and may be writing in small pieces. If conn is a *Conn that
-// has none yet, the kernel wakes the reader only once p can be filled, or after so long for any byte.
-func ReadMuch(conn net.Conn, p []byte, patience time.Duration) (int, error) {
-	c, ok := conn.(*Conn)
-	if !ok {
-		return conn.Read(p)
-	}
-	var impatient *time.Timer
-	n, err := c.read(p, func(fd uintptr) {
-		if impatient == nil {
-			wakeAt(fd, len(p))
-			impatient = time.AfterFunc(patience, c.wakeAtAnyByte)
-		}
-	})
-	if impatient != nil {
-		impatient.Stop()
-		c.wakeAtAnyByte()
-	}
-	return n, err
-}
-
-func (c *Conn) wakeAtAnyByte() {
-	_ = c.raw.Control(func(fd uintptr) { wakeAt(fd, 1) }) // it fails only if the socket is closed
-}
-
 // ReadFull is io.ReadFull for bytes that trickle in. If conn is a *Conn, the kernel wakes the
 // reader only once all have come, and not for each packet.
 func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
@@ -185,7 +153,7 @@ func ReadFull(conn net.Conn, p []byte) (n int, _ error) {
 		return false
 	})
 	if waited {
-		c.wakeAtAnyByte()
+		_ = c.raw.Control(func(fd uintptr) { wakeAt(fd, 1) }) // it fails only if the socket is closed
 	}
 	if err != nil || last.errno != 0 {
 		return n, c.failure("read", err, last.errno)

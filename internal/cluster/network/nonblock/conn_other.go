@@ -5,7 +5,6 @@ package nonblock
 import (
 	"io"
 	"net"
-	"time"
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
@@ -22,9 +21,6 @@ func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p
 
 // TryWrite writes nothing here.
 func TryWrite(net.Conn, []byte) int { return 0 }
-
-// ReadMuch is Read.
-func ReadMuch(conn net.Conn, p []byte, _ time.Duration) (int, error) { return conn.Read(p) }
 
 // Charge does nothing here.
 func Charge(net.Conn, fair.User) {}

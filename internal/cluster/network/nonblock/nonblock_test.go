@@ -106,22 +106,3 @@ func TestErrorsLookLikeThoseOfPackageNet(t *testing.T) {
 		}
 	}
 }
-
-func TestReadMuchGivesFewBytesInTheEndAndLeavesLaterReadsAlone(t *testing.T) {
-	near, far := pair(t)
-	near.SetReadDeadline(time.Now().Add(time.Minute))
-	p := make([]byte, 1000)
-	for _, c := range []struct {
-		sent     int
-		patience time.Duration
-	}{{1, time.Millisecond}, {1, 50 * time.Millisecond}, {len(p), time.Hour}} {
-		time.AfterFunc(10*time.Millisecond, func() { far.Write(make([]byte, c.sent)) })
-		if n, err := ReadMuch(near, p, c.patience); n != c.sent {
-			t.Fatalf("%+v: read %d: %v", c, n, err)
-		}
-		time.AfterFunc(10*time.Millisecond, func() { far.Write([]byte{1}) })
-		if n, err := near.Read(p); n != 1 {
-			t.Fatalf("after %+v: read %d: %v", c, n, err)
-		}
-	}
-}
