@@ -126,6 +126,8 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [the-tail-at-the-peak](the-tail-at-the-peak.md) | Which reads are the slowest at the peak, and why? |
 | [function-budget](function-budget.md) | How is the bill for instances capped? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
+| [instances-bill](instances-bill.md) | What are instances awake for at the peak, and how much of that can go? |
+| [processor-time](processor-time.md) | Where do gateways, instances and agents spend their cores, and what is the floor? |
 | [instance-processor-time](instance-processor-time.md) | What does talking to instances cost the processors, and which of its mechanisms earn their place? |
 | [platform-as-documented](platform-as-documented.md) | What did a limit on calls, resets and vanishing flows break? |
 

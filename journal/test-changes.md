@@ -1822,5 +1822,11 @@ Second reading: pending.
 `TestALongLogIsReplayedFromABucketThatQueuesItsRequests` was an expected failure, and is now a plain test with the same workload and limit.
 Three tests that called `Snapshot.LostRecords` take the same number from `BlobsIn`. The migration's tests leave the new accounts out of their comparison with the old release's records, and check them against the objects instead.
 Tests that called `Repair`, `Health` or `CheckNotPutBack` on the log call them on its `upkeep.Keeper`, and planted bugs have moved with their lines.
+## One way to fill a zone, fills in batches, and the simulated day's young generation
+
+- `TestAnotherZoneLoadsANewStripeAndSendsItToInstances` lost its case for `--zone-fill cache`, which is gone. It keeps every assertion of the other, and now also counts the requests, and fails the first.
+- The pool's transcript `recovery.txt` was written again, because fills draw their instances differently. Four lines of counts moved. Every stripe still ends with 14 chunks.
+- `TestNarrowPartsTakeFewerCallsHoweverTheyAreRead` names `--wide-parts=1`, which was the simulation's default. Its limit is unchanged.
+- `TestAFunctionTakesTenCallsASecond` no longer met the limit, since batches and young reads took its calls away. It has more traffic, later reads and slower readers. Its assertions are unchanged.
 
 Second reading: pending.

@@ -10,7 +10,7 @@ from EC2 after an upgrade would have called functions that do not exist, and the
 
 ## When to fill a zone
 
-All three were built, and are the values of `--zone-fill`. One run of each, on a quiet machine of 32 cores, slowed four times, with 0.3 to 3.8 % of the cores withheld:
+All three were built. `72d26606` has them as the values of `--zone-fill`; only `early` is left. One run of each, on a quiet machine of 32 cores, slowed four times, with 0.3 to 3.8 % of the cores withheld:
 
     make peak PEAK='--reads 0 --seed 31 --gateways 6 --machines 21 --duration 12s --old 0 --cache 7GB --zones 3 --gateway-flag=--zone-fill=…'
 

@@ -106,3 +106,17 @@ func TestErrorsLookLikeThoseOfPackageNet(t *testing.T) {
 		}
 	}
 }
+
+func TestTryWriteNeverWaitsAndSaysHowMuchItWrote(t *testing.T) {
+	near, far := pair(t)
+	sent := make([]byte, 64<<20) // more than the kernel buffers
+	rand.Read(sent)
+	written := 0
+	for n := 1; n > 0; written += n {
+		n = TryWrite(near, sent[written:][:10_007])
+	}
+	near.Close()
+	if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, sent[:written]) {
+		t.Errorf("wrote %d bytes, and read %d: %v", written, len(got), err)
+	}
+}

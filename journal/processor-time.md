@@ -1,0 +1,1 @@
+# Where the data path's processor time goes
