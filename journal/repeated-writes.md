@@ -24,6 +24,8 @@ and the first try could still take effect afterwards. The model has that as a pl
 
 **A write that can be repeated leaves a silent gateway after about a second**, where others wait two. With the longer wait, a write through a paused gateway took 2.56 to 2.85 s in four runs, and 3 s are promised.
 
+**The 503 of a linked write names the gateway that failed.** An agent cannot tell a linked bucket, so it repeats the write, and the next gateway declines. At first the answer named that healthy one, and the checker rightly did not excuse it.
+
 ## What still gets 503
 
 A body over 64 MiB or without room, a linked bucket, and a caller whose key or rights have ended between the tries, who may not be told the result. [A copy whose answer has begun](bugs/long-copy-is-not-repeated.md) is not repeated, which is a bug.

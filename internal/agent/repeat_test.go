@@ -258,6 +258,16 @@ func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {
 	s.do("GET /bkt/k", nil).is(200).holds([]byte("first"))
 }
 
+// The other gateway only declines to repeat it, and is not the one to look at.
+func TestTheRefusalOfALinkedWriteNamesTheGatewayThatFailed(t *testing.T) {
+	s := newSite(t, options{gateways: 2, linked: true})
+	victim := s.homeOf("/refs/k")
+	victim.pause()
+	if named := s.do("PUT /refs/k", []byte("new")).is(503).Header.Get("X-Amz-Id-2"); named != victim.address {
+		t.Errorf("it names %s, and %s was paused", named, victim.address)
+	}
+}
+
 func TestAnUploadWhoseGatewayDiesGoesOnAtAnotherIfTheAgentHasRoomForIt(t *testing.T) {
 	for want, o := range map[int]options{200: {gateways: 2}, 503: {gateways: 2, memory: 128 << 20}} {
 		t.Run(fmt.Sprint(want), func(t *testing.T) {

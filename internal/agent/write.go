@@ -43,18 +43,18 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.lag = cmp.Or(u.client().lag, "0")
 	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
 	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, u.lag)
-	for failed := ""; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
-		c, err := a.connect(r, failed)
+	for ; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
+		c, err := a.connect(r, u.failed)
 		if err != nil {
-			a.failWrite(u, failed, err)
+			a.failWrite(u, u.failed, err)
 			return
 		}
 		answered := a.tryWrite(u, c, request)
 		if answered {
 			return
 		}
-		failed = c.address
-		a.logger.Debug("repeating a write", "failed", failed, "path", r.URL.Path)
+		u.failed = c.address
+		a.logger.Debug("repeating a write", "failed", u.failed, "path", r.URL.Path)
 	}
 }
 
@@ -112,7 +112,11 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	u.prepareAnswer()
 	copyHeaders(u.w, response)
 	if response.StatusCode == http.StatusServiceUnavailable {
-		u.w.Header().Set(hostHeader, c.address)
+		blamed := c.address
+		if u.failed != "" && response.Header.Get(protocol.ElsewhereHeader) == "" { // it only declines the repeat, as of a linked write
+			blamed = u.failed
+		}
+		u.w.Header().Set(hostHeader, blamed)
 	}
 	u.w.WriteHeader(response.StatusCode)
 	if relayBody(u.w, u.withoutQuestions(c, response)) != nil {
@@ -184,6 +188,7 @@ type upload struct {
 
 	// These are for repeats.
 	tries        int
+	failed       string // the gateway of the last try
 	id           string // from the last question
 	unrepeatable atomic.Bool
 	began        time.Time
