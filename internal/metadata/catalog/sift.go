@@ -19,19 +19,17 @@ type Filter struct {
 	FromStamp uint64
 }
 
-// chooses also takes a record that it cannot read, so that the caller reports it.
-func (f Filter) chooses(record []byte) bool {
-	if len(record) > len(stripe.ContentID{}) && record[0] == firstLayout && !f.Minutes.Hold(contentOf(record)) {
-		return false
-	}
-	v, err := decode(record, func(c *coder, v *object.Version) {
-		start := *c
-		codeUpToSize(&start, v)
-		if v.Stamp >= f.FromStamp || start.failed {
-			codeUpToParts(c, v)
+// Chooses judges a version's record. It also takes one that it cannot read, so that the caller reports it.
+func (f Filter) Chooses(record []byte) bool {
+	if len(record) > 0 && record[0] == firstLayout { // most are left out here, with no allocation
+		var v object.Version
+		start := coder{buf: record[1:], reading: true}
+		codeUpToSize(&start, &v)
+		if !start.failed && (!f.Minutes.Hold(v.Content) || v.Stamp < f.FromStamp) {
+			return false
 		}
-		c.buf = nil
-	})
+	}
+	v, err := decode(record, skimVersion)
 	return err != nil || len(v.Blobs) > 0
 }
 
@@ -42,22 +40,22 @@ type Sifted struct {
 	Next     string // where the range goes on, or its end
 }
 
-// Sifter is a KV in another process, which calls Sift there.
+// Sifter is a KV that can do so without copying the records that are left out.
 type Sifter interface {
 	Sift(ctx context.Context, q Query, f Filter) (Sifted, error)
 }
 
 // Sift is KV.Scan, and then the filter.
 func Sift(ctx context.Context, kv KV, q Query, f Filter) (Sifted, error) {
-	if member, remote := kv.(Sifter); remote {
-		return member.Sift(ctx, q, f)
+	if sifter, can := kv.(Sifter); can {
+		return sifter.Sift(ctx, q, f)
 	}
 	pairs, more, err := kv.Scan(ctx, q)
 	sifted := Sifted{Examined: int64(len(pairs)), Next: q.To}
 	if more && len(pairs) > 0 {
 		sifted.Next = pairs[len(pairs)-1].Key + "\x00"
 	}
-	sifted.Chosen = slices.DeleteFunc(pairs, func(p Pair) bool { return !f.chooses(p.Value) })
+	sifted.Chosen = slices.DeleteFunc(pairs, func(p Pair) bool { return !f.Chooses(p.Value) })
 	return sifted, err
 }
 

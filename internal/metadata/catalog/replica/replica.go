@@ -234,6 +234,16 @@ func (r *Replica) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bo
 	return pairs, more, unavailable(err)
 }
 
+// Sift implements catalog.Sifter.
+func (r *Replica) Sift(ctx context.Context, q catalog.Query, f catalog.Filter) (catalog.Sifted, error) {
+	t, err := r.holding(ctx, q.Revision)
+	if err != nil {
+		return catalog.Sifted{}, err
+	}
+	sifted, err := t.Sift(q, f)
+	return sifted, unavailable(err)
+}
+
 // holding needs no head for a given revision, since the state at one never changes.
 func (r *Replica) holding(ctx context.Context, revision int64) (t *tables.Tables, err error) {
 	if revision == 0 {

@@ -343,10 +343,7 @@ func (t *Tables) getSideBySide(records *pebble.Iterator, v *view, keys []string,
 
 // Scan is catalog.KV's. It returns ErrNotKept for a revision that is too old, or is still to come.
 func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
-	err = t.read(q.Revision, within(q.Range), func(records *pebble.Iterator, v *view) error {
-		if q.Head != nil && !bytes.Equal(q.Head, v.head) {
-			return catalog.ErrOtherHead
-		}
+	err = t.page(q, func(records *pebble.Iterator) {
 		size := 0
 		for more = records.First(); more && len(pairs) < q.Limit && size < maxScanBytes; {
 			p := catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(records.Value())}
@@ -358,15 +355,48 @@ func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err err
 				more = records.Next()
 			}
 		}
-		if q.Bulk {
-			v.inMidScan.Store(more)
-		}
-		return nil
 	})
 	if err != nil {
 		return nil, false, err
 	}
 	return pairs, more, nil
+}
+
+// Sift is catalog.Sifter's.
+func (t *Tables) Sift(q catalog.Query, f catalog.Filter) (catalog.Sifted, error) {
+	sifted := catalog.Sifted{Next: q.To}
+	err := t.page(q, func(records *pebble.Iterator) {
+		for size, more := 0, records.First(); more; more = records.Next() {
+			if sifted.Examined == int64(q.Limit) || size >= maxScanBytes {
+				sifted.Next = string(records.Key())
+				return
+			}
+			value := records.Value()
+			if f.Chooses(value) {
+				sifted.Chosen = append(sifted.Chosen, catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(value)})
+			}
+			sifted.Examined++
+			size += len(value)
+		}
+	})
+	if err != nil {
+		return catalog.Sifted{}, err
+	}
+	return sifted, nil
+}
+
+// page gives take an iterator over what q asks for. It must leave that at the first record beyond the page.
+func (t *Tables) page(q catalog.Query, take func(*pebble.Iterator)) error {
+	return t.read(q.Revision, within(q.Range), func(records *pebble.Iterator, v *view) error {
+		if q.Head != nil && !bytes.Equal(q.Head, v.head) {
+			return catalog.ErrOtherHead
+		}
+		take(records)
+		if q.Bulk {
+			v.inMidScan.Store(records.Valid())
+		}
+		return nil
+	})
 }
 
 // Size returns the bytes that the tables take on the disk, or will once memory is flushed.
