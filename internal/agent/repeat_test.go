@@ -261,10 +261,16 @@ func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {
 // The other gateway only declines to repeat it, and is not the one to look at.
 func TestTheRefusalOfALinkedWriteNamesTheGatewayThatFailed(t *testing.T) {
 	s := newSite(t, options{gateways: 2, linked: true})
-	victim := s.homeOf("/refs/k")
-	victim.pause()
-	if named := s.do("PUT /refs/k", []byte("new")).is(503).Header.Get("X-Amz-Id-2"); named != victim.address {
-		t.Errorf("it names %s, and %s was paused", named, victim.address)
+	var victim atomic.Pointer[gateway]
+	for _, g := range s.gateways {
+		g.relayed.Store(func(data []byte) {
+			if bytes.HasPrefix(data, []byte("PUT /refs/k")) && victim.CompareAndSwap(nil, g) {
+				g.kill()
+			}
+		})
+	}
+	if named := s.do("PUT /refs/k", []byte("new")).is(503).Header.Get("X-Amz-Id-2"); named != victim.Load().address {
+		t.Errorf("it names %s, and %s was killed", named, victim.Load().address)
 	}
 }
 
