@@ -1791,7 +1791,7 @@ Six Go cases no longer compile. With only their calls changed, all six held at 7
 | `TestBugAPausedSalvageUndoesLaterWrites`, `TestBugASalvageThatGaveUpStopsTheNextRebuild` | `TestAPausedSalvageUndoesNoLaterWrite` | The store goes on before each kind of write. Salvage must give up, and the next rebuild must have every object. |
 | `fsck-hides-the-lost-writes` | `TestSalvageNamesAllThatTheSweepWillDelete` | It has 1,500 lost writes of any age. It now also demands, as the case does, that each is printed. |
 
-Second reading: pending.
+Second reading: as strict, once the test of DeleteBucket also played the case with that further write, which it now does.
 
 ## Two tests that failed now and then
 
@@ -1801,7 +1801,7 @@ The log is refused more often, for 28 % of its tries, but independently: six in 
 
 `TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` had a data race of its own: it replaced its catalog while a copy's look for its bytes read that field. The field is now atomic.
 
-Second reading: pending.
+Second reading: as strict. The mean latency is the same, and without the turns at the bucket the first test failed 5 runs of 5. The second only gained an atomic.
 
 ## Tests name a user in the one way that is left
 

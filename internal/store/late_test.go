@@ -29,16 +29,22 @@ func TestACopyThatWasGivenUpDoesNotTakeALaterSource(t *testing.T) {
 
 // The bucket had objects for as long as the client waited, so the DeleteBucket was bound to be refused.
 func TestADeleteBucketThatWasGivenUpDoesNotTakeABucketThatWasEmptiedSince(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		_ = s.pausedFor(func() {
-			must(t, deleting("k")(s.Write, s))
-			must(t, deleting("source")(s.Write, s))
-		}, errors.New("gone")).DeleteBucket(s.ctx, s.full)
-		if err := completing(s.Write, s); err != nil {
-			t.Errorf("an upload whose part was acknowledged cannot be completed: %v", err)
-		}
-	})
+	for _, writtenToo := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			_ = s.pausedFor(func() {
+				if writtenToo {
+					must(t, putting("later", 0)(s.Write, s))
+					must(t, deleting("later")(s.Write, s))
+				}
+				must(t, deleting("k")(s.Write, s))
+				must(t, deleting("source")(s.Write, s))
+			}, errors.New("gone")).DeleteBucket(s.ctx, s.full)
+			if err := completing(s.Write, s); err != nil {
+				t.Errorf("an upload whose part was acknowledged cannot be completed: %v", err)
+			}
+		})
+	}
 }
 
 func TestASupersededAttemptReleasesItsBytes(t *testing.T) {
