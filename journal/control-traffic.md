@@ -27,3 +27,9 @@ What it leaves:
 
 With few polls, `mayfly check --seed=7 --clients=24 --rate=100 --small --up=--agents=3` passed once for each of two plans, on four cores. With seven gateways in one zone and
 `--only '^gateway-(pause|kill|cut)$'`, the longest stall through an agent was 2.23 s. With twelve in three zones and `--only '^zone-'` it was 0.81 s, and 1.00 s on another gateway.
+
+## Again, with staged writes
+
+One run of `mayfly-lab control --ramp 4s --idle 1s --load 4s`, slowed four times, after commits had begun to go [straight to the leader](last-milliseconds.md). A PUT took 191 ms at the median and 791 at p99, and a GET 45 and 235. Nothing failed.
+Timers found no step that is capped. An entry held 57 commands at the median, and took 2.7 ms to judge, 72 to store and 2.2 to publish. At the 90th percentile those were 31, 105 and 17, for only twice the commands.
+That looks like want of cores: all 72 gateways, the agents and the instances shared 32, and the hypervisor kept them waiting for 138 s of the run's 2,650. Which of the changes in between gained what is not known.

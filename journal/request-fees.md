@@ -4,6 +4,23 @@
 
 The peak's report said $47 an hour, against a goal of 32. It multiplied every request by the share, although there is only one log at any share, and that was already near its cap of 100 entries a second.
 
+## By kind
+
+The object server now counts the log's requests and HEADs apart, and the report has a line for them. These are dollars an hour at 6 GB/s of uploads in parts of 8 MiB.
+
+| | before | now | how it is known |
+| --- | --- | --- | --- |
+| two segments for each part | 25.8 | 25.8 | arithmetic; short last parts and hedges add a little |
+| a HEAD of each segment, by its Complete | 2.1 | 2.1 | arithmetic |
+| the log's PUTs: entries, copies, hedges, marks | 3.9 | 2.0 | measured: 111 a second, at 1,100 commands a second |
+| the log's GETs: the search for gaps, the guard's looks | 0.7 | 0.4 | measured: 240 a second. The figures before are arithmetic |
+| listings, mostly each node's of `epochs/` every 2 s | 0.65 | 0.65 | a fifth of the peak, scaled |
+| together, without reads of old or lost data | 33.2 | 30.9 | |
+
+So $14 of the 47 were the report's error, and the budget below saves $2.20. The log was measured by `mayfly bench writes --rows task --duration 20s`, whose rate of commands is above the whole peak's 860.
+The report scales the log's requests up to 115 PUTs a second, never down, and also prints what plain scaling would give. That leaves out about $0.05, for the looks of more gateways.
+**Recovery and hedged reads come on top, so the goal has no margin to speak of.** I have not run a fifth of the peak with this.
+
 ## The log's budget
 
 A commit's median wait in ms and the entries a second, **modelled**: arrivals are random, each request takes 30 to 80 ms, and entries are applied in order. *Patient* commands are the intents of 8 MiB parts, whose segments take 40 ms longer anyway.
@@ -17,3 +34,17 @@ A commit's median wait in ms and the entries a second, **modelled**: arrivals ar
 | a budget of 40 | 69.7; 32 | 78.8, 78.8; 40 | 79.5; 40 |
 
 The last two rows were modelled with a least gap of 5 ms, which gains 0.4 ms at most. It stays at 10, so that receipts last as long as before.
+So at the whole peak a commit takes 3.5 ms longer, and an upload in parts 7. A task makes twelve commits, and its median went from 1,127 to 1,229 ms, in separate runs, in the later of which the hypervisor withheld 5 %.
+An entry that is full does not wait, so the budget caps no throughput.
+
+## Not done
+
+| | saves | costs |
+| --- | --- | --- |
+| one segment for each part | $13.90 | 37 ms a part, or a quarter of a large upload's speed |
+| the same from an upload's 65th part on | about $2 | uploads over 512 MB would fall behind the bucket, and a blob would have to record its segments |
+| a HEAD of only one segment of each part | $1 | a Complete could be acknowledged with a segment lost |
+| one look of the guard for an entry, not two | $0.07 | 2 ms a commit |
+| no hedges of entries | $0.09 | [170 ms at p99](log-hedge.md) when one request in a hundred is slow |
+
+These are arithmetic. Any real further saving is in the segments, and comes straight out of the uploads, which have nothing to spare.

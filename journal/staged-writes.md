@@ -114,5 +114,5 @@ Its runs differ a little even with one seed, because ids are random.
   My first guess was a replaced catalog's leader that answers a command which is sent again. By reading, that can happen too, so such an answer is now only refused. Reads still find a bucket that has really gone back.
   `TestUploadSeeds` once had a gateway that did not read (seed 494), between the two changes. Minutes of further runs did not repeat it, so that it had this cause is a guess. The failure now prints its error.
 - **An intent was still open 20 s after the faults** (`TestUploadSeeds`, seeds 793 and 2785). In traced runs a dead gateway's command arrived 11 or 12 s late, and its intent then had 10 s. A rebuild would rightly have made that write, but the store should be at rest by then. Intents now go stale after 4 s.
-  The traces also show that a new leader with nothing to do keeps the intents that it inherits, until its first command. That is not mended.
+  The traces also show that a new leader with nothing to do keeps the intents that it inherits, until its first command. [That has been mended](bugs/idle-leader-keeps-an-intent.md).
 - **The planted bug "settle a part that is not in the bucket" escaped twice.** I blamed the part's missing claim, and bringing that back changed nothing. The bug needs three faults at once. `TestARebuildMeetsAPartWithoutItsBytes` scripts them, and caught it ten times of ten.

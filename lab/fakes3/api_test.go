@@ -225,3 +225,15 @@ func TestMultipart(t *testing.T) {
 		t.Errorf("read %d of %d bytes across a delete: %v", len(got), len(data), err)
 	}
 }
+
+func TestTheLogsRequestsAndOtherHeadsAreAlsoCountedApart(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	for _, key := range []string{"log/1", "epochs/1", "ab/segment"} {
+		f.put(key, random(10))
+		f.want(f.do("HEAD", key, nil), 200, "")
+	}
+	if s := f.panel.Stats(); s.PutRequests != 3 || s.GetRequests != 3 || s.LogPuts != 2 || s.LogGets != 2 || s.Heads != 1 {
+		t.Errorf("counters: %+v", s)
+	}
+}

@@ -83,7 +83,7 @@ func (x *exchange) route() operation {
 // count adds the request to its counter, and to the one by which a bill is broken down, if any.
 func (x *exchange) count(counter *atomic.Int64) {
 	counter.Add(1)
-	forLog := x.bucket == x.ownBucket && slices.ContainsFunc([]string{"log/", "log-copies/", "marks/", "-applied/", "probe/server-"},
+	forLog := x.bucket == x.ownBucket && slices.ContainsFunc([]string{"log/", "log-copies/", "marks/", "-applied/", "epochs/"},
 		func(prefix string) bool { return strings.HasPrefix(x.key, prefix) })
 	switch {
 	case forLog && counter == &x.panel.puts:
