@@ -35,7 +35,9 @@ func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	if s.slow && due.Before(began) {
 		due = began // it is late by its client's doing
 	}
-	s.tier.outbound.Wait(s.ctx, due, bytes)
+	if !s.unsent {
+		s.tier.outbound.Wait(s.ctx, due, bytes)
+	}
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.booked += bytes
 	s.readyAt = s.readyAt.Add(time.Since(began))

@@ -28,14 +28,13 @@ const (
 	promptSize       = 64e6
 	slackPerDoubling = 400 * time.Millisecond
 	maxSlack         = 2 * time.Second
-	// oneStreamFactor puts a file's readers in one stream behind those in ranges. A crowd takes as
-	// long in any order, but if some go first, they wait much less and the others little longer.
-	oneStreamFactor = 1.25
 	// streamRate is how fast a client is assumed to take the bytes ahead of a fetch.
 	streamRate = 2e9 // bytes a second
 	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
 	// its object is too small for that.
 	rangesPerDownload = 32
+	// A range of whole MiB, and of leastSDKRange or more, is taken for an SDK's, which goes on to read all of the object.
+	leastSDKRange = 5 << 20
 	// partSlack is that of a stripe of usualPart bytes or more that is being written.
 	partSlack = 800 * time.Millisecond
 	usualPart = 8 << 20
@@ -60,18 +59,21 @@ type Intent struct {
 	SendSlack time.Duration `cbor:"-"`
 	// Begun says that the read goes on with a download, which a refusal would break.
 	Begun bool `cbor:"-"`
+	// Unsent says that the bytes stay in this gateway, and so need no turns at its link.
+	Unsent bool `cbor:"-"`
 	// Stored says that the bytes will be stored again, so they must come from the bucket. A hostile instance
 	// can forge a checksum, and whatever is in a cache or on another gateway may have come from one.
 	Stored bool `cbor:"-"`
 }
 
 // SlackOf is how long the bytes of a request can be put off, if it asks for length bytes of an object.
+// All ways of reading a whole object have the same, so that its readers stay close enough to share their blocks.
 func SlackOf(objectSize, length int64) time.Duration {
 	download := min(objectSize, rangesPerDownload*length)
-	slack := math.Log2(max(1, float64(download)/promptSize)) * float64(slackPerDoubling)
-	if length == objectSize {
-		slack *= oneStreamFactor
+	if length >= leastSDKRange && length%(1<<20) == 0 {
+		download = objectSize
 	}
+	slack := math.Log2(max(1, float64(download)/promptSize)) * float64(slackPerDoubling)
 	return min(time.Duration(slack), maxSlack)
 }
 

@@ -57,8 +57,8 @@ type Stream struct {
 	user  fair.User
 	skim  bool
 	class class
-	// private and begun are Intent's Stored and Begun.
-	private, begun bool
+	// private, begun and unsent are Intent's Stored, Begun and Unsent.
+	private, begun, unsent bool
 	// requestSlack is that of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 	sendSlack    time.Duration // see Intent
@@ -136,7 +136,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, sendSlack: intent.SendSlack,
+		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}

@@ -44,6 +44,7 @@ func (c *call) refer(r relay.Request, reading *store.Reading, end int64, intent 
 	c.begin(protocol.StatusReferred)
 	err := c.body.control.Flush() // the agent dials while the bytes are fetched
 	intent.Begun = true
+	intent.Unsent = true
 	read := func(ctx context.Context, offset int64, to io.Writer) error {
 		stream, err := reading.Open(ctx, end-r.Length+offset, r.Length-offset, intent)
 		if err == nil {
