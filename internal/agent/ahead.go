@@ -27,6 +27,8 @@ const (
 	mostSeries = 256
 	// stretchRanges is how many of a client's ranges one of the agent's own GETs covers.
 	stretchRanges = 128
+	// guessDepth puts these blocks behind those of the ranges that the client has asked for. See fetchAt.
+	guessDepth = 0.6
 )
 
 var errNoPlan = errors.New("the gateway gave no plan for those bytes")
@@ -173,7 +175,7 @@ func (s *stretch) expect(wanted byteRange, step int64) {
 		from := s.next()
 		to := min(from+s.plan.Lengths[0], (from/step+1)*step)
 		if from >= wanted.from {
-			if to = s.reader.Expect(from, to, s.fetchAt(route.KeyOfFirst(s.path, s.plan))); to == from {
+			if to = s.reader.Expect(from, to, s.fetchAt(route.KeyOfFirst(s.path, s.plan), guessDepth)); to == from {
 				return
 			}
 		}

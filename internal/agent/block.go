@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,10 @@ type block struct {
 	ticket *atomic.Pointer[string]
 	key    route.Key
 	slack  time.Duration // how long its bytes can be put off at this machine's link
+	// ahead is further slack, for a block that its client does not need yet. due is when both end.
+	// They are set only for a large download's blocks in the table, which then come one after another.
+	ahead time.Duration
+	due   time.Time
 	// impatient is for a download whose client has been promised nothing yet. Open then gives
 	// up as soon as a few gateways have refused, where it would otherwise keep trying.
 	impatient bool
@@ -96,7 +101,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 // awaitLink returns when so many of the block's bytes may be read from a socket.
 func (b *block) awaitLink(socket net.Conn, bytes int) {
 	began := time.Now()
-	b.inlet.admit(b.ctx, socket, b.slack, bytes)
+	b.inlet.admit(b.ctx, socket, b.slack, cmp.Or(b.due, began.Add(b.slack)), bytes)
 	b.trace.link += time.Since(began)
 }
 
@@ -122,6 +127,9 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		if secured != "" {
 			r.header.Set(protocol.SecuredHeader, secured)
+		}
+		if b.ahead > 0 {
+			r.header.Set(protocol.AheadHeader, strconv.FormatInt(b.ahead.Milliseconds(), 10))
 		}
 		maps.Copy(r.header, extra)
 		found, err := b.fetch(ctx, address, r, spill)

@@ -199,7 +199,7 @@ func (d *download) topUp() {
 		}
 		p := &piece{key: route.KeyOfFirst(d.path, d.plan), end: end, waited: d.waited}
 		start := d.reader.From // of the body, in the object
-		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, d.fetchAt(p.key))
+		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, d.fetchAt(p.key, float64(d.asked-d.sent)/float64(max(window, end-d.sent))))
 		switch {
 		case p.claim != nil:
 			p.end = p.claim.To - start
@@ -215,11 +215,16 @@ func (d *download) topUp() {
 }
 
 // fetchAt returns how the table gets bytes of the block that has that key.
-func (d *download) fetchAt(key route.Key) blocks.Fetch {
+// depth is how far into the window it lies, from 0 to 1.
+func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 	start := d.place.Offset // of the body, in the object
 	return func(ctx context.Context, from, to int64) blocks.Source {
 		b := d.newBlock(ctx, key, from-start, to-start)
 		b.impatient = from == start
+		if d.slack > 0 {
+			b.ahead = time.Duration(depth * float64(protocol.MostAhead))
+			b.due = time.Now().Add(d.slack + b.ahead)
+		}
 		var source blocks.Source = b
 		if d.relays != nil {
 			source = &sharedBlock{block: b, object: d.place.Object, start: start}

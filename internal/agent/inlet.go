@@ -31,6 +31,8 @@ const (
 //
 //   - Large downloads are read no faster than the link carries, and the smaller first. Small ones are never
 //     held back, and large ones make way for them.
+//   - A large download's blocks are read in the order in which its client needs them. Read side by side, they
+//     would all end together, and the link would stand idle while instances wake for the next ones.
 //   - The more blocks are on their way, the less may the sender of each be ahead of its reader.
 type inlet struct {
 	link *pace.Link
@@ -46,14 +48,14 @@ func newInlet(gbit float64) *inlet {
 }
 
 // admit returns when so many bytes of a download with that slack may be read from a socket.
-func (i *inlet) admit(ctx context.Context, socket net.Conn, slack time.Duration, bytes int) {
+func (i *inlet) admit(ctx context.Context, socket net.Conn, slack time.Duration, due time.Time, bytes int) {
 	if i.queue > 0 {
 		network.LimitWindow(socket, int(i.window(slack)))
 	}
 	if slack == 0 {
 		i.link.Count(int64(bytes))
 	} else {
-		i.link.Wait(ctx, time.Now().Add(slack), int64(bytes))
+		i.link.Wait(ctx, due, int64(bytes))
 	}
 }
 

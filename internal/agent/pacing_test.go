@@ -5,9 +5,13 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/agent/route"
 )
 
 func TestOnlyALargeDownloadFromAnotherMachineIsPacedToTheLink(t *testing.T) {
@@ -23,24 +27,54 @@ func TestOnlyALargeDownloadFromAnotherMachineIsPacedToTheLink(t *testing.T) {
 		{"large, on loopback", time.Second, true, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			config := Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway"}}, NetworkGbit: 0.08, MemoryLimit: leastMemory, BlockMemory: leastBlockMemory}
-			a, err := New(config, slog.New(slog.DiscardHandler))
-			if err != nil {
-				t.Fatal(err)
-			}
-			ours, gateways := net.Pipe()
-			defer gateways.Close()
-			go gateways.Write(make([]byte, size))
-			source := &answer{conn: &conn{Conn: ours, socket: new(net.TCPConn), in: bufio.NewReader(ours), local: c.local}}
-			b, start := &block{Agent: a, ctx: t.Context(), slack: c.slack, end: size, source: source}, time.Now()
-			for buffer := make([]byte, largeBuffer); !b.done(); {
-				if _, err := b.read(buffer, true); err != nil {
-					t.Fatal(err)
-				}
-			}
+			start := time.Now()
+			readPaced(t, &block{Agent: newPacedAgent(t), ctx: t.Context(), slack: c.slack, end: size}, c.local)
 			if took := time.Since(start); took.Round(100*time.Millisecond) != c.want {
 				t.Errorf("%s: it took %v, not %v", c.name, took, c.want)
 			}
 		})
 	}
+}
+
+func newPacedAgent(t *testing.T) *Agent {
+	config := Config{Gateway: []*url.URL{{Scheme: "http", Host: "gateway"}}, NetworkGbit: 0.08, MemoryLimit: leastMemory, BlockMemory: leastBlockMemory}
+	a, err := New(config, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+// readPaced reads a block from a gateway that sends at once.
+func readPaced(t *testing.T, b *block, local bool) {
+	ours, gateways := net.Pipe()
+	defer gateways.Close()
+	go gateways.Write(make([]byte, b.end-b.next))
+	b.source = &answer{conn: &conn{Conn: ours, socket: new(net.TCPConn), in: bufio.NewReader(ours), local: local}}
+	for buffer := make([]byte, largeBuffer); !b.done(); {
+		if _, err := b.read(buffer, true); err != nil {
+			t.Error(err)
+			return
+		}
+	}
+}
+
+func TestALargeDownloadsBlocksComeInTheOrderOfNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, count = 9_000_000, 6 // a second each
+		d := &download{Agent: newPacedAgent(t), slack: time.Minute}
+		start, ended := time.Now(), make([]time.Duration, count)
+		var reading sync.WaitGroup
+		for i := range count {
+			b := d.fetchAt(route.Key{}, float64(i)/count)(t.Context(), 0, size).(countedSource).Source.(*block)
+			reading.Go(func() {
+				readPaced(t, b, false)
+				ended[i] = time.Since(start)
+			})
+		}
+		reading.Wait()
+		if !slices.IsSorted(ended) || ended[0] > 2200*time.Millisecond {
+			t.Errorf("they ended after %v", ended)
+		}
+	})
 }

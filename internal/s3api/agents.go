@@ -292,6 +292,8 @@ func (c *call) resumeRead() error {
 		return errInvalidRequest("The length is outside the ticket's bytes.")
 	}
 	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
+	ahead, _ := strconv.ParseUint(c.header(protocol.AheadHeader), 10, 16) // absent is 0
+	t.Slack += min(time.Duration(ahead)*time.Millisecond, protocol.MostAhead)
 	reading := c.store.Resume(t.Excerpt)
 	defer reading.Close()
 	if t.Linked != "" {

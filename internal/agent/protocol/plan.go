@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/stripe"
 )
@@ -16,6 +17,9 @@ const UsualBlock = 8 << 20
 // LeastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
 // It is a round number that was not measured.
 const LeastPlanned = 1 << 20
+
+// MostAhead is about how long a link of 25 Gbit/s takes over all that an agent asks for ahead of a client.
+const MostAhead = 64 * time.Millisecond
 
 // mostBlocks is more than the largest object has.
 const mostBlocks = 2 << 20

@@ -70,6 +70,8 @@ const (
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.
 	OffsetHeader = HeaderPrefix + "Offset"
 	LengthHeader = HeaderPrefix + "Length"
+	// AheadHeader is for how many milliseconds the client will not need them yet, up to MostAhead. They let others pass for so much longer.
+	AheadHeader = HeaderPrefix + "Ahead"
 	// OfferHeader holds a relay.Offer for those bytes, and FailedHeader a relay.Failure.
 	OfferHeader  = HeaderPrefix + "Offer"
 	FailedHeader = HeaderPrefix + "Failed"
