@@ -7,9 +7,9 @@ package datapath
 // of one batch on the same instance, so they share an invocation. A stripe that is deleted before its batch
 // leaves takes none.
 //
-// For example, a gateway is home to 30 new parts a second. When the oldest has waited for BatchAge, the 24
-// that have waited for LeastAge are placed together. Their 170 chunks go to about 60 instances, which are woken
-// one after another over the next third of a second. The other six parts begin the next batch.
+// For example, a gateway is home to 30 new parts a second. When the oldest has waited for BatchAge, all 21
+// are placed together. Their 150 chunks go to about 55 instances, which are woken one after another until
+// the next batch is due. So chunks leave as steadily as parts arrive, and never fill the link that reads need.
 //
 // Nothing here is needed for a right answer. If a stripe finds no room or runs out of time, the
 // directory's recovery loads it later. See journal/young-generation.md.
@@ -32,10 +32,8 @@ import (
 const (
 	// YoungLife is the longest that a stripe is young. A gateway with no cache may keep bytes for 2 s at most.
 	YoungLife = 1900 * time.Millisecond
-	// BatchAge is the longest that a stripe waits for its batch to leave.
-	BatchAge = 1100 * time.Millisecond
-	// LeastAge keeps a stripe here for the readers that come as its upload ends.
-	LeastAge = 300 * time.Millisecond
+	// BatchAge is the longest that a stripe waits for its batch. The batch takes as long again to leave.
+	BatchAge = 700 * time.Millisecond
 	// chunkSlack lets small reads pass chunks on the link. With more, a burst of large reads would outlast YoungLife.
 	chunkSlack = 200 * time.Millisecond
 	// cacheGrace is added to both where a cache holds the young stripes. All reads then pass their chunks.
@@ -159,23 +157,20 @@ func (t *Tier) sendDueBatch() {
 	}
 	now := time.Now()
 	waited := now.Sub(g.waiting[0].born)
-	count := 0
-	if hurry || g.draining || g.waitingBytes >= g.limit/youngBatches {
-		count = len(g.waiting)
+	if waited < BatchAge && !hurry && !g.draining && g.waitingBytes < g.limit/youngBatches {
+		g.timer.Reset(BatchAge - waited)
+		return
 	}
-	for waited >= BatchAge && count < len(g.waiting) && now.Sub(g.waiting[count].born) >= LeastAge {
-		count++
+	// A batch leaves over as long as it took to gather.
+	b := batch{start: now, spread: min(waited, BatchAge), slack: chunkSlack + g.grace}
+	if hurry || g.draining {
+		b.spread /= 4
 	}
-	// The faster batches follow each other, the sooner each must be out of the way.
-	b := batch{start: now, spread: min(waited, BatchAge) / 4, slack: chunkSlack + g.grace}
-	for _, y := range g.waiting[:count] {
-		g.waitingBytes -= weight(y.stripe)
+	for _, y := range g.waiting {
 		go t.promote(y, b)
 	}
-	g.waiting = slices.Delete(g.waiting, 0, count)
-	if len(g.waiting) > 0 {
-		g.timer.Reset(BatchAge - now.Sub(g.waiting[0].born))
-	}
+	g.waiting = nil
+	g.waitingBytes = 0
 }
 
 // promote puts a young stripe into instances.
