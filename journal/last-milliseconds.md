@@ -20,7 +20,7 @@ The gains in ms are arithmetic, since each is below what a run can show. Togethe
 **The hop was the cap on commits.** On three busy cores the same benchmark made 15,700 a second, twice as many as on 32. Its client happened to use the leader there. A follower passes commits on through one HTTP/2 connection of `net/http`.
 That it was this is inferred from the members' memory, and from the result: 26,000 and 29,100 a second in two runs, at medians of 150 and 135 ms, on 5 cores. The judge now works for about two thirds of the time.
 
-**What failed.** At first any read of the gateway's served for a position, if it had begun after the `Write` was made. Nine tests of the store failed, because they use one `Write` for many requests. The product does not, but safety should not rest on that. Now only the request's own read serves, and only once.
+**What failed.** At first any read of the gateway's served for a position, if it had begun after the `Write` was made. Four tests of the store failed, because they use one `Write` for many requests. The product does not, but safety should not rest on that. Now only the request's own read serves, and only once.
 
 ## The whole table
 

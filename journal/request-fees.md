@@ -12,7 +12,7 @@ The object server now counts the log's requests and HEADs apart, and the report 
 | --- | --- | --- | --- |
 | two segments for each part | 25.8 | 25.8 | arithmetic; short last parts and hedges add a little |
 | a HEAD of each segment, by its Complete | 2.1 | 2.1 | arithmetic |
-| the log's PUTs: entries, copies, hedges, marks | 3.9 | 2.0 | measured: 111 a second, at 1,100 commands a second |
+| the log's PUTs: entries, copies, hedges, marks | 3.9 | 2.0 | measured: 111 a second, at 1,200 commands a second |
 | the log's GETs: the search for gaps, the guard's looks | 0.7 | 0.4 | measured: 240 a second. The figures before are arithmetic |
 | listings, mostly each node's of `epochs/` every 2 s | 0.65 | 0.65 | a fifth of the peak, scaled |
 | together, without reads of old or lost data | 33.2 | 30.9 | |
@@ -34,7 +34,7 @@ A commit's median wait in ms and the entries a second, **modelled**: arrivals ar
 | a budget of 40 | 69.7; 32 | 78.8, 78.8; 40 | 79.5; 40 |
 
 The last two rows were modelled with a least gap of 5 ms, which gains 0.4 ms at most. It stays at 10, so that receipts last as long as before.
-So at the whole peak a commit takes 3.5 ms longer, and an upload in parts 7. A task makes twelve commits, and its median went from 1,127 to 1,229 ms, in separate runs, in the later of which the hypervisor withheld 5 %.
+So at the whole peak a commit takes 3.5 ms longer, and an upload in parts 7. A task makes twelve commits, and its median went from 1,127 to 1,229 ms, in separate runs. The first had a shortcut worth 36 ms that has been taken back, and in the second the hypervisor withheld 5 %.
 An entry that is full does not wait, so the budget caps no throughput.
 
 ## Not done

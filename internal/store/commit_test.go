@@ -240,6 +240,30 @@ func TestAnAbandonedWriteUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestAPositionFromTheReadOfTheBucketFencesAsAnyOther(t *testing.T) {
+	for name, r := range plainRaces() {
+		for _, answer := range []error{nil, errors.New("gone")} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				withBucket := func(w *store.Write) *store.Write {
+					_, err := w.ReadBucket(s.ctx, s.full.Name)
+					must(t, err)
+					return w
+				}
+				var acknowledged []catalog.Pair
+				err := r.first(withBucket(s.pausedFor(func() {
+					must(t, r.later(withBucket(s.pausedFor(func() {}, nil)), s))
+					acknowledged = s.visible(t)
+				}, answer)), s)
+				undone := !reflect.DeepEqual(s.visible(t), acknowledged)
+				if wanted := answer == nil; undone != wanted || (err == nil) != wanted {
+					t.Errorf("%s: its client's second answer was %v, it ended in %v, and took effect: %v", name, answer, err, undone)
+				}
+			})
+		}
+	}
+}
+
 // While the log stands still, a write that is given up and the one sent after it read the same
 // position. Here the first reaches the log first, and the later one must not give way to it.
 func TestALaterWriteIsNotLostToAnAbandonedOneJustAheadOfIt(t *testing.T) {

@@ -164,6 +164,26 @@ func TestALookTravelsBesideItsCommit(t *testing.T) {
 	})
 }
 
+func TestNoCommitOfABusyLogWaitsForItsLookToBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNode(t, addressOf(startServer(t, newStore(t))))
+		backing.TrustAddress(n.Bucket)
+		must(t, n.Bucket.Create(t.Context(), "log/first"))
+		var commits sync.WaitGroup
+		for i := range 6 {
+			time.Sleep(10 * time.Millisecond)
+			commits.Go(func() {
+				began := time.Now()
+				err := n.Bucket.Create(t.Context(), "log/busy"+strings.Repeat("+", i))
+				if took := time.Since(began); err != nil || took > trip+time.Millisecond {
+					t.Errorf("commit %d took %v, and one trip takes %v: %v", i, took, trip, err)
+				}
+			})
+		}
+		commits.Wait()
+	})
+}
+
 func TestALabelThatCannotBeReadKeepsNoGatewayFromStarting(t *testing.T) {
 	for place := range 2 {
 		synctest.Test(t, func(t *testing.T) {
