@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // These are round numbers that were not measured.
@@ -128,24 +129,17 @@ func (c *Collector) hasHole(ctx context.Context, k recentKey) (bool, error) {
 	if v == nil {
 		return false, err
 	}
-	looks := 0
-	for _, blob := range slices.Backward(v.Blobs) {
-		for _, segment := range blob.SegmentKeys() {
-			if looks++; looks > holeLooks {
-				return false, nil
-			}
-			_, err := c.cfg.Bucket.Head(ctx, segment)
-			if errors.Is(err, backing.ErrNotFound) {
-				// It may have been replaced and collected since the lookup.
-				now, err := c.current(ctx, k)
-				return now != nil && now.Content == v.Content, err
-			}
-			if err != nil {
-				return false, err
-			}
-		}
+	first := len(v.Blobs)
+	for segments := 0; first > 0 && segments < holeLooks; first-- {
+		segments += stripe.CountSegments(v.Blobs[first-1 : first])
 	}
-	return false, nil
+	lacking, err := backing.Lacking(ctx, c.cfg.Bucket, v.Blobs[first:], backing.ListingWeight)
+	if len(lacking) == 0 {
+		return false, err
+	}
+	// It may have been replaced and collected since the lookup.
+	now, err := c.current(ctx, k)
+	return now != nil && now.Content == v.Content, err
 }
 
 // current returns nil if the key or its bucket is gone.

@@ -42,3 +42,13 @@ func TestOnlyTheNewestObjectsAreLookedFor(t *testing.T) {
 		t.Error(keys)
 	}
 }
+
+func TestASegmentThatWasCutShortIsAHole(t *testing.T) {
+	r := newRig(t)
+	segment := r.put("key", nil).Blobs[0].SegmentKeys()[0]
+	r.must(r.Backing.Delete(t.Context(), segment))
+	r.must(r.Backing.Put(t.Context(), segment, []byte("short")))
+	if hole, err := r.collector.hasHole(t.Context(), recentKey{bucket: r.bucket, key: "key"}); !hole {
+		t.Errorf("no hole was found: %v", err)
+	}
+}
