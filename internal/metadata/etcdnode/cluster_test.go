@@ -77,7 +77,8 @@ func runMember(text string) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
 		},
-		Logger: logger,
+		Examine: func(context.Context) error { return nil },
+		Logger:  logger,
 	})
 	if err != nil {
 		return err

@@ -92,7 +92,7 @@ type Config struct {
 	// Rebuild fills an epoch's records from the bucket. Each new leader calls it
 	// until it succeeds, so it must cope with finding the work half or all done.
 	Rebuild func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error
-	// Examine, if set, is called before an older store is raised to this format, after which there is no way
+	// Examine is called before an older store is raised to this format, after which there is no way
 	// back. It returns an error only if this version could not use the bucket, and that ends the process.
 	Examine func(ctx context.Context) error
 	// Sweep, if set, runs for as long as this member votes, and must return when ctx ends.
@@ -302,7 +302,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 
 // checkUpgrade leaves an older store to its own version, unless this one can serve it.
 func (m *Member) checkUpgrade(ctx context.Context, epochs identity.Epochs) error {
-	if m.cfg.Examine == nil || epochs.Last.Epoch == 0 || epochs.Last.Format == identity.StoreFormat {
+	if epochs.Last.Epoch == 0 || epochs.Last.Format == identity.StoreFormat {
 		return nil
 	}
 	if err := m.cfg.Examine(ctx); err != nil {
