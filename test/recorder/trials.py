@@ -639,7 +639,7 @@ def operate(c):
     [(s3.put_object(Bucket="theirs", Key="k", Body=bytes(10_000)), read(s3, "theirs", "k")) for s3 in other]
     time.sleep(1)
     said = c.tool("usage", "--json", *glob.glob(c.dir + "/logs/access-*"))[1]
-    demand("P88 usage adds up", len(re.findall(r"\b50000\b", said)) == 2, " ".join(said.split()))
+    demand("P88 usage adds up", len(re.findall(r"\b50000\b", json.dumps(json.loads(said)["users"]))) == 2, " ".join(said.split()))
     demand("P69 no instance after 90 platform minutes", within(90, lambda: stat("instances", "alive") == 0), c.lab("/stats")["instances"])
     demand("P69 the fleet grows back", not c.differing(wanted) and within(20, from_memory))
 
