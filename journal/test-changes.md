@@ -1807,7 +1807,7 @@ Second reading: as strict. The mean latency is the same, and without the turns a
 
 `TestNewContentNamesItsWriterAsItsTenant` gives its two users in the context, since `Body.User` is gone. The tests of `datapath/admission` pass `NewWriter` a `fair.User` with the name that they passed before. No assertion changed.
 
-Second reading: pending.
+Second reading: as strict. Only the way in which the names arrive has changed.
 
 ## `TestRivalCheckpointsKeepEachOthersTables` compacts just before its base is saved
 
@@ -1815,13 +1815,16 @@ Its planted bug "publish a checkpoint whose base has been replaced" escaped in 3
 It now compacts after that commit. The scenarios and assertions are unchanged.
 `TestACommitThatMeetsARebuiltCatalogNeedsItsBytesStill` also calls `synctest.Wait` after its sleep, since the race detector once missed the order that the sleep gives.
 
-Second reading: pending.
+Second reading: stricter. The table that the rivals share is now always there to be lost.
 
 ## A replay from a bucket that queues, and the count of lost records
 
 `TestALongLogIsReplayedFromABucketThatQueuesItsRequests` was an expected failure, and is now a plain test with the same workload and limit.
 Three tests that called `Snapshot.LostRecords` take the same number from `BlobsIn`. The migration's tests leave the new accounts out of their comparison with the old release's records, and check them against the objects instead.
 Tests that called `Repair`, `Health` or `CheckNotPutBack` on the log call them on its `upkeep.Keeper`, and planted bugs have moved with their lines.
+
+Second reading: as strict. The old release has no accounts to compare with, and the check that takes their place is new.
+
 ## One way to fill a zone, fills in batches, and the simulated day's young generation
 
 - `TestAnotherZoneLoadsANewStripeAndSendsItToInstances` lost its case for `--zone-fill cache`, which is gone. It keeps every assertion of the other, and now also counts the requests, and fails the first.
@@ -1829,4 +1832,4 @@ Tests that called `Repair`, `Health` or `CheckNotPutBack` on the log call them o
 - `TestNarrowPartsTakeFewerCallsHoweverTheyAreRead` names `--wide-parts=1`, which was the simulation's default. Its limit is unchanged.
 - `TestAFunctionTakesTenCallsASecond` no longer met the limit, since batches and young reads took its calls away. It has more traffic, later reads and slower readers. Its assertions are unchanged.
 
-Second reading: pending.
+Second reading: as strict. The lost case had no subject left. The test of the rate limit still demands refusals, and the same most of calls under more traffic.
