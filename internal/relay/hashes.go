@@ -38,13 +38,29 @@ type Hashes struct {
 	tee      *Tee // the one that is making them, if any
 	finished time.Time
 	broken   bool
+	// unwanted means that nobody has asked for them. They are then given up at the first byte.
+	unwanted bool
 	changed  chan struct{} // closed and replaced whenever one of those changes
+}
+
+func newHashes(length int64, cores *turns.Line) *Hashes {
+	return &Hashes{length: length, cores: cores, changed: make(chan struct{})}
 }
 
 func (s *Hashes) state() (finished time.Time, broken bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.finished, s.broken
+}
+
+// want reports false if it comes too late.
+func (s *Hashes) want() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tee != nil {
+		s.unwanted = false
+	}
+	return !s.unwanted
 }
 
 func (s *Hashes) change(step func()) {
@@ -142,9 +158,13 @@ func (t *Tee) whileInUse(step func(*Hashes)) {
 	})
 }
 
-func (t *Tee) inUse() bool {
+// goOn reports whether the next bytes are to be hashed.
+func (t *Tee) goOn() bool {
 	t.hashes.mu.Lock()
 	defer t.hashes.mu.Unlock()
+	if t.hashes.unwanted {
+		t.hashes.tee = nil
+	}
 	return t.hashes.tee == t
 }
 
@@ -159,7 +179,8 @@ type teeWriter struct {
 func (w teeWriter) Write(p []byte) (int, error) { return buffer.WriteOne(w, p) }
 
 func (w teeWriter) WriteBuffers(buffers *net.Buffers) (int64, error) {
-	if w.inUse() {
+	hashing := w.goOn()
+	if hashing {
 		w.publish(*buffers)
 		defer time.AfterFunc(teeStall, w.Close).Stop()
 	}

@@ -78,11 +78,22 @@ type shun struct {
 
 type record struct {
 	sources []*source // in order of arrival
-	hashes  *Hashes   // nil until the second reader
+	hashes  *Hashes   // nil while nobody makes them
 	sent    int       // readers that the home has sent it to
 }
 
 func (rec *record) isCrowd() bool { return len(rec.sources) >= fewestInCrowd }
+
+// wantHashes has the first reader's bytes hashed, unless they have begun to leave.
+func (rec *record) wantHashes() {
+	if rec.hashes == nil {
+		return
+	}
+	inTime := rec.hashes.want()
+	if !inTime {
+		rec.hashes = nil
+	}
+}
 
 type source struct {
 	Source
@@ -143,6 +154,7 @@ func (h *Home) look(b Block) (_ *Hashes, crowd bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if rec := h.records[b]; rec != nil {
+		rec.wantHashes()
 		return rec.hashes, rec.isCrowd()
 	}
 	return nil, false
@@ -156,7 +168,11 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		h.shunned.Add(shun{r.Account, r.Failed.Address}, now.Add(shunFor))
 	}
 	rec := h.records[r.Block]
-	if rec == nil || rec.hashes == nil || r.Offer.Direct {
+	if rec == nil || r.Offer.Direct {
+		return Source{}, nil
+	}
+	rec.wantHashes()
+	if rec.hashes == nil {
 		return Source{}, nil
 	}
 	if _, broken := rec.hashes.state(); broken {
@@ -239,15 +255,10 @@ func (h *Home) Send(r Request) *Tee {
 	}
 	rec := h.records[r.Block]
 	if rec == nil || !slices.ContainsFunc(rec.sources, func(s *source) bool { return h.stillHas(rec, s, r.Small, time.Now()) }) {
-		if len(h.records) < mostRecords && r.Length <= longestRun {
-			rec = &record{sent: 1}
-			rec.add(r, nil)
-			h.records[r.Block] = rec
-			time.AfterFunc(recordLife, func() { h.forget(r.Block, rec) })
-		}
-		return nil
+		return h.begin(r)
 	}
 	rec.sent++
+	rec.wantHashes()
 	if rec.hashes != nil {
 		if _, broken := rec.hashes.state(); !broken {
 			rec.add(r, nil)
@@ -256,7 +267,26 @@ func (h *Home) Send(r Request) *Tee {
 		rec.sources = nil // they were waiting for the same bytes, and are asking again
 	}
 	rec.add(r, nil)
-	rec.hashes = &Hashes{length: r.Length, cores: h.cores, changed: make(chan struct{})}
+	rec.hashes = newHashes(r.Length, h.cores)
+	return rec.hashes.takeOver()
+}
+
+// begin is Send for a block's first reader.
+func (h *Home) begin(r Request) *Tee {
+	if len(h.records) >= mostRecords || r.Length > longestRun {
+		return nil
+	}
+	rec := &record{sent: 1}
+	h.records[r.Block] = rec
+	time.AfterFunc(recordLife, func() { h.forget(r.Block, rec) })
+	if r.Small {
+		rec.add(r, nil)
+		return nil
+	}
+	r.Offer.Room = 1 // it is probably the first for all of the file's blocks, and must pass each on
+	rec.add(r, nil)
+	rec.hashes = newHashes(r.Length, h.cores)
+	rec.hashes.unwanted = true
 	return rec.hashes.takeOver()
 }
 

@@ -22,13 +22,15 @@ func agent(n int) Request {
 	return Request{Block: block, From: netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), Offer: Offer{Port: 1, Key: Key{byte(n >> 8), byte(n)}}}
 }
 
-// begin has agents 0 and 1 read from the home.
+// begin has agents 0 and 1 read from the home, for small downloads.
 func begin(t *testing.T, h *Home) *Tee {
 	t.Helper()
 	var tee *Tee
 	for n := range 2 {
-		_, hashes := h.Refer(context.Background(), agent(n))
-		if tee = h.Send(agent(n)); hashes != nil || (tee != nil) != (n == 1) {
+		r := agent(n)
+		r.Small = true
+		_, hashes := h.Refer(context.Background(), r)
+		if tee = h.Send(r); hashes != nil || (tee != nil) != (n == 1) {
 			t.Fatalf("reader %d has the hashes %v and the tee %v", n, hashes, tee)
 		}
 	}
@@ -74,7 +76,7 @@ func TestACrowdFormsAShallowTreeWithoutCycles(t *testing.T) {
 			sent[parent.Address]++
 			deepest, most = max(deepest, depthOf(t, child, parents)), max(most, sent[parent.Address])
 		}
-		if len(parents) != (agents-2)*blocks || deepest > 7 || most > 20 {
+		if len(parents) != (agents-1)*blocks || deepest > 7 || most > 20 {
 			t.Errorf("%d were referred, up to %d deep, and one agent sends %d blocks", len(parents), deepest, most)
 		}
 		for _, r := range requests { // each asks again, and must not be sent to one that is waiting for it
@@ -227,6 +229,30 @@ func TestOneOfAFewReadersIsReferredBeforeTheBytesHaveCome(t *testing.T) {
 			t.Errorf("it was not, or only after %v", time.Since(began))
 		}
 	})
+}
+
+func TestALargeDownloadsBlockIsHashedOnlyIfASecondReaderComesBeforeItLeaves(t *testing.T) {
+	for _, inTime := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			h := NewHome(false, nil)
+			data, want := blockAndHashes()
+			tee := h.Send(agent(0))
+			if inTime && !referred(h, agent(1)) {
+				t.Error("the second reader was not sent to the first")
+			}
+			_, _ = tee.To(io.Discard).Write(data[:Frame])
+			if !inTime {
+				want = nil
+				if referred(h, agent(1)) || h.Send(agent(1)) == nil || !referred(h, agent(2)) {
+					t.Error("a second reader who comes late does not have the bytes hashed for a third")
+				}
+			}
+			_, _ = tee.To(io.Discard).Write(data[Frame:])
+			if got := tee.hashes.sums; !bytes.Equal(got, want) {
+				t.Errorf("with inTime %v, the first reader's bytes have the hashes %x", inTime, got)
+			}
+		})
+	}
 }
 
 func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {

@@ -15,7 +15,8 @@
 //  1. Each asks the home with its ticket, and adds an Offer: the port of its Server, and a fresh
 //     key under which it will pass these bytes on.
 //  2. The home sends A the bytes. Most blocks have one reader, and cost nothing more.
-//  3. It sends B the bytes too, and hashes each frame as it goes (Tee).
+//  3. It sends B the bytes too, and hashes each frame as it goes (Tee). But if A's download is large and
+//     its bytes have yet to leave, it hashes those, and treats B like C.
 //  4. It answers C with a Source, which is A's address and key, and with the hashes as they come.
 //     A hash thus also says that the sources should have that frame by now.
 //  5. C dials A, shows a digest of the key, and gets the bytes as A gets them (Stream). It is
