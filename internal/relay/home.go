@@ -28,8 +28,8 @@ import (
 const (
 	// mostBeyondRoom is how many children an agent may get beyond its Room, if no other has any.
 	mostBeyondRoom = 2
-	// A leaf waits for the first hash, up to mostLeafWait. A cached block has that at once, so from
-	// fewestInCrowd readers on, a leaf waits for leastLeafWait in any case.
+	// From fewestInCrowd readers on, a leaf waits for leastLeafWait, and then for the first hash, up to mostLeafWait.
+	// With fewer it waits for leastLeafWait at most.
 	fewestInCrowd = 8
 	leastLeafWait = 4 * time.Millisecond
 	mostLeafWait  = 60 * time.Millisecond
@@ -77,7 +77,7 @@ type shun struct {
 }
 
 type record struct {
-	sources []*source // in order of arrival
+	sources []*source // each comes after its parent
 	hashes  *Hashes   // nil while nobody makes them
 	sent    int       // readers that the home has sent it to
 }
@@ -97,12 +97,13 @@ func (rec *record) wantHashes() {
 
 type source struct {
 	Source
+	parent         *source
 	root           *source   // the one of its branch to which the home sends the block
 	sent           time.Time // for a root, when that ended
 	joined         time.Time
 	depth          int // 0 if the home sends it the block
 	children, room int
-	failed         bool // it has let a child down
+	failed         bool // it, or one above it, has let a child down
 }
 
 // Request is an agent's request for a block, whose ticket has been accepted.
@@ -178,14 +179,17 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 	if _, broken := rec.hashes.state(); broken {
 		return Source{}, nil
 	}
+	if earlier := rec.find(r); earlier != nil && earlier.parent != nil && earlier.parent.Address == r.Failed.Address {
+		earlier.parent.failed = true // that counts no more if the parent has asked again since
+	}
 	asker := r.source()
 	var best *source
 	for _, s := range rec.sources {
 		if s.Source == asker {
 			break // later ones may be waiting for the asker
 		}
-		s.failed = s.failed || s.Address == r.Failed.Address
-		gone := s.failed || !h.stillHas(rec, s, r.Small, now)
+		s.failed = s.failed || s.parent != nil && s.parent.failed
+		gone := s.failed || s.Address == r.Failed.Address || !h.stillHas(rec, s, r.Small, now)
 		// A loopback address means another machine to each.
 		reachable := s.Address != asker.Address && s.Address.Addr().IsLoopback() == r.From.IsLoopback()
 		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
@@ -222,9 +226,17 @@ func (s *source) better(than *source) bool {
 	return cmp.Or(cmp.Compare(s.beyondRoom(), than.beyondRoom()), cmp.Compare(s.depth, than.depth), cmp.Compare(s.children, than.children)) < 0
 }
 
-// add makes an agent a source, unless it is one. Without a parent it is a root.
+// add makes an agent a source. Without a parent it is a root.
+//
+// One that asks again moves as far forward as it may, and starts afresh. The rest of its broken
+// branch is about to ask too, and would otherwise all get the block from the home.
 func (rec *record) add(r Request, parent *source) {
-	if rec.find(r) != nil || len(rec.sources) >= mostSources {
+	at := len(rec.sources)
+	if earlier := rec.find(r); earlier != nil {
+		rec.sources = slices.DeleteFunc(rec.sources, func(s *source) bool { return s == earlier })
+		at = slices.Index(rec.sources, parent) + 1
+	}
+	if len(rec.sources) >= mostSources {
 		return
 	}
 	s := &source{Source: r.source(), joined: time.Now(), room: min(int(r.Offer.Room), fanOut)}
@@ -232,8 +244,9 @@ func (rec *record) add(r Request, parent *source) {
 	if parent != nil {
 		s.root = parent.root
 		s.depth = parent.depth + 1
+		s.parent = parent
 	}
-	rec.sources = append(rec.sources, s)
+	rec.sources = slices.Insert(rec.sources, at, s)
 }
 
 func (rec *record) find(r Request) *source {
@@ -250,10 +263,13 @@ func (rec *record) find(r Request) *source {
 func (h *Home) Send(r Request) *Tee {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	rec := h.records[r.Block]
 	if r.Offer.Had > 0 {
+		if rec != nil {
+			rec.add(r, nil)
+		}
 		return nil
 	}
-	rec := h.records[r.Block]
 	if rec == nil || !slices.ContainsFunc(rec.sources, func(s *source) bool { return h.stillHas(rec, s, r.Small, time.Now()) }) {
 		return h.begin(r)
 	}

@@ -255,6 +255,53 @@ func TestALargeDownloadsBlockIsHashedOnlyIfASecondReaderComesBeforeItLeaves(t *t
 	}
 }
 
+func TestABranchThatBreaksAfterTheOthersHaveFinishedFormsANewTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const agents = 80
+		h, parents := NewHome(false, nil), map[Source]Source{}
+		_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
+		for n := 2; n < agents; n++ {
+			parents[agent(n).source()], _ = h.place(agent(n))
+		}
+		h.Sent(agent(0))
+		h.Sent(agent(1))
+		time.Sleep(frameLimit)
+		sent := 0
+		for _, n := range rand.Perm(agents - 2) {
+			r := agent(2 + n)
+			r.Offer.Had, r.Failed.Address = Frame, parents[r.source()].Address
+			delete(parents, r.source())
+			if from, hashes := h.Refer(t.Context(), r); hashes != nil {
+				parents[r.source()] = from
+			} else {
+				h.Send(r)
+				sent++
+			}
+			depthOf(t, r.source(), parents)
+		}
+		if sent > 3 { // the first one's two children do not try it again
+			t.Errorf("the home sent the rest %d times", sent)
+		}
+	})
+}
+
+func TestNobodyIsSentToAnAgentThatWaitsForTheSourceWhichHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHome(true, nil)
+		h.Send(agent(0))
+		stalled, sibling := agent(1), agent(2)
+		stalled.Offer.Room, sibling.Offer.Room = fanOut, fanOut
+		for _, r := range []Request{stalled, sibling, agent(3)} {
+			h.place(r)
+		}
+		r := agent(3)
+		r.Failed.Address = stalled.source().Address
+		if from, _ := h.place(r); from != agent(0).source() {
+			t.Errorf("sent to %v", from)
+		}
+	})
+}
+
 func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := NewHome(true, nil)
