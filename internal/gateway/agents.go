@@ -47,7 +47,7 @@ func (g *gateway) inUse(ctx context.Context) ([]stripe.ContentID, error) {
 }
 
 func (g *gateway) agentConfig() s3api.AgentConfig {
-	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, MayKeep: g.config.cacheSize() > 0, LinkRate: g.config.linkRate()}
+	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, MayKeep: g.config.cacheSize() > 0}
 }
 
 func (g *gateway) agentStatus() protocol.Status {

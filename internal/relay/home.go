@@ -19,7 +19,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
@@ -45,10 +44,6 @@ const (
 	// So many are shunned only if all were busy for a moment, and a try then costs less than the home's queue.
 	mostSent = 16
 
-	// A home sends small downloads' blocks itself, in bursts of spareBurst of its link's time, and up to spareShare of it.
-	spareBurst = 20 * time.Millisecond
-	spareShare = 0.25
-
 	// These bound the home's memory. Beyond them, it sends the bytes itself.
 	mostRecords = 16 << 10
 	mostSources = 1 << 10
@@ -60,7 +55,6 @@ const (
 type Home struct {
 	agentsKeep bool
 	cores      *turns.Line
-	spare      *rate.Limiter // bytes that it sends to small downloads although another agent has them
 
 	mu      sync.Mutex
 	records map[Block]*record
@@ -83,10 +77,9 @@ type shun struct {
 }
 
 type record struct {
-	sources  []*source // each comes after its parent
-	hashes   *Hashes   // nil while nobody makes them
-	lastSent time.Time
-	sent     int // readers that the home has sent it to
+	sources []*source // each comes after its parent
+	hashes  *Hashes   // nil while nobody makes them
+	sent    int       // readers that the home has sent it to
 }
 
 func (rec *record) isCrowd() bool { return len(rec.sources) >= fewestInCrowd }
@@ -128,30 +121,18 @@ func (r Request) source() Source {
 }
 
 // NewHome returns an empty home. agentsKeep says whether agents keep blocks after their last reader.
-func NewHome(agentsKeep bool, linkRate float64, cores *turns.Line) *Home {
+func NewHome(agentsKeep bool, cores *turns.Line) *Home {
 	shunned, _ := lru.New[shun, time.Time](mostShunned) // fails only for a size of 0
-	spare := rate.NewLimiter(rate.Limit(linkRate*spareShare), int(linkRate*spareBurst.Seconds()))
-	return &Home{spare: spare, agentsKeep: agentsKeep, cores: cores, records: map[Block]*record{}, shunned: shunned}
+	return &Home{agentsKeep: agentsKeep, cores: cores, records: map[Block]*record{}, shunned: shunned}
 }
 
 // Refer returns an agent that has the block, and the hashes to check it by. If
 // there is none, the hashes are nil, and the home must Send the block itself.
 func (h *Home) Refer(ctx context.Context, r Request) (Source, *Hashes) {
-	if r.Small && !r.Failed.Address.IsValid() && h.isSending(r.Block) && h.spare.AllowN(time.Now(), int(r.Length)) {
-		return Source{}, nil
-	}
 	if r.Offer.Room == 0 && !r.Offer.Direct && !r.Failed.Address.IsValid() {
 		h.awaitBranches(ctx, r.Block)
 	}
 	return h.place(r)
-}
-
-// isSending reports whether the home has just begun to send the block to others, so that one more reader needs no fetch.
-func (h *Home) isSending(b Block) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	rec := h.records[b]
-	return rec != nil && rec.hashes != nil && time.Since(rec.lastSent) < briefLife
 }
 
 // awaitBranches lets a crowd's agents with room come before a leaf. If no crowd forms, the leaf had better dial while the bytes are fetched.
@@ -293,7 +274,6 @@ func (h *Home) Send(r Request) *Tee {
 		return h.begin(r)
 	}
 	rec.sent++
-	rec.lastSent = time.Now()
 	rec.wantHashes()
 	if rec.hashes != nil {
 		if _, broken := rec.hashes.state(); !broken {

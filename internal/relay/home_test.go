@@ -46,7 +46,7 @@ func referred(h *Home, r Request) bool {
 func TestACrowdFormsAShallowTreeWithoutCycles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const agents, blocks = 400, 12
-		h, dice := NewHome(true, 0, nil), rand.New(rand.NewPCG(1, 2))
+		h, dice := NewHome(true, nil), rand.New(rand.NewPCG(1, 2))
 		var mu sync.Mutex
 		parents := map[Source]Source{}
 		var asking sync.WaitGroup
@@ -109,7 +109,7 @@ func blockAndHashes() (data, hashes []byte) {
 
 func TestHashesFollowTheBytesHoweverTheyAreCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, 0, nil)
+		h := NewHome(true, nil)
 		tee := begin(t, h)
 		data, want := blockAndHashes()
 		var got []byte
@@ -130,7 +130,7 @@ func TestHashesFollowTheBytesHoweverTheyAreCut(t *testing.T) {
 
 func TestAnAgentThatStallsItsOwnReadHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, 0, nil)
+		h := NewHome(true, nil)
 		data, want := blockAndHashes()
 		unread, socket := io.Pipe()
 		defer unread.Close()
@@ -150,7 +150,7 @@ func TestAnAgentThatStallsItsOwnReadHoldsUpNoOther(t *testing.T) {
 
 func TestHashesThatCannotBeMadeEndAndTheNextReaderBeginsAnew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, 0, nil)
+		h := NewHome(true, nil)
 		begin(t, h).Close()
 		_, hashes := h.Refer(t.Context(), agent(2))
 		fail := func(context.Context, int64, io.Writer) error { return io.ErrUnexpectedEOF }
@@ -181,7 +181,7 @@ func TestWhoIsNoSource(t *testing.T) {
 		"nor any for who wants none":      {true, 0, func(r *Request) { r.Offer.Direct = true }, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			h := NewHome(c.keep, 0, nil)
+			h := NewHome(c.keep, nil)
 			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
 			h.Sent(agent(0))
 			h.Sent(agent(1))
@@ -197,7 +197,7 @@ func TestWhoIsNoSource(t *testing.T) {
 func TestAReaderIsSentToTheAgentThatIsStillGettingTheBlock(t *testing.T) {
 	for finished := range 2 {
 		synctest.Test(t, func(t *testing.T) {
-			h := NewHome(false, 0, nil)
+			h := NewHome(false, nil)
 			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, int64(finished)*block.Length))
 			h.Sent(agent(finished))
 			time.Sleep(time.Second)
@@ -211,7 +211,7 @@ func TestAReaderIsSentToTheAgentThatIsStillGettingTheBlock(t *testing.T) {
 // Old hashes would make each frame overdue before the home has fetched it again.
 func TestReadersWhoComeAfterAllOthersHaveFinishedGetNewHashes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(false, 0, nil)
+		h := NewHome(false, nil)
 		for range 2 {
 			_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
 			h.Sent(agent(0))
@@ -223,7 +223,7 @@ func TestReadersWhoComeAfterAllOthersHaveFinishedGetNewHashes(t *testing.T) {
 
 func TestOneOfAFewReadersIsReferredBeforeTheBytesHaveCome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, began := NewHome(false, 0, nil), time.Now()
+		h, began := NewHome(false, nil), time.Now()
 		begin(t, h)
 		if !referred(h, agent(2)) || time.Since(began) > leastLeafWait {
 			t.Errorf("it was not, or only after %v", time.Since(began))
@@ -234,7 +234,7 @@ func TestOneOfAFewReadersIsReferredBeforeTheBytesHaveCome(t *testing.T) {
 func TestALargeDownloadsBlockIsHashedOnlyIfASecondReaderComesBeforeItLeaves(t *testing.T) {
 	for _, inTime := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			h := NewHome(false, 0, nil)
+			h := NewHome(false, nil)
 			data, want := blockAndHashes()
 			tee := h.Send(agent(0))
 			if inTime && !referred(h, agent(1)) {
@@ -258,7 +258,7 @@ func TestALargeDownloadsBlockIsHashedOnlyIfASecondReaderComesBeforeItLeaves(t *t
 func TestABranchThatBreaksAfterTheOthersHaveFinishedFormsANewTree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const agents = 80
-		h, parents := NewHome(false, 0, nil), map[Source]Source{}
+		h, parents := NewHome(false, nil), map[Source]Source{}
 		_, _ = begin(t, h).To(io.Discard).Write(make([]byte, block.Length))
 		for n := 2; n < agents; n++ {
 			parents[agent(n).source()], _ = h.place(agent(n))
@@ -287,7 +287,7 @@ func TestABranchThatBreaksAfterTheOthersHaveFinishedFormsANewTree(t *testing.T) 
 
 func TestNobodyIsSentToAnAgentThatWaitsForTheSourceWhichHasFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, 0, nil)
+		h := NewHome(true, nil)
 		h.Send(agent(0))
 		stalled, sibling := agent(1), agent(2)
 		stalled.Offer.Room, sibling.Offer.Room = fanOut, fanOut
@@ -304,7 +304,7 @@ func TestNobodyIsSentToAnAgentThatWaitsForTheSourceWhichHasFailed(t *testing.T) 
 
 func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := NewHome(true, 0, nil)
+		h := NewHome(true, nil)
 		r := agent(9)
 		r.Failed = Failure{Address: agent(0).source().Address, Blame: true}
 		h.Refer(context.Background(), r)
@@ -320,7 +320,7 @@ func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 
 func TestACrowdWhoseAgentsAreAllShunnedStillRelays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, sent := NewHome(true, 0, nil), 0
+		h, sent := NewHome(true, nil), 0
 		for n := range 100 {
 			r := agent(n)
 			r.Failed = Failure{Address: agent(n).source().Address, Blame: true}

@@ -32,8 +32,6 @@ type AgentConfig struct {
 	Status func() protocol.Status
 	// MayKeep lets agents keep blocks for a moment after their last reader.
 	MayKeep bool
-	// LinkRate is the bytes a second that the gateway's link sends.
-	LinkRate float64
 	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.
 	DemandClock func() time.Time
 }

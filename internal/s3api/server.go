@@ -200,7 +200,7 @@ func New(config Config) (*Server, error) {
 		documents:  semaphore.NewWeighted(documentBudget),
 		replies:    semaphore.NewWeighted(replyBudget),
 		listings:   newListingTurns(),
-		relays:     relay.NewHome(config.Agents.MayKeep, config.Agents.LinkRate, config.Cores),
+		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
 		hashing:    payload.NewHeadroom(hashingBudget),
 		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
