@@ -40,17 +40,6 @@ func TestACrowdOfAgentsIsServedByTwoReadsOfEachBlock(t *testing.T) {
 	})
 }
 
-func TestANewBlockIsReadFromTheAgentThatWroteIt(t *testing.T) {
-	s := newSite(t, options{gateways: 1})
-	reader := s.startAgent("ada")
-	s.eventually("the gateway has read nothing for it", func() bool {
-		data, before := random(oneBlock), s.tier.opened.Load()
-		s.do("PUT /bkt/k", data).is(200)
-		s.do("GET "+reader+"/bkt/k", nil).is(200).holds(data)
-		return s.tier.opened.Load() == before && s.count("ReferRead Non-Authoritative Information") > 0
-	})
-}
-
 // impostor asks the gateway for /bkt/k as an agent would, and offers a port of its own.
 type impostor struct {
 	*site

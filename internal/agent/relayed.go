@@ -48,7 +48,7 @@ type sharedBlock struct {
 func (b *sharedBlock) Open() error {
 	table, object, from, to := b.table, b.object, b.start+b.next, b.start+b.end
 	b.offered = b.next
-	b.offer = b.relays.Offer(to-from, func(ctx context.Context, had int64, found func() error, give func([]byte) error) error {
+	b.offer = b.relays.Offer(to-from, b.slack, func(ctx context.Context, had int64, found func() error, give func([]byte) error) error {
 		return table.Lend(ctx, object, from+had, to, found, give)
 	})
 	return b.ask(relay.Failure{})
@@ -82,7 +82,7 @@ func (b *sharedBlock) follow() (err error) {
 	if err != nil {
 		return err
 	}
-	b.peer, err = relay.Dial(b.ctx, b.from, b.offer.Had, b.slack, &b.cores)
+	b.peer, err = relay.Dial(b.ctx, b.from, b.offer.Had, &b.cores)
 	b.solitude.note(errors.Is(err, relay.ErrUnreachable))
 	if err != nil {
 		return err

@@ -43,7 +43,6 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.lag = cmp.Or(u.client().lag, "0")
 	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
 	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, u.lag)
-	request = a.offerBody(u, request)
 	for ; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
 		c, err := a.connect(r, u.failed)
 		if err != nil {
@@ -98,9 +97,6 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		c.close()
 		a.failWrite(u, c.address, fmt.Errorf("a write that may have taken effect was repeated, and answered with %d", response.StatusCode))
 		return true
-	}
-	if response.StatusCode == http.StatusOK {
-		u.keepOffered()
 	}
 	u.relay(c, response)
 	if u.sentAll() && keepOpen() {
@@ -187,7 +183,6 @@ type upload struct {
 	control *http.ResponseController
 	outlet  *pace.Link
 
-	offered   string // the id in the table under which its body has been offered, if it has
 	continued bool   // the client has been sent 100 Continue
 	lag       string // of the client, before this write
 

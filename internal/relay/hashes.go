@@ -204,9 +204,8 @@ func (t *Tee) publish(cells [][]byte) {
 
 // hash takes in p, and appends the hash of each frame that it completes.
 func (t *Tee) hash(sums, p []byte) []byte {
-	const step = 16 << 10 // for more, the library would start goroutines
 	for len(p) > 0 {
-		n, _ := t.hasher.Write(p[:min(int64(len(p)), step-t.hashed%step)])
+		n, _ := t.hasher.Write(p[:min(int64(len(p)), Frame-t.hashed%Frame)])
 		p = p[n:]
 		t.hashed += int64(n)
 		if t.hashed%Frame == 0 || t.hashed == t.hashes.length {

@@ -103,8 +103,6 @@ type source struct {
 	joined         time.Time
 	depth          int // 0 if the home sends it the block
 	children, room int
-	writer         bool // it keeps the block although no client of its own reads it
-	lastChild      time.Time
 	failed         bool // it, or one above it, has let a child down
 }
 
@@ -191,9 +189,6 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 			break // later ones may be waiting for the asker
 		}
 		s.failed = s.failed || s.parent != nil && s.parent.failed
-		if s.writer && now.Sub(s.lastChild) > briefLife {
-			s.children = 0 // they have finished
-		}
 		gone := s.failed || s.Address == r.Failed.Address || !h.stillHas(rec, s, r.Small, now)
 		// A loopback address means another machine to each.
 		reachable := s.Address != asker.Address && s.Address.Addr().IsLoopback() == r.From.IsLoopback()
@@ -208,7 +203,6 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		return Source{}, nil
 	}
 	best.children++
-	best.lastChild = now
 	rec.add(r, best)
 	return best.Source, rec.hashes
 }
@@ -217,8 +211,6 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 // and its children have had it. A large download's blocks wait in its window for a while, and in a crowd they spread for a while.
 func (h *Home) stillHas(rec *record, s *source, small bool, now time.Time) bool {
 	switch {
-	case s.root.writer && !h.agentsKeep:
-		return s.writer || now.Sub(s.joined) <= briefLife
 	case h.agentsKeep || s.root.sent.IsZero():
 		return true
 	case rec.isCrowd():

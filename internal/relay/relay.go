@@ -120,8 +120,7 @@ func startsFrame(offset int64) bool { return 0 <= offset && offset < longestRun 
 // hello is all that a receiver says to its source.
 type hello struct {
 	Token token
-	Slack uint32 // for how many milliseconds the bytes can let others pass
-	Had   uint32 // as in an Offer
+	Had   int64 // as in an Offer
 }
 
 // Failure is why a source did not deliver.

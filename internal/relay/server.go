@@ -60,8 +60,9 @@ type Server struct {
 }
 
 type offered struct {
-	key  Key
-	lend Lend
+	key   Key
+	slack time.Duration
+	lend  Lend
 }
 
 // Listen opens the port. Nothing is served until Serve.
@@ -74,11 +75,11 @@ func Listen(address string, cores *turns.Line, link *pace.Link) (*Server, error)
 	}, err
 }
 
-// Offer makes so many bytes available for a few seconds, under a new key.
-func (s *Server) Offer(length int64, lend Lend) Offer {
+// Offer makes so many bytes available for a few seconds, under a new key. They let others pass for as long as slack.
+func (s *Server) Offer(length int64, slack time.Duration, lend Lend) Offer {
 	key := newKey()
 	token := key.token()
-	s.offers.Store(token, offered{key, lend})
+	s.offers.Store(token, offered{key, slack, lend})
 	time.AfterFunc(offerLife, func() { s.offers.Delete(token) })
 	return Offer{Port: s.listener.Addr().(*net.TCPAddr).AddrPort().Port(), Key: key, Room: s.roomFor(length)}
 }
@@ -121,17 +122,17 @@ func (s *Server) answer(ctx context.Context, conn net.Conn) {
 		return
 	}
 	o, known := s.offers.Load(shown.Token)
-	if !known || !startsFrame(int64(shown.Had)) || !s.sending.TryAcquire(1) {
+	if !known || !startsFrame(shown.Had) || !s.sending.TryAcquire(1) {
 		_, _ = conn.Write([]byte{noBytes}) // an agent that has left needs no answer
 		return
 	}
 	defer s.sending.Release(1)
-	if began := s.send(ctx, conn, o.(offered), int64(shown.Had), time.Duration(shown.Slack)*time.Millisecond); !began {
+	if began := s.send(ctx, conn, o.(offered), shown.Had); !began {
 		_, _ = conn.Write([]byte{noBytes})
 	}
 }
 
-func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64, slack time.Duration) (began bool) {
+func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64) (began bool) {
 	ctx, cancel := context.WithTimeout(ctx, sendLimit)
 	defer cancel()
 	_ = conn.SetDeadline(time.Now().Add(sendLimit)) // a dead connection fails the write
@@ -147,7 +148,7 @@ func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64, 
 		_, err := receiver.Write([]byte{bytesFollow})
 		return err
 	}, func(plain []byte) error {
-		due := time.Now().Add(slack)
+		due := time.Now().Add(o.slack)
 		s.cores.Yield(ctx, due)
 		if crossesLink {
 			s.link.Wait(ctx, due, int64(len(plain)))

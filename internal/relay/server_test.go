@@ -35,7 +35,7 @@ func TestASmallDownloadsBlockPassesLargeOnesAtItsSource(t *testing.T) {
 			defer ours.Close()
 			go io.Copy(io.Discard, theirs)
 			began := time.Now()
-			s.send(t.Context(), ours, offered{lend: frames(8)}, 0, slack)
+			s.send(t.Context(), ours, offered{slack: slack, lend: frames(8)}, 0)
 			return time.Since(began)
 		}
 		began := time.Now()
@@ -75,7 +75,7 @@ func TestStrangersWhoSayNothingAreDroppedAndRelaysGoOn(t *testing.T) {
 		}
 	}
 	for { // a busy machine may miss the limit of a dial
-		stream, err := Dial(t.Context(), Source{address, s.Offer(Frame, frames(1)).Key}, 0, 0, nil)
+		stream, err := Dial(t.Context(), Source{address, s.Offer(Frame, 0, frames(1)).Key}, 0, nil)
 		stream.Close()
 		if err == nil {
 			return

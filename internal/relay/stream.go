@@ -54,7 +54,7 @@ type Stream struct {
 }
 
 // Dial returns once the source has agreed to send its bytes, but for the first had.
-func Dial(ctx context.Context, from Source, had int64, slack time.Duration, cores *turns.Line) (*Stream, error) {
+func Dial(ctx context.Context, from Source, had int64, cores *turns.Line) (*Stream, error) {
 	began := time.Now()
 	conn, err := (&net.Dialer{Timeout: dialLimit}).DialContext(ctx, "tcp", from.Address.String())
 	if err != nil {
@@ -64,7 +64,7 @@ func Dial(ctx context.Context, from Source, had int64, slack time.Duration, core
 	conn = nonblock.Wrap(conn, cores)
 	_ = conn.SetDeadline(began.Add(frameLimit)) // a dead connection fails the write
 	answer := make([]byte, 1)
-	if err = binary.Write(conn, binary.BigEndian, hello{from.Key.token(), uint32(slack.Milliseconds()), uint32(had)}); err == nil {
+	if err = binary.Write(conn, binary.BigEndian, hello{from.Key.token(), had}); err == nil {
 		_, err = conn.Read(answer)
 	}
 	switch {

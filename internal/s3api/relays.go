@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/relay"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
-	"mayfly/internal/stripe"
 )
 
 // referOperation is the Operation in which an agent is sent to another for a ticket's bytes.
@@ -66,22 +65,6 @@ func (c *call) refer(r relay.Request, reading *store.Reading, end int64, intent 
 		panic(http.ErrAbortHandler) // net/http's way to break the connection
 	}
 	return true
-}
-
-// withWriterAsSource has the readers of a body referred to the agent that sends it, if that has made an offer.
-func (c *call) withWriterAsSource(body store.Body) store.Body {
-	offer, offers := relay.ParseOffer(c.header(protocol.OfferHeader))
-	from, err := netip.ParseAddrPort(c.r.RemoteAddr)
-	if !offers || err != nil || c.isCopy() || body.Size < protocol.LeastPlanned || body.Size > protocol.UsualBlock || c.header(protocol.HolderHeader) != c.holder() {
-		return body
-	}
-	var written relay.Written
-	body.Reader, written = c.relays.Receive(body.Reader, body.Size)
-	body.Stored = func(blob stripe.Blob) {
-		block := relay.Block{Zone: c.served.Zone, ID: store.IDOf([]stripe.Blob{blob}), Length: blob.Size, Account: c.user.Name}
-		written.Stored(relay.Request{Block: block, From: from.Addr().Unmap(), Offer: offer})
-	}
-	return body
 }
 
 // hashedStream is a stream whose bytes pass through a tee.

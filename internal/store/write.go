@@ -33,8 +33,6 @@ type Body struct {
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)
-	// Stored, if set, is told which blob the bytes have become, once the write has taken effect.
-	Stored func(stripe.Blob)
 }
 
 // Put writes an object, if c holds of the key when the write is committed.
@@ -116,9 +114,6 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 	// With any other refusal, the log has released the bytes.
 	if err != nil && (!isRefusal(err) || errors.Is(err, object.ErrOvertaken) || errors.Is(err, object.ErrSuperseded)) {
 		s.abandon(blobs)
-	}
-	if err == nil && body.Stored != nil {
-		body.Stored(part.Blob)
 	}
 	return part, result, err
 }

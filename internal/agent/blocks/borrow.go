@@ -1,7 +1,5 @@
 package blocks
 
-import "time"
-
 // Borrow takes frames for so many bytes out of the table, or returns nil if it has no room. Borrowers get
 // half of the table at most, and leave an eighth for small downloads. Return gives the frames back.
 func (t *Table) Borrow(size int64) [][]byte {
@@ -27,18 +25,4 @@ func (t *Table) Return(frames [][]byte) {
 	t.claimed -= len(frames)
 	t.frames.give(frames)
 	t.rest.Reset(restAfter)
-}
-
-// Keep is Return for frames that hold a whole object of that size. It can be lent for so long, or until its room is needed.
-func (t *Table) Keep(id string, size int64, frames [][]byte, life time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	o := &object{id: id, mayKeep: true}
-	e := &extent{object: o, to: size, frames: frames, cancel: func() {}, opened: true, filled: size, changed: make(chan struct{})}
-	o.extents = []*extent{e}
-	t.objects[id] = o
-	t.borrowed -= len(frames)
-	t.claimed -= len(frames)
-	t.idle = append(t.idle, e)
-	time.AfterFunc(life, func() { t.expire(e) })
 }
