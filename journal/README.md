@@ -141,6 +141,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [agents-link](agents-link.md) | How do many senders share one machine's link without losing packets? |
 | [linked-plans](linked-plans.md) | How does a linked object that can be replaced come in blocks? |
 | [relays](relays.md) | How does a crowd avoid the gateways' links, when no agent is trusted? |
+| [writer-as-source](writer-as-source.md) | Should a new file be read from the machine that wrote it? |
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |

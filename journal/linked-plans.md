@@ -19,3 +19,13 @@ A crowd of 400 on 100 MB had a p99 of 1,619 ms when the file was old, and 2,527 
 
 An old file costs a HEAD of 30 to 80 ms before anything else. **A fresh one cannot reach 150 ms.** Its readers wait for the end of its second and 0.2 s more, then for a HEAD, and then for a GET of each piece: 0.3 to 1.4 s.
 Only telling clients a date that a later version may share would avoid the wait. Under an immutable prefix there is none.
+
+These were weighed, and none was built:
+
+| way | why not |
+| --- | --- |
+| Hold back later writes of the key until the second has passed | Others write to the bucket directly. |
+| Tell an earlier date, or none | The version would fail its own `If-Unmodified-Since`, and a client that reads the date could not parse the answer. |
+| Have the write wait instead | The hand-off takes as long. |
+| Fetch the bytes during the wait | It saves one GET, of about 100 ms in 730, and keeps bytes under marks that another version may still get. |
+| Give an old file's plan before its HEAD has answered | An agent, which is not trusted, would get bytes that have been deleted, or whose KMS key is disabled. |

@@ -112,3 +112,59 @@ Relays halve most medium and large p99s, but the small ones were 30 to 50 ms lon
 
 **Without agents, six cells of nine are worse than the bucket.** At 0.04 of the peak on two gateways, all small and medium ones were better, before and after the gateways lost their read-ahead across ranges. That served only bytes which memory lacked, and the bucket sent 1.5 % here.
 The likelier cause is that a direct client's bytes now cross two gateways, its own and the home. That was not isolated.
+
+## Small reads, traced
+
+The pair above suggested that relays lengthen small reads. Agents were made to log each block's referral, dial, first byte and last.
+
+`make peak SLOW=16 PEAK='--share 0.083 --machines 17 --old 0 --storm 0 --warmup 0s --duration 6s --reads 0 --seed 303'`, on four cores of a busy host. The plan was changed to half the writes with twice the readers, and five gateways were held to one core.
+**Each row is one run**, of 131 small reads and 32 medium ones. The agents' processor time shows how much the host's speed varied.
+
+| five gateways; mean and p99 in ms | small | those in groups of 8 or more | medium | small blocks whose source had dropped them | agents' core-s a GB |
+| --- | --- | --- | --- | --- | --- |
+| no relays | 31, 66 | 46, 68 | 139, 339 | | 1.2 |
+| relays as they were | 28, 54 | 40, 56 | 114, 209 | 34 | 1.7 |
+| exact sources | 30, 68 | 41, 56 | 119, 217 | 0 | 1.8 |
+| **exact sources, and a paced link** | 25, 48 | 34, 48 | 104, 223 | 0 | 1.3 |
+| the same, and homes send small blocks themselves | 29, 58 | 43, 59 | 108, 213 | 0 | 1.5 |
+
+**The loss did not show here.** With cores to spare, relays shorten small reads too. [At a fifth of the peak](the-tail-at-the-peak.md) all agents share 22 cores, which fill in a burst, and a relayed byte takes more of them.
+The earlier pair was not repeated. The traces did show three faults:
+
+- **Referrals came too late.** A leaf was referred at the first hash. By then a short block had left its source and its home, so it came from instances again, and took 73 ms in place of 50.
+  *Exact sources* means that a group of under eight is referred within 4 ms, that the home knows which branches it is still feeding, and that a finished extent can be lent for 20 ms more. That is no cache: no local download finds it.
+- **A source's link was shared by connection.** A small block took 61 ms from its first byte to its last, and the source's own acknowledgements wait in the same queue. So [what an agent sends is paced](../internal/agent/outlet.go).
+  Its row above was also the host's quickest run. On two gateways, whose links were the limit, pacing changed nothing in two pairs of runs. So its gain is not shown.
+- **Homes sent every block twice.** Now a large download's first reader is hashed if a second comes before the bytes leave, and passes on one copy. A block with one reader still costs no hash. Small downloads keep two copies, which spares pairs a hop.
+
+| two gateways, two runs each | medium: mean | p99 | small: mean | p99 |
+| --- | --- | --- | --- | --- |
+| two copies | 145, 143 | 304, 299 | 30, 31 | 63, 64 |
+| **one** | 125, 120 | 224, 209 | 32, 30 | 61, 65 |
+
+**A home that sends small blocks itself lost.** It had 20 ms of its link for that, and a quarter in the long run. A hop costs 2 to 3 ms, and each further copy from the home costs all its readers 2.7. The commit "Try a home that sends small downloads' blocks itself while its link has room" has it.
+
+## 400 machines again
+
+One run, slowed 64 times on 32 cores, with all of the above. To fit ten minutes, nothing was restarted: old files had waited for over 1.7 s with no cache, and the counters show that instances sent them. No read failed.
+
+| | p50/p99, ms | withheld, % | copies from instances | dials or frames that were late |
+| --- | --- | --- | --- | --- |
+| first | 130/207 | 0.1 | 0 | 97 |
+| fresh | 125/129 | 3 | 0 | 9 |
+| old | 175/181 | 18 | 2.0 | 100 |
+| old, with no pacing | 145/148 | 10 | 1.2 | 8 |
+| old, with two copies from the home | 143/147 | 9 | 1.2 | 56 |
+| old, with three children in half of the blocks | 151/153 | 12 | 1.1 | 3 |
+| old, with leaves that wait for 8 ms at most | 218/230 | 24 | 2.5 | 755 |
+| old and linked | 174/326 | 3 | 1.3 | 81 |
+
+The old rows follow what was withheld, so they rank no variant. [A fresh linked file](linked-plans.md#the-floor) was not played.
+
+**The slow first crowd was mostly the lab.** A new virtual machine gets each page from its own host when it is first touched, and 104 GiB took 32 s. This run did that beforehand, and the first crowd's median went from 412 to 130.
+
+**The long p99s are broken branches.** Single dials took up to 45 ms, for a reason that was not found. In the linked row 81 were late, and 84 more blocks than needed came from homes. An agent that asked again stayed marked as failed and as finished, so its branch found no source.
+Now it starts afresh, next to its new parent, and nobody is sent below a source that has failed. In a scripted crowd the home sends the rest 3 times at most, and not 78. **That was not played on 400 machines.**
+An old linked file will still miss 150, since its HEAD adds about 45 ms to the 125 of a fresh one.
+
+**The 421 stays.** Relays do not reach [the readers that it is for](agents-table.md#across-ranges): htslib, reads under 1 MiB, and machines that take no connections.
