@@ -16,6 +16,8 @@ type socket struct {
 	conn     net.Conn
 	calls    map[uint32]*call
 	lastCall uint32
+	// A put is sent only once lastPut has been answered. The kernel would take several at once, and nothing overtakes them there.
+	lastPut uint32
 	// Small frames overtake puts, which take the instance milliseconds to read.
 	small   net.Buffers
 	puts    []*call
@@ -115,6 +117,9 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 	}
 	c = s.calls[h.Call]
 	delete(s.calls, h.Call)
+	if h.Call == s.lastPut && len(s.puts) > 0 {
+		s.prompt()
+	}
 	r.mu.Unlock()
 	if c == nil || err != nil {
 		r.hub.buffers.Put(body)
@@ -153,8 +158,9 @@ func (r *remote) write(s *socket) {
 		frames := s.small
 		s.small = nil
 		var put *call
-		if len(s.puts) > 0 {
+		if len(s.puts) > 0 && s.calls[s.lastPut] == nil {
 			put = s.puts[0]
+			s.lastPut = put.id
 			s.puts = s.puts[1:]
 			frames = append(append(frames, put.head), put.body...)
 		}
