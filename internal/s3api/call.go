@@ -79,6 +79,9 @@ type call struct {
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.keyring.Load()}
 	c.body = incoming{body: r.Body, control: http.NewResponseController(w), stall: s.config.StallLimit}
+	if conn, ok := r.Context().Value(connKey{}).(clientConn); ok {
+		c.body.socket = conn.socket()
+	}
 	if r.ContentLength == 0 {
 		c.body.err = io.EOF
 	}

@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/datapath/admission"
 )
 
@@ -34,6 +35,8 @@ const (
 	crowdedUnsent = 256 << 10
 	// stallChecks is how often, within the stall limit, a blocked write looks for progress.
 	stallChecks = 10
+	// smallUpload is how much of a body is read without waiting for the cores.
+	smallUpload = 1 << 20
 	// smallRemainder is how much of an unwanted body net/http discards by itself.
 	smallRemainder = 256 << 10
 )
@@ -132,6 +135,7 @@ func (c *watchedConn) CloseWrite() error {
 // client stalls; time in which we were not reading does not count.
 type incoming struct {
 	body    io.Reader
+	socket  net.Conn
 	control *http.ResponseController
 	stall   time.Duration
 
@@ -149,9 +153,7 @@ func (in *incoming) Read(p []byte) (int, error) {
 	}
 	start := time.Now()
 	_ = in.control.SetReadDeadline(start.Add(in.stall - in.waited)) // a dead connection fails the read
-	in.clock.Start()
-	n, err := in.body.Read(p)
-	in.clock.Stop()
+	n, err := in.timedRead(p)
 	in.total += int64(n)
 	in.waited += time.Since(start)
 	if in.total-in.mark >= minProgress {
@@ -167,6 +169,16 @@ func (in *incoming) Read(p []byte) (int, error) {
 		in.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
 	return n, in.err
+}
+
+func (in *incoming) timedRead(p []byte) (n int, err error) {
+	in.clock.Start()
+	defer in.clock.Stop()
+	if in.total < smallUpload {
+		return in.body.Read(p)
+	}
+	nonblock.ReadInTurns(in.socket, &in.clock, func() { n, err = in.body.Read(p) })
+	return n, err
 }
 
 // discard reads the rest of the body, until the deadline.

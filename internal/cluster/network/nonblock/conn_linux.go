@@ -30,6 +30,18 @@ type Conn struct {
 	writes turns.Work
 	sent   atomic.Int64 // bytes since any last arrived
 	user   atomic.Pointer[fair.User]
+	sender atomic.Pointer[Stopwatch] // see ReadInTurns
+}
+
+// ReadInTurns makes a connection's large Reads take turns while use runs. Copying from the socket is the largest part of an
+// upload's work, so a flood of uploads would otherwise keep every thread busy. The stopwatch times
+// the sender, and is stopped during each turn and the wait for it. It does nothing unless conn is a *Conn.
+func ReadInTurns(conn net.Conn, sender Stopwatch, use func()) {
+	if c, ok := conn.(*Conn); ok {
+		c.sender.Store(&sender)
+		defer c.sender.Store(nil)
+	}
+	use()
 }
 
 // Charge makes a connection's writes take their turns as a user's, from now on. It does nothing unless conn is a *Conn.
@@ -40,8 +52,8 @@ func Charge(conn net.Conn, user fair.User) {
 }
 
 // Wrap returns a *Conn if it is given a TCP connection, and otherwise what it was given.
-// Large writes beyond freeBytes, and large calls of ReadFull, take turns from cores, which may be nil. Read takes none: it cannot
-// know how much will come, and the time spent in it is what tells a gateway that a sender is slow.
+// Large writes beyond freeBytes, and large calls of ReadFull, take turns from cores, which may be nil. Read cannot
+// know how much will come, and takes none outside ReadInTurns.
 func Wrap(conn net.Conn, cores *turns.Line) net.Conn { return wrap(conn, cores, turns.Serving) }
 
 // WrapDialled is Wrap for a connection on which this process makes requests. Its writes do not
@@ -74,7 +86,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	var r result
 	err := c.raw.Read(func(fd uintptr) (done bool) {
-		r.n, r.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p))
+		r = c.readOnce(fd, p)
 		return r.errno != syscall.EAGAIN
 	})
 	if err != nil || r.errno != 0 {
@@ -85,6 +97,20 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	c.sent.Store(0)
 	return r.n, nil
+}
+
+// readOnce makes one system call, in a turn if ReadInTurns has asked for that.
+func (c *Conn) readOnce(fd uintptr, p []byte) (r result) {
+	step := func() { r.n, r.errno = call(syscall.SYS_READ, fd, unsafe.Pointer(&p[0]), len(p)) }
+	sender := c.sender.Load()
+	if sender == nil {
+		step()
+		return r
+	}
+	(*sender).Stop()
+	defer (*sender).Start()
+	c.cores.DoFor(*c.user.Load(), turns.Coding, len(p), step)
+	return r
 }
 
 // Write implements net.Conn.

@@ -22,5 +22,8 @@ func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p
 // TryWrite writes nothing here.
 func TryWrite(net.Conn, []byte) int { return 0 }
 
+// ReadInTurns only calls use.
+func ReadInTurns(_ net.Conn, _ Stopwatch, use func()) { use() }
+
 // Charge does nothing here.
 func Charge(net.Conn, fair.User) {}

@@ -23,6 +23,12 @@ import (
 	"mayfly/internal/base/turns"
 )
 
+// Stopwatch adds up stretches of time.
+type Stopwatch interface {
+	Start()
+	Stop()
+}
+
 // Dial opens an outgoing connection.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
