@@ -16,30 +16,49 @@ import (
 // stoppedAfter is a gap between two looks that only a process which did not run can have.
 const stoppedAfter = 400 * time.Millisecond
 
-type userLoad struct{ reads, writes overload.Judge }
+type userLoad struct{ requests, reads, writes overload.Judge }
 
 // loads has the users whose work waits, or has lately, by name. A map that has been stored is never changed.
 type loads = atomic.Pointer[map[string]userLoad]
 
+// Admits waits for the turn of a request of the context's user. It reports false, at once, if that
+// user has for some time sent more requests than the gateway's cores can serve. See Sheds for begun.
+func (t *Tier) Admits(ctx context.Context, begun bool) bool {
+	user := fair.UserOf(ctx).Name
+	allowed := t.entrance.Allows(user)
+	if allowed {
+		return true
+	}
+	if t.loadOf(user).requests.Refuses(begun) {
+		return false
+	}
+	t.entrance.Wait(ctx)
+	return true
+}
+
+func (t *Tier) loadOf(user string) userLoad {
+	if byUser := t.loads.Load(); byUser != nil {
+		return (*byUser)[user]
+	}
+	return userLoad{}
+}
+
 // Sheds reports whether a user's read or write should get SlowDown, because the gateway is full.
 // With begun, it is a later part of a download or an upload.
 func (t *Tier) Sheds(user string, write, begun bool) bool {
-	byUser := t.loads.Load()
-	if byUser == nil {
-		return false
-	}
 	if write {
-		return (*byUser)[user].writes.Refuses(begun)
+		return t.loadOf(user).writes.Refuses(begun)
 	}
-	return (*byUser)[user].reads.Refuses(begun)
+	return t.loadOf(user).reads.Refuses(begun)
 }
 
-// WatchLoad keeps Sheds up to date until ctx ends.
+// WatchLoad keeps Admits and Sheds up to date until ctx ends.
 func (t *Tier) WatchLoad(ctx context.Context) error {
 	var byUser map[string]userLoad
 	fullness := 0.0 // the share of the latest looks that found a line at the cores or the link
 	for looked := time.Now(); sleep.For(ctx, overload.Period); looked = time.Now() {
-		reads, writes := fair.Waits{}, fair.Waits{}
+		requests, reads, writes := fair.Waits{}, fair.Waits{}, fair.Waits{}
+		t.entrance.AddWaits(requests)
 		t.outbound.AddWaits(reads)
 		t.inbound.AddWaits(reads)
 		t.cfg.Cores.AddWaits(reads, turns.Serving)
@@ -57,16 +76,17 @@ func (t *Tier) WatchLoad(ctx context.Context) error {
 		if time.Since(looked) > stoppedAfter {
 			byUser = nil // those waits are no user's doing
 		}
-		byUser = judgeLoads(byUser, reads, writes)
+		byUser = judgeLoads(byUser, requests, reads, writes)
 		t.loads.Store(new(byUser))
 	}
 	return nil
 }
 
-func judgeLoads(before map[string]userLoad, reads, writes fair.Waits) map[string]userLoad {
+func judgeLoads(before map[string]userLoad, requests, reads, writes fair.Waits) map[string]userLoad {
 	after := map[string]userLoad{}
 	judge := func(user string) {
 		load := before[user]
+		load.requests.Note(requests[user])
 		load.reads.Note(reads[user])
 		load.writes.Note(writes[user])
 		if load != (userLoad{}) {
@@ -76,11 +96,10 @@ func judgeLoads(before map[string]userLoad, reads, writes fair.Waits) map[string
 	for user := range before {
 		judge(user)
 	}
-	for user := range reads {
-		judge(user)
-	}
-	for user := range writes {
-		judge(user)
+	for _, waits := range []fair.Waits{requests, reads, writes} {
+		for user := range waits {
+			judge(user)
+		}
 	}
 	return after
 }

@@ -22,6 +22,7 @@ import (
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/entrance"
 	"mayfly/internal/datapath/pace"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet"
@@ -77,6 +78,7 @@ type Tier struct {
 	young   youngGeneration
 	// inbound and outbound are the two directions of the gateway's link.
 	inbound, outbound *pace.Link
+	entrance          *entrance.Entrance
 	uploads           *admission.Gate
 	bucketLine        *bucketLine
 	linkedLines       sync.Map // a *bucketLine for each linked bucket, by name
@@ -141,12 +143,14 @@ func New(cfg Config) *Tier {
 	uploads := admission.NewGate(memory * 20 / 100)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
 	uploads.Gateways = cfg.Gateways
+	cores := cmp.Or(cfg.Cores, &turns.Line{})
 	t := &Tier{
 		cfg: cfg, buffers: buffers,
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
 		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
 		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
 		young:     youngGeneration{stripes: map[stripe.ID]*youngStripe{}},
+		entrance:  entrance.New(cores.Capacity, cores.Unordered),
 		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),

@@ -269,7 +269,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		AllowWrite: g.lifecycle.AllowWrite, Sheds: g.tier.Sheds, KMS: g.kms,
+		AllowWrite: g.lifecycle.AllowWrite, Admits: g.tier.Admits, Sheds: g.tier.Sheds, KMS: g.kms,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})

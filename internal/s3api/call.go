@@ -120,6 +120,9 @@ func (c *call) run() error {
 	if c.isAgentCall() {
 		return c.serveAgent()
 	}
+	if err := c.enter(); err != nil {
+		return err
+	}
 	if routeErr == nil {
 		routeErr = c.refuseUnknown(route)
 	}

@@ -75,6 +75,8 @@ type Config struct {
 	MemoryLimit int64
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
+	// Admits, if set, is asked before each request of a client, and may wait. See datapath.Tier.Admits.
+	Admits func(ctx context.Context, begun bool) bool
 	// Sheds, if set, is asked before each large transfer. See datapath.Tier.Sheds.
 	Sheds  func(user string, write, begun bool) bool
 	Users  []User

@@ -1,9 +1,22 @@
 package s3api
 
-import "github.com/versity/versitygw/s3err"
+import (
+	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/agent/protocol"
+)
 
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
 const leastShed = 256 << 10
+
+// enter waits for the request's turn, or answers SlowDown at once.
+func (c *call) enter() error {
+	begun := c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
+	if c.config.Admits != nil && !c.config.Admits(c.ctx, begun) {
+		return s3err.GetAPIError(s3err.ErrSlowDown)
+	}
+	return nil
+}
 
 // shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.
 func (c *call) shed(bytes int64, write, begun bool) error {

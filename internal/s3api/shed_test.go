@@ -1,10 +1,12 @@
 package s3api_test
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"mayfly/internal/base/fair"
 	"mayfly/internal/s3api"
 )
 
@@ -31,4 +33,22 @@ func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T)
 	c.do("HEAD /bkt/large", "").is("200")
 	c.do("PUT /bkt/small", "x").is("200")
 	c.do("DELETE /bkt/large", "").is("204")
+}
+
+func TestAUserWhoFloodsTheEntranceIsRefusedAllButItsOpenUploads(t *testing.T) {
+	var flooding atomic.Bool
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Admits = func(ctx context.Context, begun bool) bool {
+			return !flooding.Load() || begun || fair.UserOf(ctx).Name == ""
+		}
+	})
+	c.do("PUT /bkt/small", "x").is("200")
+	part := "PUT /bkt/parts?partNumber=1&uploadId=" + c.do("POST /bkt/parts?uploads", "").is("200").all("UploadId")
+	flooding.Store(true)
+	c.do("GET /bkt/small", "").is("503 SlowDown")
+	c.do("PUT /bkt/small", "y").is("503 SlowDown")
+	c.do("DELETE /bkt/small", "").is("503 SlowDown")
+	c.do(part, "z").is("200")
+	flooding.Store(false)
+	c.do("GET /bkt/small", "").is("200").holds("x")
 }

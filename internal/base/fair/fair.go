@@ -66,6 +66,14 @@ type entry[T comparable] struct {
 // Len is the number of items.
 func (q *Queue[T]) Len() int { return q.length }
 
+// LenOf is the number of one user's items.
+func (q *Queue[T]) LenOf(u User) int {
+	if l := q.laneOf(u); l != nil {
+		return len(l.entries)
+	}
+	return 0
+}
+
 // Cost is that of all the items.
 func (q *Queue[T]) Cost() int64 { return q.cost }
 

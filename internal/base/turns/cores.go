@@ -19,6 +19,7 @@ package turns
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -54,4 +55,18 @@ func allowedCores() (int, error) {
 	}
 	status, err := self.NewStatus()
 	return len(status.CpusAllowedList), err
+}
+
+// Unordered counts the goroutines that wait for the cores where no user can pass another: in
+// Go's scheduler, or in this line for Shared work.
+func (l *Line) Unordered() int {
+	ready := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(ready)
+	count := int(ready[0].Value.Uint64())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waiting := l.waiting[int(Serving)]; waiting != nil {
+		count += waiting.LenOf(Shared())
+	}
+	return count
 }

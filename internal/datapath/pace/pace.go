@@ -96,6 +96,9 @@ func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
 	}
 }
 
+// SetRate changes the rate, also for the turns that are waiting.
+func (l *Link) SetRate(rate float64) { l.update(func() { l.rate = rate }) }
+
 // Backlog is how long the link needs for the turns that are waiting.
 func (l *Link) Backlog() time.Duration {
 	if l == nil {
