@@ -1,0 +1,44 @@
+package link
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/fleet/wire"
+)
+
+func TestARequestWaitsBehindOneChunkAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, instance := net.Pipe()
+		defer instance.Close()
+		r := newRemote(New(Config{}), wire.Instance{})
+		go r.serve(gateway)
+		puts := make(chan uint32, 3)
+		go func() { // like the kernel, it takes whatever is written
+			for h, _, err := wire.ReadFrame(instance, wire.MaxMeta); err == nil; h, _, err = wire.ReadFrame(instance, wire.MaxMeta) {
+				io.CopyN(io.Discard, instance, int64(h.Body))
+				if h.Kind == wire.KindPut {
+					puts <- h.Call
+				}
+			}
+		}()
+		synctest.Wait()
+		session := &Session{remote: r, shift: &shift{}}
+		r.mu.Lock()
+		r.shift = session.shift
+		r.mu.Unlock()
+		defer r.update(func() { r.shift = nil })
+		for range cap(puts) {
+			session.send(wire.Header{Kind: wire.KindPut, Body: 1}, nil, &call{body: [][]byte{{0}}, written: make(chan struct{}), done: func([]byte, error) {}})
+		}
+		for range cap(puts) {
+			synctest.Wait()
+			if len(puts) != 1 {
+				t.Fatalf("%d chunks are unanswered", len(puts))
+			}
+			instance.Write(wire.Header{Kind: wire.KindReply, Call: <-puts}.Encode(nil))
+		}
+	})
+}
