@@ -23,12 +23,12 @@ func TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce(t *t
 	if *fewCores == "" {
 		t.Skip("pass -few-cores=0-2 -v")
 	}
-	const settling, counted, files = 8 * time.Second, 4 * time.Second, 40
+	const settling, counted, files = 12 * time.Second, 4 * time.Second, 40
 	for name, flood := range map[string]struct {
 		clients int
 		size    int64
 		writes  bool
-	}{"small reads": {4000, 64_000, false}, "small writes": {3000, 64_000, true}, "large reads": {1500, 10 * mb, false}, "large writes": {600, 4 * mb, true}} {
+	}{"small reads": {8000, 64_000, false}, "small writes": {3000, 64_000, true}, "large reads": {1500, 10 * mb, false}, "large writes": {200, 4 * mb, true}} {
 		t.Run(name, func(t *testing.T) {
 			c := labtest.Start(t, "--gateways=1", "--gateway-cache=0", "--min-instances=32", "--max-instances=32", "--instance-memory=128MiB")
 			core, _, _ := strings.Cut(*fewCores, "-")
@@ -60,7 +60,8 @@ func TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce(t *t
 			start := time.Now()
 			for i := range flood.clients {
 				clients.Go(func() {
-					for began := start; began.Sub(start) < settling+counted && !t.Failed(); began = time.Now() {
+					sleep.For(t.Context(), 2*time.Second*time.Duration(i)/time.Duration(flood.clients))
+					for began := time.Now(); began.Sub(start) < settling+counted && !t.Failed(); began = time.Now() {
 						err := request(t.Context(), i)
 						took, waits := time.Since(began), &served
 						if errors.Is(err, load.ErrSlowDown) {

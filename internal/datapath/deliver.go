@@ -210,6 +210,11 @@ func (s *Stream) checkClient() {
 	if s.closed || time.Since(s.readyAt) < slowAfter {
 		return
 	}
+	// On full cores every client would seem slow. Spooling them all would triple the work, and keep the cores full.
+	if s.awaitsCores != nil && s.awaitsCores() {
+		s.awaitClient()
+		return
+	}
 	s.setSlow(true)
 	s.booked = 0
 	if len(s.ahead) == 0 {

@@ -57,6 +57,8 @@ type Intent struct {
 	Slack time.Duration
 	// SendSlack is further slack, for sending the bytes to the client. Fetches have none of it, since other readers may share them.
 	SendSlack time.Duration `cbor:"-"`
+	// AwaitsCores, if set, reports whether a write to the client is waiting for the gateway's cores.
+	AwaitsCores func() bool `cbor:"-"`
 	// Begun says that the read goes on with a download, which a refusal would break.
 	Begun bool `cbor:"-"`
 	// Unsent says that the bytes stay in this gateway, and so need no turns at its link.

@@ -263,3 +263,19 @@ func TestAStreamThatTurnsColdInACrowdCanBeAbandoned(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAClientIsNotSlowWhileItsBytesWaitForTheCores(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, usual(), sharedSize)
+	var looks atomic.Int64
+	var clientsFault atomic.Bool
+	s, err := r.Open(t.Context(), r.blobs, 0, sharedSize, datapath.Intent{AwaitsCores: func() bool { looks.Add(1); return !clientsFault.Load() }})
+	r.must(err)
+	defer s.Close()
+	r.eventually("it has been looked at twice", func() bool { return looks.Load() >= 2 })
+	if r.Stats().SlowStreams > 0 {
+		t.Error("the gateway blames the client for its own delay")
+	}
+	clientsFault.Store(true)
+	r.eventually("it is slow", func() bool { return r.Stats().SlowStreams == 1 })
+}

@@ -62,6 +62,7 @@ type Stream struct {
 	// requestSlack is that of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 	sendSlack    time.Duration // see Intent
+	awaitsCores  func() bool   // the same
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
@@ -136,7 +137,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
-		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack,
+		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack, awaitsCores: intent.AwaitsCores,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}

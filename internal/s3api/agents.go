@@ -316,7 +316,7 @@ func (c *call) resumeRead() error {
 		defer c.relays.Sent(asked)
 	}
 	t.Begun = offset > 0
-	stream, err := reading.Open(c.ctx, t.Offset+offset, length, t.Intent)
+	stream, err := c.openForClient(reading, t.Offset+offset, length, t.Intent)
 	if errors.Is(err, object.ErrChanged) {
 		return apiError(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
@@ -55,7 +56,7 @@ func (c *call) getObject() error {
 		c.beginObject(v, part)
 		return nil
 	}
-	stream, err := reading.Open(c.ctx, part.offset, part.length, c.directIntent(v, part))
+	stream, err := c.openForClient(reading, part.offset, part.length, c.directIntent(v, part))
 	if err != nil {
 		return err
 	}
@@ -79,6 +80,13 @@ func (c *call) intent(v object.Version, part span) store.Intent {
 // directIntent is for bytes that all leave through this gateway.
 func (c *call) directIntent(v object.Version, part span) store.Intent {
 	return datapath.DirectIntent(v.Size, part.length, c.skims(part))
+}
+
+// openForClient opens a stream that sendBody will write to the request's connection.
+func (c *call) openForClient(reading *store.Reading, offset, length int64, intent store.Intent) (store.Stream, error) {
+	socket := c.body.socket
+	intent.AwaitsCores = func() bool { return nonblock.AwaitsCores(socket) }
+	return reading.Open(c.ctx, offset, length, intent)
 }
 
 func (c *call) sendBody(stream store.Stream, length int64) {

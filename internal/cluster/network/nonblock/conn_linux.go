@@ -30,7 +30,14 @@ type Conn struct {
 	writes turns.Work
 	sent   atomic.Int64 // bytes since any last arrived
 	user   atomic.Pointer[fair.User]
+	inLine atomic.Bool               // see AwaitsCores
 	sender atomic.Pointer[Stopwatch] // see ReadInTurns
+}
+
+// AwaitsCores reports whether a write is waiting for its turn, or having it, and so is not waiting for the peer.
+func AwaitsCores(conn net.Conn) bool {
+	c, ok := conn.(*Conn)
+	return ok && c.inLine.Load()
 }
 
 // ReadInTurns makes a connection's large Reads take turns while use runs. Copying from the socket is the largest part of an
@@ -130,6 +137,8 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	}
 	err := c.raw.Write(func(fd uintptr) (done bool) {
 		r.errno = 0
+		c.inLine.Store(true)
+		defer c.inLine.Store(false)
 		cores.DoFor(*c.user.Load(), c.writes, size-r.n, func() {
 			for len(*buffers) > 0 && r.errno == 0 {
 				var n int

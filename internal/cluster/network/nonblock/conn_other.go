@@ -22,6 +22,9 @@ func ReadFull(conn net.Conn, p []byte) (int, error) { return io.ReadFull(conn, p
 // TryWrite writes nothing here.
 func TryWrite(net.Conn, []byte) int { return 0 }
 
+// AwaitsCores is never so here.
+func AwaitsCores(net.Conn) bool { return false }
+
 // ReadInTurns only calls use.
 func ReadInTurns(_ net.Conn, _ Stopwatch, use func()) { use() }
 
