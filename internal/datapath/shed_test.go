@@ -11,12 +11,13 @@ import (
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/entrance"
 	"mayfly/internal/datapath/pace"
 )
 
 func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tier := &Tier{cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1), outbound: pace.New(100, 0)}
+		tier := &Tier{entrance: entrance.New(nil, nil), cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1), outbound: pace.New(100, 0)}
 		go tier.WatchLoad(t.Context())
 		ctx, stop := context.WithCancel(t.Context())
 		var senders sync.WaitGroup
@@ -50,7 +51,7 @@ func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
 
 func TestALineForMemoryOnAnIdleGatewayIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tier := &Tier{cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1)}
+		tier := &Tier{entrance: entrance.New(nil, nil), cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1)}
 		tier.pieces.waiting.Push(fair.User{Name: "reader"}, &pieceRequest{}, time.Now(), 1)
 		go tier.WatchLoad(t.Context())
 		time.Sleep(10 * time.Second)
