@@ -41,7 +41,6 @@ func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	trace.FromContext(s.ctx).Since(began, trace.Link)
 	s.booked += bytes
 	s.readyAt = s.readyAt.Add(time.Since(began))
-	s.pieceBegan = s.pieceBegan.Add(time.Since(began))
 	s.watch.Reset(slowAfter - time.Since(s.readyAt))
 }
 

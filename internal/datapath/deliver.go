@@ -212,13 +212,11 @@ func (s *Stream) checkClient() {
 	}
 	// On full cores every client would seem slow. Spooling them all would triple the work, and keep the cores full.
 	if s.awaitsCores != nil && s.awaitsCores() {
-		s.tier.latePieces.add(s.user.Name, s.pieceBegan)
 		s.awaitClient()
 		return
 	}
 	s.setSlow(true)
 	s.booked = 0
-	s.pieceBegan = time.Now() // the wait so far is the client's
 	if len(s.ahead) == 0 {
 		return
 	}

@@ -4,7 +4,6 @@ package datapath
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +62,6 @@ func (t *Tier) WatchLoad(ctx context.Context) error {
 		t.outbound.AddWaits(reads)
 		t.inbound.AddWaits(reads)
 		t.cfg.Cores.AddWaits(reads, turns.Serving)
-		t.latePieces.moveTo(reads)
 		t.outbound.AddWaits(writes)
 		t.cfg.Cores.AddWaits(writes, turns.Coding, turns.Requesting)
 		fullness *= 0.9
@@ -110,31 +108,4 @@ func (pt *pieceTable) addWaits(to fair.Waits) {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	pt.waiting.AddWaits(to)
-}
-
-// latePieces is, for each user, the start of the oldest piece that has been found waiting for the cores since the last look.
-// In a crowd a socket takes a piece in dozens of turns, so downloads can be very slow while no single turn waits long.
-type latePieces struct {
-	mu    sync.Mutex
-	since map[string]time.Time
-}
-
-func (l *latePieces) add(user string, began time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.since == nil {
-		l.since = map[string]time.Time{}
-	}
-	if oldest, found := l.since[user]; !found || began.Before(oldest) {
-		l.since[user] = began
-	}
-}
-
-func (l *latePieces) moveTo(waits fair.Waits) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for user, began := range l.since {
-		waits.Add(user, began)
-	}
-	clear(l.since)
 }

@@ -79,13 +79,12 @@ type Stream struct {
 	paceBytes, paceSeconds float64
 	closed                 bool
 
-	watch      *time.Timer
-	readyAt    time.Time     // when the client was last offered bytes from the read-ahead
-	pieceBegan time.Time     // readyAt, but not put off while the piece waits for the cores
-	booked     int64         // bytes for which it has had the link since it was last slow
-	slow       bool          // the client is not keeping up
-	spooled    *spool.Buffer // bytes that count as given, and come before the read-ahead
-	rampStart  int64         // a slow or held-up stream fetches little more than it has given since this offset
+	watch     *time.Timer
+	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
+	booked    int64         // bytes for which it has had the link since it was last slow
+	slow      bool          // the client is not keeping up
+	spooled   *spool.Buffer // bytes that count as given, and come before the read-ahead
+	rampStart int64         // a slow or held-up stream fetches little more than it has given since this offset
 }
 
 // class sorts streams by length. Each class shares read-ahead among its own, so that
@@ -176,7 +175,6 @@ func (s *Stream) next(limit int) (net.Buffers, error) {
 	head := s.ahead[0]
 	s.cells = head.piece.span.Cells(s.cells[:0], head.piece.columns, head.from, head.from+min(limit, head.to-head.from))
 	s.awaitClient()
-	s.pieceBegan = s.readyAt
 	return s.cells, nil
 }
 

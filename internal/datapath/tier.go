@@ -95,7 +95,6 @@ type Tier struct {
 	streams     atomic.Int64
 	slowStreams atomic.Int64
 	loads       loads
-	latePieces  latePieces
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites *semaphore.Weighted
 
