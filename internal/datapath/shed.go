@@ -29,7 +29,7 @@ func (t *Tier) Admits(ctx context.Context, begun bool) bool {
 	if allowed {
 		return true
 	}
-	if t.loadOf(user).requests.Refuses(begun) {
+	if t.loadOf(user).requests.RefusesBehind(t.entrance.Backlog(), begun) {
 		return false
 	}
 	t.entrance.Wait(ctx)

@@ -126,8 +126,8 @@ func (c *call) fail(err error) {
 		c.config.Logger.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	} else if status == http.StatusServiceUnavailable {
 		level := slog.LevelWarn
-		if c.user.Name == "" {
-			level = slog.LevelDebug // or strangers could crowd out the other lines
+		if c.user.Name == "" || errors.Is(err, errShed) {
+			level = slog.LevelDebug // or strangers and floods could crowd out the other lines
 		}
 		c.config.Logger.Log(c.ctx, level, "S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
 	}

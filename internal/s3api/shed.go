@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"fmt"
+
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
@@ -9,11 +11,14 @@ import (
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
 const leastShed = 256 << 10
 
+// errShed is a full gateway's refusal. A flood gets thousands a second, so only the access log records them.
+var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrSlowDown))
+
 // enter waits for the request's turn, or answers SlowDown at once.
 func (c *call) enter() error {
 	begun := c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
 	if c.config.Admits != nil && !c.config.Admits(c.ctx, begun) {
-		return s3err.GetAPIError(s3err.ErrSlowDown)
+		return errShed
 	}
 	return nil
 }
@@ -21,7 +26,7 @@ func (c *call) enter() error {
 // shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.
 func (c *call) shed(bytes int64, write, begun bool) error {
 	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.user.Name, write, begun) {
-		return s3err.GetAPIError(s3err.ErrSlowDown)
+		return errShed
 	}
 	return nil
 }

@@ -116,6 +116,9 @@ func (e *Entrance) Wait(ctx context.Context) {
 	e.adjust()
 }
 
+// Backlog is how long the requests in line will take to enter, at the present rate.
+func (e *Entrance) Backlog() time.Duration { return e.line.Backlog() }
+
 // AddWaits adds the requests that are in line.
 func (e *Entrance) AddWaits(to fair.Waits) { e.line.AddWaits(to) }
 

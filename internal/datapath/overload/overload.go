@@ -59,3 +59,11 @@ func (j Judge) Refuses(begun bool) bool {
 	}
 	return j.shedding > 0 && j.wait > targetWait
 }
+
+// RefusesBehind is Refuses for a line whose length says how long a newcomer would wait. The oldest wait shows that only
+// later, so by that alone thousands would get in at once, and then none for seconds. The line is kept a little
+// over the target, so that shedding lasts for as long as the flood.
+func (j Judge) RefusesBehind(line time.Duration, begun bool) bool {
+	j.wait = line * 2 / 3
+	return j.Refuses(begun)
+}

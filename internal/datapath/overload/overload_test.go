@@ -67,3 +67,16 @@ func TestWhatHasBegunIsRefusedLast(t *testing.T) {
 		t.Error("a flood of ranges or parts is never refused")
 	}
 }
+
+func TestALineOfKnownLengthIsToppedUpWhileItsOldestHasWaitedLong(t *testing.T) {
+	var j Judge
+	if j.RefusesBehind(time.Minute, false) {
+		t.Error("a burst is refused")
+	}
+	for range longFor / Period {
+		j.Note(5 * time.Second)
+	}
+	if j.RefusesBehind(targetWait, false) || !j.RefusesBehind(time.Second, false) || j.RefusesBehind(time.Second, true) {
+		t.Error("the oldest wait decides, and not the line")
+	}
+}
