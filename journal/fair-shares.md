@@ -35,4 +35,33 @@ The unchanged benchmark, on ten cores of the same machine, in two runs. The figu
 **So the goal is missed for lookups and most reads.** What remains are stalls of 50 to 100 ms of the whole gateway. Some fall on Go's garbage collections. In a flood of PUTs they come about twice a second,
 as batches leave for instances, whose invocations take no turns. That cause is a guess.
 
+## What a flood of PUTs still did
+
+These runs had four cores of a busy machine. They were slowed twice, and the gateway had one core in place of two. Each is a single run, and a read of 10 MB has only 36 samples.
+
+| p99 in ms, in a flood of GETs and of PUTs | HEAD | read of 1 MB | of 10 MB | write of 1 MB | of 10 MB |
+| --- | --- | --- | --- | --- | --- |
+| calm | 3 to 5 | 26 to 29 | 36 to 45 | 94 to 97 | 137 to 158 |
+| as above | 17, **30** | 57, **86** | 74, **192** | 130, 174 | 223, 396 |
+| one unanswered chunk on an instance's socket | **95, 33** | **156, 153** | **194, 148** | 198, 158 | 291, 323 |
+| and an upload's socket is read in turns | 8, 24 | 54, **88** | 73, **112** | 101, 125 | 151, 322 |
+
+The last row misses by 3.2 and 3.0 times. The middle run also had a stall in the flood of GETs, which sends few chunks, so it does not show what that change gains by itself.
+The guess about invocations was wrong. An execution trace showed half of the gateway's time in the goroutines that receive uploads, mostly outside any turn, and up to 170 of them ready to run.
+
+## A flood of small requests
+
+The same run with 1,000 clients of 64 kB objects passed every lane by, since no step of theirs is large enough to take a turn. [`datapath/entrance`](../internal/datapath/entrance/entrance.go) is the limit at the door after all,
+but with a rate that follows the length of Go's own queue.
+
+| | HEAD | read of 1 MB | of 10 MB | write of 1 MB | the flood's GB, read and written |
+| --- | --- | --- | --- | --- | --- |
+| no entrance | 248, 858 | 1,391, 1,498 | 1,585, 1,483 | 550, 1,801 | 1.2, 0.4 |
+| one fair line for all requests | 31, 586 | 107, 605 | 139, 615 | 129, 696 | 1.0, 0.2 |
+| and each user has an allowance beside it | 72, 75 | 365, 188 | 666, 138 | 265, 218 | 1.1, 0.3 |
+| **and instances' replies that wait for a turn count too** | 81, 99 | 128, 227 | 155, 138 | 132, 320 | 1.2, 0.3 |
+
+Reads are seven to eleven times quicker, and **still miss the goal**. In the second row the quiet user's own 150 requests a second were over half of the line's least rate.
+The constants were reasoned, and changed once. A limit on requests under way was not built, because slow clients would hold its places.
+
 An agent's link is not shared by user, since an agent serves one machine.

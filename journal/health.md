@@ -79,3 +79,4 @@ Gateways, the leader's handover and the log's pacing each had a wrapper that cou
 Their verdicts stay apart, since a gateway has seconds to decide and a leader half of one. The stall detector keeps its own times, which are for each server, and the watch of linked buckets concerns other buckets.
 
 [Retries](../internal/backing/retry.go) share one schedule of pauses and one rule for lateness. The three loops that send them were not merged: one must wait for its losers to let go of their buffers, and the log's must not wait.
+A second look left them so: one loop for all would need a switch for each difference, and the policy stands in one file already.

@@ -36,3 +36,26 @@ The longer target gains little throughput for that wait. It was kept because it 
 `make peak PEAK='--overload 1.5 --gateways 2'` has been run only with links of 3.125 Gbit/s and the first of these rules. Both links stayed 95 % full, nothing failed, and refusals took 12 to 51 ms.
 
 **A wrong guess.** I took the wait of one turn for the wait of a request. In a crowd a read of 10 MB takes ten turns, so shedding began when reads already took 9 s.
+
+## A gateway whose cores are full
+
+`TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce` holds one gateway to one core. A client that is refused tries again a second later. No request failed in any other way.
+These are single runs on a busy machine, and count 4 s.
+
+| clients | served | within, s | refused | within, s |
+| --- | --- | --- | --- | --- |
+| 3,000 write 64 kB | 2,280 | 2.8 | 9,331 | 0.3 |
+| 8,000 read 64 kB | 607 | 0.8 | 21,581 | 0.8 |
+| 200 write 4 MB | 128 | **5.0** | 397 | 0.03 |
+| 1,500 read 10 MB | 801 | **about 10** | 0 | |
+
+- Small requests are refused at [the entrance](fair-shares.md#a-flood-of-small-requests). In the second row the refusals themselves seem to have filled the core, so a lone user's least rate was then raised from 50 to 400.
+- **Full cores made every reader seem slow.** The wait for a turn counted as the client's, so 1,500 streams were spooled, and 0.7 GB/s were sent. Without that it is 1.4 GB/s.
+- Those downloads move evenly, and no turn waits over 0.2 s, so none is refused. Counting all the turns of a piece did refuse them, and the rest took 5.6 s at most.
+  **That was taken back:** beside 1,000 slow readers on starved cores (seed 9718), 27 and 37 other reads under the same key got SlowDown.
+- Large writes are judged by the oldest wait, which lags. At four times the capacity, their line swings between nothing and 3.5 s. Judging it by its length, as the entrance does, is the next step.
+
+## At the peak's size
+
+`--overload 1.5 --gateways 2 --seed 301 --duration 8s`, on a calm host: 7.4 GB/s were offered, and 5.0, 3.3, 4.1, 4.4 and 4.7 moved in each fifth. The cores were 89 % busy and the links 79 %, with 69,000 drops outwards.
+Nothing failed, but **nothing was refused either** in those 11 s, and small reads had p99s of 1,432, 802 and 958 ms. So neither goal was shown.

@@ -47,7 +47,19 @@ A very small peak, on the same three cores. Its links are an eighth of the usual
 | slow leader | 135, 209, 135 | 1308, 854, 751 |
 | slow invocations | 378, 272, 180 | 887, 703, 719 |
 
-So at this size some reads, and all kinds in ten ranges, are worse than the bucket's. The usual peak has not been run under these faults.
+So at this size some reads, and all kinds in ten ranges, are worse than the bucket's.
+
+The usual peak, with `--seed 301 --duration 8s`, on 32 cores. These are p99s of single runs, and the bucket's are of a run of 12 s. Large reads were one or two in each way.
+
+| | withheld by the hypervisor, % | small | medium | failed |
+| --- | --- | --- | --- | --- |
+| the bare bucket | | 744, 146, 253 | 5,126, 589, 967 | 0 |
+| slow gateway | 29 | **11,672, 7,363, 10,549** | **13,832, 13,168, 12,604** | **10** |
+| slow leader | 13 | 148, 130, 140 | 771, 396, 356 | 0 |
+| slow invocations | 2 | 232, **214**, 216 | 577, 496, 425 | 0 |
+
+The slow gateway was passed by: its link was idle. The other four used about all of the cores that the hypervisor left them, so that run shows an overload, and says little about the fault. The failures' text was not kept.
+With slow invocations the bucket sent the old files. A read then waits for the slowest of dozens of GETs, and crosses a gateway too, so it cannot beat ten ranges from the bucket itself.
 
 **A wrong guess.** I let a node keep its partner until a ping was late, and counted that ping. On a busy machine healthy nodes changed partner every second, met the slow node, and so seemed as slow as it.
 

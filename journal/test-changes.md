@@ -1841,4 +1841,8 @@ Second reading: pending.
 - The helper `begin` in `internal/relay` marks its two readers as small downloads, which still both get the bytes from the home. Its assertion is unchanged.
 - `TestWhoIsNoSource` tells the home that both have had their last byte, as a gateway now does. It keeps every case, and has one more.
 
+## The two tests in `datapath/shed_test.go` give their tier an entrance
+
+They build a `Tier` by hand, and `WatchLoad` now reads that field too. Nothing else changed.
+
 Second reading: pending.

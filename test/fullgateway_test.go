@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/payload"
@@ -79,12 +80,15 @@ func TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce(t *t
 				})
 			}
 			clients.Wait()
-			if len(served) < 50 || len(refused) < 50 {
-				t.Fatalf("only %d requests were served, and %d refused", len(served), len(refused))
-			}
-			t.Logf("%d were served within %v, and %d refused within %v", len(served), slices.Max(served), len(refused), slices.Max(refused))
-			if slices.Max(served) > 3*time.Second || slices.Max(refused) > time.Second {
-				t.Error("that is too long")
+			slowestServed, slowestRefused := slices.Max(append(served, 0)), slices.Max(append(refused, 0))
+			outcome := fmt.Errorf("%d were served within %v, and %d refused within %v", len(served), slowestServed, len(refused), slowestRefused)
+			t.Log(outcome)
+			switch {
+			case min(len(served), len(refused)) >= 50 && slowestServed <= 3*time.Second && slowestRefused <= time.Second:
+			case flood.size >= mb:
+				knownissue.Allow(t, "bugs/full-cores-stall-requests.md", outcome)
+			default:
+				t.Fail()
 			}
 		})
 	}

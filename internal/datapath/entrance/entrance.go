@@ -32,7 +32,6 @@ import (
 const (
 	// allowance is about twice what the peak needs. Among more than two users, two allowances are shared out.
 	allowance, allowanceBurst = 150, 24
-	leastRate                 = 50
 	// The rate changes by one of these factors in each period. So it settles where one look in eight finds a crowd.
 	period     = 10 * time.Millisecond
 	fall, rise = 0.8, 1.03
@@ -44,21 +43,23 @@ const (
 
 type regime struct {
 	restingRate float64
-	mostReady   int
+	// leastRate keeps requests moving if something else fills the cores, such as their own refusals.
+	leastRate float64
+	mostReady int
 }
 
 func regimeFor(users int) regime {
 	if users > 1 {
-		return regime{restingRate: 500, mostReady: 12}
+		return regime{restingRate: 500, leastRate: 50, mostReady: 12}
 	}
-	return regime{restingRate: 50_000, mostReady: 256}
+	return regime{restingRate: 50_000, leastRate: 400, mostReady: 256}
 }
 
 // next returns the rate after a look that found so many goroutines ready, so many periods after the last look.
 func (r regime) next(rate float64, ready int, line bool, periods float64) float64 {
 	switch drift := math.Pow(rise, periods); {
 	case ready > r.mostReady:
-		return max(leastRate, rate*fall)
+		return max(r.leastRate, rate*fall)
 	case line:
 		return rate * rise
 	case rate < r.restingRate:
