@@ -42,6 +42,18 @@ These are from four cores at the lowest priority, shared with the stand-in, on a
 | a listing of those 100 million | | 255 s | 786 MiB, beside other work |
 
 Opening the store takes 0.5 s of the 2.0. So an export of 3 GB has 67 to 72 % of the readers' rate, and about 90 % after its start. It should pass 80 % at about 8 GB, which was not run.
+Two changes followed. A view no longer looks its checkpoint up three times, which took its opening from 0.51 s to between 0.40 and 0.46. And cells go to the file in one `pwritev`, without a copy; that was not measured by itself.
+Then 20 objects of 100 MB, which favour the export less than 30, were timed four times on each of these. Slow motion makes two cores stand for more, and also flatters the folder.
+
+| two cores, shared with the stand-in, at a load of about 95 | 64 readers that discard | export | its share of their rate |
+| --- | --- | --- | --- |
+| in real time | 0.97 to 1.07 s | 1.95 to 2.47 s | 40 to 50 % |
+| 4 times slower, as 8 cores | 0.92 to 0.93 s | 0.89 to 0.97 s | 96 to 104 % |
+| 8 times slower, as 16 cores | 0.92 to 0.94 s | 0.83 to 0.92 s | 101 to 113 % |
+
+So the guess that the opening was what held it under 80 % was mostly wrong: it was short of cores. In real time it takes 1.1 to 1.5 core-seconds for each GB. When that was split, two thirds were the kernel's.
+For slow motion, build with `make build SLOW=4 BIN=DIR`, and give `go test` that `MAYFLY_TEST_BIN` and `-overlay DIR/overlay/overlay.json`.
+
 The 100 million were a checkpoint made directly, of 4-byte objects.
 
 Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while the store grew to 55,000 objects and replaced its checkpoint six times. One of the idle store sent no segment, and 3.5 MB for the log since the checkpoint.
@@ -52,10 +64,17 @@ Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while
 - **A view settled only as many intents as fit one entry.** It now calls `SettleIntents`. That was found by reading, and has no test of its own.
 - **A bucket that had gone back was first told by the checkpoint's number.** But each refused run raised that by one, so a nightly job would have replaced the good backup in the end. The run's record now carries the furthest entry.
 
+- **A restore after a killed run raised `sweep-stopped`.** That run's segments were orphans, and too many to believe. Members now leave a note that lifts the brake for the first sweep (`gc/leftovers.go`).
+  It counts only for a catalog that opened exactly at that backup, so a salvaged one keeps its brake. Deleting them while opening was rejected, since a paused member could later delete new segments.
+  Telling them by their dates was too, since a copy of the backup loses those. A store that takes a write and is restarted within its first five minutes still raises the alert.
+- **One read of the log that took 5 s ended an export**, and made a backup replay the log from its start. An independent recording found it. A view now goes on from where it was, for up to a minute without progress.
+- **An empty object `a` made every key under `a/` fail**, since it was placed first. The scan now looks ahead, and leaves out the one key.
+- **An empty destination**, as from an unset variable, listed the objects and ended with 0. A prefix that matched nothing said nothing. Both were among 35 commands that a new operator might type.
+
 ## What is left
 
 - None of this has run against S3, so neither has a copy between regions, accounts or KMS keys. The check for file systems that ignore case has never met one.
 - A copy on the server does not verify a segment's cells, so a spoilt one is backed up as it is. An export of the backup finds it.
-- A backup compares 4 million blobs at a time, and scans its catalog once for each such piece, as `fsck` does. That is slow at billions of parts, and was not measured.
+- A backup compares 4 million blobs at a time, and scans its catalog once for each such piece, as `fsck` does. For 12 million objects, with buckets in memory and copies that did nothing, that took 98 s on two cores, and 1.0 GB of live heap. It is slow at billions of parts.
 - Rule 3 assumes that a blob which leaves the backups never returns. One can, if a run settles its intent, the store cancels that, a second run passes, and the writer then commits it after all.
   Harm also needs the second run's delete to be held up until a third has listed the target. The next backup mends it.

@@ -68,3 +68,17 @@ The HEAD is two thirds of a warm read of 10 MB. Concurrent readers cannot simply
 
 - We assumed that a server says nothing when an upload has no checksum algorithm. versitygw says `null`, and every copy in parts failed on it.
 - We estimated 200 kB for a stalled upload. It is 450 kB, of which 256 kB is the block that waits to be hashed.
+
+## One set of handlers
+
+Linked buckets had a second switch over the names of operations, and handlers of their own that read a delete's condition, tags, a Complete and a copy's directives once more.
+
+| option | outcome |
+| --- | --- |
+| Have a linked bucket implement the store's interface, so that no handler knows of it | Not built. Mayfly would judge storage classes, keys and tags, and write each answer anew, where users are promised the bucket's own verdicts and codes. |
+| **One table of routes, and one handler for each change, which reads the request and then calls the store or passes it on** | The switch and the second readers are gone. The amount of code is about the same. |
+
+Reads that are passed on, and the notes that keep an upload from undoing a write, have no twin among the store's handlers, and stay in `s3api/linked*.go`.
+Two answers became those of the store's own buckets. A copy that is both malformed and without its source gets 400, and not 404. A document of tags has the smaller limit.
+
+The two readers of broken files now share `strictjson.Entries`. The one for links had split at opening braces only, so a link that had lost its own lent its users to the link before it, which kept a reader who had been removed.

@@ -20,6 +20,20 @@ ways (keys as file names, access keys as owners, exact messages, one error befor
 or a difference that docs/guide/s3-compatibility.md lists. Some are small misses of ours: `?uploads` on a key is 501 and not
 400, and a few malformed ACLs and chunks are refused with another code than Amazon's.
 
+## A thousand PUTs in a row
+
+Three of ceph/s3-tests were reported to run out of time at 45033b0, on a thousand PUTs in a row. The suite still could not be installed, so **it was not run again**, and its time limit is not known to us.
+A script of our own sent such requests with boto3: 1,004 tiny PUTs one after another, then a listing with a delimiter, and a DeleteObjects of 1,001 keys. All four ran at once on two cores, one time, under the profile `aws`.
+
+| | the PUTs |
+| --- | --- |
+| the lab's object server | 63 s |
+| 662a557 | 72 s |
+| 45033b0 | 156 s |
+| 819ac48d, where a write takes one trip to the bucket | 83 s |
+
+To see that nothing else was lost, 464 of versitygw's integration tests, in the groups of operations that we serve, ran against 45033b0 and 819ac48d. The same 308 pass on both.
+
 ## The choice
 
 1. **Amazon everywhere.** Simplest to explain, but fails tests in the most used suite over the spelling of a refusal.

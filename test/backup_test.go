@@ -233,6 +233,49 @@ func TestAStoreOnTwoServersIsBackedUpToOneAndExported(t *testing.T) {
 	}
 }
 
+func TestACopyOfABackupIsRestoredOntoTheOldDirectories(t *testing.T) {
+	t.Parallel()
+	ctx, s, dir := t.Context(), newSite(t), t.TempDir()
+	s.startBucket("mayfly", "backup", "copy")
+	run := func(arguments string) {
+		t.Helper()
+		if output, err := s.command("mayfly", arguments).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", arguments, err, output)
+		}
+	}
+	startOn := func(name string) (kills []func()) {
+		for i := range 3 {
+			kills = append(kills, s.start(2380+i, "mayfly", fmt.Sprintf("%s --dir %s/%d --backing-bucket %s", memberArguments(i), dir, i, name)))
+		}
+		kills = append(kills, s.start(9090, "mayfly", s.gatewayArguments(0)+" --max-instances 0 --backing-bucket "+name))
+		s.awaitGateway(0)
+		return kills
+	}
+	kills := startOn("mayfly")
+	e, server, data := s.client(9000), s.client(9200), randomBytes(100_000)
+	e.makeBucket(t)
+	must(t, e.put(ctx, "before", data))
+	run("backup --to backup" + siteCatalog + siteBucket)
+	must(t, e.put(ctx, "after", data))
+	for _, kill := range kills {
+		kill()
+	}
+
+	saved, err := server.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: new("backup")})
+	must(t, err)
+	for _, object := range saved.Contents {
+		_, err := server.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new("copy"), Key: object.Key, CopySource: new("backup/" + *object.Key)})
+		must(t, err)
+	}
+	run("restore --accept-loss" + siteBucket + " --backing-bucket copy")
+	startOn("copy")
+	e = s.client(9000)
+	must(t, errors.Join(e.holds(ctx, "before", data), e.put(ctx, "new", data)))
+	if contentOf(t, e, bucket, "after") != nil {
+		t.Error("the restored store has a key that was written after the backup")
+	}
+}
+
 func TestABackupToAnotherServerKeepsToTheStoresEncryption(t *testing.T) {
 	t.Parallel()
 	c, s := labtest.Start(t, "--max-instances=0", "--pretend-encryption=aws:kms,arn:aws:kms:us-east-1:111122223333:key/k"), newSite(t)
