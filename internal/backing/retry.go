@@ -67,9 +67,14 @@ func (r longRetrying) Head(ctx context.Context, key string) (size int64, err err
 	return size, err
 }
 
-// RetryLong treats a request that is safe to repeat as WithLongRetry would.
-func RetryLong(ctx context.Context, request func() error) error {
-	return retry(ctx, longRetryPeriod, mayPass, request)
+// RetryLong treats a request that is safe to repeat as WithLongRetry would. It returns the last
+// try's error, since its callers act on a refusal, and the fate of earlier tries does not matter to them.
+func RetryLong(ctx context.Context, request func() error) (last error) {
+	_ = retry(ctx, longRetryPeriod, mayPass, func() error {
+		last = request()
+		return last
+	})
+	return last
 }
 
 type retrying struct {

@@ -91,3 +91,15 @@ func TestACarelessBucketGetsNoCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestALongRetryReportsARefusalThoughAnEarlierTryFailed(t *testing.T) {
+	answers := []error{backingtest.ErrInjected, backing.ErrRejected}
+	err := backing.RetryLong(t.Context(), func() error {
+		next := answers[0]
+		answers = answers[1:]
+		return next
+	})
+	if !errors.Is(err, backing.ErrRejected) {
+		t.Error(err)
+	}
+}
