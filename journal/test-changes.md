@@ -1846,3 +1846,9 @@ Second reading: pending.
 They build a `Tier` by hand, and `WatchLoad` now reads that field too. Nothing else changed.
 
 Second reading: pending.
+
+## Backups and usage
+
+No test was renamed or lost an assertion. `TestBackupsAndExportsUnderLoadAndFaultsFitTheRecordedHistory` now restores onto three members with instances, where it had one member and none.
+The test of the guides also checks `Content-Encoding`, and `TestAHoldSparesOnlyWhatIsReleasedAfterIt` that the hold is shown. The tests of package `audit` make their `Report` with `NewReport`.
+Second reading: pending.
