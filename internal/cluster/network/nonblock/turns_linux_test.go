@@ -1,6 +1,7 @@
 package nonblock
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -35,5 +36,66 @@ func TestAReadInTurnsWaitsForTheCoresButNotOnItsSendersTime(t *testing.T) {
 	cores.Leave()
 	near.Write([]byte("x"))
 	for <-events != "read" {
+	}
+}
+
+func TestOnlyLargeTransfersWaitForATurn(t *testing.T) {
+	plainNear, plainFar := pair(t)
+	cores := &turns.Line{Width: 1}
+	near := Wrap(plainNear.(*Conn).TCPConn, cores)
+	cores.Enter(0)
+	if _, err := near.Write([]byte("a lookup")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadFull(plainFar, make([]byte, len("a lookup"))); err != nil {
+		t.Fatal(err)
+	}
+
+	// It is far more than a socket holds, so the write must also give up its turn while it waits.
+	large := make([]byte, 64<<20)
+	written := make(chan error)
+	go func() {
+		_, err := near.Write(large)
+		written <- err
+	}()
+	plainFar.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	if n, _ := plainFar.Read(make([]byte, 1)); n > 0 {
+		t.Fatal("a large write took no turn")
+	}
+	plainFar.SetReadDeadline(time.Time{})
+	cores.Leave()
+	if _, err := plainFar.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	cores.Enter(0)
+	cores.Leave()
+	if _, err := io.CopyN(io.Discard, plainFar, int64(len(large)-1)); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-written; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheStartOfEachAnswerTakesNoTurn(t *testing.T) {
+	plainNear, far := pair(t)
+	cores := &turns.Line{Width: 1}
+	near := Wrap(plainNear.(*Conn).TCPConn, cores)
+	cores.Enter(0)
+	defer cores.Leave()
+	far.SetDeadline(time.Now().Add(20 * time.Second))
+	go func() {
+		for {
+			if _, err := near.Read(make([]byte, 1)); err != nil {
+				return
+			}
+			near.Write(make([]byte, 200<<10))
+		}
+	}()
+	for range 3 {
+		far.Write([]byte("?"))
+		if _, err := io.CopyN(io.Discard, far, 200<<10); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
