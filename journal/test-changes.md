@@ -1833,13 +1833,14 @@ Second reading: as strict. The old release has no accounts to compare with, and 
 - `TestAFunctionTakesTenCallsASecond` no longer met the limit, since batches and young reads took its calls away. It has more traffic, later reads and slower readers. Its assertions are unchanged.
 
 Second reading: as strict. The lost case had no subject left. The test of the rate limit still demands refusals, and the same most of calls under more traffic.
-Second reading: pending.
 
 ## A large download's block leaves its home once
 
 - `TestACrowdFormsAShallowTreeWithoutCycles` wants all but one reader of each block referred, where it was all but two. Its limits on depth and load are unchanged.
 - The helper `begin` in `internal/relay` marks its two readers as small downloads, which still both get the bytes from the home. Its assertion is unchanged.
 - `TestWhoIsNoSource` tells the home that both have had their last byte, as a gateway now does. It keeps every case, and has one more.
+
+Second reading: as strict, and the first is stricter.
 
 ## The two tests in `datapath/shed_test.go` give their tier an entrance
 
@@ -1852,3 +1853,4 @@ Second reading: pending.
 No test was renamed or lost an assertion. `TestBackupsAndExportsUnderLoadAndFaultsFitTheRecordedHistory` now restores onto three members with instances, where it had one member and none.
 The test of the guides also checks `Content-Encoding`, and `TestAHoldSparesOnlyWhatIsReleasedAfterIt` that the hold is shown. The tests of package `audit` make their `Report` with `NewReport`.
 Second reading: pending.
+Second reading: as strict. The same change had overwritten `TestOnlyLargeTransfersWaitForATurn` and `TestTheStartOfEachAnswerTakesNoTurn` by mistake. They are back as they were, and pass.
