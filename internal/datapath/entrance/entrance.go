@@ -76,6 +76,7 @@ type Entrance struct {
 
 	mu        sync.Mutex
 	users     map[string]*user
+	inLine    map[string]int // requests, by user
 	rate      float64
 	looked    time.Time
 	lastReady int
@@ -89,10 +90,11 @@ type user struct {
 // New returns an entrance. The functions say how many cores the process has, and how many of its goroutines are ready to run.
 func New(cores, ready func() int) *Entrance {
 	rate := regimeFor(1).restingRate
-	return &Entrance{line: pace.New(rate, burst), cores: cores, ready: ready, users: map[string]*user{}, rate: rate}
+	return &Entrance{line: pace.New(rate, burst), cores: cores, ready: ready, users: map[string]*user{}, inLine: map[string]int{}, rate: rate}
 }
 
 // Allows reports whether a request is within its user's allowance, and if so counts it. Any other must Wait.
+// While a user has requests in line, its allowance speeds up that line instead, or newcomers would pass them for ever.
 func (e *Entrance) Allows(name string) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -106,14 +108,24 @@ func (e *Entrance) Allows(name string) bool {
 		}
 	}
 	u.seen = time.Now()
-	return u.allowance.Allow()
+	return e.inLine[name] == 0 && u.allowance.Allow()
 }
 
 // Wait returns when it is the turn of a request of the context's user, or when ctx ends.
 func (e *Entrance) Wait(ctx context.Context) {
+	name := fair.UserOf(ctx).Name
+	e.countInLine(name, 1)
+	defer e.countInLine(name, -1)
 	e.line.Wait(ctx, time.Now(), 1)
+}
+
+func (e *Entrance) countInLine(name string, change int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.inLine[name] += change
+	if e.inLine[name] == 0 {
+		delete(e.inLine, name)
+	}
 	e.adjust()
 }
 
@@ -147,5 +159,5 @@ func (e *Entrance) adjust() {
 
 func (e *Entrance) setRate(rate float64) {
 	e.rate = rate
-	e.line.SetRate(rate * float64(e.cores()))
+	e.line.SetRate(rate*float64(e.cores()) + float64(len(e.inLine))*float64(e.allowanceOfEach()))
 }

@@ -90,3 +90,18 @@ func TestAUserWhoIsAloneIsHeldOnlyOnceThousandsWait(t *testing.T) {
 		})
 	}
 }
+
+func TestNoRequestPassesItsUsersLineOnTheAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, cost = 200, 5 * time.Millisecond
+		g := newGateway(cost)
+		g.request(t.Context(), "quiet")
+		g.flood(t, clients)
+		time.Sleep(3 * time.Second)
+		for range 3 {
+			if took := g.request(t.Context(), "greedy"); took > clients*cost*3/2 {
+				t.Fatalf("a request took %v, where all in turn take %v", took, clients*cost)
+			}
+		}
+	})
+}
