@@ -129,5 +129,8 @@ func describeCauses(read traffic.Record) string {
 			words = append(words, fmt.Sprint(cause, " ", waited.Milliseconds()))
 		}
 	}
+	if read.MetFullHost {
+		words = append(words, "on a full host")
+	}
 	return strings.Join(words, ", ")
 }

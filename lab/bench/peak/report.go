@@ -1,7 +1,6 @@
 package peak
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -134,6 +133,7 @@ func printSummary(w io.Writer, runs, buckets pool) {
 		printCosts(w, runs)
 	}
 	printHost(w, runs)
+	printFullHost(w, runs)
 }
 
 // describe names what was measured, and every way in which it differs from the usual.
@@ -316,8 +316,7 @@ func printSlowest(w io.Writer, runs pool, count int) {
 	}
 	fmt.Fprintln(w, "\nslowest reads, ms\tdue at, s\tway\tMB\told\tmachine\treaders at once\tkey\tlast request\twaited for")
 	for _, class := range traffic.Classes() {
-		reads := runs.counted(func(r traffic.Record) bool { return isRead(r) && class.Holds(r.Size) })
-		slices.SortFunc(reads, func(a, b traffic.Record) int { return cmp.Compare(b.Wait, a.Wait) })
+		reads := runs.slowestFirst(class)
 		for _, r := range reads[:min(count, len(reads))] {
 			fmt.Fprintf(w, "%d\t%.3f\t%s\t%d\t%t\t%d\t%d\t%s\t%s\t%s\n", r.Wait.Milliseconds(), r.Due.Seconds(), r.Way, r.Size/1e6, r.Old, r.Machine, r.Together, r.Key, r.Request, describeCauses(r))
 		}

@@ -138,3 +138,16 @@ func TestOnlyTheHypervisorSpoilsASeed(t *testing.T) {
 		t.Error("a seed was left out with its failure")
 	}
 }
+
+func TestTheReportCountsTheSlowestReadsThatMetAFullHost(t *testing.T) {
+	run := result{Traffic: traffic.Settings{Duration: 10 * time.Second}}
+	for i := range time.Duration(200) {
+		run.Records = append(run.Records, traffic.Record{Way: traffic.CLI, Size: 20e6, Due: i * glance, Wait: ms + i})
+	}
+	run.markFullHost([]time.Duration{0, 199 * glance})
+	var out strings.Builder
+	printFullHost(&out, pool{run})
+	if want := "1.0% of the time, and for 1 of the 2 slowest"; !strings.Contains(out.String(), want) {
+		t.Errorf("%q lacks %q", out.String(), want)
+	}
+}

@@ -27,6 +27,8 @@ type result struct {
 	Watched time.Duration `json:",omitempty"`
 	// Timeline takes the place of Usage for a crowd.
 	Timeline []moment `json:",omitempty"`
+	// HostFull is for how long the cores that the gateways leave were full.
+	HostFull time.Duration `json:",omitempty"`
 	// Drops is the packets that were lost on their way to pipelines, in the whole run.
 	Drops float64 `json:",omitempty"`
 }

@@ -209,6 +209,13 @@ func (t trial) play(ctx context.Context) (result, error) {
 		}
 		return err
 	})
+	var full []time.Duration
+	tasks.Go(func() (err error) {
+		if !t.traffic.Crowd {
+			full, err = t.watchFullness(ctx, start)
+		}
+		return err
+	})
 	if err := tasks.Wait(); err != nil {
 		return result{}, err
 	}
@@ -224,6 +231,7 @@ func (t trial) play(ctx context.Context) (result, error) {
 	r.forgetLost(lost)
 	r.Setup = &t.setup
 	r.Usage = used
+	r.markFullHost(full)
 	r.Timeline = t.moments(timeline)
 	if t.stage.explains(t.setup) {
 		if err := r.explain(filepath.Join(t.up.Dir, "logs"), start); err != nil {

@@ -47,6 +47,8 @@ type Record struct {
 	Error   string `json:",omitempty"`
 	// Causes divides a read's Wait, if the nodes have logged what it waited for.
 	Causes map[string]time.Duration `json:",omitempty"`
+	// MetFullHost says that the lab's own cores were full for some of that time.
+	MetFullHost bool `json:",omitempty"`
 	// Refused says that the error was a 503 SlowDown.
 	Refused bool `json:",omitempty"`
 }
