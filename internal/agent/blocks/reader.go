@@ -141,13 +141,13 @@ func (o *object) find(from, to int64) (*extent, int64) {
 }
 
 // Expect is Claim on behalf of a download that will probably begin soon, and which then takes the claim over.
-// It returns where those bytes end. That is from if half of the table is in use, since the rest is for certain needs.
+// It returns where those bytes end. That is from if the table has no room for a guess.
 func (r *Reader) Expect(from, to int64, fetch Fetch) (end int64) {
 	t := r.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e, to := r.object.find(from, to)
-	if e == nil && t.claimed < t.frames.total/2 {
+	if e == nil && t.mayGuess() {
 		if e = t.add(r.object, from, to, true, fetch); e != nil {
 			e.claims++
 			e.expected = true
@@ -158,6 +158,20 @@ func (r *Reader) Expect(from, to int64, fetch Fetch) (end int64) {
 	}
 	r.asked = to
 	return to
+}
+
+// mayGuess keeps half of the table for certain needs. But guesses may always have a quarter, or one large
+// download in a single stream would leave a smaller one in ranges with no read-ahead at all.
+func (t *Table) mayGuess() bool {
+	guessed := 0
+	for _, o := range t.objects {
+		for _, e := range o.extents {
+			if e.expected {
+				guessed += len(e.frames)
+			}
+		}
+	}
+	return t.claimed < t.frames.total/2 || guessed < t.frames.total/4
 }
 
 // Lend is Copy for another machine's download. It calls found and then give, but only if one extent

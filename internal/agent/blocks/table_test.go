@@ -213,3 +213,19 @@ func TestBytesThatMayNotBeKeptAreLentForAMomentAndServeNoDownload(t *testing.T) 
 		table.expectEmpty(t)
 	})
 }
+
+func TestRangesAreReadAheadBesideADownloadThatHasHalfOfTheTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTable(t, 8*mib)
+		var certain, guessed atomic.Int64
+		table.Open(Download{Object: "large", To: 64 * mib, Large: true}).Claim(0, 4*mib, true, quick(&certain))
+		r := table.Open(Download{Object: "in ranges", To: 8 * mib})
+		for from := range int64(8) {
+			r.Expect(from*mib, (from+1)*mib, quick(&guessed))
+		}
+		time.Sleep(Life + time.Millisecond)
+		if guessed.Load() != 2*mib {
+			t.Errorf("%d bytes were read ahead", guessed.Load())
+		}
+	})
+}
