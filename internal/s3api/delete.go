@@ -149,30 +149,17 @@ func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
 		}
 		defer c.dearBatch.Unlock()
 	}
-	failures := make([]error, len(objects))
-	var deletions []object.Deletion
-	var places []int
+	deletions := make([]object.Deletion, len(objects))
 	for i, o := range objects {
 		if o.Key == "" {
 			return nil, apiError(http.StatusBadRequest, "UserKeyMustBeSpecified", "User key must be specified")
 		}
-		var d object.Deletion
-		d, failures[i] = o.deletion()
+		d, err := o.deletion()
 		if c.link != nil && o.VersionID != "" {
-			failures[i] = errLinkedVersions()
+			err = errLinkedVersions()
 		}
-		failures[i] = cmp.Or(c.scopeOfDeletion(o), failures[i])
-		if failures[i] == nil {
-			deletions = append(deletions, d)
-			places = append(places, i)
-		}
+		d.Refusal = cmp.Or(c.scopeOfDeletion(o), err)
+		deletions[i] = d
 	}
-	if len(deletions) == 0 {
-		return failures, nil
-	}
-	outcomes, err := c.deleteMany(deletions)
-	for i, outcome := range outcomes {
-		failures[places[i]] = outcome
-	}
-	return failures, err
+	return c.deleteMany(deletions)
 }

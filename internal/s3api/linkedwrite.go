@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"mayfly/internal/base/fair"
@@ -162,6 +163,20 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 		}
 		return outcomes, err
 	}
+	allowed := slices.DeleteFunc(slices.Clone(deletions), func(d object.Deletion) bool { return d.Refusal != nil })
+	outcomes, err := c.deleteManyLinked(allowed)
+	if err != nil {
+		return nil, err
+	}
+	for i, d := range deletions {
+		if d.Refusal != nil {
+			outcomes = slices.Insert(outcomes, i, d.Refusal)
+		}
+	}
+	return outcomes, nil
+}
+
+func (c *call) deleteManyLinked(deletions []object.Deletion) ([]error, error) {
 	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
 		return nil, err
 	}

@@ -206,20 +206,20 @@ func (c *commit) resolve(ctx context.Context, witness func() error) (resolved bo
 	return c.staged.Resolve(ctx, witness)
 }
 
-// commitAll commits ops that name no bytes, each by itself.
+// commitAll commits ops that name no bytes, each by itself. It leaves out those that are nil.
 func (w *Write) commitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
-	left, err := w.withoutRepeats(ctx, ops)
-	if err != nil {
+	if err := w.checkDate(ctx, ops...); err != nil {
 		return nil, err
 	}
-	if err := w.checkDate(ctx, left...); err != nil {
-		return nil, err
-	}
-	return (&commit{Write: w}).plainly(ctx, left)
+	return (&commit{Write: w}).plainly(ctx, ops)
 }
 
 func (w *Write) commit(ctx context.Context, op catalog.Op) error {
-	results, err := w.commitAll(ctx, []catalog.Op{op})
+	left, err := w.withoutRepeats(ctx, []catalog.Op{op})
+	if err != nil {
+		return err
+	}
+	results, err := w.commitAll(ctx, left)
 	if err != nil {
 		return err
 	}

@@ -240,21 +240,33 @@ func (w *Write) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 	for i, d := range deletions {
 		ops[i] = catalog.Delete{Bucket: b, Key: d.Key, If: d.If}
 	}
+	ops, err := w.withoutRepeats(ctx, ops)
+	if err != nil {
+		return nil, err
+	}
+	errs := make([]error, len(ops))
+	refused := 0
+	for i, d := range deletions {
+		if d.Refusal != nil && ops[i] != nil { // unless an earlier try has deleted it
+			errs[i] = d.Refusal
+			ops[i] = nil
+			refused++
+		}
+	}
 	results, err := w.commitAll(ctx, ops)
 	if err != nil {
 		return nil, err
 	}
-	errs := make([]error, len(results))
-	gone := 0
+	var gone []error
 	for i, r := range results {
-		errs[i] = r.Err()
-		w.store.RedateIfRefused(ctx, errs[i], b, deletions[i].Key, deletions[i].If)
+		errs[i] = cmp.Or(errs[i], r.Err())
+		w.store.RedateIfRefused(ctx, r.Err(), b, deletions[i].Key, deletions[i].If)
 		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
-			gone++
+			gone = append(gone, r.Err())
 		}
 	}
-	if gone > 0 && gone == len(errs) {
-		return nil, errs[0]
+	if len(gone) > 0 && len(gone)+refused == len(errs) {
+		return nil, gone[0]
 	}
 	return errs, nil
 }
