@@ -132,7 +132,9 @@ func TestIntentsCanBeSettledWithoutWritingToTheBucket(t *testing.T) {
 			}
 		}
 		logged := head.Objects
-		head, err := rebuild.SettleIntents(ctx, c, head, left, slog.New(slog.DiscardHandler))
+		fates, err := rebuild.FindFates(ctx, c, head, left)
+		f.want(err, nil)
+		head, err = rebuild.SettleIntents(ctx, c, head, fates)
 		found, _ := c.Lookup(ctx, f.b, "k")
 		if err != nil || logged != 0 || head.Objects != 1 || found.Version == nil || !slices.Equal(left.Keys(), keys) {
 			f.t.Errorf("%d objects became %d (%v), and the bucket has the keys %q", logged, head.Objects, err, left.Keys())

@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
@@ -56,6 +57,51 @@ func TestAViewHasEveryAcknowledgedWriteAndChangesNothing(t *testing.T) {
 			must(t, fresh.Close())
 		}
 	})
+}
+
+func TestAViewDoesNotTakeACollectedWriteForAFailedOne(t *testing.T) {
+	storetest.InBothWays(t, func(t *testing.T, direct bool) {
+		synctest.Test(t, func(t *testing.T) {
+			r := storetest.NewIn(t, direct)
+			must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+			b, err := r.Bucket(t.Context(), "b")
+			must(t, err)
+			put := func(size int) object.Version {
+				v, err := r.Put(t.Context(), b.BucketRef, "k", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, size)))
+				must(t, err)
+				return v
+			}
+			put(1)
+			acknowledged := put(2 * object.MaxInline) // which is still an intent
+			var later object.Version
+			paused := &pausedAtHead{Bucket: r.Backing, meanwhile: sync.OnceFunc(func() {
+				later = put(3 * object.MaxInline)
+				time.Sleep(time.Second)
+				must(t, r.Backing.Delete(t.Context(), acknowledged.Blobs[0].SegmentKeys()...)) // as the collector would
+			})}
+
+			view, err := rebuild.OpenView(t.Context(), paused)
+			must(t, err)
+			defer view.Close()
+			found, err := view.Lookup(t.Context(), b.BucketRef, "k")
+			if err != nil || later.Size == 0 || found.Version.Size != later.Size {
+				t.Errorf("the view has %+v (%v), and the store %d bytes", found.Version, err, later.Size)
+			}
+		})
+	})
+}
+
+// pausedAtHead calls a function before it looks for a segment.
+type pausedAtHead struct {
+	backing.Bucket
+	meanwhile func()
+}
+
+func (p *pausedAtHead) Head(ctx context.Context, key string) (int64, error) {
+	if _, isSegment := stripe.ParseSegmentKey(key); isSegment {
+		p.meanwhile()
+	}
+	return p.Bucket.Head(ctx, key)
 }
 
 func TestAViewOpensAlthoughTheLogGoesOnWhileItChecksTheEnd(t *testing.T) {

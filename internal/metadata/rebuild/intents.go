@@ -21,11 +21,32 @@ const (
 	headsPerLook  = 32
 )
 
-// SettleIntents gives a catalog that has replayed the log, and that nobody else uses, the writes that a rebuild would
-// add to it. It only reads the bucket, and returns the new head. That lies beyond the log, so no entry may follow.
-func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucket backing.Bucket, logger *slog.Logger) (catalog.Head, error) {
+// Fates has the state in which each intent ends. One that stays open is cancelled.
+type Fates map[catalog.CommandID]catalog.IntentState
+
+// FindFates says what a rebuild would make of a catalog's intents. It changes neither the catalog nor the bucket.
+func FindFates(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucket backing.Bucket) (Fates, error) {
+	fates := Fates{}
+	_, _, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+		err := verdicts{bucket: bucket, logger: slog.New(slog.DiscardHandler)}.decideAll(ctx, intents)
+		for _, in := range intents {
+			fates[in.ID] = in.State
+		}
+		return err
+	})
+	return fates, err
+}
+
+// SettleIntents ends the intents of a catalog that has replayed the log, and that nobody else
+// uses. It returns the new head. That lies beyond the log, so no entry may follow.
+func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, fates Fates) (catalog.Head, error) {
 	for {
-		entry, data, err := verdicts{bucket: bucket, logger: logger}.entry(ctx, c, head)
+		entry, data, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+			for _, in := range intents {
+				in.State = fates[in.ID]
+			}
+			return nil
+		})
 		if err != nil || data == nil {
 			return head, err
 		}
@@ -59,14 +80,16 @@ type verdicts struct {
 }
 
 func (v verdicts) entry(ctx context.Context, c *catalog.Catalog, head catalog.Head) (catalog.Entry, []byte, error) {
-	return c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
-		looks, ctx := errgroup.WithContext(ctx)
-		looks.SetLimit(parallelLooks)
-		for _, in := range intents {
-			looks.Go(func() error { return v.decide(ctx, in) })
-		}
-		return looks.Wait()
-	})
+	return c.EndIntents(ctx, head, func(intents []*catalog.Intent) error { return v.decideAll(ctx, intents) })
+}
+
+func (v verdicts) decideAll(ctx context.Context, intents []*catalog.Intent) error {
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelLooks)
+	for _, in := range intents {
+		looks.Go(func() error { return v.decide(ctx, in) })
+	}
+	return looks.Wait()
 }
 
 func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math"
 	"time"
 
@@ -78,19 +77,49 @@ func (v *View) tryAdvance(ctx context.Context) error {
 		}
 		v.judged = catalog.Head{}
 	}
-	if err := v.advanceTo(ctx, math.MaxUint64); err != nil {
-		return err
+	head, fates, err := v.reachEnd(ctx)
+	firstEnd := head.Number
+	for earlier := (Fates{}); err == nil && fates.needAnotherLook(earlier, firstEnd); {
+		earlier = fates
+		head, fates, err = v.reachEnd(ctx)
 	}
-	head, err := v.Head(ctx)
 	if err != nil {
 		return err
 	}
 	v.lastEntry = head.Number
-	settled, err := SettleIntents(ctx, v.Catalog, head, v.bucket, slog.New(slog.DiscardHandler))
+	settled, err := SettleIntents(ctx, v.Catalog, head, fates)
 	if settled != head {
 		v.judged = settled
 	}
 	return err
+}
+
+func (v *View) reachEnd(ctx context.Context) (catalog.Head, Fates, error) {
+	if err := v.advanceTo(ctx, math.MaxUint64); err != nil {
+		return catalog.Head{}, nil, err
+	}
+	head, err := v.Head(ctx)
+	if err != nil {
+		return head, nil, err
+	}
+	fates, err := FindFates(ctx, v.Catalog, head, v.bucket)
+	return head, fates, err
+}
+
+// needAnotherLook reports whether the log must be read again before these fates can be believed.
+//
+// Beside a running store, an intent's bytes may be missing because its write has succeeded, been replaced and
+// been collected since the log was read. That is ruled out if the log still has the intent after they were missed.
+// One from beyond firstEnd may be cancelled at once, since nobody was told of its success before the view began.
+func (f Fates) needAnotherLook(earlier Fates, firstEnd uint64) bool {
+	for id, fate := range f {
+		harmless := fate == catalog.Resolved || fate == catalog.Open && id.Seen >= firstEnd
+		before, seenBefore := earlier[id]
+		if !harmless && (!seenBefore || before != fate) {
+			return true
+		}
+	}
+	return false
 }
 
 // LastEntry returns the number at which the log ended. The view's head may be beyond it.
