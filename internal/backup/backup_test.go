@@ -231,7 +231,8 @@ func atEachStep(t *testing.T, story func(t *testing.T, pause func(Config) (resum
 
 func TestASecondBackupSendsWhatIsNewAndDeletesWhatIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, to := newSite(t, "kept", "replaced", "deleted"), backingtest.New()
+		s, to := newSite(t, "kept", "deleted"), backingtest.New()
+		replaced := s.put("replaced")
 		s.checkpoint()
 		id, err := s.CreateUpload(t.Context(), s.ref(), object.Upload{Key: "open"})
 		must(t, err)
@@ -245,8 +246,16 @@ func TestASecondBackupSendsWhatIsNewAndDeletesWhatIsGone(t *testing.T) {
 		s.remove("deleted")
 		s.put("replaced") // which is still an intent
 		before := to.Keys()
-		if second := s.backUp(to); second.Copied != 1 || second.Deleted != 2 || len(segmentsIn(to)) != 3 {
+		if second := s.backUp(to); second.Copied != 1 || second.Deleted != 1 || len(segmentsIn(to)) != 4 {
 			t.Errorf("the second backup is %+v, and leaves %q", second, segmentsIn(to))
+		}
+		expectOneOf(t, to, s.written)
+		time.Sleep(time.Second) // for the log to settle it
+		must(t, s.bucket.Delete(t.Context(), replaced.Blobs[0].SegmentKeys()...))
+		cfg := s.config(to)
+		cfg.Reached = catalog.Position{} // so that only the store's bucket shows that the old version is gone
+		if third, err := Run(t.Context(), cfg); err != nil || third.Copied != 0 || third.Deleted != 1 || len(segmentsIn(to)) != 3 {
+			t.Errorf("the third backup is %+v (%v), and leaves %q", third, err, segmentsIn(to))
 		}
 		expectOneOf(t, to, s.written)
 		shared := func(key string) bool { return strings.HasPrefix(key, partPrefix) && slices.Contains(before, key) }
@@ -311,6 +320,51 @@ func TestAPausedBackupSpoilsNeitherTheLastNorTheNext(t *testing.T) {
 
 		s.put("b")
 		s.checkpoint()
+		s.backUp(to)
+		if err := resume(); err != nil && !errors.Is(err, ErrRefused) {
+			t.Error(err)
+		}
+		expectOneOf(t, to, s.written)
+	})
+}
+
+// revoked is a client that loses its rights once its write has been staged, and the channel is closed.
+type revoked struct {
+	staged bool
+	now    chan struct{}
+}
+
+func (r *revoked) Waiting(catalog.CommandID) error {
+	r.staged = true
+	return nil
+}
+
+func (r *revoked) Allowed() error {
+	if !r.staged {
+		return nil
+	}
+	<-r.now
+	return errors.New("the key is revoked")
+}
+
+func TestAPausedBackupOfAWriteThatFailsSparesTheVersionBefore(t *testing.T) {
+	atEachStep(t, func(t *testing.T, pause func(Config) func() error) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		client, ended := &revoked{now: make(chan struct{})}, make(chan error)
+		go func() {
+			write := s.NewWrite(client, catalog.Origin{}, time.Now())
+			_, err := write.Put(t.Context(), s.ref(), "a", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
+			ended <- err
+		}()
+		time.Sleep(time.Second) // for its intent and its bytes to reach the bucket
+		resume := pause(s.config(to))
+		close(client.now)
+		if <-ended == nil {
+			t.Fatal("the write has succeeded")
+		}
+		time.Sleep(time.Second) // for the log to cancel it
+
 		s.backUp(to)
 		if err := resume(); err != nil && !errors.Is(err, ErrRefused) {
 			t.Error(err)

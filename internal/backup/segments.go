@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -192,34 +193,80 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 	return err
 }
 
-// discardSurplus deletes the segments that a draft, which has been published, does not name.
+// discardSurplus deletes the segments that a draft, which has been published, does not name, and that no later one can.
+//
+// The draft alone does not show the latter. It has settled the staged writes whose bytes were there, and the store may
+// yet cancel one, and keep the version before. A write that was cancelled may also be committed again.
+// So a segment goes only if the log has released it, or the store's bucket has deleted it. Others wait for the next run.
 func (r *run) discardSurplus(ctx context.Context, d *draft) error {
-	var surplus []string
+	for _, p := range d.untidy {
+		if err := r.discardSurplusIn(ctx, d, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) discardSurplusIn(ctx context.Context, d *draft, p piece) error {
+	all, err := d.inventory(ctx, p)
+	if err != nil {
+		return err
+	}
+	isReleased := map[catalog.Attempt]bool{}
+	err = d.snapshot.ReleasedBy(ctx, r.Reached, p, func(b stripe.Blob) error {
+		isReleased[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var released, others []string
 	discard := func() error {
-		err := r.target.discard(ctx, surplus)
+		surplus, err := r.goneFromSource(ctx, others)
+		surplus = append(surplus, released...)
+		if err == nil {
+			err = r.target.discard(ctx, surplus)
+		}
 		if err == nil {
 			r.Progress.Deleted.Add(int64(len(surplus)))
 		}
-		surplus = nil
+		released, others = nil, nil
 		return err
 	}
-	for _, p := range d.untidy {
-		all, err := d.inventory(ctx, p)
-		if err != nil {
-			return err
+	err = gc.WalkSegments(ctx, r.target, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
+		switch {
+		case all[a] != nil:
+		case isReleased[a]:
+			released = append(released, e.Key)
+		default:
+			others = append(others, e.Key)
 		}
-		err = gc.WalkSegments(ctx, r.target, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
-			if all[a] == nil {
-				surplus = append(surplus, e.Key)
-			}
-			if len(surplus) < deletesAtOnce {
-				return nil
-			}
-			return discard()
-		})
-		if err != nil {
-			return err
+		if len(released)+len(others) < deletesAtOnce {
+			return nil
 		}
+		return discard()
+	})
+	if err != nil {
+		return err
 	}
 	return discard()
+}
+
+func (r *run) goneFromSource(ctx context.Context, keys []string) (gone []string, _ error) {
+	var mu sync.Mutex
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelCopies)
+	for _, key := range keys {
+		looks.Go(func() error {
+			if _, err := r.Source.Head(ctx, key); !errors.Is(err, backing.ErrNotFound) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			gone = append(gone, key)
+			return nil
+		})
+	}
+	err := looks.Wait()
+	return gone, err
 }

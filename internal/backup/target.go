@@ -10,7 +10,7 @@ package backup
 //  2. A run's checkpoint has the number of the store's last entry plus that of the run. So a late
 //     manifest never replaces a later run's.
 //  3. A run deletes only after it has published. It lists, then looks for a higher number, then deletes. What it has
-//     listed was thus copied for an earlier state, and if its own state lacks that, so do all later ones.
+//     listed was thus copied for an earlier state, and it deletes only what the store has given up for good.
 //
 // Between a backup and members:
 //

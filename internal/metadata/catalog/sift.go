@@ -138,6 +138,17 @@ func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visi
 	return records, err
 }
 
+// ReleasedBy visits the blobs of some minutes that await collection, and had been released when the log reached a position.
+func (s *Snapshot) ReleasedBy(ctx context.Context, p Position, minutes stripe.Minutes, visit func(stripe.Blob) error) error {
+	p.Stamp++ // of the next command
+	return visitAll(ctx, s, releaseKeys, codeRelease, func(r Release) error {
+		if r.ID >= p.NextRelease() {
+			return nil
+		}
+		return eachIn(minutes, visit)(r.Blobs)
+	})
+}
+
 func eachIn(minutes stripe.Minutes, visit func(stripe.Blob) error) func([]stripe.Blob) error {
 	return func(blobs []stripe.Blob) error {
 		for _, b := range blobs {
