@@ -162,6 +162,7 @@ func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
 	}
 	o.expectRefusal(export+" s3://my-backup", "holds a store or a backup")
 	o.expectRefusal(export+" s3://"+c.Backing.Bucket, "holds a store or a backup")
+	o.expectRefusal(export+" s3:/my-plain", "not of the form")
 	o.expectRefusal("export --backing-bucket my-plain", "neither a store nor a backup")
 	o.expectRefusal("backup --config gateway.json --to "+c.Backing.Bucket, "opened as a store")
 	o.expectRefusal("backup --config gateway.json --to absent", "NoSuchBucket")

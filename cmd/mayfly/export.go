@@ -60,7 +60,7 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 		return c.list(ctx, cfg, out)
 	}
 	cfg.Report = func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) }
-	if !strings.Contains(*c.Destination, "://") {
+	if !strings.Contains(*c.Destination, "://") && !strings.HasPrefix(*c.Destination, "s3:") { // s3:/name is a slip, and not a folder
 		return c.exportToFolder(ctx, cfg, *c.Destination, out)
 	}
 	if cfg.Target, err = c.openBucket(ctx); err != nil {
