@@ -72,11 +72,10 @@ Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while
   The test under faults passed by luck the first time, and failed the next two. `RetryLong` now returns the last answer.
 - **An empty object `a` made every key under `a/` fail**, since it was placed first. The scan now looks ahead, and leaves out the one key.
 - **An empty destination**, as from an unset variable, listed the objects and ended with 0. A prefix that matched nothing said nothing. Both were among 35 commands that a new operator might type.
+- **Rule 3 assumed that a blob which leaves the backups never returns.** [It can](bugs/paused-backup-deletes-a-kept-version.md).
 
 ## What is left
 
 - None of this has run against S3, so neither has a copy between regions, accounts or KMS keys. The check for file systems that ignore case has never met one.
 - A copy on the server does not verify a segment's cells, so a spoilt one is backed up as it is. An export of the backup finds it.
 - A backup compares 4 million blobs at a time, and scans its catalog once for each such piece, as `fsck` does. For 12 million objects, with buckets in memory and copies that did nothing, that took 98 s on two cores, and 1.0 GB of live heap. It is slow at billions of parts.
-- Rule 3 assumes that a blob which leaves the backups never returns. One can, if a run settles its intent, the store cancels that, a second run passes, and the writer then commits it after all.
-  Harm also needs the second run's delete to be held up until a third has listed the target. The next backup mends it.

@@ -53,3 +53,32 @@ as violations (seed 933455250). That run is no verdict either way.
 - With a member dead and the bucket cut at once, `status` advises both to start the member and not to restart nodes.
 - The dashboard's history belongs to one browser tab, so a new tab begins with empty charts.
 - A linked bucket is listed with a creation date of 1970.
+
+## A second trial, after the manual was halved
+
+A model that had not seen Mayfly made this one, at 5d5e0627, on three cores, from the README, the manual and the code. It measures no speed.
+
+The AWS CLI wrote 500 MiB, and read the same bytes through an agent. Meanwhile the bucket sent 26 bytes and the instances 170 MB, so the gateways' caches had the rest.
+`doctor`, `quota`, `usage`, `expire`, `fsck`, `backup` and `export` did what their guides say, and one member and a gateway served the object from the backup. About 15 slips were tried too.
+
+| what it stumbled on | now |
+| --- | --- |
+| The README did not say how to get an agent. | It does. |
+| Quotas are on the page about cost, `usage` on the auditors', and `expire` on the catalog's. | The operator's page links them. |
+| The guide to backups uses a `gateway.json` that no page has, and the lab's `cluster.json` is not one. With the key of `env.sh`, `fsck` gets a bare 403. | It names the file and the credentials. |
+| Two pages gave different steps for a restore. | Each says when it applies. |
+| Eviction is decided in `shares.go`, but the architecture led to `position.go`, and the name to `evict.go`. Nothing said where a subresource or a problem goes. | CONTRIBUTING.md has a table. |
+| `export` to `s3:/name` wrote 524 MB into a folder called `s3:`. | It is refused. |
+| The diagram of a PUT and the changelog promised instances within 2 s, which is 4 with a large cache. The changelog had two entries twice. | Mended. |
+
+The guides were compared with those of 72d26606; the earlier promises, architecture and pages on testing were not. These had been lost, and are back:
+an agent speaks plain HTTP; a new cluster secret ends all expiring keys; such a key cannot issue others, and its grants outlast it; without one right, gateways miss a rule that archives;
+a member whose address changes must never run again; the stack reads its certificate only at a start; and what the access log and "served from memory" leave out.
+
+Left as they are: `usage --from 2027-01-01` and `expire --after 2d` get Go's own messages, and `quota --bucket` with a misspelt name says that nothing is stored there.
+
+### The review
+
+The same model then read the riskier changes since 72d26606. It proved three bugs with tests, none of them on a real cluster:
+[in backups](bugs/paused-backup-deletes-a-kept-version.md), [in exports](bugs/paused-export-takes-an-old-version.md) and [in repeated batches](bugs/repeated-batch-mixes-up-its-keys.md).
+By reading alone, it found none in the fence's position, the route to the leader, early elections, holds, leftovers, the sweep's filter, quotas, the handlers of linked buckets, lending, kept pieces or bypasses.

@@ -1854,3 +1854,10 @@ No test was renamed or lost an assertion. `TestBackupsAndExportsUnderLoadAndFaul
 The test of the guides also checks `Content-Encoding`, and `TestAHoldSparesOnlyWhatIsReleasedAfterIt` that the hold is shown. The tests of package `audit` make their `Report` with `NewReport`.
 Second reading: pending.
 Second reading: as strict. The same change had overwritten `TestOnlyLargeTransfersWaitForATurn` and `TestTheStartOfEachAnswerTakesNoTurn` by mistake. They are back as they were, and pass.
+
+## A backup keeps the version that an open intent replaces
+
+`TestASecondBackupSendsWhatIsNewAndDeletesWhatIsGone` wanted that version deleted at once, which was [a bug](bugs/paused-backup-deletes-a-kept-version.md). It now wants it kept, and deleted by a third backup, with the same counts at the end.
+`TestIntentsCanBeSettledWithoutWritingToTheBucket` calls `FindFates` before `SettleIntents`, and asserts the same.
+
+Second reading: pending.

@@ -240,6 +240,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
+- [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)
+- [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
 - [A copy took another object if its source had a bare plus](plus-in-a-copy-source.md)
 - [In some histories a pool left a stripe degraded for good](pool-does-not-converge.md)
 - [A Version 2 URL that was signed for one type stored another](presigned-type-altered.md)
@@ -264,6 +266,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
 - [After the loss of an entry with its copy, writes waited for a look at every recent object in turn](repair-lists-every-object.md)
 - [A repeated write got 503 if its upload or bucket had gone in between](repeat-needs-what-is-gone.md)
+- [A repeated DeleteObjects mixed up its keys if its rights had changed](repeated-batch-mixes-up-its-keys.md)
 - [A Complete that named other parts than the object was made of got 200](repeated-complete-with-other-parts.md)
 - [A catalog that had been replaced acknowledged a write that was lost](replaced-catalog-acknowledges-a-write.md)
 - [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)
