@@ -71,8 +71,8 @@ The AWS CLI wrote 500 MiB, and read the same bytes through an agent. Meanwhile t
 | `export` to `s3:/name` wrote 524 MB into a folder called `s3:`. | It is refused. |
 | The diagram of a PUT and the changelog promised instances within 2 s, which is 4 with a large cache. The changelog had two entries twice. | Mended. |
 
-The guides were compared with those of 72d26606; the earlier promises, architecture and pages on testing were not. These had been lost, and are back:
-an agent speaks plain HTTP; a new cluster secret ends all expiring keys; such a key cannot issue others, and its grants outlast it; without one right, gateways miss a rule that archives;
+Most of the guides and promises were compared with those of 72d26606; the earlier architecture and pages on testing were not. These had been lost, and are back:
+an upload's later parts outlive two losses in memory, not four, as `stat` showed for 55 of 63 stripes; an agent speaks plain HTTP; a new cluster secret ends all expiring keys; such a key cannot issue others, and its grants outlast it; without one right, gateways miss a rule that archives;
 a member whose address changes must never run again; the stack reads its certificate only at a start; and what the access log and "served from memory" leave out.
 
 Left as they are: `usage --from 2027-01-01` and `expire --after 2d` get Go's own messages, and `quota --bucket` with a misspelt name says that nothing is stored there.
