@@ -7,7 +7,7 @@ Three figures in a row are p99s in ms, for one stream, ten ranges and the AWS CL
 ## The cause, and the floor
 
 A run takes three minutes of 32 cores, so the options were compared in a queueing model. It plays the peak's own plans, a piece at a time, through each gateway's two links and cores, earliest due first.
-Processor costs were estimated from two measured runs, and no wait was fitted. It loses no packets. It agreed well enough:
+Processor costs were estimated from two measured runs, and no wait was fitted. It loses no packets. It is in the commit "Keep the model of the peak without agents", and agreed well enough:
 
 | a fifth of the peak, five gateways | small | medium | large | links out, % |
 | --- | --- | --- | --- | --- |

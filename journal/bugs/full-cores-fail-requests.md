@@ -19,6 +19,9 @@ It may not send the write again, since the first copy may have been applied.
 
 With [fair queues and shedding](../overload.md), and before agents repeated writes, no request failed in two of the test's three runs. In the third, 2 of 18,414 writes did. The one that was looked at got SlowDown, after 1.3 s.
 
+Since agents repeat writes, the test has been run twice. Nothing failed in five of its six runs. In one storm 59 writes did, and the one that was looked at got SlowDown after 4.1 s.
+A gateway that [has a core to itself](../overload.md#a-gateway-whose-cores-are-full) has given no other error either. The checker cannot yet tell a rightful SlowDown from a failure, so this stays open.
+
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).

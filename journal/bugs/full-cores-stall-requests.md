@@ -12,6 +12,9 @@ With a whole cluster and its clients on three cores of a busy machine, it is up 
 [Shedding](../overload.md) ends it where large transfers fill a gateway's own cores or link. It does not where 600 clients of small objects share three cores with every node, since that queue is in the kernel.
 The test's three runs then had stalls of up to 4.6, 13.0 and 8.2 s.
 
+[The entrance](../overload.md#a-gateway-whose-cores-are-full) does the same for small requests on a gateway's own cores. With it the three runs still had stalls of up to 5.8, 8.7 and 4.5 s.
+The first run had 13 to 206 stalls of over 3 s, and 14 and 198 without the entrance. All but one of the first stalls that it names were writes. The one log that was read for it had a checkpoint of 5 s, which ended just before.
+
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:
