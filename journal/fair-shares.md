@@ -49,6 +49,13 @@ These runs had four cores of a busy machine. They were slowed twice, and the gat
 The last row misses by 3.2 and 3.0 times. The middle run also had a stall in the flood of GETs, which sends few chunks, so it does not show what that change gains by itself.
 The guess about invocations was wrong. An execution trace showed half of the gateway's time in the goroutines that receive uploads, mostly outside any turn, and up to 170 of them ready to run.
 
+The unchanged benchmark then ran twice on six cores of that machine, and **did worse**. The figures are times the calm p99. The stand-ins, the catalog and both users' clients had only four cores, which may have been full too.
+
+| | HEAD | read of 1 MB | of 10 MB | write of 1 MB | of 10 MB |
+| --- | --- | --- | --- | --- | --- |
+| flood of GETs | 2.9, 3.4 (20 ms more) | 2.6, **3.5** | **4.7**, 2.5 | 1.1, 1.8 | 1.9, 2.6 |
+| flood of PUTs | **9.5, 11.9** | **4.4, 6.3** | **3.3, 6.1** | 2.4, **4.1** | **3.2, 5.6** |
+
 ## A flood of small requests
 
 The same run with 1,000 clients of 64 kB objects passed every lane by, since no step of theirs is large enough to take a turn. [`datapath/entrance`](../internal/datapath/entrance/entrance.go) is the limit at the door after all,

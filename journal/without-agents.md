@@ -43,3 +43,13 @@ They are [`bypass.go`](../internal/datapath/bypass.go) and `DirectIntent`. A red
 - **A stripe on its way to its home may bypass its writer too.** Without that, the p99 of medium uploads was 2,300 in place of 1,850.
 - **A wrong guess:** that the bucket's own pace makes the best deadline. Large downloads then become overdue, and go before small ones.
 - **A bug on the way.** A stripe that was handed over had no user, and so had a lane of its own on both gateways' links. It took half of them, whatever was due.
+
+## Measured
+
+On four cores, slowed 16 times: `--way-in dns --gateways 3 --machines 12 --share 0.125 --old 0 --warmup 1500ms --duration 3500ms --seed 301`. These are single runs, with the slowest of 30 small reads and of 5 to 10 medium ones.
+The second build also has other changes, such as batches that leave more evenly.
+
+| | small | medium | slowest medium upload | GB from the bucket, of 7 read |
+| --- | --- | --- | --- | --- |
+| before | 117, 108, 125 | 1,141, 405, 627 | 1,034 | 0.1 |
+| after | 141, 109, 86 | 619, 382, 443 | 795 | 0.8 |
