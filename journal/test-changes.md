@@ -1846,18 +1846,18 @@ Second reading: as strict, and the first is stricter.
 
 They build a `Tier` by hand, and `WatchLoad` now reads that field too. Nothing else changed.
 
-Second reading: pending.
+Second reading: as strict. The same change had overwritten `TestOnlyLargeTransfersWaitForATurn` and `TestTheStartOfEachAnswerTakesNoTurn` by mistake. They are back as they were, and pass.
 
 ## Backups and usage
 
 No test was renamed or lost an assertion. `TestBackupsAndExportsUnderLoadAndFaultsFitTheRecordedHistory` now restores onto three members with instances, where it had one member and none.
 The test of the guides also checks `Content-Encoding`, and `TestAHoldSparesOnlyWhatIsReleasedAfterIt` that the hold is shown. The tests of package `audit` make their `Report` with `NewReport`.
-Second reading: pending.
-Second reading: as strict. The same change had overwritten `TestOnlyLargeTransfersWaitForATurn` and `TestTheStartOfEachAnswerTakesNoTurn` by mistake. They are back as they were, and pass.
+
+Second reading: as strict. The restored store's instances start empty, so every byte still comes from the backup.
 
 ## A backup keeps the version that an open intent replaces
 
 `TestASecondBackupSendsWhatIsNewAndDeletesWhatIsGone` wanted that version deleted at once, which was [a bug](bugs/paused-backup-deletes-a-kept-version.md). It now wants it kept, and deleted by a third backup, with the same counts at the end.
 `TestIntentsCanBeSettledWithoutWritingToTheBucket` calls `FindFates` before `SettleIntents`, and asserts the same.
 
-Second reading: pending.
+Second reading: as strict. The old demand was the bug. The version must still go, one backup later.
