@@ -1,5 +1,28 @@
 # The catalog at size, on a quiet machine
 
+## Figures
+
+One run of `mayfly-lab full-catalog --objects 20000000 --mix --commits 2000 --rounds 12` at 5d5e0627, on 32 quiet cores, with three members of 5.07 GB each. Seven checkpoints fell in it, of 4 to 41 MB and 1.1 to 1.9 s.
+
+| | measured | goal |
+| --- | --- | --- |
+| p99 of HEAD, PUT and LIST of 1,000, ms | 13.0, 170, 49 | |
+| the same over a nearly empty catalog's | 1.01, 1.01, 0.99 | 1.5 |
+| LIST of 100 at 200 tasks a second, p99 | 16.3 ms | 25 |
+| listings of 100 a second | 19,300 | 10,000 |
+| commits a second, without a client's fence | 29,700 | 20,000 |
+| lookups a second | **84,800**; 88,700 with 4,096 callers and a profiler | 100,000 |
+| a member's memory, at most | 1.88 GB | 4 |
+| first answer after every disk is lost; the same just after the commits | 6.3 s; 12.0 | 20 |
+| HEAD's p99 while a wiped follower catches up, for 11 s | 17.8 ms | |
+| the same for the leader; the slowest HEAD | 164 ms; 386 | |
+
+- **Lookups miss their goal.** The members used 5 to 6 cores. The same load got 54,000 to 82,000 from three cores in all, at 3 million objects, and 43,000 from five on a busy machine. So waiting limits it, and not work.
+  The load's profile begins with `futex` and Go's collector; whether the load or the member waits was not found. Each gateway also keeps only two calls under way, all to one member. Try several load processes first.
+- An earlier run gave 61,000 lookups at 100,000 objects, when all callers shared one lock. That change was not measured by itself.
+- A time limit of 420 s ended this run before its last step, a sweep's scan. At 3 million objects that takes 2.0 s, and took 3.1 while the member still copied each record before it filtered. Before the filter, 5 million took 17 s on a busier machine.
+- **The run with one member and 100 million objects failed**: generating them outlasted its limit of 330 s. Allow it twelve minutes. So at that size, the p99s during checkpoints are still not shown.
+
 ## A wiped member
 
 On 32 quiet cores, HEAD's p99 was 667 ms while a member was wiped and came back. The guess was that its copy of the tables held up the others.
