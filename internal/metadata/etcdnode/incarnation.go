@@ -18,6 +18,7 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 )
 
@@ -277,6 +278,10 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 		cancel()
 		if err == nil {
 			l.logger.Info("the catalog is in step with the bucket", "took", time.Since(began))
+			return
+		}
+		if errors.Is(err, catalog.ErrLaterLevel) { // which no waiting mends
+			l.member.fail(err)
 			return
 		}
 		if ctx.Err() == nil {

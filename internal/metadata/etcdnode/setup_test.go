@@ -2,6 +2,7 @@ package etcdnode_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -145,4 +146,20 @@ func TestMembersThatSpellANewStoresBucketDifferentlySayWhyTheyWait(t *testing.T)
 		serveHere(t, cfg, port)
 	}
 	eventually(t, "one says why", func() bool { return len(told.found) > 0 })
+}
+
+func TestAMemberExitsIfItsRebuildMeetsALaterLevel(t *testing.T) {
+	peers, clients := loopbackPort(t), loopbackPort(t)
+	cfg := memberConfig(t, "a", map[string]string{"a": peers.Addr().String()}, backingtest.New())
+	cfg.ClientAddress = clients.Addr().String()
+	cfg.Rebuild = func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return catalog.ErrLaterLevel }
+	m, err := etcdnode.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := m.Serve(ctx, peers, clients); !errors.Is(err, catalog.ErrLaterLevel) {
+		t.Errorf("the member ends with %v", err)
+	}
 }
