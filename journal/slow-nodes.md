@@ -55,10 +55,12 @@ The usual peak, with `--seed 301 --duration 8s`, on 32 cores. These are p99s of 
 | --- | --- | --- | --- | --- |
 | the bare bucket | | 744, 146, 253 | 5,126, 589, 967 | 0 |
 | slow gateway | 29 | **11,672, 7,363, 10,549** | **13,832, 13,168, 12,604** | **10** |
+| slow gateway, on a later build | 0.5 | 245, **152**, 194 | 2,186, **2,160, 1,858** | 0 |
 | slow leader | 13 | 148, 130, 140 | 771, 396, 356 | 0 |
 | slow invocations | 2 | 232, **214**, 216 | 577, 496, 425 | 0 |
 
 The slow gateway was passed by: its link was idle. The other four used about all of the cores that the hypervisor left them, so that run shows an overload, and says little about the fault. The failures' text was not kept.
+In the calm run, large reads took 1,714, **2,309** and 2,222, and hand-offs had p99s of 10 s. So some uploads that began with the fault took about 8 s or more. That their readers then all came at once, and set those p99s, is a guess.
 With slow invocations the bucket sent the old files. A read then waits for the slowest of dozens of GETs, and crosses a gateway too, so it cannot beat ten ranges from the bucket itself.
 
 **A wrong guess.** I let a node keep its partner until a ping was late, and counted that ping. On a busy machine healthy nodes changed partner every second, met the slow node, and so seemed as slow as it.

@@ -34,6 +34,7 @@ A few large downloads fill one gateway's link. That gateway is home to a fifth o
 | one stream has more slack, also for its fetches | 997, 489, 383 | 5,558, 1,755, 3,293 | 13,929, 2,686, 10,822 | 0 |
 | **half the slack, and one stream is sent last** | 390, 350, 391 | 3,736, 869, 1,952 | 10,526, 1,761, 7,192 | 0 |
 | **both bold rows** (16 seeds) | 147, 120, 119 | 2,254, 583, 982 | 7,263, 1,535, 3,498 | 8 |
+| both, and eight gateways | 124, 91, 102 | 1,207, 436, 680 | 3,793, 1,264, 2,187 | 6 |
 | none of this, and eight gateways | 129, 96, 105 | 2,685, 670, 1,062 | 6,183, 1,602, 2,559 | 0 |
 
 They are [`bypass.go`](../internal/datapath/bypass.go) and `DirectIntent`. A redirect to the home was not modelled, since it breaks the AWS CLI.
@@ -53,3 +54,14 @@ The second build also has other changes, such as batches that leave more evenly.
 | --- | --- | --- | --- | --- |
 | before | 117, 108, 125 | 1,141, 405, 627 | 1,034 | 0.1 |
 | after | 141, 109, 86 | 619, 382, 443 | 795 | 0.8 |
+
+At the usual size, on 32 calm cores (`--way-in dns --seed 301 --duration 12s`, one run each, with those other changes too):
+
+| | small | medium | large | drops outwards, at most | GB from the bucket | dollars an hour |
+| --- | --- | --- | --- | --- | --- | --- |
+| the bare bucket | 744, 146, 253 | 5,126, 589, 967 | 17,922, 1,866, 2,956 | | | |
+| before | 558, **388, 466** | 3,968, **1,819, 3,058** | 8,808, **3,167, 4,370** | 12,217 | 2.5 of 55 | 122 |
+| after | 381, **359, 305** | 2,567, **835, 2,223** | 4,165, 1,705, 2,742 | 3,019 | 7.2 of 59 | 101 |
+
+**Four cells are still worse than the bucket.** The model is 2.5 times too kind to small reads, as it was before. Its cores serve the earliest due first, and real ones do that only in part, so they are the first suspect: they were 58 to 73 % busy on average.
+The CLI's ranges each get their slack anew, so a download of many ranges can be put off many times. Eight gateways have not been measured.
