@@ -104,7 +104,8 @@ func (t trial) memoryGB() float64 {
 	const copies, gatewayGB, agentGB = 2.3, 1, 0.1
 	var cache bytesize.Size
 	_ = cache.UnmarshalText([]byte(t.setup.Cache)) // the gateways will say what is wrong with it
-	return copies*written + float64(t.setup.Gateways)*(gatewayGB+float64(cache)/1e9) + agentGB*float64(t.traffic.Machines)
+	inOtherZones := 1.4 * float64(t.setup.Zones-1)
+	return (copies+inOtherZones)*written + float64(t.setup.Gateways)*(gatewayGB+float64(cache)/1e9) + agentGB*float64(t.traffic.Machines)
 }
 
 // say shows progress, with the real time.
