@@ -1,5 +1,7 @@
 # What instances and their calls cost
 
+**The goals are still missed.** With these changes, fewer requests to the bucket and more relaying, a fifth of the peak costs $92 an hour with no cache and $78 with one, against goals of $85 and $70. Each is one run.
+
 ## The problem
 
 At a fifth of the peak with no cache, `8a6e8b3f` paid $29 an hour for instances' time and $15 for their calls. The goal of $85 leaves about $30 for both.
@@ -41,6 +43,18 @@ The second and third columns differ by nothing that should move bytes, so they s
   rebuild the storm's chunks, and a parity chunk reads its whole stripe. In the run whose counters were read, no client's byte came from the bucket.
 - **Why $27 for instances with caches, when they send a quarter as much?** Taking new chunks in costs $10.6 whatever is read (6 GB/s × 1.4 ÷ 75 MB/s), the old files $4, and the storm about $4.
   The rest was a [disturbed host](processor-time.md): an instance is billed while it waits for a core. So $70 with caches, which leaves $15 for time and calls, is below this design's floor of about $19.
+
+## A run in which memory fills
+
+    mayfly-lab peak --gateways 1 --machines 6 --share 0.016 --old 0 --reads 0 --seed 302 --warmup 2s --duration 105s --keep 70s \
+      --up-flag=--instance-memory=128MiB --up-flag=--time-scale=60
+
+It was slowed eight times, with a window of 60 s. The 80 instances ended with 7.0 of their 7.9 GB in use. 466 stripes were evicted, 187 expired, and nine instances died. **No operation failed, and no client's byte came from the bucket.**
+In the three thirds of the run, small reads had medians of 26, 23 and 33 ms, and the slowest took 65, 82 and 133. Whether the full pool or the traffic made the last third slower was not established.
+Instances still took 0.8 core-seconds a GB.
+
+**An earlier try failed.** It had 240 s at 0.008 of the peak, slowed twice, on a gateway of 6.25 Gbit/s. Ten readers of a file of 1 GB and an upload of 1.9 GB overloaded that link for over ten seconds, so 3 reads and 8 uploads got SlowDown.
+Those two files were also as large as the whole pool, and 52 of 2,353 lookups missed. Small reads were as quick afterwards as before.
 
 ## Not built
 

@@ -5,8 +5,7 @@
 ## The problem
 
 At a fifth of the peak, on 32 cores of an AMD EPYC, `8a6e8b3f` took 6.5 core-seconds a GB. The same code took 3.4 to 4.3 at a twenty-fifth, on four cores of an Intel Xeon.
-The object server, which did not change, took 1.1 to 1.5 times as long on the first, and so did gateways. Instances and agents took about twice as long. They are the ones that wake most often, and there
-they wake on 22 cores and not on two or three, so a wake-up on another core probably costs that much. That machine was not profiled.
+The object server, which did not change, took 1.1 to 1.5 times as long on the first, and so did gateways. Instances and agents took about twice as long. That machine was not profiled.
 
 ## The profile
 
@@ -47,6 +46,19 @@ a gateway made about 70 system calls and 25 context switches, an agent 70 and 19
 The percentages compare two profiles of different shares. The last two rows are multiples of the object server's time in the same run, which follows the host's load, from
 `mayfly bench peak --against none --mix 30MB=1 --part-size 8MiB --hot 300MB --read-rate 200MB --write-rate 150MB --duration 8s`, with one gateway and one agent. The commits "Gather an upload's small writes in the agent"
 and "Send bodies to the bucket in larger writes" have them. There, writing from the caller's goroutine showed 1.5 %, which is within the noise.
+
+**On the EPYC**, at `ac64c60e`, with `--gateways 6 --machines 21 --cache 7GB --old 0 --duration 10s --seed 301`, one run each:
+
+| core-seconds a GB | gateways | instances | agents | small p99s, ms |
+| --- | --- | --- | --- | --- |
+| as it is | 1.8 | 0.4 | 2.3 | 64, 73, 68 |
+| with the two that were removed, and huge pages in agents and instances | 1.8 | 0.3 | 2.3 | 67, 77, 78 |
+| each agent on one thread, and so without hand-overs | 1.8 | 0.4 | 2.0 | 130, 174, 131 |
+
+**Wrong guess: that wake-ups make agents so dear there.** Hand-overs are an eighth of their time. The next suspect is the kernel's copying between cores that share no cache, since the lab lets an agent
+and its client run on any of 20. To find out, give each machine neighbouring cores. With no cache and half of the files old, the whole took 6.2 after these changes and others.
+
+Huge pages took a fifth off instances on the Xeon too, and nothing clear off the others. They stay off: the gain ends once memory is reused, and on other hosts [they lost](instance-processor-time.md#what-lost).
 
 Not tried: leaving out the CRC of a cell whose tag is checked (1 % of the whole); two MD5s interleaved on one core (3 %, if a part waited for company); and sending without a copy, where
 nothing tells an agent when its client has read a page, so that it could not safely use the page again.

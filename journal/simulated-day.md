@@ -100,3 +100,8 @@ speed is a flag; here it is the 2.28 GB/s of a bare relay (`mayfly bench relay`)
 - Bucket requests leave out the commit log's, of which each part makes one.
 
 Also left out: duplicates, gateways' links and caches, and throttling.
+
+## Homes and batches
+
+The model now reads each stripe at its home, serves young stripes from there, places them in batches, and has eight wide parts. So `--sticky` is gone. The figures above are from before that.
+Its error was not measured again, and it still has no relays, no caches and no sharing between readers, so its bill errs high.

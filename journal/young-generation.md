@@ -58,4 +58,4 @@ The cache had always had the same flaw, which only cost a wake-up. A young or ca
 - **Instances' time is near the floor for the bytes that they move**: 14.4 GB-seconds of 16.6. Only fewer bytes can lower it. If readers who come together shared every fetch, they would need about 20 GB, not 26 (arithmetic).
 - **A gateway's profile is flat.** By `perf` at 0.04 of the peak: MD5 18 %, sending 18 %, the scheduler 8 %, copies in user space 6 %, receiving 6 %, tags 4 %, hashes for relays 4 %, CRCs 3 %, coding 3 %, invoking 3 %.
   In instances: receiving 30 %, page faults 23 % (these two overlap), the scheduler 18 %, sending 16 %. Nothing was changed for it. That run took 4.1 core-seconds a GB in all, on an Intel Xeon, against 7.2 here.
-- Clients without agents were not measured at the peak, though most of their bytes now cross two gateways. `mayfly-lab simulate` still models writes that place at once, and one wide part.
+- Clients without agents were not measured at the peak, though most of their bytes now cross two gateways.

@@ -35,7 +35,18 @@ for short ranges that missed the cache, which put the median in ten ranges at 70
 - **Three copies do not fit**, so a loaded stripe is on probation until its zone reads it. In a full pool those share 5 % of the room, about 90 GB a zone. By arithmetic that is 22 s of
   other zones' writes if none is read, and a minute if two thirds are. A unit test shows that they displace nothing else; no run has filled memory.
 
-**The goal of $100 is missed.** Not tried: reading a load by segments and not by columns (2 GETs for 5, about $8, and 28 ms later); no parity for loaded stripes until they are read (about $3); and sending
+**A load now reads whole segments**, and not columns, which takes about 30 ms longer. With a large cache, the young stripes may also take half of it, and their chunks let every read pass; that had no run by itself.
+At `ac64c60e`, with `--seed 301 --duration 10s`, one run each:
+
+| | small p99 | medium p99 | $ an hour: instances, calls, GETs | all |
+| --- | --- | --- | --- | --- |
+| one zone | 64, 73, 68 | 312, 209, 295 | 9.6, 3.1, 2.7 | 71 |
+| three zones | 219, 131, 236 | 533, 391, 519 | 33.7, 6.2, 7.2 | 103 |
+| three zones at `8a6e8b3f`, one of them cut off | | | 32.9, 7.0, 19.4 | 131 |
+
+The second row's waits say little. It used all but 9 GB of a fresh host's memory, and the object server took 3.5 times as long as in the first. Instances pay $10.6 an hour for each zone's copy, whatever is read.
+
+**The goal of $100 is missed, and so is that for the p99s.** Not tried: no parity for loaded stripes until they are read (about $3); and sending
 them to instances only when they leave the cache. The last would look free in this benchmark, which deletes each file after its readers, and would not be for users.
 
 ## Losing a zone
