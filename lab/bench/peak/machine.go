@@ -75,7 +75,12 @@ func (c *MachineCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s needs --start", c.Step)
 	}
 	switch {
-	case c.Step == "start", c.Step == "restart" && (m.role == labapi.RoleGateway || m.role == labapi.RoleAgent):
+	case c.Step == "start":
+		if err := host.TouchMemory(math.Inf(1)); err != nil {
+			return err
+		}
+		return m.start(ctx)
+	case c.Step == "restart" && (m.role == labapi.RoleGateway || m.role == labapi.RoleAgent):
 		return m.start(ctx)
 	case c.Step == "stock" && m.role == labapi.RoleAgent:
 		load := m.load()
