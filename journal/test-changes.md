@@ -1861,3 +1861,10 @@ Second reading: as strict. The restored store's instances start empty, so every 
 `TestIntentsCanBeSettledWithoutWritingToTheBucket` calls `FindFates` before `SettleIntents`, and asserts the same.
 
 Second reading: as strict. The old demand was the bug. The version must still go, one backup later.
+
+## `TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing` lets the fault's looks end
+
+It failed 2 runs of 100. A look that is late gets others beside it, and one of those could still be listing when the test began to forbid listings. It now waits a minute of its fake clock first.
+It then passed 600 runs, and failed 20 of 20 with the fix that it guards taken out. Its assertion is unchanged.
+
+Second reading: pending.

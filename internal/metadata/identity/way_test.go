@@ -217,6 +217,7 @@ func TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing(t *testing.T) {
 			return backingtest.None
 		})
 		must(t, backing.LookAgain(t.Context(), server))
+		time.Sleep(time.Minute) // for the other looks that began during the fault, which may list too
 
 		second.SetHook(func(c backingtest.Call) backingtest.Fault {
 			if c.Op == "list" {
