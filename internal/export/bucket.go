@@ -81,9 +81,9 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if len(key) > longestKey {
 		return false, fmt.Errorf("%w: with the prefix, its key is too long", ErrKey)
 	}
-	// S3 takes such a key as it is, but a server that keeps files, or a proxy, may follow it out of the prefix.
-	if b.client.Options().BaseEndpoint != nil && slices.Contains(strings.Split(v.Key, "/"), "..") {
-		return false, fmt.Errorf(`%w: only S3 itself is trusted with ".." in a key`, ErrKey)
+	// S3 takes such a key as it is, but a server that keeps files, or a proxy, may take it for another, or follow it out of the prefix.
+	if b.client.Options().BaseEndpoint != nil && !isPlainPath(v.Key) {
+		return false, fmt.Errorf(`%w: only S3 itself is trusted with ".", ".." or an empty name in a key`, ErrKey)
 	}
 	found, err := send(ctx, "head", key, func() (*s3.HeadObjectOutput, error) {
 		return b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
@@ -92,6 +92,12 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 		return false, nil
 	}
 	return err == nil && found.Metadata[originName] == originOf(v), err
+}
+
+// isPlainPath reports whether no other key has the same meaning as a path.
+func isPlainPath(key string) bool {
+	names := strings.Split(strings.TrimSuffix(key, "/"), "/")
+	return !slices.ContainsFunc(names, func(name string) bool { return name == "" || name == "." || name == ".." })
 }
 
 // HasFolders implements Target.
