@@ -5,20 +5,39 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"mayfly/internal/admin/expiry"
 )
 
 // longestExpiry leaves longer times to S3's own rules, which count days.
-const longestExpiry = 30 * 24 * time.Hour
+const longestExpiry = 30 * 24
+
+// hours is a flag's whole number of hours.
+type hours int
+
+func (h *hours) UnmarshalText(text []byte) error {
+	number, inDays := strings.CutSuffix(string(text), "d")
+	if days, err := strconv.ParseUint(number, 10, 16); inDays && err == nil {
+		*h = hours(24 * days)
+		return nil
+	}
+	d, err := time.ParseDuration(string(text))
+	if err != nil || d%time.Hour != 0 {
+		return errors.New("give whole hours or days, as in 6h or 2d")
+	}
+	*h = hours(d / time.Hour)
+	return nil
+}
 
 type expireCommand struct {
-	Target string        `arg:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX."`
-	After  time.Duration `xor:"after" placeholder:"6h" help:"How long after it was written an object is deleted, in whole hours."`
-	Set    bool          `xor:"change" help:"Set the rule. Without this, nothing is changed."`
-	Remove bool          `xor:"change,after" help:"Remove the prefix's rule."`
-	Keys   int           `default:"10" help:"How many of the keys to name that would be deleted at once."`
+	Target string `arg:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX."`
+	After  hours  `xor:"after" placeholder:"6h" help:"How long after it was written an object is deleted, in whole hours or days."`
+	Set    bool   `xor:"change" help:"Set the rule. Without this, nothing is changed."`
+	Remove bool   `xor:"change,after" help:"Remove the prefix's rule."`
+	Keys   int    `default:"10" help:"How many of the keys to name that would be deleted at once."`
 	endpointFlags
 	outputFlags
 }
@@ -39,7 +58,7 @@ func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if target.Bucket, target.Prefix, err = splitTarget(c.Target); err != nil {
 		return err
 	}
-	if !c.Remove && (c.After < time.Hour || c.After > longestExpiry || c.After%time.Hour != 0) {
+	if !c.Remove && (c.After < 1 || c.After > longestExpiry) {
 		return errors.New("--after must be a whole number of hours, from 1h to 720h")
 	}
 	if target.Client, err = c.s3Client(ctx); err != nil {
@@ -51,12 +70,11 @@ func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		}
 		return c.print(out, struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "The rule is removed.") })
 	}
-	hours := int(c.After / time.Hour)
 	line := newProgressLine()
-	preview, err := target.Preview(ctx, hours, c.Keys, func(objects int64) { line.show("%d objects listed", objects) })
+	preview, err := target.Preview(ctx, int(c.After), c.Keys, func(objects int64) { line.show("%d objects listed", objects) })
 	line.end()
 	if err == nil && c.Set {
-		err = target.Set(ctx, hours)
+		err = target.Set(ctx, int(c.After))
 	}
 	if err != nil {
 		return err

@@ -18,10 +18,22 @@ import (
 	"mayfly/internal/object"
 )
 
+// moment is a flag's time. A date alone means its start, in UTC.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) (err error) {
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if m.Time, err = time.Parse(layout, string(text)); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a time such as 2027-01-01 or 2027-01-01T06:00:00Z", text)
+}
+
 type usageCommand struct {
 	Logs []*os.File `arg:"" help:"Access logs of all the gateways; - is standard input."`
-	From time.Time  `help:"Count requests from this time on, as in 2027-01-01T00:00:00Z." placeholder:"TIME"`
-	To   time.Time  `help:"Count requests before this time." placeholder:"TIME"`
+	From moment     `help:"Count requests from this time on, as in 2027-01-01, which is in UTC, or 2027-01-01T06:00:00Z." placeholder:"TIME"`
+	To   moment     `help:"Count requests before this time." placeholder:"TIME"`
 	By   string     `default:"user" enum:"user,bucket,prefix" help:"Print a row for each user, bucket or top-level prefix. JSON has all three."`
 	// Stored gains the objects and bytes of each prefix. It is off because it needs the store's bucket, and reads the whole catalog.
 	// Turn it on to share out a bucket's storage among its folders. See journal/backup-and-export.md for its time.
@@ -44,7 +56,7 @@ Examples:
 }
 
 func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
-	if !c.To.IsZero() && !c.From.Before(c.To) {
+	if !c.To.IsZero() && !c.From.Before(c.To.Time) {
 		return errors.New("--to must be later than --from")
 	}
 	report := audit.NewReport()
@@ -54,7 +66,7 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	for _, log := range c.Logs {
-		if err := report.Add(log, c.From, c.To); err != nil {
+		if err := report.Add(log, c.From.Time, c.To.Time); err != nil {
 			return fmt.Errorf("%s: %w", log.Name(), err)
 		}
 	}
