@@ -27,7 +27,7 @@ The AWS CLI has ten ranges of 8 MiB under way, and each ten waited afresh for in
 | --- | --- | --- |
 | With which ticket? | a wider one with each range; a GET of the agent's own | **Its own GET**, for 128 ranges at a time, and only if the client signs with the agent's key. No ticket then grants more than its GET did, and the protocol gains one flag. |
 | When? | at the HEAD; at the first range; after four | **After four** that are equal, aligned and close together. The CLI sends ten at once, so that is as early as the first, and a HEAD alone often has no GET. |
-| How far? | a fixed window; by the client's pace | What it asked for in the last quarter second, up to 128 MiB and half of the table. A client that once pauses for 1.5 s gets none, since its blocks would expire. |
+| How far? | a fixed window; by the client's pace | What it asked for in the last quarter second, up to 128 MiB, while the table is under half full or guesses have under a quarter of it. A client that once pauses for 1.5 s gets none, since its blocks would expire. |
 
 **Its gain by itself.** One client read as the CLI does, through one agent, three gateways with no cache and 300 instances, on loopback and slowed 8 times. It signed in turn with the agent's key and with another, which gets no read-ahead. Nine reads each, in ms:
 

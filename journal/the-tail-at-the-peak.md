@@ -1,6 +1,83 @@
 # Where the tail at the peak comes from
 
-## Small reads
+Waits are p99s in ms, for one stream, ten ranges and the CLI. **Every row is one run**, and like runs differ by about 15 %. No operation failed in any.
+For seed 301 the goals come to 77, 73, 71 for small reads, 457, 311, 330 for medium ones, and 1,310, 1,015, 1,068 for large ones.
+
+## The problem
+
+All nine goals were missed, and [medium and large reads had become slower](#small-reads-gained-and-larger-ones-lost) over 120 commits. There were six suspects, and no evidence.
+
+## How it was found
+
+Agents and gateways logged every block, and each read's wait was divided among its causes. `make peak PEAK='--slowest 5'` now does that.
+A seed's tail is two or three bursts. Seed 301's worst has six readers of 1.2 GB, six of 369 MB and six more of about 450 MB within a second. A shorter `--duration` draws other files, so it cannot be compared.
+
+First the suspects were switched off, at 72d26606, with `--reads 0 --seed 301 --scratch /dev/shm`, slowed four times on 32 cores of an AMD EPYC.
+
+| | withheld, % | small | medium | large | drops |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 1.2 | 152, 116, 137 | 1,005, 1,013, 756 | 1,899, 1,570, 1,515 | 229 |
+| no bounds on receive windows | 0.1 | 118, 98, 114 | 753, 661, 743 | 1,822, 1,519, 1,478 | 2,130 |
+| no yielding, and one lane, at the cores | 1.1 | 197, 187, 199 | 750, 629, 758 | 1,638, 1,435, 1,294 | 212 |
+| chunks dealt evenly, not by batch | 0.1 | 114, 88, 110 | 825, 748, 759 | 1,841, 1,591, 1,533 | 294 |
+| one slack for an object, and blocks in order | 0.1 | 127, 110, 116 | 670, 673, 879 | 1,762, 1,557, 1,549 | 42 |
+| the same, with Reno for BBR | 0.5 | 152, 129, 151 | 638, 724, 950 | 1,931, 1,749, 1,681 | 46 |
+| the same, and the pipelines' machines under `nice` | 0.2 | 197, 117, 161 | 863, 930, 971 | 1,875, 1,670, 1,576 | 91 |
+
+None was the cause. But the traces put half of each slow read at the gateways' outgoing links, in moments when those carried a third of their rate to readers.
+
+**The young generation's batches took the rest.** A batch had 0.8 s of writes, with parity, and left within 0.275 s. That is four times the rate of writes, and a large upload doubles that rate just before its readers come.
+Chunks must leave within 2 s, so they pass every download over 90 MB. And a download needs all gateways, so it goes at the pace of the fullest.
+
+## What was changed
+
+These runs had `--seed 347 --warmup 1s --duration 5s` and a cool-down of 0.5 s, slowed 16 times on nine cores of a busy Xeon. That seed was picked for its bursts. With 50 medium reads, the table gives their mean and p90.
+
+| change | without it | with it | |
+| --- | --- | --- | --- |
+| **A batch leaves over as long as it took to gather**, 0.7 s each | 146/366 | 125/227 | No old files. Calls for a GB went from 320 to 330, and GB-seconds from 7.8 to 8.7. |
+| A block that is read only for its hashes takes no turn at the link | 126/248 | 125/227 | No old files. Within the noise, but the link did stand idle for those turns. |
+| All ways of reading an object have its slack, and a download's blocks come in order | 160/380 | 155/428 | Measured only together, and before the first. In the table above, the mean went from 162 or more to 151, and drops fell to a fifth. |
+
+The CLI's ranges of any file had the slack of 256 MB, so a read of 2 GB passed most medium ones. One stream had a quarter more than ranges, which pulled apart readers who could have shared blocks.
+Blocks that were read side by side all ended together, and the link then idled while instances woke for the next window.
+
+The next runs are of seed 301 on the EPYC again, cut to its seconds 6.5 to 18.8. Those have its worst bursts, so **the p99s are harsher than a whole run's**. They also have [the home's keeping of pieces](instances-bill.md) and [the agents' paced sending](relays.md).
+
+| | withheld, % | small | medium | large |
+| --- | --- | --- | --- | --- |
+| the changes above | 0.1 | 128, 92, 118 | 445, 306, 641 | 1,245, 1,041, 1,059 |
+| **and [one copy from the home](relays.md)**, which is what ships | 0.2 | 145, 109, 119 | 418, 330, 573 | 1,106, 891, 900 |
+| that, with `--cache 7GB` | 0.1 | 113, 86, 99 | 445, 327, 410 | 954, 750, 738 |
+| with short steps, and due times at the cores | 0.8 | 149, 145, 149 | 499, 432, 663 | 1,320, 1,108, 1,079 |
+| with three threads for each agent and client | 3.6 | 123, 94, 108 | 611, 559, 772 | 1,481, 1,145, 1,173 |
+| with both, Reno, and other shares of the links | 1.0 | 95, 86, 95 | 499, 389, 647 | 1,319, 1,128, 1,053 |
+
+## What is left
+
+**Small reads now measure the host.** Of the seven slowest files in the shipping row, six were read while the 22 cores that pipelines, instances and the catalog share were 98 or 99 % busy.
+Their time goes to lookups, wake-ups and the client alike. Real machines would not share those cores, and the report now says when this happens. An agent's profile in a burst is mostly copies and the relays' cipher.
+On the Xeon, which had cores to spare, the short run had 61, 45, 61. With old files and the death of one gateway of five, it had 92, 92, 105, partly because the dead one's young stripes come from the bucket.
+
+## What lost
+
+| option | why it was tried | result |
+| --- | --- | --- |
+| Steps of 512 KiB at the gateway's link, with as little unsent in the socket, and each write's due time at the cores | A socket holds 4 MB, so bytes leave long after their turn. | A small block's sending took 21 ms at p90, against 23. Gateways took 8 % more processor time. |
+| Reno between nodes | BBR remembers the rate of a connection's last, paced block. | No gain, and more drops. |
+| Receive buffers of 3 MB for small blocks | A window of 700 kB behind a queue of 2 ms is 350 MB/s. | No clear gain. One later block stalled for 200 ms, probably because the buffer shrank under an open window. |
+| 95 % of the agent's link, less while a small block comes, and 90 % of the gateway's | Shorter queues for small reads. | Small p99s of 56, 53, 58 against 61, 45, 61, and three times the drops. |
+
+A wrong guess: that a file's parts pile up on one gateway. The agent's ring deals them evenly, and each stays where it arrived.
+
+## The first run on a machine
+
+It was always the worst, whether or not it had played the bare bucket. A virtual machine gets each page from its hypervisor at first use, and the peak's memory grows by 100 GB.
+The peak now touches that much first, which took 32 s on a fresh machine and 10 s later. Its first run then had a small p99 of 152, where one had 733.
+
+## Earlier runs
+
+### Small reads
 
 All three ways of reading shared each run's p99, which suggested one bad moment. The peak's report now sets each second's small reads beside the host's state.
 In three runs of seed 212 at 495a86b, most seconds had medians of 35 to 50 ms, and a slowest read of 50 to 90. The tail came from seconds 6 to 8 and 15. In the first of those, 3 to 4 GB of larger reads are under way.
@@ -10,7 +87,7 @@ Medians then reached 119, once 111 with the host only half busy. So small reads 
 - **A wrong guess:** that the host ran out of memory late in a run. The kernel reclaimed nothing in any of the three.
 - One run on a shared machine was void: other work filled the cores, and p99s were 2 to 9 s.
 
-## Small reads gained, and larger ones lost
+### Small reads gained, and larger ones lost
 
 Seed 301, with fdd05c3 and 8a6e8b3f in turn. [The results](../docs/results.md#a-fifth-of-the-peak) have the method and the later build. These are the earlier one's p99s in ms. Its first run was the machine's first, and first runs have been the worst before.
 
@@ -20,11 +97,18 @@ Seed 301, with fdd05c3 and 8a6e8b3f in turn. [The results](../docs/results.md#a-
 | run 2 | 0.7 % | 179, 160, 198 | 573, 399, 622 | 1,100, 939, 1,092 | 118 |
 | run 3 | 0.2 % | 140, 105, 144 | 481, 388, 620 | 1,090, 766, 1,084 | 118 |
 
-Against runs 2 and 3, medium and large p99s are now 1.2 to 2.3 times as long, while their medians are about level. Dropped packets fell from over 3,000 to under 300.
+Against runs 2 and 3, medium and large p99s were then 1.2 to 2.3 times as long, while their medians are about level. Dropped packets fell from over 3,000 to under 300.
 
-**The cause has not been found.** Between the two builds came the agent's bounded receive windows, large reads that yield the cores, fair lanes, homes at the shards' owners, batches to instances, and the end of spare parity. Each should be taken out by itself.
+### Variants of 8a6e8b3f
 
-## Earlier runs
+One run each of seed 301 for 12 s. The first and last were disturbed, probably by untouched memory.
+
+| | withheld | small | medium | large | dollars |
+| --- | --- | --- | --- | --- | --- |
+| `--cache 7GB` | 3.2 % | 306, 294, 322 | 1,025, 768, 763 | 1,343, 1,020, 1,192 | 106 |
+| `--way-in dns` | 0 | 558, 388, 466 | 3,968, 1,819, 3,058 | 8,808, 3,167, 4,370 | 122 |
+| `--fault gateway-death` | 0 | 137, 116, 140 | 587, 444, 421 | 1,228, 979, 647 | 114 |
+| three zones with caches, one cut off | 4.1 % | 553, 123, 681 | 679, 652, 682 | 1,200, 1,010, 656 | 131 |
 
 ### A fifth of the peak
 

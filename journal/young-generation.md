@@ -10,7 +10,7 @@ about $54 were instances and their calls, and a GB took 7.5 core-seconds ([lost-
 ## The design
 
 - **A durable stripe stays at its home** until its chunks have landed, for 1.9 s at most. The rule is the same with a cache, which then simply keeps the pieces for longer. If the stripe finds no room or no time, recovery loads it.
-- **A batch leaves** when its oldest stripe has waited for 1.1 s, without those younger than 0.3 s, whose first readers are about to come. The times were chosen to fit into 2 s, and were not tuned.
+- **A batch leaves** when its oldest stripe has waited for 1.1 s, without those younger than 0.3 s, whose first readers are about to come. The times were chosen to fit into 2 s, and [have since been changed](the-tail-at-the-peak.md#what-was-changed), because such bursts held up reads.
 - **Placement makes the batch pay.** A shard gets about one chunk a second for each of its instances, so even dealing would save no call. An instance gets up to 6 MiB or 8 chunks of a batch, and each object is spread as widely as before.
 - **Instances take turns** over a quarter of the batch's age, because a read's requests wait behind chunks on the same socket. All at once, a third of a shard would be blocked together.
 - **Other gateways fetch from the home**, and hand it what they wrote. That replaces the offers of [sharing-between-gateways.md](sharing-between-gateways.md).
