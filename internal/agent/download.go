@@ -76,6 +76,7 @@ type download struct {
 
 	ticket       atomic.Pointer[string] // the latest
 	began        time.Time
+	since        time.Time // see blocks.Reader
 	length, sent int64
 	waited       time.Duration // for the client, in all
 
@@ -137,6 +138,7 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	d.reader = d.table.Open(blocks.Download{
 		Object: d.place.Object, From: d.place.Offset, To: d.place.Offset + d.length, Large: d.slack > 0, MayKeep: d.place.MayKeep,
 	})
+	d.since = d.reader.Since
 	return nil
 }
 
@@ -223,7 +225,7 @@ func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 		b.impatient = from == start
 		if d.slack > 0 {
 			b.ahead = time.Duration(depth * float64(protocol.MostAhead))
-			b.due = time.Now().Add(d.slack + b.ahead)
+			b.due = dueAtInlet(d.since, time.Now().Add(b.ahead), d.slack)
 		}
 		var source blocks.Source = b
 		if d.relays != nil {

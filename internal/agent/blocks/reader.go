@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // Download says what a client has been allowed to read.
@@ -20,6 +21,9 @@ type Download struct {
 // Reader is one download's use of the table. It is for one goroutine.
 type Reader struct {
 	Download
+	// Since is when this machine began to read the object, perhaps with an earlier range.
+	Since time.Time
+
 	table  *Table
 	object *object
 	asked  int64 // it will make no claim before this offset
@@ -38,7 +42,10 @@ func (t *Table) Open(d Download) *Reader {
 	if d.Large && !o.hasLarge() {
 		t.large++
 	}
-	r := &Reader{Download: d, table: t, object: o, asked: d.From}
+	if len(o.readers) == 0 {
+		o.since = time.Now()
+	}
+	r := &Reader{Download: d, Since: o.since, table: t, object: o, asked: d.From}
 	o.readers = append(o.readers, r)
 	return r
 }

@@ -79,7 +79,8 @@ type Table struct {
 
 type object struct {
 	id      string
-	mayKeep bool // as its latest download was told
+	mayKeep bool      // as its latest download was told
+	since   time.Time // when a download of it last began with no other under way
 	readers []*Reader
 	extents []*extent
 }
