@@ -12,21 +12,23 @@ import (
 // Up to about 64 MB a download takes the same time whatever its size, because all its stripes
 // are fetched at once. Its bytes are due as soon as they are asked for, so such downloads are
 // served in their order of arrival. A larger download takes longer anyway, and loses little
-// by letting those pass. So it gets some slack, and more for each doubling of its size. So do
+// by letting those pass. So it gets some slack, in proportion to its size. So do
 // the stripes that a stream will not need for a while.
 //
 // For example, a file of 256 MB is read in ten ranges, and 50 ms later one of 20 MB. The first
-// has a slack of 800 ms, so wherever they meet, the second goes first.
-// A file that arrives more than 800 ms later does not, so nothing starves.
+// has a slack of 460 ms, so wherever they meet, the second goes first.
+// A file that arrives more than 460 ms later does not, so nothing starves.
 //
 // Slack is no delay: bytes go at once if nothing is due sooner. It has to outlast a burst,
 // because bytes that have become overdue hold up every small download behind them.
 //
-// journal/the-peak.md has the reasons for these constants.
+// journal/the-peak.md and journal/the-tail-at-the-peak.md have the reasons for these constants.
 const (
 	// promptSize is the largest download that has no slack.
 	promptSize       = 64e6
-	slackPerDoubling = 400 * time.Millisecond
+	leastSlack       = 100 * time.Millisecond
+	slackPerMB       = 1400 * time.Microsecond // about four times what a link of 25 Gbit/s needs
+	slackPerDoubling = 200 * time.Millisecond  // without an agent
 	maxSlack         = 2 * time.Second
 	// streamRate is how fast a client is assumed to take the bytes ahead of a fetch.
 	streamRate = 2e9 // bytes a second
@@ -75,20 +77,23 @@ func SlackOf(objectSize, length int64) time.Duration {
 	if length >= leastSDKRange && length%(1<<20) == 0 {
 		download = objectSize
 	}
-	slack := math.Log2(max(1, float64(download)/promptSize)) * float64(slackPerDoubling)
-	return min(time.Duration(slack), maxSlack)
+	if download <= promptSize {
+		return 0
+	}
+	return min(leastSlack+time.Duration(download/1e6)*slackPerMB, maxSlack)
 }
 
 // DirectIntent describes a client that has no agent, and asks for length bytes of an object.
 //
 // All of its download crosses this gateway's link, where it may meet all of an upload, and a crowd's other
-// readers. So it has half the usual slack, which puts downloads of up to 1 GB before uploads. A large file in one stream is
+// readers. So its slack grows more slowly, which puts downloads of up to 1 GB before uploads. A large file in one stream is
 // sent as if it were eight times larger, since the bucket would take about so much longer over it than over ten ranges.
 // See journal/without-agents.md.
 func DirectIntent(objectSize, length int64, skim bool) Intent {
-	intent := Intent{Skim: skim, Slack: SlackOf(min(objectSize, rangesPerDownload*length), length) / 2}
+	doublings := math.Log2(max(1, float64(min(objectSize, rangesPerDownload*length))/promptSize))
+	intent := Intent{Skim: skim, Slack: min(time.Duration(doublings*float64(slackPerDoubling)), maxSlack/2)}
 	if length == objectSize && intent.Slack > 0 && !skim {
-		intent.SendSlack = 3 * slackPerDoubling / 2
+		intent.SendSlack = 3 * slackPerDoubling
 	}
 	return intent
 }
