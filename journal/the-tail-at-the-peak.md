@@ -47,15 +47,29 @@ The next runs are of seed 301 on the EPYC again, cut to its seconds 6.5 to 18.8.
 | | withheld, % | small | medium | large |
 | --- | --- | --- | --- | --- |
 | the changes above | 0.1 | 128, 92, 118 | 445, 306, 641 | 1,245, 1,041, 1,059 |
-| **and [one copy from the home](relays.md)**, which is what ships | 0.2 | 145, 109, 119 | 418, 330, 573 | 1,106, 891, 900 |
+| **and [one copy from the home](relays.md)** | 0.2 | 145, 109, 119 | 418, 330, 573 | 1,106, 891, 900 |
 | that, with `--cache 7GB` | 0.1 | 113, 86, 99 | 445, 327, 410 | 954, 750, 738 |
 | with short steps, and due times at the cores | 0.8 | 149, 145, 149 | 499, 432, 663 | 1,320, 1,108, 1,079 |
 | with three threads for each agent and client | 3.6 | 123, 94, 108 | 611, 559, 772 | 1,481, 1,145, 1,173 |
 | with both, Reno, and other shares of the links | 1.0 | 95, 86, 95 | 499, 389, 647 | 1,319, 1,128, 1,053 |
 
+Three more changes followed. Ranges may be read ahead beside a download that has half of the agent's table. Of two like downloads, the earlier has the agent's link. **Those two were measured only together**, and show no gain beyond the noise.
+And slack grows with a download's size, and no longer with its logarithm, under which uploads passed every read over 256 MB. Reads without agents keep their rule.
+
+| | host full, % of the time | small | medium | large |
+| --- | --- | --- | --- | --- |
+| the first two, and **all of seed 301** | 8.3 | 119, 107, 125 | 511, 355, 500 | 1,184, 939, 919 |
+| all three, which is what ships; the cut run | 11.2 | 133, 74, 114 | 399, 300, 404 | 1,200, 772, 796 |
+| the first two; the cut run, **slowed eight times** | 0 | 73, 53, 64 | 238, 258, 307 | 1,037, 785, 855 |
+
+At most 0.3 % was withheld. All the tuning was on seed 301, so other seeds must confirm it. These scripts' p99 can lie one rank above the report's.
+
 ## What is left
 
-**Small reads now measure the host.** Of the seven slowest files in the shipping row, six were read while the 22 cores that pipelines, instances and the catalog share were 98 or 99 % busy.
+Slowed four times, the large goals are met, and the small ones and the CLI's medium one are not. Slowed eight times, all nine figures are within the whole run's goals. That also flatters serial work more, and gateways took a tenth less processor time.
+With caches, the only run was slowed four times, and missed the small goals. In the whole run the bucket sent 4.2 GB, where it had sent 2.3, which was not traced.
+
+**Small reads now measure the host.** In the whole run, all of the slowest 1 % met a moment in which the 22 cores that pipelines, instances and the catalog share were full.
 Their time goes to lookups, wake-ups and the client alike. Real machines would not share those cores, and the report now says when this happens. An agent's profile in a burst is mostly copies and the relays' cipher.
 On the Xeon, which had cores to spare, the short run had 61, 45, 61. With old files and the death of one gateway of five, it had 92, 92, 105, partly because the dead one's young stripes come from the bucket.
 
