@@ -7,6 +7,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
+- [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
 - [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
 - [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
 - [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
