@@ -110,7 +110,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
-			"--only=blackout --clients=16 --rate=100", validate.RuleLinearizable},
+			"--only=^catalog-wipe$ --duration=45s --retries --small --clients=48 --rate=400", validate.RuleLinearizable},
 		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
 			"	if err == nil {\n		return verified()", "	if err == nil || c.staging != nil {\n		return verified()"},
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
