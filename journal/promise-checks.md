@@ -672,3 +672,61 @@ All of these held.
 
 The suite's simulation still failed at 8a6e8b3. At seed 298 of `TestRepeatedSeeds`, in three runs of three, one gateway did not read after the faults. Its error, shown once, was that the bucket had gone back to an earlier state, while another gateway read both keys.
 Seed 793 of `TestUploadSeeds` fails now and then, with one more entry after the rebuild than before. Neither was traced here.
+
+## Caps, backups, levels, lazy starts and growth
+
+Everything shared three cores, on a machine whose load was 30 to 130. A run marked † had three or more other clusters on those cores. **One run deleted an object wrongly. No other lost data or gave a wrong answer.**
+
+| found | state |
+| --- | --- |
+| `mayfly expire` with a control character in its prefix set the rule for another prefix, whose objects were then deleted | fixed |
+| [A replay swamped a bucket that queues](bugs/replay-swamps-a-slow-bucket.md), and a backup threw its whole replay away for one late entry | fixed |
+| An agent's 503 for a linked write named the healthy gateway, which would have failed every soak | fixed |
+| Three members of an earlier level tried to rebuild for ever, and did not exit | fixed |
+| [An agent waits for as long as a proxy holds a write's answer](bugs/agent-waits-for-a-held-answer.md) | open |
+
+**What these trials missed.** Reading later found three bugs that need a pause at one exact step, or a policy that changes between two tries: in [a backup](bugs/paused-backup-deletes-a-kept-version.md), an export and a repeated DeleteObjects. `backup` and `repeated` had held with all three present.
+
+| commit | seed | recording | calls | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 0d08e8c | 198119913 | direct, `--wide`, faults of the commit path | 6,253 | 21 | holds |
+| 0d08e8c | 510001 | checker, on ten nodes started by hand, beside two other clusters | 16,160 | 10 | **failed:** 21 stalls or late refusals, and 16 linked 503s, at least some for the wrong name above |
+| 4478479 | 510002 | checker, `--linked`, a paused gateway | 2,060 | 3 | holds |
+| 58e5817 | 49367532 | witnessed, no cache, links of 1 Gbit/s | 4,521 | 23 | holds |
+| a99dd71† | 490654343, 842575220, and a third | checker, 20 s with each of the soak's three sets of clients | 13,927 | 9 | **two failed**, with 1,142 stalls, refusals and lacks of evidence |
+| ac64c60 | 463944216, 455278796, and a third | the same, alone | 47,415 | 104 | **two failed:** one as proving too little, and the one with 300 clients for 71 stalls and 3 refusals. Its healthy gateways missed probes, which points to the cores |
+| 015f0f4 | 865924686 | direct, `--wide` | 7,044 | 17 | holds |
+| 015f0f4 | 111243526 | witnessed, `--wide --zones`, no cache | 4,629 | 31 | holds |
+
+| trial | commit, and seed | verdict |
+| --- | --- | --- |
+| `hours` | 72d2660, 513823931; 58e5817, 752377210 | **failed** for the prefix above; then holds |
+| `budget` | 72d2660, 562298225 | holds: 1.00 of the budget, 1.00 without a gateway, and 1.06 while instances die |
+| `flood` | 72d2660†, 474596375; 819ac48, 60473336 | **failed**, since the quiet user once waited 5.9 s; alone it holds, with 0.37 s. Weights of 3 to 1 gave 3.1 for GETs and 2.3 for PUTs. A flooder's admitted request took up to 13 s |
+| `quota` | 0d08e8c, 642411 | holds, with exact accounts |
+| `lazy` | 72d2660†, 55788647; 4478479, 41192550 | **failed as proving too little:** a part that the replay needs stops the whole rebuild. It then got a fresh checkpoint and parts without an index, and holds |
+| `levels` | 72d2660†, 464315352; 58e5817, 52079328 | **failed** for the swamped replay; **failed** for the three members. With that fixed, at 956b236, the same seed holds |
+| `backup` | 43b7b0d†, 119136364 | **broken off** after 11 minutes: three backups gave up, and a rebuild took 67 s |
+| `backup` | 58e5817, the same seed; 015f0f4, witnessed, 310360842 | holds |
+| `export` | 43b7b0d, 637584444; 58e5817, 69367008 | **failed by its own fault:** it wanted keys with `..` in a bucket that is not on S3, and those are reported. Then holds |
+| `repeated` | 0d08e8c, 220382165; 015f0f4, 387217296 | holds; **failed** for the held answer. Its rebuilds took up to 92 s behind the trial's proxy on [full cores](bugs/full-cores-fail-requests.md), since each leader took the bucket for lost and handed over |
+| `staged` | 015f0f4, direct, 766208912 | holds |
+| `liar`; `overwritten`, `vanishing` | 4478479, 121589247; cfddab2: 52685430, 216146547 | hold |
+| `steady` | 72d2660†, 302736087; 819ac48, witnessed, 497112925 | both hold: see below |
+
+The builds 0d08e8c, 43b7b0d and cfddab2 were the main line of that time with tests added.
+
+**Growth.** In the first run two members went from about 100 to 160 MB, mostly in one jump, which the judge lets pass. Pebble's memtables were the likely cause, so the trial now fills them first.
+In the second, the three parts of the last 20 minutes had 192, 199 and 198 MB on the largest member, and 117 to 127 MB on the gateways. Descriptors stayed level. Each member's disk rose once, by a second file of etcd's log, of which two are kept.
+The load is 9 objects a second, so a leak of under about 2 kB an object would pass.
+
+**Outside cases.** Of the 108 of A2, C, D, E and the defaults, 101 held at 72d2660†. Two failed on times, and held alone at 819ac48. The two of many parts hold with [a new set-up](test-changes.md), and three had lost their meaning before.
+All 27 of linked buckets held at 956b236. Of group A only A2 and nine others were run again. Of the 32 defects, 29 held, and the three of salvage need a lost entry, as before.
+
+**Planted bugs.** All still apply at 956b236. Of 21 that were run at ac64c60, 20 were caught. The other [has a harsher plan now](test-changes.md), and is caught.
+
+**The simulation's runs differ for one seed, and random ids are not why.** With those fixed and one thread, 15 runs of seed 494 still gave 14 traces. Each first parts where one goroutine begins a request in the very instant in which another cancels it, or the like: Go orders those, and a request that is sent draws a fault.
+Letting each call wait a nanosecond only moved the places, and was dropped. Seed 494 passed 100 runs of 100, so its one failure is still unexplained; it came before the fix of the opening, which would explain it.
+`TestASlowRequestDelaysTheCommitsBehindItLittle` gave the same figures in three runs, and at worst 238 of its 260 ms.
+
+**Not tried:** a whole soak, the other 28 planted bugs, an export to S3 itself, a backup that the server copies, and `usage` against the bill.

@@ -1867,4 +1867,13 @@ Second reading: as strict. The old demand was the bug. The version must still go
 It failed 2 runs of 100. A look that is late gets others beside it, and one of those could still be listing when the test began to forbid listings. It now waits a minute of its fake clock first.
 It then passed 600 runs, and failed 20 of 20 with the fix that it guards taken out. Its assertion is unchanged.
 
+Second reading: as strict. Only looks that began during the fault are let end, and every later one is judged as before.
+
+## A planted bug that escaped, and the cases of many parts
+
+"A rebuild that cancels acknowledged intents" was not caught at ac64c60. It shows only if the members die between a write's answer and the next entry, and `blackout` kills the gateways first, so the leader may settle all intents in time.
+It now wipes all members again and again for 45 s, under more writers. The bug and the rule that must catch it are unchanged. It was caught on three keys; two lighter plans caught it on two and on one, so the margin is thin.
+
+`many-parts-exhaust-a-gateway` and `-an-agent` emptied segments to spare the disk, and a Complete now compares their sizes. With holes of the right size instead, and nothing else changed, both hold.
+
 Second reading: pending.
