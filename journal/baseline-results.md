@@ -116,3 +116,104 @@ What is missed, or not shown:
 - **This was the sixth run of the whole peak, and all had one seed.** [The other five](the-full-peak.md) were of earlier commits. Through agents they met 7, 5, 8 and 5 of the nine goals for reads, and two of them led to fixes.
 - **The runs are too short to fill memory.** In [the simulated day](scaling-measurements.md#a-whole-day) 84 % of all bytes come from memory, and 70 to 88 % in the hours around a peak, because the tails of large objects were then left to the bucket. [They no longer are](bugs/hot-tail-stays-in-the-bucket.md), which adds about $8 to the peak's hour.
 - A gateway whose machine falls silent takes a second to notice, and was not tried at this size.
+
+## The new design, before it was tuned (72d26606)
+
+### A fifth of the peak
+
+`make peak PEAK='--reads 0 --seed 301 --scratch /dev/shm'`, three times at `8a6e8b3f`, on 32 cores, of which the hypervisor withheld 1.0, 2.4 and 0.3 %. It is in **slow motion**, 4 times, through agents, with no cache, a storm, and half of the files old.
+A run has 260 small reads in each cell, 78 medium ones and 8 large ones. No operation failed. Instances sent 51 GB, and the bucket 2.4. **Medium and large reads were quicker [in an earlier build](the-tail-at-the-peak.md).**
+
+| p99 | the bare bucket | Mayfly | gain in the median run | goal |
+| --- | --- | --- | --- | --- |
+| 10 to 64 MB, one stream | 770 | 131, 142, 144 | 5.4 | 10 |
+| ten ranges | 147 | 95, 95, 85 | 1.6 | 2 |
+| AWS CLI | 249 | 123, 116, 112 | 2.2 | 3.5 |
+| to 512 MB, one stream | 5,484 | 864, 1,093, 751 | 6.4 | 12 |
+| ten ranges | 623 | 889, 731, 749 | **0.83** | 2 |
+| AWS CLI | 989 | 742, 875, 728 | 1.3 | 3 |
+| to 2 GB, one stream | 19,660 | 1,902, 1,961, 1,856 | 10 | 15 |
+| ten ranges | 2,030 | 1,607, 1,661, 1,470 | 1.3 | 2 |
+| AWS CLI | 3,205 | 1,530, 1,658, 1,432 | 2.1 | 3 |
+
+| | Mayfly | goal |
+| --- | --- | --- |
+| an upload of 10 to 64 MB, as a ratio to the bucket's median | 1.12, 1.12, 1.10 | 1.1 |
+| and to its p99 | 1.30, 1.41, 1.39 | 1.5 |
+| its hand-off, at the median | 0.66, 0.67, 0.66 | |
+| dollars an hour at the whole peak | 114, 113, 113 | 85 |
+| of which the bucket's requests | 47, 47, 47 | 32 |
+| core-seconds for each GB | 6.9, 6.8, 6.6 | 4 |
+
+The bills scale up the log's requests, which stop growing before the whole peak, and so are up to $14 too high.
+
+**Without agents, six of the nine cells were slower than the bucket's**, in [one run](relays.md).
+
+### Crowds
+
+Single runs of `make crowd`. The goal is 150, and the bare bucket's p99 for 400 machines is 862. *First* is the first read of agents that have just started. [The journal](relays.md) has the method, and worse runs of earlier builds.
+
+| p99 of readers of 100 MB | first | a fresh file | an old one | fresh and linked | old and linked |
+| --- | --- | --- | --- | --- | --- |
+| 400 machines, slowed 64 times | **477** | 140 | not run | not run | not run |
+| 60 machines | 84 | 86 | 84 | **731** | 134 |
+
+### Zones
+
+A fifth of the peak for 12 s, slowed four times, through six gateways with caches, with every file read within 5 s. These are single runs, so each p99 rests on about 170 small reads or 50 medium ones,
+and the host was nearly full. [The journal](zones.md) has the command, and the ways to fill a zone that lost.
+
+| | one zone | three zones | goal |
+| --- | --- | --- | --- |
+| bytes that cross a border | | 0.02 % | 1 % |
+| small reads' p99: one stream, ten ranges, the CLI | 198, 165, 167 | 222, 147, 174 | 1.25 times one zone's |
+| medium reads' p99 | 1,112, 530, 889 | 1,054, **994**, **1,247** | the same |
+| dollars an hour at the whole peak, overstated by $14 or more for the log's PUTs | 86 | **128** | 100 |
+
+With the leader's zone cut off, no read failed in the others. Their slowest small read took 1.7 s, and 3 s later 0.2 s. Five uploads failed, probably for a reason that has since been mended: at a fortieth of the peak, nothing fails now, whether the zone is cut off or killed. No run has had a full fleet, or files 5 to 30 s old.
+
+### Control traffic
+
+`mayfly-lab control --ramp 10s --idle 4s --load 4s`, once, slowed four times on 32 cores: 72 gateways in three zones, 20,000 instances and 5,000 agents. Instances and agents run many to a process, and objects have 20 KiB. Nothing failed.
+
+| | share of the gateways' cores | a gateway's descriptors | the members' cores | waits, p50/p99 ms |
+| --- | --- | --- | --- | --- |
+| no agents | 0.9 % | 1,458 | 3.1 | |
+| all agents start within 10 s | 3.9 % | 3,123 | 3.4 | 54/56 to the first answer |
+| idle | 3.1 % | 3,123 | 3.3 | |
+| 2,900 PUTs and 11,600 GETs a second | 9.1 % | 3,608 | 4.3 to 8.3 | **777/3,340** and **236/972** |
+
+### Direct and witnessed writes
+
+Each cell is the median of three runs' medians, and the worst run's in brackets, in ms. They are of `bin/mayfly bench writes --ways gateways --rows ROWS --scratch /dev/shm`, for 4 to 7 s a row, with `--up=--witnessed` for [that way](../docs/architecture.md#a-write).
+Each cluster had 4 to 12 cores of a quiet machine. No request failed.
+
+| | bare bucket | direct | direct p99, worst run | direct ÷ bucket (goal) | direct, through an agent | witnessed |
+| --- | --- | --- | --- | --- | --- | --- |
+| a Nextflow-like task | 1,799 | 1,127 (1,140) | 1,227 | 0.63 (0.8) | | |
+| a hand-off that is read in one stream | 734 | 331 (346) | 1,617 | 0.45 (0.5) | | |
+| a PUT of 1 kB | 58 | 82 (83) | 114 | **1.41** (1.35) | | |
+| a delete | 58 | 77 (77) | 96 | 1.33 (1.35) | | |
+| a PUT of 12 kB | 59 | 85 (86) | 115 | **1.46** (1.45) | 83 (83) | 175 (179) |
+| a PUT of 1 MB | 69 | 89 (91) | 106 | 1.29 (1.45) | | |
+| a PUT of 10 MB | 167 | 129 (130) | 159 | 0.77 (0.85) | 138 (139) | 213 (214) |
+| 10 to 64 MB by the AWS CLI | 276 | 315 (315) | 391 | **1.14** (1.05) | 339 (341) | 590 (592) |
+| the same in htslib's parts | 684 | 690 (705) | 1,495 | **1.01** (0.95) | | |
+
+Bold misses its goal, as does the hand-off's p99. Except for the direct PUTs of 1 and 12 kB through gateways, these runs had [a shortcut that has been taken back](staged-writes.md#what-else-a-write-waits-for).
+So add about 3 ms to each direct commit, which puts a delete over its goal too.
+
+### The catalog
+
+One run each of `mayfly-lab full-catalog --lookups 1000 --commits 200 --rounds 3 --duration 4s`, with the flags below. The whole cluster and its load shared four cores of a busy machine,
+and those set the rates. [The journal](checkpoints-of-tables.md#figures) has the other runs.
+
+| | one member: `--objects 100000000 --parts 1 --up=--lone-member` | three, with small files: `--objects 19000000 --mix` |
+| --- | --- | --- |
+| a member's disk | 6.8 GB | 4.8 GB |
+| a member's memory, at most | 1.7 GB | 1.6 GB |
+| p99 of HEAD, PUT and LIST, over a nearly empty catalog's | 1.0, 1.0 and 1.0 times | 1.0, 1.0 and 0.8 |
+| lookups, listings of 100 keys, or commits a second, without gateways | 45,000, 3,500 or 13,700 | 44,000, 3,600 or 7,200 |
+| the first answer after every member's disk is lost; the same just after those commits | 6.4 s; 10.1 | 7.3 s; 11.4 |
+| from then until the records are downloaded, and HEAD's p99 meanwhile | 9.8 s, 0.3 s | 8.8 s, 0.4 s |
+| a checkpoint of 39,000 new objects | | 1.3 s and 3.3 MB |

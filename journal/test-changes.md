@@ -1876,4 +1876,4 @@ It now wipes all members again and again for 45 s, under more writers. The bug a
 
 `many-parts-exhaust-a-gateway` and `-an-agent` emptied segments to spare the disk, and a Complete now compares their sizes. With holes of the right size instead, and nothing else changed, both hold.
 
-Second reading: pending.
+Second reading: as strict. The bug and its rule are the same, and only the plan that provokes it has changed.

@@ -33,7 +33,7 @@ No operation failed. These are p50/p99 in ms before the loss, on about 950, 250 
 Small uploads took up to 2.3 s in the same spell, and under 0.5 s outside it.
 
 The hypervisors withheld 35 % of one object server's cores, 22 and 31 % of two schedulers', and up to 16 % of agents'. Most machines lost under 3 %. One slow object server of 15 would explain the uploads, and the reads that other zones load from it.
-But old files were as slow, and those come from instances. The figures are for the whole span, so **it is not shown that the hosts caused that spell**. The next run should record what is withheld in each second.
+But old files were as slow, and those come from instances. The figures are for the whole span, so **it is not shown that the hosts caused that spell**. The logs later showed that the tail was in one zone, and led to one gateway whose fresh cache was filling. The other zones' p99 was 93. The next run should record what is withheld in each second.
 
 | ended, s after the loss | small reads | their p99 | the slowest | medium p99 | slowest small upload |
 | --- | --- | --- | --- | --- | --- |
