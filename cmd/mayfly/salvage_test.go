@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/stripe"
@@ -16,7 +17,7 @@ func TestSalvageNamesAllThatTheSweepWillDelete(t *testing.T) {
 	for range lostWrites {
 		blob := stripe.NewBlob(stripe.NewContentID(), 5000, stripe.Shape{Data: 10, Rows: 64})
 		segments = append(segments, blob.SegmentKeys()[0])
-		if err := bucket.Put(ctx, blob.SegmentKeys()[0], []byte("x")); err != nil {
+		if err := bucket.Put(ctx, blob.SegmentKeys()[0], backing.AnyEncryption, []byte("x")); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 var (
@@ -48,7 +50,8 @@ type Bucket interface {
 	// Put stores the concatenation of body. The buffers are not copied, and
 	// are not touched after Put returns. It never replaces a segment, and
 	// fails with ErrPlugged if the one that it finds has another size.
-	Put(ctx context.Context, key string, body ...[]byte) error
+	// It fails with ErrNotEncrypted unless the bucket applies the required encryption.
+	Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error
 	// Create is Put, except that it fails with ErrExists if the key exists.
 	Create(ctx context.Context, key string, body ...[]byte) error
 	// Get returns a whole object.
@@ -57,7 +60,8 @@ type Bucket interface {
 	// ends first. A broken stream gives an error, never a clean EOF.
 	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 	// Head returns an object's size. Its answer has no body, so it does not queue behind uploads at a slow bucket.
-	Head(ctx context.Context, key string) (size int64, _ error)
+	// An object that lacks the required encryption counts as missing.
+	Head(ctx context.Context, key string, required object.Encryption) (size int64, _ error)
 	// List returns, in byte order, a page of the keys under prefix that are
 	// greater than after.
 	List(ctx context.Context, prefix, after string) (Page, error)

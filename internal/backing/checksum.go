@@ -31,11 +31,11 @@ func checksumOf(body ...[]byte) string {
 func (b *S3) verifyChecksums(ctx context.Context) error {
 	key := "probe/" + rand.Text()
 	whole := []byte("whole")
-	if err := b.Put(ctx, key, whole); err != nil {
+	if err := b.Put(ctx, key, AnyEncryption, whole); err != nil {
 		return err
 	}
 	defer b.Delete(ctx, key) // at worst five bytes stay behind
-	switch err := b.put(ctx, key, nil, checksumOf(whole), [][]byte{whole[:2]}); {
+	switch err := b.put(ctx, key, AnyEncryption, nil, checksumOf(whole), [][]byte{whole[:2]}); {
 	case err == nil:
 		return ErrUnchecked
 	case statusOf(err) != http.StatusBadRequest:

@@ -63,11 +63,11 @@ func TestABodyThatIsCutOrChangedOnTheWayIsNotStored(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			server := &plainServer{}
 			bucket := serve(t, server.ServeHTTP)
-			if err := bucket.Put(t.Context(), "segment", []byte("two "), []byte("buffers")); err != nil {
+			if err := bucket.Put(t.Context(), "segment", backing.AnyEncryption, []byte("two "), []byte("buffers")); err != nil {
 				t.Fatal(err)
 			}
 			server.onTheWay = harm
-			putErr := bucket.Put(t.Context(), "segment", []byte("two "), []byte("buffers"))
+			putErr := bucket.Put(t.Context(), "segment", backing.AnyEncryption, []byte("two "), []byte("buffers"))
 			kept, _ := bucket.Get(t.Context(), "segment")
 			if putErr == nil || string(kept) != "two buffers" {
 				t.Errorf("%s: Put gave %v, and the bucket holds %q", name, putErr, kept)

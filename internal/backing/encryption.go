@@ -1,7 +1,6 @@
 package backing
 
-// Mayfly encrypts nothing at rest. It can only find out what the bucket does, and hold the
-// bucket to that. Within this package both travel in the context, so that they pass through every wrapper of a Bucket.
+// Mayfly encrypts nothing at rest. It can only find out what the bucket does, and hold the bucket to that.
 
 import (
 	"context"
@@ -20,43 +19,17 @@ var ErrNotEncrypted = fmt.Errorf("%w: it did not apply the required encryption",
 
 var errStoredOtherwise = fmt.Errorf("%w, with the required encryption", ErrNotFound)
 
-type (
-	requiredKey struct{}
-	answerKey   struct{}
-)
+// AnyEncryption requires nothing of how an object is stored.
+var AnyEncryption object.Encryption
 
-// WithEncryption returns a bucket whose Put asks for e, and succeeds only if the bucket confirms it.
-// Its Head takes an object that is stored otherwise for a missing one. The zero Encryption requires nothing.
-func WithEncryption(b Bucket, e object.Encryption) Bucket {
-	if e.Algorithm == "" {
-		return b
-	}
-	return encrypting{b, e}
+// meets reports whether an object that is stored so has the required encryption.
+func meets(stored, required object.Encryption) bool {
+	return required.Algorithm == "" || stored == required
 }
 
-type encrypting struct {
-	Bucket
-	required object.Encryption
-}
-
-func (b encrypting) Put(ctx context.Context, key string, body ...[]byte) error {
-	return b.Bucket.Put(context.WithValue(ctx, requiredKey{}, b.required), key, body...)
-}
-
-func (b encrypting) Head(ctx context.Context, key string) (int64, error) {
-	return b.Bucket.Head(context.WithValue(ctx, requiredKey{}, b.required), key)
-}
-
-func requiredEncryption(ctx context.Context) object.Encryption {
-	e, _ := ctx.Value(requiredKey{}).(object.Encryption)
-	return e
-}
-
-// lacksEncryption reports whether an object that is stored so falls short of what ctx requires.
-func lacksEncryption(ctx context.Context, stored object.Encryption) bool {
-	required := requiredEncryption(ctx)
-	return required.Algorithm != "" && stored != required
-}
+// answerKey leads from a context to where DefaultEncryption wants its answer. If a wrapper lost
+// it, the answer would be "none", and writes that ask for encryption would be refused.
+type answerKey struct{}
 
 func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.Encryption {
 	return object.Encryption{Algorithm: string(algorithm), KeyID: aws.ToString(keyID)}
@@ -66,7 +39,7 @@ func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.En
 func DefaultEncryption(ctx context.Context, b Bucket) (object.Encryption, error) {
 	var answer atomic.Pointer[object.Encryption] // a hedged request has two attempts
 	answer.Store(&object.Encryption{})
-	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, []byte("reached"))
+	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, AnyEncryption, []byte("reached"))
 	return *answer.Load(), err
 }
 

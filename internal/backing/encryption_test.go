@@ -26,7 +26,7 @@ func TestARequiredEncryptionIsAskedForAndMustBeConfirmed(t *testing.T) {
 			if got, err := backing.DefaultEncryption(t.Context(), bucket); got != applied || err != nil || asked != (object.Encryption{}) {
 				t.Errorf("the default is %v, but %v was found by asking for %v: %v", applied, got, asked, err)
 			}
-			err := backing.WithEncryption(bucket, required).Put(t.Context(), "key", []byte("bytes"))
+			err := bucket.Put(t.Context(), "key", required, []byte("bytes"))
 			if asked != required || (err == nil) != (applied == required) || err != nil && !errors.Is(err, backing.ErrNotEncrypted) {
 				t.Errorf("a write asked for %v and got %v: %v", asked, applied, err)
 			}
@@ -42,7 +42,7 @@ func TestAnObjectThatLacksARequiredEncryptionCountsAsMissing(t *testing.T) {
 			}
 		})
 		for key, want := range map[string]error{"encrypted": nil, "plain": backing.ErrNotFound} {
-			_, err := backing.WithEncryption(bucket, object.Encryption{Algorithm: "AES256"}).Head(t.Context(), key)
+			_, err := bucket.Head(t.Context(), key, object.Encryption{Algorithm: "AES256"})
 			if !errors.Is(err, want) {
 				t.Errorf("%s: %v", key, err)
 			}

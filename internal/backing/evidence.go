@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 // The folders that every commit writes to.
@@ -161,8 +163,8 @@ func (l *ledger) write(ctx context.Context, key string, request func() error) er
 }
 
 // Put implements Bucket.
-func (w *Watched) Put(ctx context.Context, key string, body ...[]byte) error {
-	return w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, body...) })
+func (w *Watched) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, required, body...) })
 }
 
 // Create implements Bucket.

@@ -33,7 +33,7 @@ func TestEveryRequestNamesTheExpectedOwner(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, getErr := bucket.Get(t.Context(), "key")
-		if putErr := bucket.Put(t.Context(), "key"); getErr != nil || putErr != nil {
+		if putErr := bucket.Put(t.Context(), "key", backing.AnyEncryption); getErr != nil || putErr != nil {
 			t.Errorf("Get: %v; Put: %v", getErr, putErr)
 		}
 		if url, err := bucket.Presign(t.Context(), "key", time.Minute); err != nil || !strings.Contains(url, "X-Amz-SignedHeaders=host&") {

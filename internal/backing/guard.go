@@ -22,6 +22,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 // These are round numbers that were not measured.
@@ -129,8 +131,8 @@ func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
+func (g guarded) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, required, body...) })
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 // These are round numbers that were not measured.
@@ -24,10 +26,10 @@ type refusal struct {
 
 // Head tries until ctx ends, and then fails with ErrThrottled if the rate limit was in its way.
 // Only the answer that the key is missing waits for a look, so ask only for a key that no other store can have.
-func (g guarded) Head(ctx context.Context, key string) (int64, error) {
+func (g guarded) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	var answer headAnswer
 	err := sendInTurn(ctx, g.heads, "", func() (err error) {
-		answer, err = g.insistOnHead(ctx, key)
+		answer, err = g.insistOnHead(ctx, key, required)
 		if errors.Is(answer.err, ErrThrottled) {
 			return ErrThrottled
 		}
@@ -57,7 +59,7 @@ func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	if last := g.lookout.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
 		key = last.key
 	}
-	_, err := g.insistOnHead(ctx, key)
+	_, err := g.insistOnHead(ctx, key, AnyEncryption)
 	return err
 }
 
@@ -67,9 +69,9 @@ type headAnswer struct {
 	err  error
 }
 
-func (g guarded) insistOnHead(ctx context.Context, key string) (headAnswer, error) {
+func (g guarded) insistOnHead(ctx context.Context, key string, required object.Encryption) (headAnswer, error) {
 	return Insist(ctx, headAgainAfter, func(ctx context.Context) (headAnswer, error) {
-		size, err := g.Bucket.Head(ctx, key)
+		size, err := g.Bucket.Head(ctx, key, required)
 		if !IsAnswer(err) {
 			return headAnswer{}, err
 		}

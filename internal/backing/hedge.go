@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 // WithHedging sends a request again when it takes longer than its like have lately, and
@@ -32,8 +34,10 @@ type hedging struct {
 	gets, ranges, puts *hedgePolicy
 }
 
-func (h hedging) Put(ctx context.Context, key string, body ...[]byte) error {
-	put := func(ctx context.Context) (struct{}, error) { return struct{}{}, h.Bucket.Put(ctx, key, body...) }
+func (h hedging) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	put := func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, h.Bucket.Put(ctx, key, required, body...)
+	}
 	size := totalSize(body)
 	first, hedged := hedge(ctx, h.puts, size, put, func(struct{}) {})
 	first.cancel()

@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
 const ms = time.Millisecond
@@ -46,7 +47,7 @@ func newTimedBucket(wait func(*rand.Rand) time.Duration) *timedBucket {
 	return &timedBucket{dice: rand.New(rand.NewPCG(1, 1)), wait: wait}
 }
 
-func (b *timedBucket) Put(ctx context.Context, _ string, _ ...[]byte) error {
+func (b *timedBucket) Put(ctx context.Context, _ string, required object.Encryption, _ ...[]byte) error {
 	b.requests.Add(1)
 	b.running.Add(1)
 	defer b.running.Add(-1)
@@ -58,7 +59,7 @@ func (b *timedBucket) Put(ctx context.Context, _ string, _ ...[]byte) error {
 }
 
 func (b *timedBucket) GetRange(ctx context.Context, key string, _, _ int64) (io.ReadCloser, error) {
-	if err := b.Put(ctx, key); err != nil {
+	if err := b.Put(ctx, key, backing.AnyEncryption); err != nil {
 		return nil, err
 	}
 	b.open.Add(1)
@@ -85,7 +86,9 @@ func readRange(ctx context.Context, b backing.Bucket) error {
 	return body.Close()
 }
 
-func putSegment(ctx context.Context, b backing.Bucket) error { return b.Put(ctx, "key", []byte("x")) }
+func putSegment(ctx context.Context, b backing.Bucket) error {
+	return b.Put(ctx, "key", backing.AnyEncryption, []byte("x"))
+}
 
 // stripes makes ten requests at once, again and again, and returns the sorted waits for the last of each ten.
 func stripes(t *testing.T, b backing.Bucket, n int, request func(context.Context, backing.Bucket) error) (waits []time.Duration) {
@@ -166,7 +169,7 @@ func TestARefusedPutIsOfUnknownFateOnceItWasHedged(t *testing.T) {
 			time.Sleep(time.Second)
 			return backingtest.Throttle
 		})
-		err := backing.WithHedging(fake).Put(t.Context(), "key")
+		err := backing.WithHedging(fake).Put(t.Context(), "key", backing.AnyEncryption)
 		if !backing.FateUnknown(err) || len(fake.Keys()) != 1 {
 			t.Errorf("%v, with the keys %v", err, fake.Keys())
 		}
@@ -192,7 +195,7 @@ func TestASwampedBucketGetsNoHedgesForAWhile(t *testing.T) {
 		copiesOfAnUpload := func() int64 {
 			ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
 			defer cancel()
-			_ = hedged.Put(ctx, "key", make([]byte, 1<<20)) // it runs out of time
+			_ = hedged.Put(ctx, "key", backing.AnyEncryption, make([]byte, 1<<20)) // it runs out of time
 			return timed.requests.Swap(0)
 		}
 		copiesOfAnUpload()
@@ -210,7 +213,7 @@ func TestASwampedBucketGetsNoHedgesForAWhile(t *testing.T) {
 func probeLikeAGateway(ctx context.Context, b backing.Bucket) {
 	for sleep.For(ctx, 2500*ms) {
 		probing, cancel := context.WithTimeout(ctx, 1500*ms)
-		_ = b.Put(probing, "00/small", make([]byte, 16<<10))
+		_ = b.Put(probing, "00/small", backing.AnyEncryption, make([]byte, 16<<10))
 		cancel()
 	}
 }
@@ -228,7 +231,7 @@ func TestAHungUploadIsSentAgainOnceSmallSegmentsHaveStoppedHanging(t *testing.T)
 			go probeLikeAGateway(t.Context(), hedged)
 			for stored := false; !stored; {
 				ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
-				stored = hedged.Put(ctx, "00/large", make([]byte, 1<<20)) == nil
+				stored = hedged.Put(ctx, "00/large", backing.AnyEncryption, make([]byte, 1<<20)) == nil
 				cancel()
 			}
 			if late := time.Since(back); late > 20*time.Second {
@@ -245,7 +248,7 @@ type sharedLink struct {
 	large      atomic.Int64
 }
 
-func (b *sharedLink) Put(ctx context.Context, key string, body ...[]byte) error {
+func (b *sharedLink) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	takes := b.smallTakes
 	if len(body[0]) >= 1<<20 {
 		b.large.Add(1)
@@ -264,7 +267,7 @@ func TestSmallSegmentsAloneGetASwampedBucketNoHedges(t *testing.T) {
 			for range 2 {
 				link.large.Store(0)
 				ctx, cancel := context.WithTimeout(t.Context(), 27*time.Second)
-				_ = hedged.Put(ctx, "00/large", make([]byte, 1<<20)) // it runs out of time
+				_ = hedged.Put(ctx, "00/large", backing.AnyEncryption, make([]byte, 1<<20)) // it runs out of time
 				cancel()
 			}
 			if copies := link.large.Load(); copies != 1 {
@@ -287,7 +290,7 @@ func TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack(t *te
 		}))
 		for _, deadline := range []time.Time{back.Add(-3 * time.Second), back.Add(20 * time.Second)} {
 			ctx, cancel := context.WithDeadline(t.Context(), deadline)
-			failure = hedged.Put(ctx, "key", make([]byte, 1<<20))
+			failure = hedged.Put(ctx, "key", backing.AnyEncryption, make([]byte, 1<<20))
 			cancel()
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
 // See journal/slow-clients.md for getsPerCore. The rest are round numbers that were not measured.
@@ -105,8 +106,8 @@ func (b *bodyInTurn) Close() error {
 }
 
 // Put implements Bucket.
-func (b *InTurn) Put(ctx context.Context, key string, body ...[]byte) error {
-	put := func() error { return b.Bucket.Put(ctx, key, body...) }
+func (b *InTurn) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	put := func() error { return b.Bucket.Put(ctx, key, required, body...) }
 	if !isSegment(key) || key == mockSegmentKey {
 		return put()
 	}

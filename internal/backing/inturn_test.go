@@ -29,7 +29,7 @@ func rateLimited(t *testing.T, perSecond int) *backingtest.Fake {
 
 func rateLimitedAfter(t *testing.T, perSecond int, latency func() time.Duration) *backingtest.Fake {
 	fake, limit := backingtest.New(), rate.NewLimiter(rate.Limit(perSecond), perSecond/10)
-	if err := fake.Put(t.Context(), "00/segment", []byte("x")); err != nil {
+	if err := fake.Put(t.Context(), "00/segment", backing.AnyEncryption, []byte("x")); err != nil {
 		t.Fatal(err)
 	}
 	fake.SetHook(func(backingtest.Call) backingtest.Fault {
@@ -89,7 +89,7 @@ func TestSegmentsLeaveRoomForTheLogAtTheRateLimit(t *testing.T) {
 				for range 1000 / gateways {
 					writers.Go(func() {
 						for writing.Err() == nil {
-							if gateway.Put(writing, "00/segment") == nil {
+							if gateway.Put(writing, "00/segment", backing.AnyEncryption) == nil {
 								stored.Add(1)
 							}
 						}
@@ -115,7 +115,7 @@ func TestABucketThatOnlyThrottlesIsGivenUpInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake, began := backingtest.New(), time.Now()
 		fake.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Throttle })
-		err := asAGatewayHasIt(fake).Put(t.Context(), "00/segment")
+		err := asAGatewayHasIt(fake).Put(t.Context(), "00/segment", backing.AnyEncryption)
 		if took := time.Since(began); !errors.Is(err, backing.ErrThrottled) || took > 25*time.Second {
 			t.Errorf("%v after %v", err, took)
 		}
@@ -174,14 +174,14 @@ func TestUploadsThatHangLongAfterOneWasThrottledHoldUpNoOther(t *testing.T) {
 		fake := backingtest.New()
 		bucket := asAGatewayHasIt(fake)
 		fake.SetHook(backingtest.Nth(1, backingtest.Throttle))
-		if err := bucket.Put(t.Context(), "00/segment"); err != nil {
+		if err := bucket.Put(t.Context(), "00/segment", backing.AnyEncryption); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Minute)
 		const hung = 20
 		fake.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Hang })
 		for range hung {
-			go bucket.Put(t.Context(), "00/hangs")
+			go bucket.Put(t.Context(), "00/hangs", backing.AnyEncryption)
 		}
 		synctest.Wait()
 		if fake.Calls() != hung {
@@ -222,7 +222,7 @@ func TestDeletesLeaveRoomForTheLogAtTheRateLimit(t *testing.T) {
 		var garbage []string
 		for i := range 2000 {
 			garbage = append(garbage, fmt.Sprint("00/", i))
-			if err := fake.Put(t.Context(), garbage[i]); err != nil {
+			if err := fake.Put(t.Context(), garbage[i], backing.AnyEncryption); err != nil {
 				t.Fatal(err)
 			}
 		}

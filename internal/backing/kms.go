@@ -41,7 +41,7 @@ func refusesKey(err error) bool {
 // Without any, it writes one under the bucket's default key, and reads that.
 func TryRead(ctx context.Context, b Bucket, keys ...string) error {
 	if len(keys) == 0 {
-		if err := b.Put(ctx, reachKey, []byte("reached")); err != nil {
+		if err := b.Put(ctx, reachKey, AnyEncryption, []byte("reached")); err != nil {
 			return err
 		}
 		keys = []string{reachKey}

@@ -51,7 +51,7 @@ func TestABucketsDefaultShowsThatKMSIsInUse(t *testing.T) {
 				io.Copy(io.Discard, r.Body)
 				w.Header().Set(object.EncryptionHeader, algorithm)
 			})
-			if err := bucket.Put(t.Context(), "key", []byte("bytes")); err != nil || backing.SawKMS(bucket) != want {
+			if err := bucket.Put(t.Context(), "key", backing.AnyEncryption, []byte("bytes")); err != nil || backing.SawKMS(bucket) != want {
 				t.Errorf("%q counts as KMS: %v, %v", algorithm, !want, err)
 			}
 		})

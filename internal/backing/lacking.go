@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -35,23 +36,28 @@ const (
 	longestSilence = longestListing + time.Second/2
 )
 
-// Lacking returns those blobs that the bucket does not hold whole, with any encryption that WithEncryption has made it require.
+// Lacking returns those blobs that the bucket does not hold whole.
 // A segment's bytes need not be read, since the bucket has verified their checksum. Its size counts, because
 // earlier versions sent no checksums, and on some servers left segments that were cut short.
 //
 // At most width HEADs, or their weight in listings, are under way at once. It goes on while the bucket
 // answers, and fails with ErrThrottled if the rate limit is why it does not.
 func Lacking(ctx context.Context, b Bucket, blobs []stripe.Blob, width int) ([]stripe.Blob, error) {
+	return LackingEncrypted(ctx, b, blobs, AnyEncryption, width)
+}
+
+// LackingEncrypted is Lacking, and also counts a segment as missing if it is stored without the required encryption.
+func LackingEncrypted(ctx context.Context, b Bucket, blobs []stripe.Blob, required object.Encryption, width int) ([]stripe.Blob, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &search{
-		bucket: b, lacks: make([]atomic.Bool, len(blobs)),
+		bucket: b, required: required, lacks: make([]atomic.Bool, len(blobs)),
 		turns: semaphore.NewWeighted(int64(max(width, ListingWeight))), silence: time.AfterFunc(longestSilence, cancel),
 	}
 	defer s.silence.Stop()
 	left := soughtOf(blobs)
 	// A listing does not show an object's encryption.
-	if _, encrypted := b.(encrypting); len(left) > mostRoundsUnlisted*width && !encrypted {
+	if len(left) > mostRoundsUnlisted*width && required.Algorithm == "" {
 		left = s.list(ctx, byFolder(left))
 	}
 	if err := s.head(ctx, left); err != nil {
@@ -93,10 +99,11 @@ func byFolder(segments []sought) [][]sought {
 
 // search is one call of Lacking.
 type search struct {
-	bucket  Bucket
-	turns   *semaphore.Weighted
-	silence *time.Timer   // ends the search, unless each answer puts it off
-	lacks   []atomic.Bool // by blob
+	bucket   Bucket
+	required object.Encryption
+	turns    *semaphore.Weighted
+	silence  *time.Timer   // ends the search, unless each answer puts it off
+	lacks    []atomic.Bool // by blob
 }
 
 // note takes the bucket's answer. A segment that is missing has the size 0.
@@ -175,7 +182,7 @@ func (s *search) head(ctx context.Context, segments []sought) error {
 		}
 		heads.Go(func() error {
 			defer s.turns.Release(1)
-			size, err := s.bucket.Head(ctx, segment.key)
+			size, err := s.bucket.Head(ctx, segment.key, s.required)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return err
 			}

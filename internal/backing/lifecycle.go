@@ -206,7 +206,7 @@ func (l *Lifecycle) Watch(ctx context.Context, b Bucket) {
 		// Its own writes tell a busy gateway, and its proofs an idle one.
 		unseen := time.Since(lastAsked) < readLifecycleEvery && first.puts.Load() == puts
 		if known := first.expiry.Load(); unseen || known != nil && known.key == reachKey {
-			_ = b.Put(ctx, reachKey, []byte("reached")) // only the answer's header matters
+			_ = b.Put(ctx, reachKey, AnyEncryption, []byte("reached")) // only the answer's header matters
 		}
 		puts = first.puts.Load()
 		if time.Since(lastRead) >= readLifecycleEvery || l.Err() != nil {

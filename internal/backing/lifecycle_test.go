@@ -84,7 +84,7 @@ func TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes(t *testing.T)
 			expect(false, "before it is set")
 			ruled.Store(true)
 			if prefix == "3f/" {
-				_ = b.Put(ctx, "3f/segment", []byte("x"))
+				_ = b.Put(ctx, "3f/segment", backing.AnyEncryption, []byte("x"))
 			}
 			time.Sleep(12 * time.Second)
 			for range 60 {

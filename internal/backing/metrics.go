@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mayfly/internal/object"
 )
 
 // WithMetrics counts and times every request. Put it innermost, so that
@@ -61,9 +63,9 @@ func (m *measured) countWritten(body [][]byte, err error) error {
 	return err
 }
 
-func (m *measured) Put(ctx context.Context, key string, body ...[]byte) (err error) {
+func (m *measured) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) (err error) {
 	defer m.observe(ctx, "put", time.Now(), &err)
-	return m.countWritten(body, m.Bucket.Put(ctx, key, body...))
+	return m.countWritten(body, m.Bucket.Put(ctx, key, required, body...))
 }
 
 func (m *measured) Create(ctx context.Context, key string, body ...[]byte) (err error) {

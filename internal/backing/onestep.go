@@ -34,7 +34,7 @@ func (b *S3) verifyOneStep(ctx context.Context) error {
 		return classify("put", key, err)
 	}
 	defer b.Delete(ctx, key) // at worst six bytes stay behind
-	if err := b.Put(ctx, key, second); err != nil {
+	if err := b.Put(ctx, key, AnyEncryption, second); err != nil {
 		return err
 	}
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key})

@@ -30,7 +30,7 @@ func ProbeBoth(ctx context.Context, b Bucket) error {
 	if err := ProbeRead(ctx, b); err != nil {
 		return err
 	}
-	if err := b.Put(ctx, reachKey, []byte("reached")); err != nil {
+	if err := b.Put(ctx, reachKey, AnyEncryption, []byte("reached")); err != nil {
 		return err
 	}
 	if err := readAnEntry(ctx, b); errors.Is(err, ErrRejected) {
@@ -42,7 +42,7 @@ func ProbeBoth(ctx context.Context, b Bucket) error {
 // ProbeSegment returns nil if the bucket takes something like a segment. A policy, or a
 // path that drops large packets, may stop those and let the other probes through.
 func ProbeSegment(ctx context.Context, b Bucket) error {
-	err := b.Put(ctx, mockSegmentKey, make([]byte, mockSegmentSize))
+	err := b.Put(ctx, mockSegmentKey, AnyEncryption, make([]byte, mockSegmentSize))
 	if err == nil {
 		_ = b.Delete(ctx, mockSegmentKey) // whoever finds it ignores it
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
 // See journal/bucket-client.md for retryPeriod. longRetryPeriod, firstBackoff and maxBackoff are round numbers that were not measured.
@@ -59,9 +60,9 @@ func WithLongRetry(b Bucket) Bucket { return longRetrying{retrying{b, longRetryP
 // longRetrying also repeats HEADs, which nodes hedge instead.
 type longRetrying struct{ retrying }
 
-func (r longRetrying) Head(ctx context.Context, key string) (size int64, err error) {
+func (r longRetrying) Head(ctx context.Context, key string, required object.Encryption) (size int64, err error) {
 	err = RetryLong(ctx, func() error {
-		size, err = r.Bucket.Head(ctx, key)
+		size, err = r.Bucket.Head(ctx, key, required)
 		return err
 	})
 	return size, err
@@ -83,8 +84,8 @@ type retrying struct {
 	worthRepeating func(error) bool
 }
 
-func (r retrying) Put(ctx context.Context, key string, body ...[]byte) error {
-	return retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Put(ctx, key, body...) })
+func (r retrying) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Put(ctx, key, required, body...) })
 }
 
 func (r retrying) Create(ctx context.Context, key string, body ...[]byte) error {

@@ -22,7 +22,7 @@ func TestPutIsRepeated(t *testing.T) {
 	for _, fault := range []backingtest.Fault{backingtest.Fail, backingtest.LoseReply, backingtest.Throttle} {
 		fake := backingtest.New()
 		fake.SetHook(backingtest.Nth(1, fault))
-		if err := backing.WithRetry(fake).Put(t.Context(), "key", []byte("x")); err != nil || len(fake.Keys()) != 1 {
+		if err := backing.WithRetry(fake).Put(t.Context(), "key", backing.AnyEncryption, []byte("x")); err != nil || len(fake.Keys()) != 1 {
 			t.Errorf("fault %d: %v, keys %v", fault, err, fake.Keys())
 		}
 	}
@@ -46,7 +46,7 @@ func TestRetriesEndAndRememberAnUnknownFate(t *testing.T) {
 			return backingtest.Throttle
 		})
 		start := time.Now()
-		if err := backing.WithRetry(fake).Put(t.Context(), "key"); !backing.FateUnknown(err) || time.Since(start) > 10*time.Second {
+		if err := backing.WithRetry(fake).Put(t.Context(), "key", backing.AnyEncryption); !backing.FateUnknown(err) || time.Since(start) > 10*time.Second {
 			t.Errorf("%v after %v; want an unknown fate within 10 s", err, time.Since(start))
 		}
 	})
@@ -56,7 +56,7 @@ func TestRetriesEndAndRememberAnUnknownFate(t *testing.T) {
 type careless struct{ backing.Bucket }
 
 func (c careless) Create(ctx context.Context, key string, body ...[]byte) error {
-	return c.Put(ctx, key, body...)
+	return c.Put(ctx, key, backing.AnyEncryption, body...)
 }
 
 func TestVettingOutwaitsAnOutage(t *testing.T) {
@@ -86,7 +86,7 @@ func TestACarelessBucketGetsNoCommit(t *testing.T) {
 			t.Errorf("Create: %v, wrote %v", err, fake.Keys())
 		}
 		calls := fake.Calls()
-		if vetted.Put(ctx, "key") == nil || vetted.Delete(ctx, "key") == nil || fake.Calls() > calls {
+		if vetted.Put(ctx, "key", backing.AnyEncryption) == nil || vetted.Delete(ctx, "key") == nil || fake.Calls() > calls {
 			t.Error("a Put or a Delete got through")
 		}
 	})

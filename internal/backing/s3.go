@@ -79,14 +79,14 @@ func (b *S3) probe() {
 }
 
 // Put implements Bucket.
-func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
+func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if !isSegment(key) {
-		return b.put(ctx, key, nil, checksumOf(body...), body)
+		return b.put(ctx, key, required, nil, checksumOf(body...), body)
 	}
-	if err := b.Create(ctx, key, body...); !errors.Is(err, ErrExists) {
+	if err := b.put(ctx, key, required, aws.String("*"), checksumOf(body...), body); !errors.Is(err, ErrExists) {
 		return err
 	}
-	size, err := b.Head(ctx, key) // an earlier try has the same size, and a plug has none
+	size, err := b.Head(ctx, key, required) // an earlier try has the same size, and a plug has none
 	if err != nil {
 		return fmt.Errorf("put %s: the key is taken, but then: %v", key, err)
 	}
@@ -98,16 +98,15 @@ func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, aws.String("*"), checksumOf(body...), body)
+	return b.put(ctx, key, AnyEncryption, aws.String("*"), checksumOf(body...), body)
 }
 
-func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum string, body [][]byte) error {
+func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body [][]byte) error {
 	loan := lend(body)
 	defer loan.end()
 	// The checksum is signed and covers the body, so hashing that again for the
 	// signature would only cost a core per 1.5 GB/s.
 	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-	required := requiredEncryption(ctx)
 	in := &s3.PutObjectInput{
 		Bucket: b.bucket, Key: &key, Body: loan, ContentLength: aws.Int64(totalSize(body)), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm), ChecksumCRC32C: &checksum,
@@ -125,7 +124,7 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
 	noteEncryption(ctx, applied)
 	b.noteKMS(applied)
-	if lacksEncryption(ctx, applied) {
+	if !meets(applied, required) {
 		return fmt.Errorf("put %s: %w", key, ErrNotEncrypted)
 	}
 	return nil
@@ -166,7 +165,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 }
 
 // Head implements Bucket.
-func (b *S3) Head(ctx context.Context, key string) (int64, error) {
+func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key})
 	switch status := statusOf(err); { // the answer has no body, and so no error's code
 	case status == http.StatusNotFound:
@@ -175,7 +174,7 @@ func (b *S3) Head(ctx context.Context, key string) (int64, error) {
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
 	case err != nil:
 		return 0, classify("head", key, err)
-	case lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)):
+	case !meets(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId), required):
 		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
 	}
 	return aws.ToInt64(out.ContentLength), nil

@@ -77,7 +77,7 @@ func TestASegmentReplacesNothingAndTellsItsEarlierTryFromAPlug(t *testing.T) {
 					w.WriteHeader(http.StatusPreconditionFailed)
 				}
 			})
-			if err := bucket.Put(t.Context(), "00/segment", []byte("bytes")); !errors.Is(err, want) {
+			if err := bucket.Put(t.Context(), "00/segment", backing.AnyEncryption, []byte("bytes")); !errors.Is(err, want) {
 				t.Errorf("over %s bytes: got %v, want %v", size, err, want)
 			}
 		}
@@ -94,7 +94,7 @@ func TestSilenceIsAStall(t *testing.T) {
 			}
 			<-r.Context().Done()
 		})
-		if err := bucket.Put(t.Context(), "key", []byte("x")); !errors.Is(err, backing.ErrStalled) {
+		if err := bucket.Put(t.Context(), "key", backing.AnyEncryption, []byte("x")); !errors.Is(err, backing.ErrStalled) {
 			t.Errorf("no reply: %v", err)
 		}
 		if _, err := bucket.Get(t.Context(), "key"); !errors.Is(err, backing.ErrStalled) {
@@ -123,7 +123,7 @@ func TestASilentUploadIsJudgedByTheBucketsOtherAnswers(t *testing.T) {
 					}
 				}
 			})
-			if err := bucket.Put(t.Context(), "key", make([]byte, 1<<20)); !errors.Is(err, c.want) {
+			if err := bucket.Put(t.Context(), "key", backing.AnyEncryption, make([]byte, 1<<20)); !errors.Is(err, c.want) {
 				t.Errorf("%s: %v; want %v", name, err, c.want)
 			}
 		}
@@ -146,7 +146,7 @@ func TestHungUploadsEndSoonThoughNoOtherUploadFollows(t *testing.T) {
 		start := time.Now()
 		var group errgroup.Group
 		for range uploads {
-			group.Go(func() error { return bucket.Put(t.Context(), "key", make([]byte, 1<<20)) })
+			group.Go(func() error { return bucket.Put(t.Context(), "key", backing.AnyEncryption, make([]byte, 1<<20)) })
 		}
 		err := group.Wait()
 		if took := time.Since(start); err != nil || took > 2*stall {

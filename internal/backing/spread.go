@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/object"
 )
 
 // spread is several buckets acting as one. Segments, whose first path element is
@@ -35,8 +37,8 @@ func (s spread) index(key string) int {
 // PlaceOf returns which of Servers holds a key.
 func PlaceOf(b Bucket, key string) int { return spread(Servers(b)).index(key) }
 
-func (s spread) Put(ctx context.Context, key string, body ...[]byte) error {
-	return s[s.index(key)].Put(ctx, key, body...)
+func (s spread) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return s[s.index(key)].Put(ctx, key, required, body...)
 }
 
 func (s spread) Create(ctx context.Context, key string, body ...[]byte) error {
@@ -51,8 +53,8 @@ func (s spread) GetRange(ctx context.Context, key string, offset, length int64) 
 	return s[s.index(key)].GetRange(ctx, key, offset, length)
 }
 
-func (s spread) Head(ctx context.Context, key string) (int64, error) {
-	return s[s.index(key)].Head(ctx, key)
+func (s spread) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
+	return s[s.index(key)].Head(ctx, key, required)
 }
 
 func (s spread) Presign(ctx context.Context, key string, ttl time.Duration) (string, error) {

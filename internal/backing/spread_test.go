@@ -23,7 +23,7 @@ func TestSpreadListsAndDeletesAcrossServers(t *testing.T) {
 	}
 	slices.Sort(want)
 	for _, key := range want {
-		if err := bucket.Put(t.Context(), key); err != nil {
+		if err := bucket.Put(t.Context(), key, backing.AnyEncryption); err != nil {
 			t.Fatal(err)
 		}
 	}

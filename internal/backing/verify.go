@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
 // ErrUnconditional means that a bucket lets Create overwrite a key. The commit
@@ -99,11 +100,11 @@ func (v *Vetted) await(ctx context.Context) error {
 }
 
 // Put implements Bucket.
-func (v *Vetted) Put(ctx context.Context, key string, body ...[]byte) error {
+func (v *Vetted) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if err := v.await(ctx); err != nil {
 		return err
 	}
-	return v.Bucket.Put(ctx, key, body...)
+	return v.Bucket.Put(ctx, key, required, body...)
 }
 
 // Create implements Bucket.

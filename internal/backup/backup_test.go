@@ -130,7 +130,7 @@ func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
 	copied := backingtest.New()
 	for _, key := range bucket.Keys() {
 		data, err := bucket.Get(t.Context(), key)
-		must(t, errors.Join(err, copied.Put(t.Context(), key, data)))
+		must(t, errors.Join(err, copied.Put(t.Context(), key, backing.AnyEncryption, data)))
 	}
 	return copied
 }
@@ -172,9 +172,9 @@ func (p *pausing) step() {
 	}
 }
 
-func (p *pausing) Put(ctx context.Context, key string, body ...[]byte) error {
+func (p *pausing) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	p.step()
-	return p.Bucket.Put(ctx, key, body...)
+	return p.Bucket.Put(ctx, key, required, body...)
 }
 
 func (p *pausing) Create(ctx context.Context, key string, body ...[]byte) error {
@@ -400,7 +400,7 @@ func TestUnfitTargetsAreRefusedUnchanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, "a")
 		foreign, opened, anothers := backingtest.New(), backingtest.New(), backingtest.New()
-		must(t, foreign.Put(t.Context(), "notes.txt"))
+		must(t, foreign.Put(t.Context(), "notes.txt", backing.AnyEncryption))
 		s.backUp(opened)
 		_, err := open(t, opened)
 		must(t, err)
@@ -438,7 +438,7 @@ func TestABackupDoesNotFinishWithoutEverySegment(t *testing.T) {
 		"lost": func(ctx context.Context, cfg *Config, key string) error { return cfg.Source.Delete(ctx, key) },
 		"spoilt": func(ctx context.Context, cfg *Config, key string) error {
 			data, err := cfg.Source.Get(ctx, key)
-			return errors.Join(err, cfg.Source.Delete(ctx, key), cfg.Source.Put(ctx, key, []byte{^data[0]}, data[1:]))
+			return errors.Join(err, cfg.Source.Delete(ctx, key), cfg.Source.Put(ctx, key, backing.AnyEncryption, []byte{^data[0]}, data[1:]))
 		},
 		"copied in name only": func(_ context.Context, cfg *Config, _ string) error {
 			cfg.CopyOnServer = func(context.Context, string) error { return nil }
@@ -467,7 +467,7 @@ func TestABackupMendsWhatTheTargetHasLost(t *testing.T) {
 		s.backUp(to)
 		tables, err := keysUnder(t.Context(), to, partPrefix, func(string) bool { return true })
 		segments := segmentsIn(to)
-		must(t, errors.Join(err, to.Delete(t.Context(), append(tables, segments...)...), to.Put(t.Context(), segments[0], []byte("cut short"))))
+		must(t, errors.Join(err, to.Delete(t.Context(), append(tables, segments...)...), to.Put(t.Context(), segments[0], backing.AnyEncryption, []byte("cut short"))))
 		s.backUp(to)
 		expectOneOf(t, to, s.written)
 	})

@@ -184,10 +184,10 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 	if !s.VerifySegment(segment, data) {
 		return errSpoilt
 	}
-	err = r.target.Put(ctx, segment.Key, data)
+	err = r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
 	if errors.Is(err, backing.ErrPlugged) { // the target has it with a wrong size, which is of no use to anybody
 		if err = r.target.Delete(ctx, segment.Key); err == nil {
-			err = r.target.Put(ctx, segment.Key, data)
+			err = r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
 		}
 	}
 	return err
@@ -258,7 +258,7 @@ func (r *run) goneFromSource(ctx context.Context, keys []string) (gone []string,
 	looks.SetLimit(parallelCopies)
 	for _, key := range keys {
 		looks.Go(func() error {
-			if _, err := r.Source.Head(ctx, key); !errors.Is(err, backing.ErrNotFound) {
+			if _, err := r.Source.Head(ctx, key, backing.AnyEncryption); !errors.Is(err, backing.ErrNotFound) {
 				return err
 			}
 			mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
@@ -26,7 +27,7 @@ func forgedRig(t *testing.T) (r *rig, genuine []byte) {
 	for _, key := range honest.bucket.Keys() {
 		segment, err := honest.bucket.Get(t.Context(), key)
 		r.must(err)
-		r.must(r.bucket.Put(t.Context(), key, segment))
+		r.must(r.bucket.Put(t.Context(), key, backing.AnyEncryption, segment))
 	}
 	return r, genuine
 }

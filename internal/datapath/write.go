@@ -43,7 +43,7 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
 		return fmt.Errorf("the blob was not shaped by this tier (%w)", ErrNothingSent)
 	}
-	w := &write{Tier: t, blob: blob, bucket: backing.WithEncryption(t.cfg.Bucket, by.Encryption), body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, encryption: by.Encryption, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 
@@ -66,11 +66,11 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 // write is one call of Write.
 type write struct {
 	*Tier
-	blob   stripe.Blob
-	bucket backing.Bucket
-	gate   *admission.Writer
-	ctx    context.Context
-	fail   context.CancelCauseFunc // the first cause is the write's error
+	blob       stripe.Blob
+	encryption object.Encryption
+	gate       *admission.Writer
+	ctx        context.Context
+	fail       context.CancelCauseFunc // the first cause is the write's error
 
 	body   io.Reader
 	unread int64         // bytes that are still with the client
@@ -156,7 +156,7 @@ func (w *write) upload(s stripe.Stripe, data grid) error {
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
 			w.outbound.Wait(together, due, int64((segment.To-segment.From)*s.ChunkSize()))
-			return w.bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
+			return w.cfg.Bucket.Put(together, segment.Key, w.encryption, data.columns(segment.From, segment.To)...)
 		})
 	}
 	err := g.Wait()

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
@@ -158,7 +159,7 @@ func TestObjectsWithoutTheirBytesAreReportedAndTheRestGoOn(t *testing.T) {
 		data, err := r.Backing.Get(ctx, key)
 		must(t, errors.Join(err, r.Backing.Delete(ctx, key)))
 		if harm != nil {
-			must(t, r.Backing.Put(ctx, key, harm(data)))
+			must(t, r.Backing.Put(ctx, key, backing.AnyEncryption, harm(data)))
 		}
 	}
 	sound, _ := r.put("sound", 1<<20)

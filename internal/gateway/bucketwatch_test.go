@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/membership"
+	"mayfly/internal/object"
 )
 
 // moodyBucket gives each kind of request a fixed outcome.
@@ -29,7 +30,7 @@ func (b *moodyBucket) Get(context.Context, string) ([]byte, error) {
 	return nil, b.get
 }
 
-func (b *moodyBucket) Put(context.Context, string, ...[]byte) error {
+func (b *moodyBucket) Put(context.Context, string, object.Encryption, ...[]byte) error {
 	b.puts++
 	return b.put
 }
@@ -62,7 +63,7 @@ func TestTheBucketIsLostIfItFailsOrRefusesButNotIfItIsBusy(t *testing.T) {
 			bucket := c.bucket
 			r := newReach(&bucket, othersCan)
 			_, _ = r.bucket.Get(t.Context(), "a client's")
-			_ = r.bucket.Put(t.Context(), "a client's")
+			_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 			for range 3 { // the verdict must last when the clients have gone
 				r.check(t.Context())
 				if loss := r.loss.Load(); (loss != nil) != c.lost || c.lost && loss.alone != othersCan {
@@ -81,7 +82,7 @@ func TestTheBucketIsLostIfItFailsOrRefusesButNotIfItIsBusy(t *testing.T) {
 func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
 	var bucket moodyBucket
 	r := newReach(&bucket, true)
-	_ = r.bucket.Put(t.Context(), "a client's")
+	_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 	for range 3 {
 		r.check(t.Context())
 	}
@@ -93,7 +94,7 @@ func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
 func TestTheBucketIsLostIfWritesVanishThoughReadsAreAnswered(t *testing.T) {
 	bucket := moodyBucket{put: backing.ErrStalled}
 	r := newReach(&bucket, true)
-	_ = r.bucket.Put(t.Context(), "a client's")
+	_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 	for i := range 2 * vanishAfter {
 		_, _ = r.bucket.Get(t.Context(), "a client's")
 		r.check(t.Context())
@@ -137,7 +138,7 @@ func TestTheBucketIsLostIfOnlyTheReadsOfEntriesAreRefused(t *testing.T) {
 	r := newReach(nil, true)
 	r.bucket = watched
 	r.evidence = watched.Evidence
-	_ = watched.Put(t.Context(), "a client's")
+	_ = watched.Put(t.Context(), "a client's", backing.AnyEncryption)
 	_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
 	r.check(t.Context())
 	if r.loss.Load() == nil {
@@ -178,7 +179,7 @@ func TestTheBucketIsLostIfNoEntryThatExistsCanBeRead(t *testing.T) {
 		r.bucket = watched
 		r.evidence = watched.Evidence
 		for check := 1; check <= 6; check++ {
-			_ = watched.Put(t.Context(), "log/1", []byte("entry"))
+			_ = watched.Put(t.Context(), "log/1", backing.AnyEncryption, []byte("entry"))
 			_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
 			r.check(t.Context())
 			if check >= 3 && r.loss.Load() == nil {
@@ -195,7 +196,7 @@ type busyMeanwhile struct {
 }
 
 func (b *busyMeanwhile) Get(ctx context.Context, key string) ([]byte, error) {
-	_ = b.watched.Put(ctx, "a client's")
+	_ = b.watched.Put(ctx, "a client's", backing.AnyEncryption)
 	return b.Bucket.Get(ctx, key)
 }
 
@@ -205,8 +206,8 @@ type choosy struct {
 	fails func(key string, size int) error
 }
 
-func (b *choosy) Put(ctx context.Context, key string, body ...[]byte) error {
-	return cmp.Or(b.fails(key, len(body[0])), b.Bucket.Put(ctx, key, body...))
+func (b *choosy) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return cmp.Or(b.fails(key, len(body[0])), b.Bucket.Put(ctx, key, required, body...))
 }
 
 func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
@@ -219,9 +220,9 @@ func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
 		r := newReach(nil, true)
 		r.bucket = watched
 		r.evidence = watched.Evidence
-		_ = watched.Put(t.Context(), "ab/segment", make([]byte, 50_000))
+		_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 50_000))
 		for check := 1; check <= 6; check++ {
-			_ = watched.Put(t.Context(), "log/1", []byte("entry"))
+			_ = watched.Put(t.Context(), "log/1", backing.AnyEncryption, []byte("entry"))
 			r.check(t.Context())
 			if lost := r.loss.Load() != nil; lost != (check >= vanishAfter) {
 				t.Errorf("%s: after %d checks, lost is %v", name, check, lost)
@@ -238,11 +239,11 @@ func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
 // slowSegments stores a segment in 4 s, and all else at once.
 type slowSegments struct{ backing.Bucket }
 
-func (b slowSegments) Put(ctx context.Context, key string, body ...[]byte) error {
+func (b slowSegments) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if key[2] == '/' && !sleep.For(ctx, 4*time.Second) {
 		return ctx.Err()
 	}
-	return b.Bucket.Put(ctx, key, body...)
+	return b.Bucket.Put(ctx, key, required, body...)
 }
 
 func TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly(t *testing.T) {
@@ -299,7 +300,7 @@ func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
 	r.bucket = watched
 	r.evidence = watched.Evidence
 	for range 10 {
-		_ = watched.Put(t.Context(), "ab/segment", make([]byte, 4<<20))
+		_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
 		r.check(t.Context())
 	}
 	var failure error

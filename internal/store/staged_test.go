@@ -31,7 +31,7 @@ func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
 	left := backingtest.New()
 	for _, key := range bucket.Keys() {
 		data, err := bucket.Get(t.Context(), key)
-		must(t, errors.Join(err, left.Put(t.Context(), key, data)))
+		must(t, errors.Join(err, left.Put(t.Context(), key, backing.AnyEncryption, data)))
 	}
 	return left
 }
@@ -82,7 +82,7 @@ func TestARebuildCancelsAndReportsAWriteWhoseBytesHaveNotArrived(t *testing.T) {
 		rebuilt, report := f.rebuiltFrom(left)
 		rebuilt.holds("k", large(1))
 		rebuilt.released()
-		f.want(left.Put(f.t.Context(), late, large(2)), backing.ErrPlugged)
+		f.want(left.Put(f.t.Context(), late, backing.AnyEncryption, large(2)), backing.ErrPlugged)
 		if !strings.Contains(report, "cancelled") || !strings.Contains(report, "bucket=data key=k") {
 			f.t.Errorf("the rebuild reported %q", report)
 		}
@@ -190,7 +190,9 @@ type headsAt struct {
 	other backing.Bucket
 }
 
-func (b headsAt) Head(ctx context.Context, key string) (int64, error) { return b.other.Head(ctx, key) }
+func (b headsAt) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
+	return b.other.Head(ctx, key, required)
+}
 
 // The bucket holds every segment, and has encrypted none.
 func TestARebuildCancelsAPartThatLacksItsEncryption(t *testing.T) {

@@ -67,10 +67,10 @@ func (s suite) keys() (keys []string) {
 
 func (s suite) putReplaces() {
 	for want, body := range map[string][][]byte{"": nil, "one": {[]byte("one")}, "in parts": {[]byte("in "), nil, []byte("parts")}} {
-		s.must(s.bucket.Put(s.Context(), s.prefix+"key", body...))
+		s.must(s.bucket.Put(s.Context(), s.prefix+"key", backing.AnyEncryption, body...))
 		got, err := s.bucket.Get(s.Context(), s.prefix+"key")
 		s.expect(got, err, want)
-		if size, err := s.bucket.Head(s.Context(), s.prefix+"key"); size != int64(len(want)) || err != nil {
+		if size, err := s.bucket.Head(s.Context(), s.prefix+"key", backing.AnyEncryption); size != int64(len(want)) || err != nil {
 			s.Errorf("Head gives %d, %v; want %d", size, err, len(want))
 		}
 	}
@@ -79,7 +79,7 @@ func (s suite) putReplaces() {
 func (s suite) missingKey() {
 	_, getErr := s.bucket.Get(s.Context(), s.prefix+"absent")
 	_, rangeErr := s.bucket.GetRange(s.Context(), s.prefix+"absent", 0, 1)
-	_, headErr := s.bucket.Head(s.Context(), s.prefix+"absent")
+	_, headErr := s.bucket.Head(s.Context(), s.prefix+"absent", backing.AnyEncryption)
 	if !errors.Is(getErr, backing.ErrNotFound) || !errors.Is(rangeErr, backing.ErrNotFound) || !errors.Is(headErr, backing.ErrNotFound) {
 		s.Errorf("Get: %v; GetRange: %v; Head: %v; want ErrNotFound", getErr, rangeErr, headErr)
 	}
@@ -88,7 +88,7 @@ func (s suite) missingKey() {
 
 func (s suite) ranges() {
 	key := s.prefix + "digits"
-	s.must(s.bucket.Put(s.Context(), key, []byte("0123456789")))
+	s.must(s.bucket.Put(s.Context(), key, backing.AnyEncryption, []byte("0123456789")))
 	for want, span := range map[string][2]int64{"0": {0, 1}, "3456": {3, 4}, "89": {8, 100}} {
 		body, err := s.bucket.GetRange(s.Context(), key, span[0], span[1])
 		s.must(err)
@@ -132,7 +132,7 @@ func (s suite) paging() {
 	for share := range slices.Chunk(want, 20) {
 		writers.Go(func() {
 			for _, key := range share {
-				if err := s.bucket.Put(s.Context(), key, []byte("abc")); err != nil {
+				if err := s.bucket.Put(s.Context(), key, backing.AnyEncryption, []byte("abc")); err != nil {
 					s.Error(err)
 				}
 			}
@@ -151,7 +151,7 @@ func (s suite) paging() {
 
 func (s suite) presignedRange() {
 	key := s.prefix + "shared"
-	s.must(s.bucket.Put(s.Context(), key, []byte("0123456789")))
+	s.must(s.bucket.Put(s.Context(), key, backing.AnyEncryption, []byte("0123456789")))
 	url, err := s.bucket.Presign(s.Context(), key, time.Minute)
 	s.must(err)
 	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, url, nil)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/object"
 )
 
 // ErrInjected is what a failed call, or one whose reply is lost, returns.
@@ -134,8 +135,8 @@ func (f *Fake) call(ctx context.Context, op, key string, perform func() error) e
 	return ErrInjected
 }
 
-// Put implements backing.Bucket.
-func (f *Fake) Put(ctx context.Context, key string, body ...[]byte) error {
+// Put implements backing.Bucket. A Fake has whatever encryption is required of it.
+func (f *Fake) Put(ctx context.Context, key string, _ object.Encryption, body ...[]byte) error {
 	return f.call(ctx, "put", key, func() error {
 		if old, taken := f.objects[key]; taken && len(old.data) == 0 && len(body) > 0 && strings.IndexByte(key, '/') == 2 {
 			return backing.ErrPlugged
@@ -189,7 +190,7 @@ func (f *Fake) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 // Head implements backing.Bucket.
-func (f *Fake) Head(ctx context.Context, key string) (int64, error) {
+func (f *Fake) Head(ctx context.Context, key string, _ object.Encryption) (int64, error) {
 	data, err := f.read(ctx, "head", key)
 	return int64(len(data)), err
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/link/linktest"
@@ -240,7 +241,7 @@ func TestFillRebuildsEveryColumnFromTheBucket(t *testing.T) {
 	new(stripe.Coder).Encode(10, columns)
 	var urls []string
 	for _, segment := range s.Segments() {
-		r.must(bucket.Put(t.Context(), segment.Key, columns[segment.From:segment.To]...))
+		r.must(bucket.Put(t.Context(), segment.Key, backing.AnyEncryption, columns[segment.From:segment.To]...))
 		url, err := bucket.Presign(t.Context(), segment.Key, 1<<40)
 		r.must(err)
 		urls = append(urls, url)

@@ -121,7 +121,7 @@ func Drafts(ctx context.Context, bucket backing.Bucket, prefix string, from uint
 
 // Reusable returns those tables of the base that have both copies of every part. It fails if bucket is not the caller's.
 func (r Request) Reusable(ctx context.Context, bucket backing.Bucket) ([]Table, error) {
-	if _, err := bucket.Head(ctx, r.Token); err != nil {
+	if _, err := bucket.Head(ctx, r.Token, backing.AnyEncryption); err != nil {
 		return nil, fmt.Errorf("this member does not find %s, which a gateway has just stored: %w", r.Token, err)
 	}
 	if r.Base == "" {

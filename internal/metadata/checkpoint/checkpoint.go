@@ -149,7 +149,7 @@ func InFolder(ctx context.Context, bucket backing.Bucket, folder string) (Manife
 func putTwice(ctx context.Context, bucket backing.Bucket, key string, data []byte) error {
 	var puts errgroup.Group
 	for _, key := range BothCopies(key) {
-		puts.Go(func() error { return bucket.Put(ctx, key, data) })
+		puts.Go(func() error { return bucket.Put(ctx, key, backing.AnyEncryption, data) })
 	}
 	return puts.Wait()
 }

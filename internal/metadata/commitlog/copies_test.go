@@ -41,7 +41,7 @@ func TestLosingOrDamagingOneObjectOfAnEntryCostsNothingEvenWithoutAMark(t *testi
 			}
 
 			damaged := without(t, r, "marks/")
-			must(t, damaged.Put(t.Context(), key, []byte("damaged")))
+			must(t, damaged.Put(t.Context(), key, backing.AnyEncryption, []byte("damaged")))
 			same(t, r.Catalog, rebuilt(t, damaged))
 		}
 	})
@@ -66,7 +66,7 @@ func TestARivalsCopyGivesWayToTheEntryThatWon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
 		synctest.Wait()
-		must(t, r.Backing.Put(t.Context(), copyKey(1), (&catalog.Entry{Number: 1}).Seal()))
+		must(t, r.Backing.Put(t.Context(), copyKey(1), backing.AnyEncryption, (&catalog.Entry{Number: 1}).Seal()))
 		must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
 		bucket := without(t, r, "marks/")
 		must(t, bucket.Delete(t.Context(), entryKey(1)))
@@ -87,7 +87,7 @@ func TestTheLeaderRepairsDamageByItself(t *testing.T) {
 			if len(keys) == 0 {
 				t.Fatalf("there is nothing under %s", prefix)
 			}
-			must(t, r.Backing.Put(t.Context(), slices.Max(keys), []byte("damaged")))
+			must(t, r.Backing.Put(t.Context(), slices.Max(keys), backing.AnyEncryption, []byte("damaged")))
 			time.Sleep(time.Minute)
 			if health := r.Upkeep.Health(); health != (upkeep.Health{Repairs: int64(i + 1)}) {
 				t.Fatalf("after damage under %s: %+v", prefix, health)
@@ -108,7 +108,7 @@ func TestANewLeaderClosesTheGapsInItsPredecessorsEntries(t *testing.T) {
 			e, data, err := judge.Decide(ctx, []catalog.Command{{ID: catalog.CommandID{Nonce: [12]byte{byte(i)}}, Op: creation}})
 			must(t, err)
 			if landed {
-				must(t, bucket.Put(ctx, entryKey(e.Number), data))
+				must(t, bucket.Put(ctx, entryKey(e.Number), backing.AnyEncryption, data))
 			}
 		}
 		storetest.StartLog(t, c, bucket)
@@ -142,7 +142,7 @@ func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
 				must(t, err)
 				for i := range unapplied {
 					e := catalog.Entry{Number: head.Number + 1 + i}
-					must(t, old.Backing.Put(t.Context(), entryKey(e.Number), e.Seal()))
+					must(t, old.Backing.Put(t.Context(), entryKey(e.Number), backing.AnyEncryption, e.Seal()))
 				}
 
 				twin := catalog.New(memkv.New())
@@ -179,7 +179,7 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 			stuck := expectRefusal(t, bucket, "has not ended")
 			for _, key := range keys {
 				data, err := r.Backing.Get(t.Context(), key)
-				must(t, errors.Join(err, bucket.Put(t.Context(), key, data)))
+				must(t, errors.Join(err, bucket.Put(t.Context(), key, backing.AnyEncryption, data)))
 			}
 			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
@@ -204,7 +204,7 @@ func TestASecondSyncOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 				for _, key := range r.Backing.Keys() {
 					if key < end {
 						data, err := r.Backing.Get(t.Context(), key)
-						must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
+						must(t, errors.Join(err, replica.Put(t.Context(), key, backing.AnyEncryption, data)))
 					}
 				}
 			}

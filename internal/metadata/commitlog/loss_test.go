@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -37,7 +38,7 @@ func copyWhere(t *testing.T, r *storetest.Rig, kept func(key string) bool) *back
 		if kept(key) {
 			data, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
-			must(t, bucket.Put(t.Context(), key, data))
+			must(t, bucket.Put(t.Context(), key, backing.AnyEncryption, data))
 		}
 	}
 	return bucket
@@ -89,7 +90,7 @@ func TestARebuildRefusesToGoOnWithoutAnyOneEntry(t *testing.T) {
 
 			data, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
-			must(t, bucket.Put(t.Context(), key, data))
+			must(t, bucket.Put(t.Context(), key, backing.AnyEncryption, data))
 			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
 			if obstacle, _ := stuck.Obstacle(t.Context()); obstacle != "" {
@@ -118,7 +119,7 @@ func TestAnEntryThatNeverLandedIsNoLoss(t *testing.T) {
 		must(t, err)
 		bucket := without(t, r)
 		beyond := catalog.Entry{Number: head.Number + 2, Applied: head.Number}
-		must(t, bucket.Put(t.Context(), entryKey(beyond.Number), beyond.Seal()))
+		must(t, bucket.Put(t.Context(), entryKey(beyond.Number), backing.AnyEncryption, beyond.Seal()))
 		same(t, r.Catalog, rebuilt(t, bucket))
 	})
 }
@@ -128,7 +129,7 @@ func TestARebuildRefusesAnotherEntryInALostOnesPlace(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 5)
 		bucket := without(t, r)
-		must(t, bucket.Put(t.Context(), entryKey(1), (&catalog.Entry{Number: 1}).Seal()))
+		must(t, bucket.Put(t.Context(), entryKey(1), backing.AnyEncryption, (&catalog.Entry{Number: 1}).Seal()))
 		expectRefusal(t, bucket, "is not the one that was applied")
 	})
 }
@@ -212,7 +213,7 @@ func TestProve(t *testing.T) {
 		expect("no last entry, and no marks", without(t, r, last, "marks/"), false, last)
 		expect("no copy of a part", without(t, r, part+".copy"), true, part+".copy is missing")
 		damaged := without(t, r)
-		must(t, damaged.Put(t.Context(), part, []byte("damaged")))
+		must(t, damaged.Put(t.Context(), part, backing.AnyEncryption, []byte("damaged")))
 		expect("a damaged part", damaged, true, part+" is unreadable")
 
 		head, err := r.Catalog.Head(t.Context())
@@ -335,7 +336,7 @@ func TestSalvageTrustsTheRightCheckpointWithoutItsManifests(t *testing.T) {
 				if strings.HasPrefix(key, "checkpoint") && strings.HasSuffix(key, others.suffix) {
 					data, err := others.from.Get(t.Context(), key)
 					must(t, err)
-					must(t, bucket.Put(t.Context(), key, data))
+					must(t, bucket.Put(t.Context(), key, backing.AnyEncryption, data))
 				}
 			}
 			if len(bucket.Keys()) == len(without(t, r, "checkpoints/").Keys()) {

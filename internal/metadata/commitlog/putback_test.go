@@ -189,10 +189,10 @@ func TestABucketThatWasPutBackIsKnownByAnySegmentOfABlob(t *testing.T) {
 			blob := storetest.Tier{}.NewBlob(content, 30<<20)
 			keys := blob.SegmentKeys()
 			for _, key := range keys[:len(keys)-1] {
-				must(t, r.Backing.Put(ctx, key, []byte("x")))
+				must(t, r.Backing.Put(ctx, key, backing.AnyEncryption, []byte("x")))
 			}
 			putBack := r.Backing.Snapshot()
-			must(t, r.Backing.Put(ctx, keys[len(keys)-1], []byte("x")))
+			must(t, r.Backing.Put(ctx, keys[len(keys)-1], backing.AnyEncryption, []byte("x")))
 			head, err := r.Catalog.Head(ctx)
 			must(t, err)
 			var op catalog.Op = catalog.Put{Bucket: b.BucketRef, Began: head.Number, Version: object.Version{Key: "later", Size: blob.Size, Content: content, Blobs: []stripe.Blob{blob}}}

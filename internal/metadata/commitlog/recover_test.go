@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -122,14 +123,14 @@ func TestDamageStopsARebuild(t *testing.T) {
 				bad := slices.Clone(good)
 				bad[at] ^= 1
 				for _, key := range copies {
-					must(t, r.Backing.Put(t.Context(), key, bad))
+					must(t, r.Backing.Put(t.Context(), key, backing.AnyEncryption, bad))
 				}
 				if rebuild.Recover(t.Context(), catalog.New(memkv.New()), r.Backing, 1) == nil {
 					t.Errorf("a flipped bit in %s went unnoticed", key)
 				}
 			}
 			for _, key := range copies {
-				must(t, r.Backing.Put(t.Context(), key, good))
+				must(t, r.Backing.Put(t.Context(), key, backing.AnyEncryption, good))
 			}
 		}
 		c := catalog.New(memkv.New())

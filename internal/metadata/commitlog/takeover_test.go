@@ -19,7 +19,7 @@ func TestTheKeysOfABarrierDoNotHideATruncationFromSalvage(t *testing.T) {
 			return salvaged.Objects
 		}
 		plain, upgraded := without(t, r, "checkpoints/", part), without(t, r, "checkpoints/", part, "epoch-starts/")
-		must(t, errors.Join(upgraded.Put(ctx, entryKey(1)), upgraded.Put(ctx, "epoch-starts/00000000000000000002")))
+		must(t, errors.Join(upgraded.Put(ctx, entryKey(1), backing.AnyEncryption), upgraded.Put(ctx, "epoch-starts/00000000000000000002", backing.AnyEncryption)))
 		if got, want := objects(upgraded), objects(plain); got != want || want < 1000 {
 			t.Errorf("salvage leaves %d objects, and %d without a barrier", got, want)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
@@ -98,7 +99,7 @@ func TestAGatewayThatHasFoundNoEntryYetFindsAGapOfAnyAge(t *testing.T) {
 			if w.CheckUnbroken(t.Context()) == nil || w.commitForAClient() == nil {
 				t.Fatalf("entry %d is not missed", lost)
 			}
-			must(t, w.bucket.Put(t.Context(), key, entry))
+			must(t, w.bucket.Put(t.Context(), key, backing.AnyEncryption, entry))
 		}
 		must(t, w.CheckUnbroken(t.Context()))
 	})
@@ -298,7 +299,7 @@ func TestARebuildJustAfterTheReturnFromACopyNeedsNoOperator(t *testing.T) {
 	if !errors.Is(failure, rebuild.ErrIncomplete) {
 		must(t, failure)
 	}
-	must(t, w.bucket.Put(t.Context(), entryKey(2), inTheCopy))
+	must(t, w.bucket.Put(t.Context(), entryKey(2), backing.AnyEncryption, inTheCopy))
 	same(t, w.catalog, rebuilt(t, w.bucket))
 	knownissue.Expect(t, "bugs/restart-after-the-return-from-a-copy.md", failure)
 }

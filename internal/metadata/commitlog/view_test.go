@@ -97,11 +97,11 @@ type pausedAtHead struct {
 	meanwhile func()
 }
 
-func (p *pausedAtHead) Head(ctx context.Context, key string) (int64, error) {
+func (p *pausedAtHead) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	if _, isSegment := stripe.ParseSegmentKey(key); isSegment {
 		p.meanwhile()
 	}
-	return p.Bucket.Head(ctx, key)
+	return p.Bucket.Head(ctx, key, required)
 }
 
 func TestAViewOpensAlthoughTheLogGoesOnWhileItChecksTheEnd(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/store/storetest"
@@ -29,7 +30,7 @@ func TestEveryGatewayLearnsThatCommitsAreStuckAndThatTheyAreNot(t *testing.T) {
 	const next = "log/00000000000000000001"
 	watched(t, func(t *testing.T, r *storetest.Rig, busy, idle *upkeep.Watchdog) {
 		for _, key := range []string{next, copyKey(1)} {
-			must(t, r.Backing.Put(t.Context(), key, []byte("no entry")))
+			must(t, r.Backing.Put(t.Context(), key, backing.AnyEncryption, []byte("no entry")))
 		}
 		busy.Suspect()
 		time.Sleep(20 * time.Second)

@@ -62,7 +62,7 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 		Examine:       func(context.Context) error { return backing.ErrUnchecked },
 	})
 	if err == nil {
-		err = bucket.Put(t.Context(), "epochs/4294967294", []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
+		err = bucket.Put(t.Context(), "epochs/4294967294", backing.AnyEncryption, []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/object"
 )
 
 // recordLoad is load for the records. Its counter is the head, and each increment also
@@ -281,7 +282,9 @@ func TestFlippedBitsInEtcdsFilesCostNothing(t *testing.T) {
 	c.expectRecords(follower, keys, value)
 }
 
-func (f folder) Head(context.Context, string) (int64, error) { return 0, backing.ErrNotFound }
+func (f folder) Head(context.Context, string, object.Encryption) (int64, error) {
+	return 0, backing.ErrNotFound
+}
 
 func TestEveryMemberPassesASaveOnAndNoneWritesToAnotherBucket(t *testing.T) {
 	c := startCluster(t)

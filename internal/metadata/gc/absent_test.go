@@ -12,12 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/stripe"
 )
 
 func (r *rig) register(boot, peer string) {
-	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer), []byte(strings.ToLower(boot))))
+	r.must(r.Backing.Put(r.t.Context(), registerPrefix+boot+"-"+url.QueryEscape(peer), backing.AnyEncryption, []byte(strings.ToLower(boot))))
 }
 
 func TestAReadIsSparedWhileItsGatewayIsSilentThoughTheCollectorNeverKnewIt(t *testing.T) {

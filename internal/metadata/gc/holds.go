@@ -38,14 +38,14 @@ var holdKey = regexp.MustCompile(`^` + holdPrefix + `([0-9]+)-[A-Z2-7]+$`)
 func Hold(ctx context.Context, bucket backing.Bucket, from catalog.Position) (release func(), _ error) {
 	key := fmt.Sprintf("%s%d-%s", holdPrefix, from.NextRelease(), rand.Text())
 	note := []byte("A backup is being made, so garbage stays in this bucket for now.\n")
-	if err := bucket.Put(ctx, key, note); err != nil {
+	if err := bucket.Put(ctx, key, backing.AnyEncryption, note); err != nil {
 		return nil, err
 	}
 	held, stop := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
 		for sleep.For(held, renewHoldEvery) {
-			_ = bucket.Put(held, key, note) // the next may succeed
+			_ = bucket.Put(held, key, backing.AnyEncryption, note) // the next may succeed
 		}
 	})
 	return func() {

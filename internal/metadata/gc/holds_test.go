@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mayfly/internal/backing"
 )
 
 func (r *rig) hold() (release func()) {
@@ -39,7 +41,7 @@ func TestAHoldThatIsNotRenewedRunsOut(t *testing.T) {
 	r := newRig(t)
 	r.put("k", nil)
 	const key = holdPrefix + "0-ABANDONED"
-	r.must(r.Backing.Put(t.Context(), key))
+	r.must(r.Backing.Put(t.Context(), key, backing.AnyEncryption))
 	r.delete("k")
 	r.collector.cfg.TimeScale = 1
 	r.collect()

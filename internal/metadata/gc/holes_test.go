@@ -1,6 +1,10 @@
 package gc
 
-import "testing"
+import (
+	"testing"
+
+	"mayfly/internal/backing"
+)
 
 func TestObjectsWithoutBytesAreReportedAfterARebuildUntilTheyAreMended(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
@@ -47,7 +51,7 @@ func TestASegmentThatWasCutShortIsAHole(t *testing.T) {
 	r := newRig(t)
 	segment := r.put("key", nil).Blobs[0].SegmentKeys()[0]
 	r.must(r.Backing.Delete(t.Context(), segment))
-	r.must(r.Backing.Put(t.Context(), segment, []byte("short")))
+	r.must(r.Backing.Put(t.Context(), segment, backing.AnyEncryption, []byte("short")))
 	if hole, err := r.collector.hasHole(t.Context(), recentKey{bucket: r.bucket, key: "key"}); !hole {
 		t.Errorf("no hole was found: %v", err)
 	}

@@ -67,7 +67,7 @@ func (c *Collector) saveLeases(ctx context.Context) (tried bool, err error) {
 	case len(leases) == 0:
 		err = c.cfg.Bucket.Delete(ctx, key)
 	default:
-		err = c.cfg.Bucket.Put(ctx, key, leases)
+		err = c.cfg.Bucket.Put(ctx, key, backing.AnyEncryption, leases)
 	}
 	r.stored = leases
 	r.unsure = err != nil

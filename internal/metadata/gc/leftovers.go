@@ -23,7 +23,7 @@ func leftoversKey(backup uint64) string {
 
 // NoteLeftovers records that the bucket may hold any number of segments beside those of the backup with that checkpoint number.
 func NoteLeftovers(ctx context.Context, bucket backing.Bucket, backup uint64) error {
-	return bucket.Put(ctx, leftoversKey(backup), []byte("A backup to this bucket was not finished. The store deletes what it left.\n"))
+	return bucket.Put(ctx, leftoversKey(backup), backing.AnyEncryption, []byte("A backup to this bucket was not finished. The store deletes what it left.\n"))
 }
 
 // hasLeftovers asks the bucket only until it has found no note for this opening of the catalog.

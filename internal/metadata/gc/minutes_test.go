@@ -53,7 +53,7 @@ func TestALargeStoreIsSweptAsItIsWritten(t *testing.T) {
 func (r *rig) blobOf(minute stripe.Minute, key string) stripe.Blob {
 	blob := storetest.Tier{}.NewBlob(stripe.NewContentID().In(minute), int64(len(data())))
 	for _, segment := range blob.Segments() {
-		r.must(r.Backing.Put(r.t.Context(), segment.Key, bytes.Repeat([]byte{1}, int(segment.Size))))
+		r.must(r.Backing.Put(r.t.Context(), segment.Key, backing.AnyEncryption, bytes.Repeat([]byte{1}, int(segment.Size))))
 	}
 	if key != "" {
 		v := object.Version{Key: key, Size: blob.Size, Content: blob.Content, Blobs: []stripe.Blob{blob}}

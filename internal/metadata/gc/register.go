@@ -54,7 +54,7 @@ type entryKeeper struct {
 }
 
 func (k *entryKeeper) renew(ctx context.Context, every time.Duration) {
-	if time.Since(k.written) >= every && k.bucket.Put(ctx, k.key, []byte(k.name)) == nil {
+	if time.Since(k.written) >= every && k.bucket.Put(ctx, k.key, backing.AnyEncryption, []byte(k.name)) == nil {
 		k.written = time.Now()
 	}
 }

@@ -25,7 +25,7 @@ func TestAuditFindsSpoiltSegments(t *testing.T) {
 		segment := r.put(key, nil).Blobs[0].SegmentKeys()[0]
 		data, err := r.Backing.Get(t.Context(), segment)
 		r.must(err)
-		r.must(r.Backing.Put(t.Context(), segment, spoil(data)))
+		r.must(r.Backing.Put(t.Context(), segment, backing.AnyEncryption, spoil(data)))
 	}
 	cut := Damage{Bucket: "b", Key: "cut", Spoilt: 1}
 	flipped := Damage{Bucket: "b", Key: "flipped", Spoilt: 1}

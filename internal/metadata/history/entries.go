@@ -258,7 +258,7 @@ func (p Pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, m
 			return err
 		}
 		_, err := Insist(ctx, MaxHedgeDelay, func(ctx context.Context) (any, error) {
-			return nil, bucket.Put(ctx, Numbered(CopyPrefix, p.Number), p.original.data)
+			return nil, bucket.Put(ctx, Numbered(CopyPrefix, p.Number), backing.AnyEncryption, p.original.data)
 		})
 		return err
 	}

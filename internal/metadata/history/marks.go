@@ -53,8 +53,8 @@ func (m Mark) Key() string {
 // Write stores the mark, and the note of it that a sync brings first (see whole.go).
 func (m Mark) Write(ctx context.Context, bucket backing.Bucket) error {
 	var requests errgroup.Group
-	requests.Go(func() error { return bucket.Put(ctx, Numbered(AppliedPrefix, m.Number)) })
-	return errors.Join(bucket.Put(ctx, m.Key()), requests.Wait())
+	requests.Go(func() error { return bucket.Put(ctx, Numbered(AppliedPrefix, m.Number), backing.AnyEncryption) })
+	return errors.Join(bucket.Put(ctx, m.Key(), backing.AnyEncryption), requests.Wait())
 }
 
 // NewestMark returns the zero mark if the bucket has none.

@@ -23,7 +23,7 @@ func LastKeys() []string { return checkpoint.BothCopies(wholePrefix + "end") }
 // WriteLastKeys stores both.
 func WriteLastKeys(ctx context.Context, bucket backing.Bucket) error {
 	for _, key := range LastKeys() {
-		if err := bucket.Put(ctx, key); err != nil {
+		if err := bucket.Put(ctx, key, backing.AnyEncryption); err != nil {
 			return err
 		}
 	}

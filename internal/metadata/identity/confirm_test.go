@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -78,7 +79,7 @@ func (w *writer) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Out
 func (w *writer) store(t *testing.T) error {
 	blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 1)
 	segment := blob.Segments()[0]
-	must(t, w.gateway.Bucket.Put(t.Context(), segment.Key, make([]byte, segment.Size)))
+	must(t, w.gateway.Bucket.Put(t.Context(), segment.Key, backing.AnyEncryption, make([]byte, segment.Size)))
 	return identity.Node{Bucket: w.gateway.Bucket, Direct: w.direct.gateway}.Confirm(t.Context(), blob, func(ctx context.Context, question []byte) ([]byte, error) {
 		if time.Now().Before(w.silentUntil) {
 			return nil, errors.New("no leader")
@@ -188,7 +189,7 @@ func TestAnotherEntryOfTheSameNumberConfirmsNoCommit(t *testing.T) {
 			rival := catalog.Entry{Number: o.Number, Verdicts: []catalog.Verdict{{}}}
 			for _, key := range w.leaderProxy.disk.Load().Keys() {
 				if _, err := w.gatewayProxy.disk.Load().Get(t.Context(), key); err != nil {
-					must(t, w.gatewayProxy.disk.Load().Put(t.Context(), key, rival.Seal()))
+					must(t, w.gatewayProxy.disk.Load().Put(t.Context(), key, backing.AnyEncryption, rival.Seal()))
 				}
 			}
 		}

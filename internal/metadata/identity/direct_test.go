@@ -72,7 +72,7 @@ func TestABurstOfWritesWaitsForALookOnlyInTheWitnessedWay(t *testing.T) {
 			began := time.Now()
 			var writes errgroup.Group
 			for range 8 {
-				writes.Go(func() error { return n.Bucket.Put(t.Context(), "ab/segment") })
+				writes.Go(func() error { return n.Bucket.Put(t.Context(), "ab/segment", backing.AnyEncryption) })
 			}
 			must(t, writes.Wait())
 			if trips := time.Since(began) / trip; trips != want {
@@ -93,7 +93,7 @@ func TestADirectNodeSendsNothingToTheSuccessorOfItsServer(t *testing.T) {
 			first.web.Close()
 			name.Store(startServer(t, empty))
 			time.Sleep(time.Millisecond)
-			if err := n.Bucket.Put(t.Context(), "ab/segment"); err == nil || len(empty.Keys()) > 0 {
+			if err := n.Bucket.Put(t.Context(), "ab/segment", backing.AnyEncryption); err == nil || len(empty.Keys()) > 0 {
 				t.Errorf("after %v, the write gives %v, and the successor has %v", idle, err, empty.Keys())
 			}
 		})

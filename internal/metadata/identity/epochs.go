@@ -210,7 +210,7 @@ func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err erro
 
 // RecordRestore makes the members accept the bucket as it is, whatever they have noted of a later state.
 func RecordRestore(ctx context.Context, bucket backing.Bucket) error {
-	return bucket.Put(ctx, restorePrefix+rand.Text(), []byte("The operator has accepted this bucket as it was, and given up any later state.\n"))
+	return bucket.Put(ctx, restorePrefix+rand.Text(), backing.AnyEncryption, []byte("The operator has accepted this bucket as it was, and given up any later state.\n"))
 }
 
 func create(ctx context.Context, bucket backing.Bucket, key string, record EpochRecord) error {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/stripe"
@@ -26,7 +27,7 @@ func TestNoStoreIsFoundedOnPartOfAnother(t *testing.T) {
 	} {
 		bucket := backingtest.New()
 		for _, key := range c.keys {
-			must(t, bucket.Put(t.Context(), key))
+			must(t, bucket.Put(t.Context(), key, backing.AnyEncryption))
 		}
 		if _, err := (identity.Epochs{}).Append(t.Context(), bucket, identity.EpochRecord{}); c.founded != (err == nil) {
 			t.Errorf("beside %v: %v", c.keys, err)
@@ -39,8 +40,8 @@ func TestADamagedEpochRecordIsPassedOver(t *testing.T) {
 	bucket := newStore(t)
 	first, err := identity.MarkOpened(ctx, bucket, 1)
 	must(t, err)
-	must(t, bucket.Put(ctx, "epochs/4294967294"))
-	must(t, bucket.Put(ctx, "epochs/4294967293", []byte(`{"format": 3, "sto`)))
+	must(t, bucket.Put(ctx, "epochs/4294967294", backing.AnyEncryption))
+	must(t, bucket.Put(ctx, "epochs/4294967293", backing.AnyEncryption, []byte(`{"format": 3, "sto`)))
 
 	epochs, err := identity.ReadEpochs(ctx, bucket)
 	must(t, err)
@@ -61,7 +62,7 @@ func TestNoFlippedBitInAnEpochRecordChangesWhatIsRead(t *testing.T) {
 	for bit := range 8 * len(sound) {
 		damaged := slices.Clone(sound)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		must(t, bucket.Put(ctx, key, damaged))
+		must(t, bucket.Put(ctx, key, backing.AnyEncryption, damaged))
 		if epochs, err := identity.ReadEpochs(ctx, bucket); err != nil || !reflect.DeepEqual(epochs.Last, want) {
 			t.Fatalf("%s gives %+v, %v", damaged, epochs.Last, err)
 		}
@@ -93,8 +94,8 @@ func TestTheFirstReleaseDoesNotTakeAnUpgradedStoresID(t *testing.T) {
 	bucket := newStore(t)
 	upgraded, err := identity.MarkOpened(ctx, bucket, 1)
 	must(t, err)
-	must(t, bucket.Put(ctx, "epochs/4294967293", []byte(`{"epoch":2,"members":["a"]}`)))
-	must(t, bucket.Put(ctx, "epochs/4294967292", []byte(`{"epoch":3,"members":["a"]}`)))
+	must(t, bucket.Put(ctx, "epochs/4294967293", backing.AnyEncryption, []byte(`{"epoch":2,"members":["a"]}`)))
+	must(t, bucket.Put(ctx, "epochs/4294967292", backing.AnyEncryption, []byte(`{"epoch":3,"members":["a"]}`)))
 
 	epochs, err := identity.ReadEpochs(ctx, bucket)
 	must(t, err)

@@ -70,7 +70,7 @@ func proveOnce(ctx context.Context, bucket backing.Bucket, witness Witness) erro
 		return server.Delete(ctx, left.key(place))
 	})
 	err := onEach(servers, func(place int, server backing.Bucket) error {
-		return server.Put(ctx, left.key(place), []byte(left.Name))
+		return server.Put(ctx, left.key(place), backing.AnyEncryption, []byte(left.Name))
 	})
 	if err != nil {
 		return err

@@ -62,7 +62,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodHead && s.hangsOnce.Swap(false):
 		<-r.Context().Done()
 	case r.Method == http.MethodPut:
-		disk.Put(r.Context(), key, body)
+		disk.Put(r.Context(), key, backing.AnyEncryption, body)
 	case r.Method == http.MethodPost:
 		disk.Delete(r.Context(), regexp.MustCompile("<Key>(.*)</Key>").FindStringSubmatch(string(body))[1])
 		io.WriteString(w, "<DeleteResult/>")
@@ -118,7 +118,7 @@ func startNode(t *testing.T, addresses ...*address) *node {
 	}
 	n := &node{}
 	n.Way = identity.NewWay(backing.Spread(servers...), identity.Store{Bucket: "bucket"}, func(err error) { n.exit.Store(&err) })
-	must(t, n.Bucket.Put(t.Context(), "first"))
+	must(t, n.Bucket.Put(t.Context(), "first", backing.AnyEncryption))
 	time.Sleep(time.Millisecond)
 	return n
 }
@@ -128,7 +128,7 @@ func newStore(t *testing.T) *backingtest.Fake {
 	disk := backingtest.New()
 	_, err := identity.Epochs{}.Append(t.Context(), disk, identity.EpochRecord{})
 	must(t, err)
-	must(t, disk.Put(t.Context(), "log/1"))
+	must(t, disk.Put(t.Context(), "log/1", backing.AnyEncryption))
 	return disk
 }
 
@@ -143,7 +143,7 @@ func copyOf(t *testing.T, original *backingtest.Fake) *backingtest.Fake {
 	replica := backingtest.New()
 	for _, key := range original.Keys() {
 		data, err := original.Get(t.Context(), key)
-		must(t, errors.Join(err, replica.Put(t.Context(), key, data)))
+		must(t, errors.Join(err, replica.Put(t.Context(), key, backing.AnyEncryption, data)))
 	}
 	return replica
 }

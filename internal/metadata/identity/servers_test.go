@@ -19,10 +19,10 @@ func TestAnOlderStoreShowsOverHowManyServersItIsSpread(t *testing.T) {
 		servers := []backing.Bucket{backingtest.New(), backingtest.New(), backingtest.New()}
 		for first := range 256 {
 			blob := stripe.NewBlob(stripe.ContentID{byte(first), 1}, 5000, stripe.Shape{Data: 10, Rows: 64})
-			must(t, backing.Spread(servers[:right]...).Put(ctx, blob.SegmentKeys()[0]))
+			must(t, backing.Spread(servers[:right]...).Put(ctx, blob.SegmentKeys()[0], backing.AnyEncryption))
 		}
 		if right > 1 {
-			must(t, servers[0].Put(ctx, "probe/server-ID-0"))
+			must(t, servers[0].Put(ctx, "probe/server-ID-0", backing.AnyEncryption))
 		}
 		for given := 1; given <= 3; given++ {
 			err := identity.CheckServers(ctx, backing.Spread(servers[:given]...), "ID")
@@ -49,7 +49,7 @@ func TestAStoreWithoutLabelsShowsItsListOfServers(t *testing.T) {
 				key := stripe.NewBlob(stripe.ContentID{byte(n), byte(n >> 8)}, 5000, stripe.Shape{Data: 10, Rows: 64}).SegmentKeys()[0]
 				listing := fmt.Sprint(backing.PlaceOf(spread, key), key[:1])
 				if !onlyFirstFolders || !shown[listing] {
-					must(t, spread.Put(ctx, key))
+					must(t, spread.Put(ctx, key, backing.AnyEncryption))
 				}
 				shown[listing] = true
 			}

@@ -168,7 +168,7 @@ func (w *Way) Label(ctx context.Context) error {
 
 func (w *Way) writeLabels(ctx context.Context, servers []backing.Bucket) error {
 	for place := len(servers) - 1; place >= 0; place-- {
-		if err := servers[place].Put(ctx, w.labelKey(place), []byte("This server is part of a store.\n")); err != nil {
+		if err := servers[place].Put(ctx, w.labelKey(place), backing.AnyEncryption, []byte("This server is part of a store.\n")); err != nil {
 			return err
 		}
 	}

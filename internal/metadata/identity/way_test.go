@@ -25,7 +25,7 @@ func TestNoRequestFollowsAnAddressToAnotherStore(t *testing.T) {
 		// One of these gets the open connection. The others must dial.
 		var requests sync.WaitGroup
 		for range 3 {
-			requests.Go(func() { n.Bucket.Put(t.Context(), "ab/segment") })
+			requests.Go(func() { n.Bucket.Put(t.Context(), "ab/segment", backing.AnyEncryption) })
 			requests.Go(func() { n.Bucket.Create(t.Context(), "log/2") })
 			requests.Go(func() { n.Bucket.Delete(t.Context(), "log/1") })
 		}
@@ -68,7 +68,7 @@ func TestAnEmptyBucketIsRefusedUntilTheStoreIsBack(t *testing.T) {
 		_, getErr := n.Bucket.Get(ctx, "log/1")
 		_, rangeErr := n.Bucket.GetRange(ctx, "ab/segment", 0, 1)
 		_, listErr := n.Bucket.List(ctx, "log/", "")
-		for i, err := range []error{getErr, rangeErr, listErr, n.Bucket.Put(ctx, "ab/segment"), n.Bucket.Create(ctx, "log/2")} {
+		for i, err := range []error{getErr, rangeErr, listErr, n.Bucket.Put(ctx, "ab/segment", backing.AnyEncryption), n.Bucket.Create(ctx, "log/2")} {
 			if !errors.Is(err, backing.ErrNotOurs) || errors.Is(err, backing.ErrNotFound) {
 				t.Errorf("request %d: %v", i, err)
 			}
@@ -89,14 +89,14 @@ func TestOneOfSeveralServersThatComesUpEmptyIsRefused(t *testing.T) {
 		second := startServer(t, backingtest.New())
 		running := startNode(t, first, addressOf(second))
 		must(t, running.Label(t.Context()))
-		must(t, backing.Servers(running.Bucket)[1].Put(t.Context(), "ab/segment"))
+		must(t, backing.Servers(running.Bucket)[1].Put(t.Context(), "ab/segment", backing.AnyEncryption))
 
 		second.disk.Store(backingtest.New())
 		restarted := startNode(t, first, addressOf(second))
 		must(t, restarted.Label(t.Context()))
 		time.Sleep(time.Second)
 		for _, n := range []*node{running, restarted} {
-			if err := backing.Servers(n.Bucket)[1].Put(t.Context(), "ab/segment"); !errors.Is(err, backing.ErrNotOurs) {
+			if err := backing.Servers(n.Bucket)[1].Put(t.Context(), "ab/segment", backing.AnyEncryption); !errors.Is(err, backing.ErrNotOurs) {
 				t.Errorf("a write to the empty server: %v", err)
 			}
 		}
@@ -110,9 +110,9 @@ func TestAStartingGatewayWritesNothingToAServerThatCameUpEmpty(t *testing.T) {
 
 		n := startNode(t, first, addressOf(startServer(t, backingtest.New())))
 		empty := backing.Servers(n.Bucket)[1]
-		must(t, empty.Put(t.Context(), "probe/token"))
+		must(t, empty.Put(t.Context(), "probe/token", backing.AnyEncryption))
 		must(t, n.Label(t.Context()))
-		if err := empty.Put(t.Context(), "ab/segment"); !errors.Is(err, backing.ErrNotOurs) {
+		if err := empty.Put(t.Context(), "ab/segment", backing.AnyEncryption); !errors.Is(err, backing.ErrNotOurs) {
 			t.Errorf("the first write after the proof: %v", err)
 		}
 	})
@@ -198,7 +198,7 @@ func TestALabelThatCannotBeReadKeepsNoGatewayFromStarting(t *testing.T) {
 			})
 			restarted := startNode(t, addresses...)
 			must(t, restarted.Label(t.Context()))
-			must(t, backing.Servers(restarted.Bucket)[1].Put(t.Context(), "ab/segment"))
+			must(t, backing.Servers(restarted.Bucket)[1].Put(t.Context(), "ab/segment", backing.AnyEncryption))
 		})
 	}
 }

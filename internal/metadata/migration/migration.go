@@ -150,5 +150,5 @@ func (l *oldLog) seal(ctx context.Context) error {
 	if !slices.ContainsFunc(starts, func(start uint64) bool { return start <= end }) {
 		end++
 	}
-	return l.bucket.Put(ctx, history.Numbered(history.StartPrefix, end))
+	return l.bucket.Put(ctx, history.Numbered(history.StartPrefix, end), backing.AnyEncryption)
 }

@@ -74,7 +74,7 @@ func load(t *testing.T, release string) fixture {
 		if file.Name == "expected.json" {
 			must(t, json.Unmarshal(data, &f.want))
 		} else {
-			must(t, f.Put(t.Context(), file.Name, data))
+			must(t, f.Put(t.Context(), file.Name, backing.AnyEncryption, data))
 		}
 	}
 	return f
@@ -105,7 +105,7 @@ func (f fixture) remove(prefixes ...string) (restore func()) {
 	}
 	return func() {
 		for key, data := range removed {
-			must(f.t, f.Put(ctx, key, data))
+			must(f.t, f.Put(ctx, key, backing.AnyEncryption, data))
 		}
 	}
 }
@@ -282,7 +282,7 @@ func TestAMigrationCallsOffAnOldSalvageThatIsPaused(t *testing.T) {
 	f.want.Position.Number++
 	claim := append(append(binary.AppendUvarint([]byte{1}, f.want.Position.Number), claimed...), 0)
 	sum := sha256.Sum256(claim)
-	must(t, f.Put(t.Context(), f.entries(0)[0], claim, sum[:16]))
+	must(t, f.Put(t.Context(), f.entries(0)[0], backing.AnyEncryption, claim, sum[:16]))
 	must(t, f.migrate())
 	if f.Create(t.Context(), history.Numbered(history.ManifestPrefix, f.want.Position.Number+2047), []byte("{}")) == nil {
 		t.Error("its checkpoint can still replace the migrated store")
@@ -299,7 +299,7 @@ func TestAnOldStoreThatHasLostOneOfEachPairOpensWhole(t *testing.T) {
 				must(t, f.Delete(t.Context(), key))
 			}
 		}
-		must(t, f.Put(t.Context(), f.entries(7)[twin], []byte("damaged")))
+		must(t, f.Put(t.Context(), f.entries(7)[twin], backing.AnyEncryption, []byte("damaged")))
 		must(t, f.migrate())
 		f.expectWhole()
 	}
@@ -316,7 +316,7 @@ func TestADamagedOldStoreIsLeftToItsOwnRelease(t *testing.T) {
 		"it is half copied":                func(f fixture) { f.remove("whole/") },
 		"another history has left a mark": func(f fixture) {
 			f.remove(history.MarkPrefix)
-			must(t, f.Put(t.Context(), fmt.Sprintf("%s-%032x-1800000000000", history.Numbered(history.MarkPrefix, ^f.want.Position.Number), 1)))
+			must(t, f.Put(t.Context(), fmt.Sprintf("%s-%032x-1800000000000", history.Numbered(history.MarkPrefix, ^f.want.Position.Number), 1), backing.AnyEncryption))
 		},
 	} {
 		f := load(t, "45033b0")
@@ -401,7 +401,7 @@ func writeOldCheckpoint(t *testing.T, bucket backing.Bucket, versions []object.V
 	data, _ := json.Marshal(m)
 	m.CRC = crc32.ChecksumIEEE(data)
 	data, _ = json.Marshal(m)
-	must(t, errors.Join(bucket.Put(t.Context(), m.Folder+"/000000", part.Bytes()), bucket.Put(t.Context(), history.Numbered(history.ManifestPrefix, 1), data)))
+	must(t, errors.Join(bucket.Put(t.Context(), m.Folder+"/000000", backing.AnyEncryption, part.Bytes()), bucket.Put(t.Context(), history.Numbered(history.ManifestPrefix, 1), backing.AnyEncryption, data)))
 }
 
 func TestASmallStoreWithoutLabelsShowsThatItHasASecondServer(t *testing.T) {
@@ -412,7 +412,7 @@ func TestASmallStoreWithoutLabelsShowsThatItHasASecondServer(t *testing.T) {
 		for n := range 20 {
 			blob := stripe.NewBlob(stripe.ContentID{byte(n)}, 5000, stripe.Shape{Data: 10, Rows: 64})
 			blob.Attempt = 1 // so that each run deals them alike
-			must(t, servers.Put(ctx, blob.SegmentKeys()[0], make([]byte, blob.Segments()[0].Size)))
+			must(t, servers.Put(ctx, blob.SegmentKeys()[0], backing.AnyEncryption, make([]byte, blob.Segments()[0].Size)))
 			versions = append(versions, object.Version{Key: fmt.Sprint(n), Content: blob.Content, Blobs: []stripe.Blob{blob}})
 			writeOldCheckpoint(t, first, versions)
 			if count == 1 { // however few segments it has, a server that is really alone passes

@@ -118,7 +118,7 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 }
 
 func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
-	lacking, err := backing.Lacking(ctx, backing.WithEncryption(v.bucket, in.Encryption), in.Blobs, headsPerLook)
+	lacking, err := backing.LackingEncrypted(ctx, v.bucket, in.Blobs, in.Encryption, headsPerLook)
 	return len(lacking) == 0, err
 }
 

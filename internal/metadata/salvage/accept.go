@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 )
@@ -58,7 +59,7 @@ func (s *Salvaged) closeOldLog(ctx context.Context, claim uint64) error {
 	if err := history.StopOlderAppenders(ctx, s.bucket, claim); err != nil && !errors.Is(err, history.ErrTaken) {
 		return err
 	}
-	return s.bucket.Put(ctx, history.Numbered(history.StartPrefix, claim))
+	return s.bucket.Put(ctx, history.Numbered(history.StartPrefix, claim), backing.AnyEncryption)
 }
 
 // claim is rule 1 of history/claims.go. It returns errTaken if the log has gone on since it was read.

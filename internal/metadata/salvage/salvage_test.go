@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -264,7 +265,7 @@ func (h *history) mark() {
 func (h *history) examine(lost ...uint64) (*salvage.Salvaged, *backingtest.Fake) {
 	ctx, bucket := h.t.Context(), backingtest.New()
 	for key, data := range h.objects {
-		must(h.t, bucket.Put(ctx, key, data))
+		must(h.t, bucket.Put(ctx, key, backing.AnyEncryption, data))
 	}
 	for _, number := range lost {
 		must(h.t, bucket.Delete(ctx, entryKey(number)))

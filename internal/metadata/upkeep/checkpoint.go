@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
@@ -27,7 +28,7 @@ func (k *Keeper) draft(ctx context.Context, snapshot *catalog.Snapshot, base man
 			request.Damaged = append(request.Damaged, table.Hash)
 		}
 	}
-	if err := k.cfg.Bucket.Put(ctx, request.Token); err != nil {
+	if err := k.cfg.Bucket.Put(ctx, request.Token, backing.AnyEncryption); err != nil {
 		return manifest{}, err
 	}
 	defer k.cfg.Bucket.Delete(ctx, request.Token) // or else a later truncation does

@@ -178,7 +178,7 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 			case !spared[e.Key]:
 				keys = append(keys, e.Key)
 			case e.Size > 0:
-				if err := bucket.Put(ctx, e.Key); err != nil {
+				if err := bucket.Put(ctx, e.Key, backing.AnyEncryption); err != nil {
 					return err
 				}
 			}

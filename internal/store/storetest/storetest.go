@@ -182,7 +182,7 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ datapath.Writer, bo
 	for _, segment := range blob.Segments() {
 		body := columns[:segment.To-segment.From]
 		columns = columns[len(body):]
-		puts.Go(func() error { return t.Bucket.Put(ctx, segment.Key, body...) })
+		puts.Go(func() error { return t.Bucket.Put(ctx, segment.Key, backing.AnyEncryption, body...) })
 	}
 	return unavailable(puts.Wait())
 }

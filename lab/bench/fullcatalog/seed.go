@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
@@ -101,7 +102,7 @@ func (s *site) putEmpty(ctx context.Context, keys []string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxInFlight)
 	for _, key := range keys {
-		group.Go(func() error { return s.bucket.Put(ctx, key) })
+		group.Go(func() error { return s.bucket.Put(ctx, key, backing.AnyEncryption) })
 	}
 	return group.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
@@ -125,7 +126,7 @@ func TestLostAndDamagedCopiesCostNothing(t *testing.T) {
 		if i%2 == 0 {
 			must(t, bucket.Delete(t.Context(), key))
 		} else {
-			must(t, bucket.Put(t.Context(), key, make([]byte, part.Size)))
+			must(t, bucket.Put(t.Context(), key, backing.AnyEncryption, make([]byte, part.Size)))
 		}
 	}
 	must(t, m.CheckWhole(t.Context(), bucket))

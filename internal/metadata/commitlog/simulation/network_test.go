@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/object"
 )
 
 // The things that a process talks to, each through call. The catalog's members are in members_test.go.
@@ -33,8 +34,8 @@ func (b remoteBucket) do(ctx context.Context, verb, key string, perform func(con
 	return err
 }
 
-func (b remoteBucket) Put(ctx context.Context, key string, body ...[]byte) error {
-	return b.do(ctx, "put", key, func(ctx context.Context) error { return b.Bucket.Put(ctx, key, body...) })
+func (b remoteBucket) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return b.do(ctx, "put", key, func(ctx context.Context) error { return b.Bucket.Put(ctx, key, required, body...) })
 }
 
 func (b remoteBucket) Create(ctx context.Context, key string, body ...[]byte) error {
@@ -50,10 +51,10 @@ func (b remoteBucket) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 // Head insists, as a guarded bucket's does.
-func (b remoteBucket) Head(ctx context.Context, key string) (int64, error) {
+func (b remoteBucket) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	const missing = -1
 	size, err := backing.Insist(ctx, 250*time.Millisecond, func(ctx context.Context) (int64, error) {
-		size, err := viaBucket(ctx, b, "head", key, func(ctx context.Context) (int64, error) { return b.Bucket.Head(ctx, key) })
+		size, err := viaBucket(ctx, b, "head", key, func(ctx context.Context) (int64, error) { return b.Bucket.Head(ctx, key, required) })
 		if errors.Is(err, backing.ErrNotFound) {
 			return missing, nil
 		}
