@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
@@ -76,19 +77,18 @@ func (t *transport) dialledAfter(moment time.Time) bool {
 // connectionCheck decides whether a request may use a connection.
 type connectionCheck func(ctx context.Context, conn *datedConn) error
 
-type connectionCheckKey struct{}
-
-// beforeSending returns a context in which no byte of a request is sent until check has passed.
-func beforeSending(ctx context.Context, check connectionCheck) context.Context {
-	return context.WithValue(ctx, connectionCheckKey{}, check)
+// checkedTransport sends no byte of a request until check has passed.
+type checkedTransport struct {
+	transport *transport
+	check     connectionCheck
 }
 
-// withConnectionCheck makes net/http apply the check that ctx carries, if any, and then call passed or cancel.
-func withConnectionCheck(ctx context.Context, passed func(), cancel context.CancelCauseFunc) context.Context {
-	check, wanted := ctx.Value(connectionCheckKey{}).(connectionCheck)
-	if !wanted {
-		return ctx
-	}
+func (c checkedTransport) Do(request *http.Request) (*http.Response, error) {
+	return c.transport.send(request, c.check)
+}
+
+// withConnectionCheck makes net/http apply check to the connection that it picks, and then call passed or cancel.
+func withConnectionCheck(ctx context.Context, check connectionCheck, passed func(), cancel context.CancelCauseFunc) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		conn := datedConnOf(got)
 		if err := check(ctx, conn); err != nil {

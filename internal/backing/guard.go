@@ -26,7 +26,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// lookLife is how long a look vouches for answers.
 	lookLife = time.Second
@@ -95,12 +94,12 @@ type guarded struct {
 }
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.
-func (g guarded) send(ctx context.Context, since time.Time, request func(context.Context) error) error {
+func (g guarded) send(ctx context.Context, since time.Time, request func(checked Bucket) error) error {
 	if err := g.lookout.prepare(ctx, since); err != nil {
 		return err
 	}
 	var dialled time.Time // of the connection, if that needed a look
-	err := request(beforeSending(ctx, func(ctx context.Context, conn *datedConn) error {
+	err := request(g.lookout.server.checking(func(ctx context.Context, conn *datedConn) error {
 		if g.lookout.trusted.Load() && g.lookout.passedSince(conn.unbrokenSince) {
 			return nil
 		}
@@ -132,33 +131,33 @@ func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 func (g guarded) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, required, body...) })
+	return g.send(ctx, lately(), func(checked Bucket) error { return checked.Put(ctx, key, required, body...) })
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
 	since := time.Now().Add(-sameMoment)
 	g.lookout.hurry(since)
-	return g.send(ctx, since, func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+	return g.send(ctx, since, func(checked Bucket) error { return checked.Create(ctx, key, body...) })
 }
 
 func (g guarded) Delete(ctx context.Context, keys ...string) error {
 	if err := g.lookout.await(ctx, time.Now()); err != nil {
 		return err
 	}
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Delete(ctx, keys...) })
+	return g.send(ctx, lately(), func(checked Bucket) error { return checked.Delete(ctx, keys...) })
 }
 
 func (g guarded) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = g.send(ctx, lately(), func(ctx context.Context) error {
-		data, err = g.Bucket.Get(ctx, key)
+	err = g.send(ctx, lately(), func(checked Bucket) error {
+		data, err = checked.Get(ctx, key)
 		return err
 	})
 	return data, err
 }
 
 func (g guarded) List(ctx context.Context, prefix, after string) (page Page, err error) {
-	err = g.send(ctx, lately(), func(ctx context.Context) error {
-		page, err = g.Bucket.List(ctx, prefix, after)
+	err = g.send(ctx, lately(), func(checked Bucket) error {
+		page, err = checked.List(ctx, prefix, after)
 		return err
 	})
 	return page, err

@@ -36,6 +36,12 @@ type Config struct {
 
 // S3 is a Bucket reached through the S3 API. Each call is sent once.
 type S3 struct {
+	*endpoint
+	sender s3.HTTPClient // the endpoint's transport, with or without a check of its connections
+}
+
+// endpoint is what all clients of one server share.
+type endpoint struct {
 	config    Config
 	transport *transport
 	bucket    *string
@@ -48,8 +54,9 @@ type S3 struct {
 
 // NewS3 returns a client for the bucket, without contacting it.
 func NewS3(c Config) *S3 {
-	b := &S3{config: c, bucket: &c.Bucket}
+	b := &S3{endpoint: &endpoint{config: c, bucket: &c.Bucket}}
 	b.transport = newTransport(c, b.probe)
+	b.sender = b.transport
 	options := s3.Options{
 		Region:                     c.Region,
 		Credentials:                c.Credentials,
@@ -72,6 +79,14 @@ func NewS3(c Config) *S3 {
 	b.client = s3.New(options)
 	return b
 }
+
+// checking returns a client of the same server that uses a connection only once check has passed.
+func (b *S3) checking(check connectionCheck) Bucket {
+	return &S3{b.endpoint, checkedTransport{b.transport, check}}
+}
+
+// viaSender is the SDK's option for every request that a method of Bucket sends.
+func (b *S3) viaSender(o *s3.Options) { o.HTTPClient = b.sender }
 
 // probe asks for a sign of life. Any answer is one, and the transport notes it.
 func (b *S3) probe() {
@@ -114,7 +129,7 @@ func (b *S3) put(ctx context.Context, key string, required object.Encryption, if
 	if required.KeyID != "" {
 		in.SSEKMSKeyId = &required.KeyID
 	}
-	out, err := b.client.PutObject(ctx, in, unsigned)
+	out, err := b.client.PutObject(ctx, in, unsigned, b.viaSender)
 	if err != nil {
 		return b.noteRefusal(classify("put", key, err))
 	}
@@ -137,7 +152,7 @@ func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
-	out, err := b.client.GetObject(ctx, in)
+	out, err := b.client.GetObject(ctx, in, b.viaSender)
 	if err != nil {
 		return nil, "", b.noteRefusal(classify("get", *in.Key, err))
 	}
@@ -156,7 +171,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 		return nil, fmt.Errorf("get %s: %w: range %d+%d", key, ErrRejected, offset, length)
 	}
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span})
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span}, b.viaSender)
 	if err != nil {
 		return nil, b.noteRefusal(classify("get", key, err))
 	}
@@ -166,7 +181,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 
 // Head implements Bucket.
 func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key})
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key}, b.viaSender)
 	switch status := statusOf(err); { // the answer has no body, and so no error's code
 	case status == http.StatusNotFound:
 		return 0, fmt.Errorf("head %s: %w", key, ErrNotFound)
@@ -206,7 +221,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 // S3 sends pages without any, and only its token leads past those.
 func (b *S3) firstKeys(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
 	for {
-		out, err := b.client.ListObjectsV2(ctx, in)
+		out, err := b.client.ListObjectsV2(ctx, in, b.viaSender)
 		if err != nil || len(out.Contents) > 0 || !aws.ToBool(out.IsTruncated) {
 			return out, err
 		}
@@ -225,7 +240,7 @@ func (b *S3) Delete(ctx context.Context, keys ...string) error {
 		for _, key := range batch {
 			request.Objects = append(request.Objects, types.ObjectIdentifier{Key: &key})
 		}
-		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: b.bucket, Delete: &request})
+		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: b.bucket, Delete: &request}, b.viaSender)
 		if err != nil {
 			return classify("delete", batch[0], err)
 		}

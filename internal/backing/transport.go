@@ -15,8 +15,7 @@ import (
 	"mayfly/internal/base/clock"
 )
 
-// See journal/bucket-client.md for defaultStall. idleConnections and idleLifetime are round numbers that were not
-// measured.
+// See journal/bucket-client.md for defaultStall.
 const (
 	defaultStall    = 4 * time.Second
 	idleConnections = 4096
@@ -56,7 +55,10 @@ func newTransport(c Config, probe func()) *transport {
 	return t
 }
 
-func (t *transport) Do(request *http.Request) (*http.Response, error) {
+func (t *transport) Do(request *http.Request) (*http.Response, error) { return t.send(request) }
+
+// send uses a connection only if it passes the checks.
+func (t *transport) send(request *http.Request, checks ...connectionCheck) (*http.Response, error) {
 	caller := request.Context()
 	ctx, cancel := context.WithCancelCause(caller)
 	abandon := func(cause error) {
@@ -67,7 +69,11 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	f := t.stalls.begin(time.Now(), request.ContentLength)
 	// The check may take a round trip of its own. Once it has passed, the request has its full time.
 	passed := func() { t.stalls.sent(time.Now(), f) }
-	request = request.WithContext(withConnectionCheck(withCharging(ctx), passed, cancel))
+	traced := withCharging(ctx)
+	for _, check := range checks {
+		traced = withConnectionCheck(traced, check, passed, cancel)
+	}
+	request = request.WithContext(traced)
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = &sentBody{request.Body, t.stalls, f}
 	}
