@@ -40,7 +40,7 @@ import (
 const (
 	// signatureLife is well within keylock.Silence, and longer than a bucket takes to look at a request.
 	signatureLife = 20 * time.Second
-	// maxSends is how often a change is sent while others write its key directly. It was not measured.
+	// maxSends is how often a change is sent while others write its key directly.
 	maxSends = 5
 	// spareTime is what the 3 s leave for the HEAD before a wait for a locked key. One that takes longer shortens the wait.
 	spareTime = 750 * time.Millisecond
@@ -274,6 +274,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	}
 	c.spent = cmp.Or(c.spent, time.Since(c.client.Since))
 	r.expires = true
+	r.forChange = true
 	body := c.body
 	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
 	body.Vouch = sync.OnceValues(func() (string, error) {

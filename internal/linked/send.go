@@ -64,6 +64,9 @@ type Request struct {
 	expires bool // its signature is good for signatureLife only
 	spare   bool // its answer may never be read
 	unpaid  bool // it does not offer to pay, even if the bucket is known to ask for that
+	// forChange marks a change, and the reads that it needs. If the bucket has stopped accepting the
+	// link's credentials, these fail after two tries, since other changes are waiting for the key's lock.
+	forChange bool
 }
 
 // Refusal is a bucket's definite answer that a request was wrong, and changed nothing.
@@ -108,6 +111,7 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 	if r.Key == "" {
 		probe = Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
 	}
+	probe.forChange = r.forChange
 	answer, why := b.ask(ctx, probe)
 	if why == nil {
 		answer.Body.Close()
@@ -132,12 +136,9 @@ func (b *Bucket) headBeforeChange(ctx context.Context, r Request) (*http.Respons
 	return answer, err
 }
 
-// forChange marks the context of a change. That does not wait for its gateway to be let in again, since others wait for its lock.
-type forChange struct{}
-
 // changing returns a context for a change, which outlasts its client's.
 func changing(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	return context.WithCancelCause(context.WithValue(context.WithoutCancel(ctx), forChange{}, true))
+	return context.WithCancelCause(context.WithoutCancel(ctx))
 }
 
 // ask makes at least two attempts, since the first may have met a dead connection.
@@ -153,7 +154,7 @@ func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 		x := b.newExchange(ctx, stall)
 		answer, err := x.send(r, unsignedBody, http.NoBody, 0)
 		shutOut := x.refusal.Status/100 == 4 && errors.Is(err, object.ErrUnavailable)
-		late := attempt > 1 && (time.Since(start) > retryPeriod || shutOut && ctx.Value(forChange{}) != nil)
+		late := attempt > 1 && (time.Since(start) > retryPeriod || shutOut && r.forChange)
 		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
 			return answer, err
 		}
@@ -212,7 +213,7 @@ func (x *exchange) outwait() {
 			x.end(errSlow)
 			return
 		}
-		answer, err := x.ask(x.ctx, Request{Method: http.MethodHead})
+		answer, err := x.ask(x.ctx, Request{Method: http.MethodHead, forChange: true})
 		if err == nil {
 			answer.Body.Close()
 		}

@@ -137,7 +137,7 @@ func (b *Bucket) endInOutage(ctx context.Context, end context.CancelCauseFunc) {
 
 // probe does not wait for the one before it, which may have met a dead connection.
 func (b *Bucket) probe(ctx context.Context) {
-	answer, err := b.newExchange(ctx, outageTime).send(Request{Method: http.MethodHead}, unsignedBody, http.NoBody, 0)
+	answer, err := b.newExchange(ctx, outageTime).send(Request{Method: http.MethodHead, forChange: true}, unsignedBody, http.NoBody, 0)
 	if err == nil {
 		answer.Body.Close()
 	}

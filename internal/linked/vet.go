@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// vetWait is how long a request waits for Vet, which a gateway that has just started is still running.
 	vetWait = 5 * time.Second
@@ -150,7 +149,7 @@ func (b *Bucket) shutOut(ctx context.Context, denied Request) bool {
 	if key == nil || denied.Key == *key {
 		return false
 	}
-	if _, err := b.readRecord(ctx, Request{Key: *key}); err != nil {
+	if _, err := b.readRecord(ctx, Request{Key: *key, forChange: denied.forChange}); err != nil {
 		b.shutOutAt.Store(new(time.Now()))
 	}
 	when := b.shutOutAt.Load()
