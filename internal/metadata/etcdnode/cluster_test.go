@@ -72,7 +72,7 @@ func runMember(text string) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name)
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
-		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, logger),
+		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, logger), Servers: folder{dir: s.Bucket},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ catalog.KV, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err

@@ -22,7 +22,7 @@ func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, ClientAddress: "127.0.0.1:2", Network: plain})
+	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, ClientAddress: "127.0.0.1:2", Network: plain, Servers: backingtest.New()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 	}
 	bucket, logger := backingtest.New(), slog.New(slog.DiscardHandler)
 	m, err := New(Config{
-		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), TakeOver: true, Logger: logger,
+		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), Servers: bucket, TakeOver: true, Logger: logger,
 		ClientAddress: "127.0.0.1:2",
 		Examine:       func(context.Context) error { return backing.ErrUnchecked },
 	})

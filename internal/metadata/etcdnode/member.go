@@ -52,7 +52,6 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// These are round numbers that were not measured.
 const (
 	pollEvery     = 100 * time.Millisecond
 	pollTimeout   = 700 * time.Millisecond
@@ -79,7 +78,7 @@ type Config struct {
 	Network   *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch
-	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
+	// Servers is Bucket without its wrappers, so that backing.Servers can tell its servers apart. It is required.
 	Servers backing.Bucket
 	// Direct is as in identity.Node.
 	Direct bool
@@ -155,7 +154,7 @@ func New(cfg Config) (*Member, error) {
 	}
 	cfg.Quota = max(cmp.Or(cfg.Quota, storage.DefaultQuotaBytes), leastQuota)
 	if cfg.Servers == nil {
-		cfg.Servers = cfg.Bucket
+		return nil, errors.New("a member needs the servers of its bucket")
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}

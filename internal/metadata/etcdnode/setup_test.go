@@ -35,7 +35,7 @@ func memberConfig(t *testing.T, name string, members map[string]string, bucket b
 	}
 	quiet := slog.New(slog.DiscardHandler)
 	return etcdnode.Config{
-		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Logger: quiet,
+		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Servers: bucket, Logger: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return nil },
 	}
 }

@@ -44,7 +44,7 @@ func startSolo(t *testing.T, bucket backing.Bucket, takeOver bool) *solo {
 	quiet := slog.New(slog.DiscardHandler)
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: "only", Dir: t.TempDir(), Members: map[string]string{"only": "127.0.0.1:2380"}, ClientAddress: listeners[1].Addr().String(),
-		Network: plain, Bucket: handover.NewWatch(bucket, quiet), TakeOver: takeOver, Logger: quiet,
+		Network: plain, Bucket: handover.NewWatch(bucket, quiet), Servers: bucket, TakeOver: takeOver, Logger: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error {
 			close(s.opened)
 			return nil

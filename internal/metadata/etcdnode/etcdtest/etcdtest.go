@@ -27,13 +27,15 @@ func Start(t testing.TB) *etcdclient.Client {
 	plain, err := network.New(network.Config{})
 	must(t, err)
 	quiet := slog.New(slog.DiscardHandler)
+	bucket := backingtest.New()
 	m, err := etcdnode.New(etcdnode.Config{
 		Name:          "only",
 		Dir:           t.TempDir(),
 		Members:       map[string]string{"only": peers.Addr().String()},
 		ClientAddress: clients.Addr().String(),
 		Network:       plain,
-		Bucket:        handover.NewWatch(backingtest.New(), quiet),
+		Bucket:        handover.NewWatch(bucket, quiet),
+		Servers:       bucket,
 		Store:         identity.Store{Bucket: "fake"},
 		Rebuild:       func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return nil },
 		Logger:        quiet,
