@@ -18,6 +18,9 @@ The others are fixed by S3, Lambda, etcd or a format, follow from another consta
 
 No reason was made up after the fact. Where the author left one, it is in the constant's comment, and it is reasoning and not a measurement.
 
+The second sentence came to stand 275 times, and readers learnt to skip it. It has been removed, and CONTRIBUTING.md says once that a constant which names
+no entry is a round number. Where a block's comment names an entry for some of its constants, the rest are round numbers.
+
 ## What bounds the round numbers
 
 No clock decides an answer, so a timeout that is wrong costs time or refusals, and never a wrong answer. What limits these numbers is

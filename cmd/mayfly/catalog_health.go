@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/metadata/etcdnode"
 )
 
-// These are round numbers that were not measured.
 const (
 	healthConnections = 64
 	healthTimeout     = 5 * time.Second

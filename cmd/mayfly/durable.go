@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// These are round numbers that were not measured.
 const (
 	// reachTimeout bounds the first answers of the catalog and the bucket.
 	reachTimeout = 15 * time.Second

@@ -79,7 +79,7 @@ func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 	return report(stderr, command.Run(cli.logger(stderr)))
 }
 
-// lastLinesWait is how long a node that ends waits for its log to be read. It is a round number that was not measured.
+// lastLinesWait is how long a node that ends waits for its log to be read.
 const lastLinesWait = 2 * time.Second
 
 func report(stderr io.Writer, err error) error {

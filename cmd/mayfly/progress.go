@@ -10,7 +10,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// progressLogInterval is a round number that was not measured.
 const progressLogInterval = 5 * time.Second
 
 // progressLine reports on long work, on standard error: in place on a

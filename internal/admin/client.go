@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/admin/residency"
 )
 
-// statusTimeout is how long a gateway may say nothing. It is a round number that was not measured.
+// statusTimeout is how long a gateway may say nothing.
 const statusTimeout = 10 * time.Second
 
 // Client is embedded in the flags of the operator's commands.

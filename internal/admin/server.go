@@ -37,7 +37,6 @@ import (
 	"mayfly/internal/cluster/network/connlimit"
 )
 
-// These are round numbers that were not measured.
 const (
 	user             = "admin"
 	maxRequest       = 16 << 10

@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/cluster/network/connlimit"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxWelcome is how many requests may have a login at once. Those last long, and must leave room for probes.
 	maxWelcome     = 1024

@@ -47,8 +47,7 @@ import (
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
 const ReadyPath = "/_mayfly/ready"
 
-// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals. headerLimit, idleLimit
-// and drainLimit are round numbers that were not measured.
+// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals.
 const (
 	headerLimit = 30 * time.Second
 	idleLimit   = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first

@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/agent/route"
 )
 
-// These are round numbers that were not measured.
 const (
 	mostSeries = 256
 	// stretchRanges is how many of a client's ranges one of the agent's own GETs covers.

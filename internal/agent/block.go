@@ -19,7 +19,6 @@ import (
 )
 
 // quietLimit is how long a gateway may send nothing before its health is looked at.
-// It is a round number that was not measured.
 const quietLimit = 100 * time.Millisecond
 
 var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", object.ErrChanged)

@@ -8,7 +8,6 @@ import (
 	"mayfly/internal/agent/protocol"
 )
 
-// These are round numbers that were not measured.
 const (
 	smallBuffer = 16 << 10
 	largeBuffer = 256 << 10

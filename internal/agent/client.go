@@ -13,12 +13,12 @@ import (
 )
 
 // stallLimit is how long a client may send or take nothing at all. A stalled client
-// costs others nothing, so this is generous. It is a round number that was not measured.
+// costs others nothing, so this is generous.
 const stallLimit = 5 * time.Minute
 
 // mostUnsent is what a client's socket takes beyond what the client has room for. The
 // default of 4 MB would be fetched in vain for each client that hangs up early, and
-// held in the kernel for each that is slow. It is a round number that was not measured.
+// held in the kernel for each that is slow.
 // A socket to a gateway takes as little, so that an upload's client does not finish sending
 // long before the gateway has the bytes.
 const mostUnsent = 512 << 10

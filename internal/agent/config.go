@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
-// These are round numbers that were not measured.
 const (
 	leastMemory      = 128 << 20
 	leastBlockMemory = 16 << 20

@@ -18,7 +18,7 @@ import (
 	"mayfly/internal/linked/spare"
 )
 
-// See journal/agent.md for leaseHolders. The rest are round numbers that were not measured.
+// See journal/agent.md for leaseHolders.
 const (
 	// slowWait is how long a client may keep a block waiting. It is under the 2 s for which
 	// read-ahead may be kept.

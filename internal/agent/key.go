@@ -27,7 +27,6 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
-// These are round numbers that were not measured.
 const (
 	// keyCheck is how often the agent considers getting a key, and so also how soon it tries again.
 	keyCheck = time.Second

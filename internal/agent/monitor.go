@@ -17,7 +17,7 @@ import (
 )
 
 // probeLimit ends a probe, so that the next one tries a new connection. The gateway
-// has counted as silent since the first tick that the probe outlasted. It is a round number that was not measured.
+// has counted as silent since the first tick that the probe outlasted.
 const probeLimit = 2 * time.Second
 
 // monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
@@ -115,7 +115,6 @@ func (m *monitor) run(ctx context.Context) {
 }
 
 func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
-	// ticksPerComplaint is a round number that was not measured.
 	const ticksPerComplaint = 20
 	address := resolve(ctx, seed)
 	limited, cancel := context.WithTimeout(ctx, probeLimit)

@@ -25,7 +25,6 @@ import (
 	"mayfly/internal/linked/spare"
 )
 
-// These are round numbers that were not measured.
 const (
 	// alwaysHeld is the longest download that claims all its blocks at once, however narrow its window.
 	alwaysHeld = 32 << 20

@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/datapath/pace"
 )
 
-// These are round numbers that were not tuned.
 const (
 	sendShare   = 0.93
 	sendBurst   = time.Millisecond // it covers a timer that is late

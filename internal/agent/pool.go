@@ -23,7 +23,6 @@ import (
 	"mayfly/internal/cluster/network/nonblock"
 )
 
-// These are round numbers that were not measured.
 const (
 	dialLimit = 2 * time.Second
 	// poolIdleLimit is well below the gateway's own, so that a write never meets a

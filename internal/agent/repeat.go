@@ -21,7 +21,6 @@ const (
 	// mostKept is the longest body that can be sent again: 64 MiB, and the signatures of its chunks.
 	mostKept = 65 << 20
 	// keptAtOnce is how much memory is borrowed at a time, so that a slow client holds little more than it has sent.
-	// It and mostTries are round numbers that were not measured.
 	keptAtOnce = 8 << 20
 	mostTries  = 4
 	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.

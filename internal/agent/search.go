@@ -9,7 +9,6 @@ import (
 )
 
 // lookAgain is how often a request that waits looks at the gateways' health.
-// It is a round number that was not measured.
 const lookAgain = 50 * time.Millisecond
 
 // attempt asks one gateway. Once it has returned, the end of its ctx must not harm its answer.

@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/datapath/pace"
 )
 
-// discardLimit is a round number that was not measured.
 const (
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second

@@ -9,7 +9,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// The HEADs share the readers' rate limit. Their window is narrower and opens more slowly, since a write may be slowed, and a read must not fail.
 	fewestHeads, mostHeads = 6, 1024

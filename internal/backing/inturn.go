@@ -14,7 +14,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// See journal/slow-clients.md for getsPerCore. The rest are round numbers that were not measured.
+// See journal/slow-clients.md for getsPerCore.
 const (
 	// getsPerCore ranged GETs, of 40 ms each, are about as many as a core can serve.
 	getsPerCore = 32

@@ -24,7 +24,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// ListingWeight is how many HEADs a listing counts as. A page must answer for so many segments to be worth sending.
 	ListingWeight = 8

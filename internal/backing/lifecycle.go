@@ -25,7 +25,7 @@ import (
 )
 
 // S3 acts on a rule hours after it was set, at the earliest. So these only need to be short beside that, and
-// long enough to cost nothing. They were not measured.
+// long enough to cost nothing.
 const (
 	// probeLifecycleEvery is for a gateway that takes only tiny writes, and so stores nothing itself.
 	probeLifecycleEvery = 1500 * time.Millisecond

@@ -11,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// These are round numbers that were not measured.
 const (
 	// lookSpacing is the least time between looks, for each that is under way.
 	lookSpacing = 10 * time.Millisecond

@@ -26,7 +26,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// See journal/bucket-client.md for retryPeriod. longRetryPeriod, firstBackoff and maxBackoff are round numbers that were not measured.
+// See journal/bucket-client.md for retryPeriod.
 const (
 	// With the default stall limit this allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.

@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// See journal/bucket-client.md for slowUploadLimit. See journal/soak.md for unluckiest. largeUpload is a round number
-// that was not measured.
+// See journal/bucket-client.md for slowUploadLimit. See journal/soak.md for unluckiest.
 const (
 	// largeUpload is a body that a slow bucket may need longer than the stall limit for.
 	largeUpload = 256 << 10

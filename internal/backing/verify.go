@@ -20,7 +20,6 @@ import (
 var ErrUnconditional = errors.New("the backing bucket does not honour conditional writes (If-None-Match)")
 
 // vettingWait is how long a write waits for Vet, so that an outage still gets its refusal within 10 s.
-// It is a round number that was not measured.
 const vettingWait = 3 * time.Second
 
 // Vetted is a bucket that takes no write or delete until it has been shown to refuse an overwrite,

@@ -9,7 +9,6 @@ import (
 	"mayfly/internal/base/fair"
 )
 
-// These are round numbers that were not measured.
 const (
 	// silenceLimit is nearly two stalled attempts. After it, the requests in line fail without being sent.
 	silenceLimit = defaultStall * 7 / 4

@@ -34,7 +34,6 @@ import (
 	"mayfly/internal/metadata/rebuild"
 )
 
-// These are round numbers that were not measured.
 const (
 	attempts       = 5
 	attemptPause   = time.Second

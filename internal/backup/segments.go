@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// parallelCopies make about 1,300 requests a second, which leaves the store most of a new bucket's rate limit.
 	parallelCopies   = 128

@@ -24,7 +24,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// keptLife is under the 2 s for which a gateway with no cache may keep bytes.
 	keptLife = 1500 * time.Millisecond

@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/datapath/trace"
 )
 
-// bookingCrowd streams could book the link for a noticeable time. It is a round number that was not measured.
+// bookingCrowd streams could book the link for a noticeable time.
 const bookingCrowd = 32
 
 // nextBooking is for how many of the wanted bytes the stream may ask the link.

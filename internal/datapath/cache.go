@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	guestShare = 8 // one part in so many
 	// noteUseEvery is how often the directory hears that clients still read a cached piece.

@@ -9,7 +9,6 @@ import (
 )
 
 // bucketTries is how often a column is read again after breaking in mid-body.
-// It is a round number that was not measured.
 const bucketTries = 6
 
 // Miss is why bytes were read from the bucket.

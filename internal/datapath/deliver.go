@@ -40,7 +40,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured. See journal/slow-clients.md.
+// See journal/slow-clients.md.
 const (
 	// slowAfter is how long a client may take over one piece and still be keeping up.
 	slowAfter = 250 * time.Millisecond

@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// locateTimeout is a last resort. The directory gives up on a silent owner sooner.
 	locateTimeout = time.Second

@@ -29,7 +29,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// pieceTimeout is how long another gateway may take over each piece. It outlasts a fetch from the bucket.
 	// Pieces that are not due yet are put off on purpose, and get a quarter of their slack on top.

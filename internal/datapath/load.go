@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// mostUnread is how many bytes a gateway loads while no client reads anything from it. It is about
 	// half a minute's worth at the peak. So a zone in which no pipeline runs soon costs nothing.

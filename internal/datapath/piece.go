@@ -96,7 +96,6 @@ func (o *origin) setLocated(absent bool) {
 }
 
 // pieceOverhead is about what a piece takes beside its columns, with room for the collector's slack.
-// It is a round number that was not measured.
 const pieceOverhead = 4 << 10
 
 // footprint is the memory that a cached piece takes. For a tiny one that is far more than its

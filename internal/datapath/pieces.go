@@ -17,7 +17,6 @@ import (
 // can share what they fetch. See journal/instance-processor-time.md.
 const pieceRows = 16
 
-// These are round numbers that were not measured.
 const (
 	// roomWait is how long a read waits for memory before it fails. So that those
 	// under way never do, new ones are refused once the line is crowdedWait long.

@@ -35,7 +35,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
 	heldUpAfter = 2 * time.Second

@@ -8,7 +8,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxRestoring bytes are put back into memory at once. Up to maxRefills
 	// more stripes wait their turn, holding no bytes.

@@ -4,7 +4,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/stripe-shape-and-linger.md for enoughStripes. fewestHalved is a round number that was not measured.
+// See journal/stripe-shape-and-linger.md for enoughStripes.
 const (
 	// enoughStripes keep a blob wide enough, however large their chunks.
 	enoughStripes = 16

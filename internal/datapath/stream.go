@@ -14,8 +14,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/sharing-between-gateways.md for leastWidened. readAhead, firstSkim and lead are round numbers that were
-// not measured.
+// See journal/sharing-between-gateways.md for leastWidened.
 const (
 	// readAhead is the most bytes that one stream fetches ahead of its client from memory.
 	readAhead = 128 << 20

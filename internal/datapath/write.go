@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.

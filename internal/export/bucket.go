@@ -32,8 +32,7 @@ const (
 	// These are S3's limits on the bytes of a key, and of all names and values of metadata.
 	longestKey   = 1024
 	mostMetadata = 2 << 10
-	// usualPart is a round number that was not measured.
-	usualPart = 8 << 20
+	usualPart    = 8 << 20
 )
 
 // Bucket is a Target that gives each object the key PREFIX/KEY.

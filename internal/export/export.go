@@ -29,7 +29,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured against others. journal/backup-and-export.md says what they give.
+// journal/backup-and-export.md says what they give.
 const (
 	parallelReads   = 128
 	parallelObjects = 256

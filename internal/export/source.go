@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// recordsPerPage is a round number that was not measured.
 const recordsPerPage = 10_000
 
 // check fails unless a bucket holds a store or a finished backup, and has all of its servers.

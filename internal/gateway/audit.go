@@ -20,7 +20,6 @@ import (
 
 // The access log's file is set aside for a new one at largestLogMiB, or sooner if its limit is low.
 // A file must have room for all the lines that can wait in memory, because they are written at once.
-// These sizes are round numbers that were not measured.
 const (
 	largestLogMiB  = 100
 	smallestLogMiB = 8

@@ -25,7 +25,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 )
 
-// See journal/gateway-without-bucket.md for reachPeriod. The rest are round numbers that were not measured.
+// See journal/gateway-without-bucket.md for reachPeriod.
 const (
 	reachPeriod = time.Second
 	// reachTimeout leaves room for a probe's requests to be retried and hedged.

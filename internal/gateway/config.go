@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	leastInstanceMemory = 64 << 20
 	leastGatewayMemory  = 256 << 20

@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured. Together the tries outlast a dead gateway's place on the roster.
+// Together the tries outlast a dead gateway's place on the roster.
 const (
 	evictTimeout = time.Second
 	evictPause   = 250 * time.Millisecond

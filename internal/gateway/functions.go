@@ -15,7 +15,6 @@ import (
 )
 
 // Each running invocation holds a connection, so a busy gateway has thousands.
-// It is a round number that was not measured.
 const idleInvokeConnections = 4096
 
 // idleInvokeLifetime is the SDK's own. It outlasts a lull, after which a crowd of

@@ -12,7 +12,7 @@ import (
 // A busy gateway's heap is mostly buffers, so it may grow by only a third between
 // collections. A gateway of small requests has next to no heap, and a third of
 // that would have it collecting all the time.
-// See journal/gateway-resident-memory.md for slackPercent. leastSlack is a round number that was not measured.
+// See journal/gateway-resident-memory.md for slackPercent.
 const (
 	slackPercent = 33
 	leastSlack   = 48 << 20

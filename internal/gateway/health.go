@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/s3api"
 )
 
-// These are round numbers that were not measured.
 const (
 	probePeriod = 250 * time.Millisecond
 	// probeTimeout outlasts an election, which delays requests and fails none.

@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	askAgainAfter = 100 * time.Millisecond
 	recheckEvery  = time.Second

@@ -11,8 +11,7 @@ import (
 
 const (
 	// kmsNote names the catalog's note that some gateway has seen the bucket use a KMS key.
-	kmsNote = "kms\x00"
-	// kmsNoteEvery is a round number that was not measured.
+	kmsNote      = "kms\x00"
 	kmsNoteEvery = 5 * time.Second
 )
 

@@ -16,7 +16,6 @@ import (
 // askReach has a gateway try a linked bucket.
 const askReach rpc.Method[string, bool] = "LinkedReach"
 
-// comparePeriod is a round number that was not measured.
 const comparePeriod = 500 * time.Millisecond
 
 func (g *gateway) tellReach(ctx context.Context, name *string) (*bool, error) {

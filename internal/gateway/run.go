@@ -17,7 +17,6 @@ import (
 	"mayfly/internal/cluster/network/nonblock"
 )
 
-// handoverLimit is a round number that was not measured.
 const handoverLimit = 10 * time.Second
 
 // Run serves until ctx ends, then drains. It returns early only for a fault

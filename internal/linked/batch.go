@@ -16,7 +16,7 @@ const (
 	// lockedAtOnce bounds the keys of a link's large batches on one gateway, since each lock is renewed through the catalog's log.
 	// On four cores that bore 10,000 in all, and not 20,000. See journal/bugs/linked-batches-swamp-the-catalog.md.
 	lockedAtOnce = 3000
-	// batchWait leaves a batch half of its time. It was not measured.
+	// batchWait leaves a batch half of its time.
 	batchWait = 7 * time.Second
 )
 

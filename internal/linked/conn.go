@@ -28,10 +28,9 @@ import (
 
 const (
 	// S3 closes an idle connection after about 20 s, so we leave first.
-	idleLifetime = 15 * time.Second
-	// idleConnections is a round number that was not measured.
+	idleLifetime    = 15 * time.Second
 	idleConnections = 1024
-	// answerTime is ample for reading an answer that has arrived already. It was not measured.
+	// answerTime is ample for reading an answer that has arrived already.
 	answerTime = time.Second
 	// resendTime is more than slowStall, and less than keylock.Silence.
 	resendTime = 25 * time.Second

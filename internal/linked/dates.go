@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// publishTime is how long a bucket may take to show a version that it has dated. It was not measured.
+	// publishTime is how long a bucket may take to show a version that it has dated.
 	publishTime = 200 * time.Millisecond
 	// A request should be answered within promisedTime, so one that still can be spends no more than datingTime in all.
 	promisedTime = 3 * time.Second

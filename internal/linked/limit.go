@@ -17,7 +17,7 @@ import (
 const (
 	// changeTime leaves room to release the lock, and to answer.
 	changeTime = 27 * time.Second
-	// leastTime lets a slow bucket pass changeStall. It was not measured.
+	// leastTime lets a slow bucket pass changeStall.
 	leastTime = 5 * time.Second
 )
 

@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These limits are round numbers that were not measured.
 const (
 	// immutableObjects is how many objects under immutable prefixes a gateway remembers for each
 	// bucket. One that it has forgotten costs a HEAD again.

@@ -28,7 +28,6 @@ import (
 
 // recentOrigins is how many origins a gateway remembers, beyond those being read.
 // An origin is about 300 bytes, and 1.3 kB with the longest key.
-// It is a round number that was not measured.
 const recentOrigins = 20_000
 
 var errUnknownOrigin = errors.New("no gateway remembers where this linked object is")

@@ -27,7 +27,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers. The journal has what the first costs.
+// The journal has what the first costs.
 const (
 	// maxTaken is the longest download that is taken in whole, and takenAtOnce how much of them a gateway holds.
 	maxTaken    = 32 << 20

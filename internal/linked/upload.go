@@ -22,7 +22,6 @@ import (
 )
 
 // step is how much of a body is held at a time, and so what a slow client costs.
-// It is a round number that was not measured.
 const step = 64 << 10
 
 // maxAnswer is far more than the answer to any change.

@@ -25,9 +25,9 @@ import (
 const (
 	// settleTime is the object's own second, and one more for a file that is dated before it is published.
 	settleTime = 2 * time.Second
-	// settleGap is how often a range of a young object is asked for again. It was not measured.
+	// settleGap is how often a range of a young object is asked for again.
 	settleGap = 250 * time.Millisecond
-	// busyTime is how far apart two versions of a key must be for a read to expect no third within a second. It was not measured.
+	// busyTime is how far apart two versions of a key must be for a read to expect no third within a second.
 	busyTime = 30 * time.Second
 	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
 	recentFiles = 8192

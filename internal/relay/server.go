@@ -26,7 +26,6 @@ const (
 	roomEvery = 3
 )
 
-// These are round numbers that were not measured.
 const (
 	// offerLife outlasts the home's record, and the wait for the home's answer.
 	offerLife = 3 * time.Second

@@ -29,7 +29,7 @@ import (
 const (
 	maxKeyBytes      = 1024
 	maxHeaderSection = 8 << 10
-	copyTries        = 10 // a round number that was not measured
+	copyTries        = 10
 	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/fifth-review.md.
 	maxParameters = 256
 )

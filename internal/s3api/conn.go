@@ -18,8 +18,7 @@ import (
 	"mayfly/internal/datapath/admission"
 )
 
-// See journal/slow-clients.md for readerStalls and crowdedUnsent. minProgress and stallChecks are round numbers that
-// were not measured.
+// See journal/slow-clients.md for readerStalls and crowdedUnsent.
 const (
 	// minProgress is what a sender must deliver within the stall limit, so
 	// that a trickle cannot hold an upload's buffers for days.

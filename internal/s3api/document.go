@@ -18,7 +18,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured. See journal/slow-clients.md.
+// See journal/slow-clients.md.
 const (
 	// smallDocument is what any request may hold in memory. The limit on connections
 	// bounds the sum.

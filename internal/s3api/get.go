@@ -109,7 +109,7 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	panic(http.ErrAbortHandler) // net/http's way to break the connection
 }
 
-// smallBody is what is better sent in one write with its headers. It is a round number that was not measured.
+// smallBody is what is better sent in one write with its headers.
 const smallBody = 16 << 10
 
 // watchedBody tells the client's failures from the stream's.

@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxRulesBytes is a round number that was not measured.
 const (
 	maxRules      = 1000
 	maxRuleID     = 255

@@ -16,7 +16,7 @@ import (
 const (
 	// maxNotedRanges keeps a note, which is rewritten for most parts, within about 20 kB.
 	maxNotedRanges = 200
-	// maxNoteRaces is how often a part may lose the note to another. It is a round number that was not measured.
+	// maxNoteRaces is how often a part may lose the note to another.
 	maxNoteRaces = 32
 )
 

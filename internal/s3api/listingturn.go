@@ -6,7 +6,6 @@ import (
 	"mayfly/internal/base/turns"
 )
 
-// These are round numbers that were not measured.
 const (
 	// listingsAtOnce are being made. Each has up to 16 MiB of records in hand, and a member as much.
 	listingsAtOnce = 6

@@ -25,7 +25,7 @@ const (
 	// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
 	provingTime = catalog.ClearlyLater * time.Second
 	// doubtSeconds are added to that if the connection was on time before, or clearly less late: clocks seldom jump, but
-	// proxies share their connections. It is a round number. See journal/bugs/late-writes-share-a-connection.md.
+	// proxies share their connections. See journal/bugs/late-writes-share-a-connection.md.
 	doubtSeconds = 20
 )
 

@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/store"
 )
 
-// maxUnmeasured is a round number that was not measured.
 const (
 	maxUpload     = 5 << 30 // bounds one PUT and one part
 	maxUnmeasured = 1 << 20 // bounds one that does not give its length

@@ -138,7 +138,7 @@ func (c *call) sharesByHeader() bool {
 	return !slices.Contains([]string{"", "private", "bucket-owner-full-control"}, c.header("X-Amz-Acl"))
 }
 
-// dearBatch is the most steps of judging that any number of batches may take at once. It was not measured.
+// dearBatch is the most steps of judging that any number of batches may take at once.
 const dearBatch = 2 << 20
 
 // isDear reports whether a batch takes long to judge. Its sender chooses both the policy and the keys.

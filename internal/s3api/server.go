@@ -49,7 +49,7 @@ import (
 	"mayfly/internal/store"
 )
 
-// See journal/what-a-write-waits-for.md for hashingBudget. The rest are round numbers that were not measured.
+// See journal/what-a-write-waits-for.md for hashingBudget.
 const (
 	defaultStallLimit = 30 * time.Second
 	idleLimit         = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first

@@ -17,10 +17,8 @@ import (
 
 // usersCheck is how often the users file is read. Reading it, and not asking to be told of
 // changes, also works for a file on a network disk or behind a link that is swapped.
-// It is a round number that was not measured.
 const usersCheck = 2 * time.Second
 
-// These are round numbers that were not measured.
 const (
 	usersReadLimit = 5 * time.Second
 	maxHungReads   = 1000

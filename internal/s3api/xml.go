@@ -15,7 +15,7 @@ import (
 )
 
 // maxElements bounds what decoding can allocate: an empty element is a few
-// bytes on the wire and a whole struct in memory. It is a round number that was not measured.
+// bytes on the wire and a whole struct in memory.
 const maxElements = 10 * object.MaxParts
 
 func decodeXML(text []byte, document any) error {

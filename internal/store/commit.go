@@ -17,7 +17,6 @@ import (
 
 // maxOvertaken is how often a write may be overtaken before its client is told to try again.
 // The appender lets a loser go first at its next try, so a second time already takes a delay.
-// It is a round number that was not measured.
 const maxOvertaken = 16
 
 var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnavailable)

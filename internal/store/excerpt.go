@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// leastBlock is the fewest bytes that are worth a request of their own. It is a round number that was not measured.
+// leastBlock is the fewest bytes that are worth a request of their own.
 const leastBlock = 4 << 20
 
 // Excerpt is a range of one version's bytes, named in a way that does not depend

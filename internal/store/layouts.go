@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// fewestShared parts take more memory than a connection does. It is a round number that was not measured.
+// fewestShared parts take more memory than a connection does.
 const fewestShared = 64
 
 // layouts lets the readers of one content share its lists of blobs and parts. For 10,000 parts

@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
 	leaseTime = 30 * time.Second

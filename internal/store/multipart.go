@@ -72,7 +72,6 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 	return object.Version{}, fmt.Errorf("%w: the parts keep being sent again", object.ErrUnavailable)
 }
 
-// maxRereads is a round number that was not measured.
 const maxRereads = 8
 
 func sameAttempt(a, b object.Part) bool { return a.Blob == b.Blob }

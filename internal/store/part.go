@@ -10,7 +10,7 @@ import (
 )
 
 // beganWithin is how old a reading of the log's position may be that says when a part began. An older one is
-// safe too: the collector only refuses the part that much sooner. It is a round number that was not measured.
+// safe too: the collector only refuses the part that much sooner.
 const beganWithin = time.Second
 
 // PutPart writes a part, in place of any earlier one of that number. The log judges whether

@@ -7,7 +7,6 @@ import (
 )
 
 // leastBodyTried is the size from which it is cheaper to ask for room than to send the body in vain.
-// It is a round number that was not measured.
 const leastBodyTried = 1 << 20
 
 // tryQuota refuses early what a quota would refuse at its commit. The log judges afresh whatever passes.

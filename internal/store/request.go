@@ -54,7 +54,7 @@ type bucketRead struct {
 }
 
 // positionAge is how long that position serves for a fence. An older one would be safe too, but
-// more writes would be overtaken. It is a round number that was not measured.
+// more writes would be overtaken.
 const positionAge = 5 * time.Millisecond
 
 // ReadBucket is Store.Bucket for the request's own bucket. It spares a small write two more reads of the catalog.

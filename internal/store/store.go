@@ -68,7 +68,6 @@ type Store struct {
 	bucketListings chan struct{} // holds one token for each that is under way
 }
 
-// These are round numbers that were not measured.
 const (
 	maxBucketListings = 4
 	longestBucketWait = 8 * time.Second

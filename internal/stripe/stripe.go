@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// See journal/stripe-layout.md for MaxCell and segmentSize. minColumn is a round number that was not measured.
+// See journal/stripe-layout.md for MaxCell and segmentSize.
 const (
 	// MaxCell is the most object bytes in one cell.
 	MaxCell = 16 << 10

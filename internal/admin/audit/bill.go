@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// These are round numbers that were not measured.
 const (
 	// Every billPeriod, the bill gets a line if it has grown by billStep of itself. It gets one after longestUnbilled anyway.
 	billPeriod      = time.Second

@@ -20,7 +20,7 @@ const (
 	// maxWaiting bounds the bytes of the lines that wait for the disk. As much again may be on its way there.
 	maxWaiting  = 8 << 20
 	writePeriod = 100 * time.Millisecond
-	// stuckAfter is how long one write may take before the disk counts as stuck. It was not measured.
+	// stuckAfter is how long one write may take before the disk counts as stuck.
 	stuckAfter = 800 * time.Millisecond
 	// lastWriteLimit is how long a stuck disk may delay the end of the process.
 	lastWriteLimit = 2 * time.Second

@@ -260,7 +260,7 @@ func (r *Report) count(user, bucket, prefix string, more Usage) {
 }
 
 const (
-	// Any client can make up names, so those beyond mostRows share the row otherRows. It is a round number that was not measured.
+	// Any client can make up names, so those beyond mostRows share the row otherRows.
 	mostRows  = 1_000_000
 	otherRows = "(others)"
 	// idleRow has the items that nobody has caused in the period, such as keeping instances warm while nobody reads.

@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// The sizes and times here are round numbers that were not measured.
 const (
 	// trialSize fills one stripe.
 	trialSize   = 10_000_000

@@ -10,7 +10,6 @@ const (
 
 // A measurement is a problem only if it is this many times worse than assumed. At three times
 // its assumed length, a wake-up takes about as long as the bucket does to answer.
-// The tolerances are round numbers that were not measured.
 const (
 	wakeUpTolerance = 3
 	rateTolerance   = 2

@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	parallelStripes = 64
 	failuresListed  = 100

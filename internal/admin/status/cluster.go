@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/fleet/pool"
 )
 
-// reportTimeout is a round number that was not measured.
 const (
 	askReport     rpc.Method[struct{}, Report] = "Status"
 	reportTimeout                              = time.Second

@@ -24,7 +24,6 @@ import (
 	"mayfly/internal/s3api"
 )
 
-// These are round numbers that were not measured.
 const (
 	samplePeriod = time.Second
 	samplesKept  = 5

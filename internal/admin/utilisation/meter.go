@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// period and samplePeriod are round numbers that were not measured.
 const (
 	// period is what the shares are averaged over. It is the usual time between two scrapes,
 	// so that each scrape sees what happened since the last.

@@ -41,7 +41,6 @@ const (
 	// mostFilling bounds the connections that the table has to gateways.
 	mostFilling = 128
 	// restAfter is how long the table is empty before its memory goes back to the system.
-	// It is a round number that was not measured.
 	restAfter = 30 * time.Second
 )
 

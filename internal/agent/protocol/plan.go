@@ -15,7 +15,6 @@ import (
 const UsualBlock = 8 << 20
 
 // LeastPlanned is the shortest body that is worth a second round trip, to reach its blocks' homes and the agent's table.
-// It is a round number that was not measured.
 const LeastPlanned = 1 << 20
 
 // MostAhead is about how long a link of 25 Gbit/s takes over all that an agent asks for ahead of a client.

@@ -143,7 +143,6 @@ const (
 	SourceHeader = HeaderPrefix + "Source"
 )
 
-// SmallBody is a round number that was not measured.
 const (
 	// SmallBody is the longest body that comes without a ticket. An agent takes it
 	// whole before it answers its client, and so can simply ask again.
@@ -208,7 +207,7 @@ func ProofOfEnd(secretKey, challenge, address string) string {
 	return Proof(secretKey, challenge, []byte("ended at "+address)) // no status begins so
 }
 
-// These are round numbers that were not measured. LongestDownload is the longest life of a presigned URL.
+// LongestDownload is the longest life of a presigned URL.
 const (
 	LeastTicketLife = 15 * time.Minute
 	LongestDownload = 7 * 24 * time.Hour

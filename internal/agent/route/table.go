@@ -19,7 +19,6 @@ import (
 const Tick = 500 * time.Millisecond
 
 // These count ticks and not time, so an agent that was itself paused blames nobody.
-// These are round numbers that were not measured.
 const (
 	// silentTicks is how long a write waits for a silent gateway, if another is ready.
 	silentTicks = 4

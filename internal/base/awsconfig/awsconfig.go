@@ -15,7 +15,7 @@ import (
 )
 
 // callLimit bounds one call to a source of credentials. It outlasts a dead first nameserver,
-// which takes 5 s. It is a round number that was not measured.
+// which takes 5 s.
 const callLimit = 10 * time.Second
 
 // Load is config.LoadDefaultConfig. The result's HTTP client is for credentials: replace it for other calls.

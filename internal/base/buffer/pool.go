@@ -8,7 +8,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	smallest = 12 // log2 of the smallest class
 	steps    = 2  // log2 of the classes between one power of two and the next

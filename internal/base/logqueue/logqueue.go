@@ -12,7 +12,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	lineWait = 20 * time.Millisecond
 	maxLines = 4096

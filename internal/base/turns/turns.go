@@ -21,7 +21,6 @@ import (
 )
 
 // classesPerDoubling says how alike two jobs' sizes must be for the jobs to share their turns.
-// It is a round number that was not measured.
 const classesPerDoubling = 8
 
 // Line hands out turns. It sorts jobs into classes by size, and serves the classes in rotation,

@@ -37,7 +37,7 @@ const EpochKey = "mayfly/epoch"
 // NoBucketPrefix, followed by a member's name, holds the reason while that member cannot use the bucket.
 const NoBucketPrefix = "mayfly/no-bucket/"
 
-// firstKeepAlive is how long a new lease may wait for its first renewal. It is a round number that was not measured.
+// firstKeepAlive is how long a new lease may wait for its first renewal.
 const firstKeepAlive = 5 * time.Second
 
 // Config says where the members are and how to reach them.

@@ -23,7 +23,6 @@ import (
 	"mayfly/internal/cluster/storeid"
 )
 
-// These are round numbers that were not measured.
 const (
 	probeEvery = 150 * time.Millisecond
 	// probeTimeout is generous, so that a catalog that is slow as a whole is

@@ -14,7 +14,7 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// See journal/catalog-members.md for lagLimit. retryPause is a round number that was not measured.
+// See journal/catalog-members.md for lagLimit.
 const (
 	// lagLimit is how far a member's last passed probe may fall behind another
 	// member's before calls move over.

@@ -22,7 +22,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// See journal/shard-ownership.md for leaseTTL. beat and callTimeout are round numbers that were not measured.
+// See journal/shard-ownership.md for leaseTTL.
 const (
 	prefix   = "roster/"
 	leaseTTL = 2 * time.Second

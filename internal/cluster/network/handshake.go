@@ -10,7 +10,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxHandshakes bounds what strangers hold: up to about 200 kB each.
 	maxHandshakes  = 256

@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-// The pauses between two looks at a socket. They are round numbers that were not measured.
+// The pauses between two looks at a socket.
 const (
 	firstLook = 50 * time.Microsecond
 	lastLook  = 10 * time.Millisecond

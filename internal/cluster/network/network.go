@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/cluster/network/nonblock"
 )
 
-// These are round numbers that were not measured.
 const (
 	dialTimeout     = 2 * time.Second
 	minSecretLength = 16

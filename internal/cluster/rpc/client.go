@@ -11,7 +11,6 @@ import (
 )
 
 // transfersPerPeer bounds the connections that carry transfers from one gateway.
-// It is a round number that was not measured.
 const transfersPerPeer = 256
 
 // Client calls any number of gateways.

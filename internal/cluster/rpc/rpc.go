@@ -24,7 +24,6 @@ import (
 // PathPrefix starts the URL path of every call.
 const PathPrefix = "/mayfly.peer.v1/"
 
-// maxMessage is a round number that was not measured.
 const (
 	tokenHeader = "Mayfly-Token"
 	maxMessage  = 64 << 20

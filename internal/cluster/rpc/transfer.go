@@ -10,7 +10,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	maxTransferRequest = 64 << 10
 	// transferLimit ends a transfer whose caller has stopped reading, so that it cannot

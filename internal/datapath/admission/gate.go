@@ -11,7 +11,7 @@ import (
 )
 
 // See journal/admission-control.md for newWait, reviewEvery, maxStall and maxStallInLine. See journal/write-cost.md for
-// longWait. The rest are round numbers that were not measured.
+// longWait.
 const (
 	// newWait is how long new work is slowed, in each line, before a slow bucket
 	// gets it refused.

@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom. The rest are round numbers that were not
-// measured.
+// See journal/admission-control.md for horizon, calmHeadroom and slowHeadroom.
 const (
 	// horizon is the queue that the limit allows at the bucket. A longer one adds
 	// no throughput. A shorter one would take slow connections for a full bucket.

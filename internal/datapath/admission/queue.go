@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/base/fair"
 )
 
-// See journal/admission-control.md for widest. minBegunMemory is a round number that was not measured.
+// See journal/admission-control.md for widest.
 const (
 	// widest bounds the limit unless memory is ample. What is in flight when the
 	// bucket slows down cannot be taken back, and must drain before clients give up.

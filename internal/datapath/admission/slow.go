@@ -32,7 +32,7 @@ import (
 )
 
 // receiveLimit is how long a stripe may wait for its sender before it is overdue.
-// It is a round number that was not measured. See journal/slow-clients.md.
+// See journal/slow-clients.md.
 const receiveLimit = 500 * time.Millisecond
 
 // markOverdue notes that a pass has reached receiveLimit, unless it has just arrived.

@@ -15,7 +15,6 @@ import (
 // overdue is how long an answer may take before an idle holder is asked as
 // well. It is about twice what an instance needs to send a piece's column. A
 // fetch with slack is put off by its holders on purpose, and waits a thirty-second of that longer.
-// It is a round number that was not measured.
 const overdue = 7 * time.Millisecond
 
 // never is longer than any fetch.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// hangLimit is how long one call to the disk may take. It is a round number that was not measured.
+// hangLimit is how long one call to the disk may take.
 const hangLimit = 5 * time.Second
 
 var errHung = errors.New("it does not answer")

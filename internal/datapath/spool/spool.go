@@ -22,10 +22,9 @@ import (
 )
 
 // BlockSize is the most memory that a Buffer uses, and the unit of its checksums.
-// It is a round number that was not measured.
 const BlockSize = 64 << 10
 
-// failureTTL is how long HasRoom remembers a failure. It is a round number that was not measured.
+// failureTTL is how long HasRoom remembers a failure.
 const failureTTL = 10 * time.Second
 
 // ErrFailed means that the scratch disk is full, broken or hung. It is never the client's fault.

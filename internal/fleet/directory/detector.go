@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 )
 
-// See journal/shard-ownership.md for suspectAfter. The rest are round numbers that were not measured.
+// See journal/shard-ownership.md for suspectAfter.
 const (
 	// suspectAfter is how long a call may take before its gateway is pinged. A call
 	// can be slow for good reason; a ping cannot.

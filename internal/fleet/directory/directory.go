@@ -16,8 +16,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/busy-links.md for readSilenceLimit and writeSilenceLimit. operatorSilenceLimit and coldStartWait are round
-// numbers that were not measured.
+// See journal/busy-links.md for readSilenceLimit and writeSilenceLimit.
 const (
 	// readSilenceLimit is about what the bucket would take instead.
 	readSilenceLimit = 75 * time.Millisecond
@@ -29,7 +28,7 @@ const (
 	coldStartWait = 1500 * time.Millisecond
 	// arrivalWait outlasts the time that a gateway keeps a new stripe from instances.
 	arrivalWait = 5 * time.Second
-	// evictionWait outlasts the probes by which a silent instance is given up. It is a round number that was not measured.
+	// evictionWait outlasts the probes by which a silent instance is given up.
 	evictionWait = 20 * time.Second
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
 	// bucket would take, since the read may have to go there afterwards. See journal/the-full-peak.md.

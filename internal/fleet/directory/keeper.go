@@ -65,7 +65,6 @@ type Config struct {
 }
 
 // maxRestores bounds the stripes that recovery holds in this gateway's memory.
-// It is a round number that was not measured.
 const maxRestores = 12
 
 // Keeper is one gateway's part in running the pool. It is a fleet.Directory.

@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/fleet/pool"
 )
 
-// The keys of one shard end in its number. ledgerTimeout is a round number that was not measured.
+// The keys of one shard end in its number.
 const (
 	claimPrefix      = "shards/claim/"      // its owner; the key's revision is the term
 	handoffPrefix    = "shards/legacy/"     // its instances, for the next owner

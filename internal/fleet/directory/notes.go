@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxNotes bounds what waits for one shard, and maxBatch one call.
 	maxNotes = 16384

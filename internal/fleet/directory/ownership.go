@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/fleet/pool"
 )
 
-// See journal/shard-ownership.md for pollEvery and lingerFor. offerTimeout is a round number that was not measured.
+// See journal/shard-ownership.md for pollEvery and lingerFor.
 const (
 	// pollEvery is how often the claims are read. They are few and small, and a
 	// poll, unlike a watch, carries nothing over from a catalog that was rebuilt.

@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// mostSavedPins take 350 kB, and are about 80 GB of objects.
 	mostSavedPins = 8192

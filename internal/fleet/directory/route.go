@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/fleet/ownership"
 )
 
-// retryEvery paces a call that waits for an owner, or for instances. It is a round number that was not measured.
+// retryEvery paces a call that waits for an owner, or for instances.
 const retryEvery = 5 * time.Millisecond
 
 var (

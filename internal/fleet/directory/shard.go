@@ -14,7 +14,7 @@ import (
 	"mayfly/internal/fleet/pool"
 )
 
-// See journal/recovery-source.md for recoveringFor. tickEvery and saveGap are round numbers that were not measured.
+// See journal/recovery-source.md for recoveringFor.
 const (
 	tickEvery = 100 * time.Millisecond
 	// saveGap is the least time between two writes of a shard's record.

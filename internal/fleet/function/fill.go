@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/platform-as-documented.md for idleLifetime. The rest are round numbers that were not measured.
+// See journal/platform-as-documented.md for idleLifetime.
 const (
 	fillTimeout = 10 * time.Second
 	// fillMemory bounds the chunks being rebuilt. It covers the bucket's latency

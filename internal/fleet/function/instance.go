@@ -30,7 +30,7 @@ import (
 )
 
 // See journal/platform-as-documented.md for quietTimeout and longSilence. See journal/waking-instances.md for
-// longestShift. heapLimit and idleBatches are round numbers that were not measured.
+// longestShift.
 const (
 	// quietTimeout is how long an instance stays awake for a gateway that has gone
 	// quiet. One that still needs it invokes it again.

@@ -11,7 +11,6 @@ import (
 
 // longestTurn is how long the other links wait for one link's write. A piece's column
 // takes under 4 ms, so a write that takes longer is held up by its gateway.
-// It is a round number that was not measured.
 const longestTurn = 8 * time.Millisecond
 
 // reply is a frame waiting to be sent. A get's chunk is looked up only when its

@@ -38,7 +38,6 @@ const (
 	Repairing Work = 0.9
 )
 
-// These are round numbers that were not measured.
 const (
 	// savedFor is the time whose earnings can be saved.
 	savedFor = 2 * time.Second

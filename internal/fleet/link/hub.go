@@ -50,7 +50,6 @@ var (
 	ErrFailed = errors.New("instance could not do it")
 )
 
-// These are round numbers that were not measured.
 const (
 	helloTimeout = 5 * time.Second
 	// maxUnproven bounds the sockets that have yet to prove themselves. The oldest makes room, or silent strangers would keep instances out.

@@ -13,7 +13,6 @@ import (
 // The calls in this file are for a slot's owner. An instance refuses those that
 // change it unless they carry its newest generation.
 
-// These are round numbers that were not measured.
 const (
 	// maxDrop chunk ids fit in one frame.
 	maxDrop = 16 << 10

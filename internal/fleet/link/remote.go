@@ -9,7 +9,6 @@ import (
 	"mayfly/internal/fleet/wire"
 )
 
-// These are round numbers that were not measured.
 const (
 	// invokeTimeout is longer than any invocation of a healthy instance.
 	invokeTimeout = 15 * time.Second

@@ -9,7 +9,6 @@ import (
 )
 
 // stuckPut is how long a put that nobody waits for may take to leave the socket.
-// It is a round number that was not measured.
 const stuckPut = 250 * time.Millisecond
 
 // Session keeps an instance awake, and billed, until it is closed.

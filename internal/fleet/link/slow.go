@@ -29,8 +29,6 @@ const (
 	// slowDelay is about what a read from the bucket takes.
 	slowDelay = 100 * time.Millisecond
 
-	// The rest are round numbers that were not measured.
-
 	// callsPerInvocation is how many calls' worth of this gateway's queues an invocation may meet. It may have to dial first.
 	callsPerInvocation = 4
 	// slowAfter outlasts a pause of this process, and slowFunctions rules out one bad machine.

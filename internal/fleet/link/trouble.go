@@ -37,7 +37,6 @@ type troubleRecord struct {
 	crashed, unlinked ownStreak
 }
 
-// These are round numbers that were not measured.
 const (
 	// A function is broken by itself if it has failed brokenAfter times in a row. A storm does not do that.
 	brokenAfter = 3

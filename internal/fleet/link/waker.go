@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/fewer-invocations.md for listening and refusedRetry. The rest are round numbers that were not measured.
+// See journal/fewer-invocations.md for listening and refusedRetry.
 const (
 	// quietPing is how long an instance may be quiet, with calls waiting, before
 	// it is asked whether it is still awake.

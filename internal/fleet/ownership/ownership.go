@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/fleet/wire"
 )
 
-// These are round numbers that were not measured.
 const (
 	// newcomerGrace covers an owner whose claim is seen before its roster entry.
 	newcomerGrace = time.Second

@@ -2,7 +2,7 @@ package pool
 
 import "time"
 
-// See journal/recovery-source.md for usersShare and planned. The rest are round numbers that were not measured.
+// See journal/recovery-source.md for usersShare and planned.
 const (
 	// burst is how much of a second's allowance can be saved up.
 	burst = 0.25

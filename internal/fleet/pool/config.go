@@ -116,7 +116,6 @@ type Config struct {
 	Calls          int // the shard's part of the invocations that the platform takes in a second
 }
 
-// These are round numbers that were not measured.
 const (
 	// narrow is the number of data columns below which full parity would be mostly waste.
 	narrow = 4

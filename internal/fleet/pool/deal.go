@@ -40,7 +40,7 @@ type batchShare struct {
 }
 
 // objectsRemembered is how many objects the first rule is kept for. It is more than
-// are being written to one shard at once. It is a round number that was not measured.
+// are being written to one shard at once.
 const objectsRemembered = 1024
 
 // slotSet is a set of a shard's instances.

@@ -7,7 +7,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// refillTurn is how long one reader has to bring a stripe back before another
 	// is asked.
@@ -166,7 +165,7 @@ func (p *Pool) Report(now time.Duration, id stripe.ID, h fleet.Holder, t fleet.T
 		p.dismiss(in.id.Slot, p.nextGeneration()) // first, so that the slot is not adopted meanwhile
 		p.lose(in)
 	case fleet.Missing:
-		// A reader can overtake a put, and its report can arrive after the put's. It is a round number that was not measured.
+		// A reader can overtake a put, and its report can arrive after the put's.
 		const overtaking = time.Second
 		e := p.stripes[id]
 		if e == nil {

@@ -9,7 +9,6 @@ import (
 )
 
 // pinQuota is the part of a shard's memory, at its cap, that can be pinned.
-// It is a round number that was not measured.
 const pinQuota = 0.5
 
 // Counters count events since the pool was made.

@@ -8,7 +8,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// silences is how many probes in a row an instance may miss before its chunks
 	// are rebuilt elsewhere.

@@ -8,7 +8,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxStripes bounds the directory, which small objects would otherwise swell.
 	maxStripes = 100_000

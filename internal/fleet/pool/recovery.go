@@ -8,8 +8,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/recovery-source.md for fillsPerInstance and fillBytes. maxRestores is a round number that was not
-// measured.
+// See journal/recovery-source.md for fillsPerInstance and fillBytes.
 const (
 	// fillsPerInstance hides the bucket's latency. An instance that has fillBytes on
 	// their way gets no more, so that the work goes to those whose links are free.

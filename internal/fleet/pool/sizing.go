@@ -7,7 +7,7 @@ import (
 	"mayfly/internal/fleet/wire"
 )
 
-// See journal/window-policy.md for ratePerInstance. The rest are round numbers that were not measured.
+// See journal/window-policy.md for ratePerInstance.
 const (
 	// ratePerInstance is the traffic, in bytes a second, that earns one more young
 	// instance: a twelfth of what one can move. A sleeping instance costs next to

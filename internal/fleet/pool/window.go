@@ -13,7 +13,7 @@ import (
 // it has room; then it grows old. One window later it holds only survivors: it
 // stays whole if they fill half of it, and otherwise they move and it is released.
 
-// See journal/window-policy.md for oneRead. forgottenFor and minGhosts are round numbers that were not measured.
+// See journal/window-policy.md for oneRead.
 const (
 	// oneRead is how far apart the uses of a stripe can be and still be one read,
 	// made in several ranges.

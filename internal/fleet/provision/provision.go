@@ -28,7 +28,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// parallelFunctions, settleLimit and settlePause are round numbers that were not measured.
 const (
 	longestInvocation = 900 // seconds; the platform's own limit
 	parallelFunctions = 16

@@ -62,7 +62,7 @@ func (i Instance) String() string {
 // is for the program, its sockets and chunks in transit.
 func Capacity(memory int64) int64 { return max(0, memory-30<<20-memory/32) }
 
-// BlockSize is the unit in which an instance hands out its memory. It is a round number that was not measured.
+// BlockSize is the unit in which an instance hands out its memory.
 const BlockSize = 16 << 10
 
 // Footprint is how much of an instance's capacity a chunk of a size takes.

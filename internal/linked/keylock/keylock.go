@@ -42,7 +42,6 @@ const (
 	// lapseTime, with two sweepPeriods, must stay under the 60 s for which a key may be refused.
 	lapseTime = goodTime + Silence
 
-	// These are round numbers that were not measured.
 	renewPeriod = 250 * time.Millisecond
 	sweepPeriod = 2 * time.Second
 	callTimeout = 5 * time.Second

@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// A GET is replaced after life, since S3 closes a connection that is not read. It is also replaced when it
 	// is mostLag behind its download, since the client would have to wait while those bytes are skipped.

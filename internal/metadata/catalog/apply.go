@@ -9,7 +9,7 @@ import (
 )
 
 // MaxReleased bounds the released blobs that wait for a reply to carry them. Any beyond it stay in the
-// instances' memory until they have gone unused for long enough. It is a round number that was not measured.
+// instances' memory until they have gone unused for long enough.
 const MaxReleased = 100_000
 
 // Applied is what Apply got done. It is valid even beside an error.

@@ -129,7 +129,7 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 	return parseHead(values[0])
 }
 
-// See journal/full-catalog.md for FullShare and measureEvery. measureLimit is a round number that was not measured.
+// See journal/full-catalog.md for FullShare and measureEvery.
 const (
 	// FullShare leaves room for deletes, which take more of it until the tables have
 	// been compacted, and for that compaction.

@@ -42,7 +42,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxIntents lets one command cancel them all, and still make its own page of writes.
 	maxIntents = mostWrites - object.MaxPage - 100

@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	receiptSweep = 64  // entries between sweeps of old receipts
 	fetchWindow  = 200 // large records that are read together

@@ -127,7 +127,6 @@ type cursor struct {
 }
 
 // A listing of large directories uses one key of each page, so its pages shrink to this.
-// It is a round number that was not measured.
 const skipPage = 8
 
 func (c *cursor) next(ctx context.Context) (Pair, bool) {

@@ -71,7 +71,7 @@ func ReadListing(ctx context.Context, kv KV, l Listing) (listed Listed, _ error)
 	return listed, err
 }
 
-// worthCutting is the length of a record that takes longer to send than to cut. It is a round number that was not measured.
+// worthCutting is the length of a record that takes longer to send than to cut.
 const worthCutting = 512
 
 func summaryOf(record []byte) []byte {

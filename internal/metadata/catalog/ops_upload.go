@@ -40,7 +40,7 @@ func closingScope(bucket, key, id string) scope {
 }
 
 // fewParts are deleted one by one, since every later read of the entry is compared with each range
-// that it clears. It is a round number that was not measured.
+// that it clears.
 const fewParts = 100
 
 // closeUpload is given all of the upload's parts.

@@ -22,7 +22,7 @@ import (
 )
 
 // A gateway remembers the owners of knownBuckets, and for unlimitedFor that no quota applied to one. A write of
-// alwaysAsked bytes would not notice one more read, so it does not go by that. These are round numbers that were not measured.
+// alwaysAsked bytes would not notice one more read, so it does not go by that.
 const (
 	knownBuckets = 1024
 	unlimitedFor = time.Second

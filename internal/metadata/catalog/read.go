@@ -12,13 +12,13 @@ import (
 	"mayfly/internal/object"
 )
 
-// Each page is a call to a member, so scans that read everything take large ones. These are round numbers that were not measured.
+// Each page is a call to a member, so scans that read everything take large ones.
 const (
 	scanPage = 2000
 	bulkPage = 40_000
 )
 
-// The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded. These are round numbers that were not measured.
+// The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded.
 const (
 	sharedBuckets     = 4
 	leastSharedBucket = 4 << 10

@@ -16,15 +16,14 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/unappliable-entries.md for prefetchSplit. prescanPage and parallelScans are round numbers that were not
-// measured.
+// See journal/unappliable-entries.md for prefetchSplit.
 const (
 	// Ranges of up to prescanPage pairs are read ahead, parallelScans at a time.
 	prescanPage   = 256
 	parallelScans = 32
 	// A read that fails is tried again in this many pieces.
 	prefetchSplit = 32
-	// What was read is forgotten once it passes this. It was not measured either.
+	// What was read is forgotten once it passes this.
 	maxRemembered = 16 << 20
 )
 

@@ -14,7 +14,6 @@ import (
 	"mayfly/internal/backing"
 )
 
-// These are round numbers that were not measured.
 const (
 	// keysPerListing leaves room in a page for other keys between those that are looked for.
 	keysPerListing   = 800

@@ -17,7 +17,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// idleCheckEvery is how often an appender with nothing to do looks whether another has moved the head.
 	idleCheckEvery = 2 * time.Second

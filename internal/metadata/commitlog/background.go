@@ -10,7 +10,6 @@ import (
 
 // A gateway has at most maxBackground commits under way that nobody waits for, and as many
 // more queued. That is enough for 10,000 a second while commits take 100 ms.
-// It is a round number that was not measured.
 const maxBackground = 1024
 
 // CommitInBackground starts to commit op, and returns at once. Nobody learns the result,

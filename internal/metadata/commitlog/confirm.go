@@ -31,7 +31,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// entriesPerSearch are read at once. It is a round number that was not measured.
+// entriesPerSearch are read at once.
 const entriesPerSearch = 32
 
 var errNotInBucket = errors.New("this gateway does not find the entry, so either it or the catalog's leader is led to a copy of the bucket")

@@ -20,7 +20,7 @@ import (
 // that safe, even if the old leader had logged them.
 
 // maxResendPause bounds both the time lost after an election and the calls that waiting
-// commits make during one. It is a round number that was not measured.
+// commits make during one.
 const maxResendPause = 200 * time.Millisecond
 
 // Offer is some commands on their way to an appender.

@@ -33,7 +33,6 @@ import (
 // wins number 9 first, B applies A's entry and takes number 10.
 
 // admitEvery is how often a leader looks whether its bucket has been admitted.
-// It is a round number that was not measured.
 const admitEvery = 10 * time.Millisecond
 
 var errNotLeader = errors.New("this catalog member does not lead, or may not write to its bucket yet")

@@ -36,7 +36,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// commitLimit and seenFor are round numbers that were not measured.
 const (
 	// commitLimit keeps a refusal within 10 s, and outlasts an election in the catalog.
 	commitLimit = 6 * time.Second

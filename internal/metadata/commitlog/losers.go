@@ -20,7 +20,7 @@ import (
 )
 
 // A loser may never come back, so it is waited for only so long: briefly at first, and longer if
-// that was not enough. These are round numbers that were not measured.
+// that was not enough.
 const (
 	firstHold = 250 * time.Millisecond
 	laterHold = time.Second

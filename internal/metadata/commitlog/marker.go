@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// These are round numbers that were not measured. See journal/lost-history.md.
+// See journal/lost-history.md.
 const (
 	// markEvery bounds the bill at four marks, of two requests each, a second.
 	markEvery = 250 * time.Millisecond

@@ -7,7 +7,7 @@ package commitlog
 
 import "time"
 
-// journal/request-fees.md weighs these. throttledGap is a round number that was not measured.
+// journal/request-fees.md weighs these.
 const (
 	// leastGap is the least time between two entries that are on their way together.
 	leastGap = 10 * time.Millisecond

@@ -10,7 +10,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxQueued, maxQueuedBytes and maxBatchBytes are round numbers that were not measured.
 const (
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20

@@ -19,7 +19,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// Widths are counted in HEADs. These are round numbers that were not measured.
+// Widths are counted in HEADs.
 const (
 	// laneWidth is for each kind of a gateway's looks, without their hedges: the tiny, the short and the long.
 	laneWidth = 128 * backing.ListingWeight

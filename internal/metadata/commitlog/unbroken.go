@@ -25,7 +25,6 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// These are round numbers that were not measured.
 const (
 	longestSearch = time.Minute
 	longestStep   = 3 * commitLimit

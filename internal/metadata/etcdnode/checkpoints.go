@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// These are round numbers that were not measured.
 const (
 	savePoll = 400 * time.Millisecond
 	// A save ends if nobody has asked about it for abandonAfter.

@@ -16,7 +16,6 @@ import (
 // was away needs that to catch up, and without it must copy all the tables. So history is
 // kept for as long as an ordinary stall lasts, unless it grows large before that.
 
-// These are round numbers that were not measured.
 const (
 	compactionCheckEvery = 200 * time.Millisecond
 	// History is dropped once it is this old, and lasts twice as long at most.

@@ -9,7 +9,6 @@ import (
 
 // How long each kind of trouble must last before a member acts on it. These
 // serve speed alone: acting too early costs a rebuild, never an answer.
-// These are round numbers that were not measured.
 const (
 	// silentTimeout: too few voters answer, but a silent member may be one.
 	silentTimeout = 3 * time.Second

@@ -13,7 +13,6 @@ import (
 // would take that for a live epoch, and try to join it for ever where they should found the next.
 // So such a member gives no status, and they treat it as they do one that is paused.
 
-// These are round numbers that were not measured.
 const (
 	diskProbeEvery = 500 * time.Millisecond
 	diskHangsAfter = 3 * time.Second

@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/metadata/catalog/remotekv"
 )
 
-// These are round numbers that were not measured.
 const (
 	// changeTimeout bounds one attempt to change the membership.
 	changeTimeout = 2 * time.Second

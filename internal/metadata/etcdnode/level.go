@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-// These are round numbers that were not measured.
 const (
 	levelEvery = time.Second
 	// levelSettles is how long an operator has to take an upgrade back, once it has reached the last node.

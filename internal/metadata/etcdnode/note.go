@@ -36,7 +36,6 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// These are round numbers that were not measured.
 const (
 	noteEvery = 500 * time.Millisecond
 	// restoresEvery is how soon the notes count again after a restore was recorded beside a catalog that serves.

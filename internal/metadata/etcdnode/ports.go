@@ -23,7 +23,6 @@ import (
 // Both ports stay open for as long as the process runs. What stands behind
 // them changes with each incarnation.
 
-// These are round numbers that were not measured.
 const (
 	statusPath     = "/status"
 	maxStatusBytes = 16 << 10

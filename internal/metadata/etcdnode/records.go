@@ -28,7 +28,6 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 )
 
-// These are round numbers that were not measured.
 const (
 	measureEvery = 200 * time.Millisecond
 	// mostReserve, or half of a smaller disk, is left free for etcd, and for what gateways admit before they next ask for the room.

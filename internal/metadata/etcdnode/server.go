@@ -33,7 +33,6 @@ import (
 	"mayfly/internal/metadata/catalog/replica"
 )
 
-// These are round numbers that were not measured.
 const (
 	// A leader is missed after 600 to 1,200 ms.
 	tickMillis    = 50
@@ -50,7 +49,7 @@ const (
 	// maxLearners leaves room for requests that outlived their sender.
 	maxLearners = 16
 
-	// handshakeLimit bounds the wait for a client's first bytes, during which the server cannot stop. It was not measured.
+	// handshakeLimit bounds the wait for a client's first bytes, during which the server cannot stop.
 	handshakeLimit = 3 * time.Second
 
 	// epochShift gives every epoch a range of revisions of its own.

@@ -14,7 +14,6 @@ import (
 //
 // Raft allows for lost messages, and sends what is missing once. See journal/bugs/resumed-member-is-flooded.md.
 
-// These are round numbers that were not measured.
 const (
 	// longStandstill is long enough for the gateways to have left the member, and for the others to have another leader.
 	longStandstill = 2 * time.Second

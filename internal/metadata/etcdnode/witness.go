@@ -19,9 +19,8 @@ import (
 const (
 	witnessCall rpc.Method[[]byte, []byte] = "Witness"
 	// leaderCall is witnessCall for a question that only the leader may answer.
-	leaderCall rpc.Method[[]byte, []byte] = "WitnessAsLeader"
-	// proofTimeout is a round number that was not measured.
-	proofTimeout = 3 * recordTimeout
+	leaderCall   rpc.Method[[]byte, []byte] = "WitnessAsLeader"
+	proofTimeout                            = 3 * recordTimeout
 )
 
 var errNotLeading = errors.New("this member does not lead the catalog")

@@ -19,7 +19,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// absentTimeout is short, since a gateway that misses it loses nothing. It is a round number that was not measured.
+// absentTimeout is short, since a gateway that misses it loses nothing.
 const absentTimeout = time.Second
 
 // askAbsent asks the registered gateways that are no longer on the roll, and adds their contents to count.

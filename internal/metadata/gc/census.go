@@ -16,7 +16,7 @@ import (
 )
 
 // These follow from leases and clients' timeouts, so the time scale leaves them alone.
-// See journal/garbage.md for absenceLimit. The rest are round numbers that were not measured.
+// See journal/garbage.md for absenceLimit.
 const (
 	// absenceLimit is how long a gateway that is out of the roster, and silent,
 	// holds up all collection. After that, it holds up only what it may be reading.

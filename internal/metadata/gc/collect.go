@@ -10,7 +10,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// releasePage releases share one census.
 	releasePage = 10_000

@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// maxListed bounds the list of leaks in a Report, whose counts are complete.
 	maxListed = 1000

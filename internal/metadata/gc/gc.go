@@ -39,8 +39,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/garbage.md for deleteRate and restFactor. deleteBatch and parallelDeletes are round numbers that were not
-// measured.
+// See journal/garbage.md for deleteRate and restFactor.
 const (
 	// deleteRate, in segments a second, is above what 6 GB/s of writes leave
 	// behind, and fits beside those writes in a single prefix's limit.

@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-// These are round numbers that were not measured.
 const (
 	holdPrefix     = "holds/"
 	renewHoldEvery = 5 * time.Second

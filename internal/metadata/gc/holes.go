@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// holesEvery also leaves a catalog that has just opened to the clients that have waited for it.
 	holesEvery = 10 * time.Second

@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	leasePrefix = "leases/"
 	bootLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" // as in rand.Text

@@ -93,7 +93,6 @@ type expiry struct {
 	bucketStamp uint64
 }
 
-// manyVersions is a round number that was not measured.
 const manyVersions = 500_000
 
 // expireObjects makes each delete conditional on all that it was judged by: it
@@ -162,7 +161,6 @@ func (c *Collector) dropAbandoned(ctx context.Context, snapshot *catalog.Snapsho
 }
 
 // batchOps keeps an entry of expiries small enough not to hold up users' commits.
-// It is a round number that was not measured.
 const batchOps = 250
 
 // batch commits ops whose refusal is no error: a user got there first.

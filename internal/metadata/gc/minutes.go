@@ -31,7 +31,6 @@ const (
 	// fewSegments are listed, all of them, with as few requests.
 	fewSegments = segmentFolders * backing.MaxKeys
 	// A sweep scans the catalog, so it waits for one command for every recordsPerCommand records, or else for longestWait.
-	// These are round numbers that were not measured.
 	recordsPerCommand = 100
 	longestWait       = 24 * time.Hour
 	// allMinutesEvery is 45 days.

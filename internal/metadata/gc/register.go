@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/cluster/membership"
 )
 
-// These are round numbers that were not measured.
 const (
 	registerPrefix = "gateways/"
 	registerEvery  = 10 * time.Minute

@@ -18,7 +18,7 @@ import (
 )
 
 // See journal/full-catalog.md for sweepListings. See journal/garbage.md for orphanAge, leastOrphanAge, longestWrite and
-// leastLongestWrite. maxSuspects and alwaysPlausible are round numbers that were not measured.
+// leastLongestWrite.
 const (
 	// maxSuspects bounds the segments that one sweep holds, and deletes.
 	maxSuspects = 200_000

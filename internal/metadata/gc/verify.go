@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// parallelReads is a round number that was not measured.
 const parallelReads = 32
 
 // hasWrongSize reports whether a listed segment of a blob is not as long as its writer made it.

@@ -28,7 +28,7 @@ import (
 //     is lost, or it never landed, and then it might as well have landed late.
 
 const (
-	// MaxCommands is the most that an entry holds. It is a round number that was not measured.
+	// MaxCommands is the most that an entry holds.
 	MaxCommands = 1000
 	// longestCreate is as long as any commit waits.
 	longestCreate = 9 * time.Second

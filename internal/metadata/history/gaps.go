@@ -9,7 +9,7 @@ import (
 	"mayfly/internal/backing"
 )
 
-// entriesPerListing fit one page. parallelListings is a round number that was not measured.
+// entriesPerListing fit one page.
 const (
 	entriesPerListing = 999
 	parallelListings  = 32

@@ -15,7 +15,6 @@ import (
 // A listing shows what is lost, but only reading shows what is damaged. A rebuild is content with
 // one sound copy of each object, so there is time to read them in rotation, a few at each check.
 
-// These are round numbers that were not measured.
 const (
 	// One check reads items of this weight. An entry weighs 1.
 	weightPerCheck = 32

@@ -33,7 +33,7 @@ import (
 // it is its copy that shows it (see entries.go).
 // See journal/lost-history.md.
 
-// witnesses is how many of the log's last entries are asked what they had seen applied. It is a round number that was not measured.
+// witnesses is how many of the log's last entries are asked what they had seen applied.
 const witnesses = 16
 
 // Mark says that the log has been applied up to a number, and which hash the catalog then had.

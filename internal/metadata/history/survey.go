@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// maxFaults bounds the list of what is lost. It is a round number that was not measured.
+// maxFaults bounds the list of what is lost.
 const maxFaults = 20
 
 // Survey returns the newest checkpoint, and says what is missing of it and of the entries
@@ -84,7 +84,6 @@ func describeMissing(prefix string, keys []string) (faults []string) {
 }
 
 // maxSurveyed bounds a survey's memory. A checkpoint is due long before the log is that long.
-// It is a round number that was not measured.
 const maxSurveyed = 1 << 20
 
 // absent returns those of keys, which all start with prefix, that the bucket does not list.

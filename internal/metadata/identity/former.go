@@ -69,7 +69,7 @@ func misplacedSegment(ctx context.Context, bucket backing.Bucket) (string, error
 	return "", nil
 }
 
-// These are round numbers. By chance, a lone server passes for the first of several in under one of 10,000 very small stores.
+// By chance, a lone server passes for the first of several in under one of 10,000 very small stores.
 const (
 	mostServersGuessed = 16
 	leastOdds          = 1 << 16

@@ -14,7 +14,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// These are round numbers that were not measured.
 const (
 	lookAgainAfter  = 100 * time.Millisecond
 	proveAgainAfter = 500 * time.Millisecond

@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// headsPerQuestion bounds the requests that one question makes the leader send at once.
 	headsPerQuestion = 768

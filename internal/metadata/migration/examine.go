@@ -27,7 +27,7 @@ const (
 
 const (
 	lastOldManifest = 4
-	// entriesSampled is how many damaged entries are passed over. It is a round number that was not measured.
+	// entriesSampled is how many damaged entries are passed over.
 	entriesSampled = 16
 )
 

@@ -30,7 +30,6 @@ const (
 	// A salvage that was begun has left a void entry with this in place of its predecessor's hash.
 	claimed = "salvage's claim."
 
-	// These are round numbers that were not measured.
 	parallelParts   = 8
 	parallelEntries = 64
 	witnesses       = 16

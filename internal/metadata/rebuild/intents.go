@@ -15,7 +15,6 @@ import (
 
 // This file decides the staged writes that the log leaves open. Their protocol is told in catalog/intents.go.
 
-// These are round numbers that were not measured.
 const (
 	parallelLooks = 64
 	headsPerLook  = 32

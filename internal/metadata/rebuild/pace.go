@@ -15,7 +15,6 @@ import (
 // none is lost. Sending those again would only lengthen its queue, until all ran out of time.
 // See journal/bugs/replay-swamps-a-slow-bucket.md.
 
-// These are round numbers that were not measured.
 const (
 	// Replay fetches this many entries at once, starting small for the usual short tail.
 	firstReplayBatch = 4

@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// These are round numbers that were not measured.
 const (
 	// proofRounds is how often in a row Prove may fail to bring its view level with a busy catalog.
 	proofRounds = 10

@@ -67,7 +67,7 @@ func (v *View) Advance(ctx context.Context) error {
 	}
 }
 
-// longestOutage is how long a view may go without progress. It is a round number that was not measured.
+// longestOutage is how long a view may go without progress.
 const longestOutage = time.Minute
 
 func (v *View) tryAdvance(ctx context.Context) error {

@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// parallelLooks is how many candidates are looked for in the bucket at once. It is a round number that was not measured.
+// parallelLooks is how many candidates are looked for in the bucket at once.
 const parallelLooks = 64
 
 // salvager makes the first checkpoint of a new history, from a state that the store once had and the

@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// parallelReads is a round number that was not measured.
 const parallelReads = 256
 
 // Salvaged is a private catalog, made of what is left of the store's history. The log is applied only as far as a

@@ -23,7 +23,6 @@ import (
 // are gone with their copies, the upkeep first looks for the bytes of open uploads, and of what was written since the checkpoint.
 // If all are there, the catalog's state is whole, and it is the one that clients were told of.
 
-// These are round numbers that were not measured.
 const (
 	parallelLooks = 64
 	headsPerLook  = 32

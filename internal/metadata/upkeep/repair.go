@@ -11,7 +11,6 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// objectsPerCheckPeriod is a round number that was not measured.
 const (
 	// The leading gateway looks for lost objects this often. The checkpoint that it lists grows with
 	// the catalog, so the period grows by as much again for every objectsPerCheckPeriod.

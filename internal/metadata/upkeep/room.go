@@ -14,7 +14,6 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-// These are round numbers that were not measured.
 const (
 	// manyReceipts are worth that. In a full catalog someReceipts are, which is more than outlive itself can leave.
 	manyReceipts = 50_000

@@ -13,8 +13,7 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// See journal/checkpoints.md for deleteBatch and deletePause. checkpointPoll and entryWeight are round numbers that were
-// not measured.
+// See journal/checkpoints.md for deleteBatch and deletePause.
 const (
 	checkpointPoll = 2 * time.Second
 	// entryWeight is what fetching an entry costs a replay, in commands.

@@ -13,7 +13,6 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// watchEvery is a round number that was not measured.
 const watchEvery = time.Second
 
 // Watchdog finds out when commits are stuck: they fail, and no entry is applied, although

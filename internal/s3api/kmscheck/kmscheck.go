@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// Bound is for how long the bucket's consent lasts.
 	Bound = 2 * time.Minute

@@ -12,7 +12,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 )
 
-// maxTrailerLines is a round number that was not measured.
 const (
 	// minChunk keeps a sender from making us check a signature per byte.
 	minChunk        = 8 << 10

@@ -24,7 +24,6 @@ import (
 	"mayfly/internal/cluster/network"
 )
 
-// These are round numbers that were not measured.
 const (
 	keysLife   = 5 * time.Minute
 	fetchLimit = 5 * time.Second
@@ -55,7 +54,7 @@ type issuer struct {
 }
 
 // maxTokenHeader bounds what the library builds from a stranger's token, before it has checked anything.
-// It has room for a certificate, and is a round number that was not measured.
+// It has room for a certificate.
 const maxTokenHeader = 4 << 10
 
 // Claims returns the issuer and the audiences that a token names. Nothing vouches for them yet.

@@ -22,7 +22,6 @@ import (
 	"mayfly/internal/base/buffer"
 )
 
-// idleBatches is a round number that was not measured.
 const (
 	// recordSize is the most that TLS lets one record carry.
 	recordSize = 16 << 10

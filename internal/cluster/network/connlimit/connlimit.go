@@ -27,7 +27,7 @@ import (
 	"time"
 )
 
-// See journal/strangers.md for maxHeadLines. readAheadLimit and maxDismissed are round numbers that were not measured.
+// See journal/strangers.md for maxHeadLines.
 const (
 	maxDismissed = 1024
 	maxHeadLines = 256

@@ -13,7 +13,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	// lastCall is how long a connection must have been idle for its client to count as resting.
 	lastCall   = 500 * time.Millisecond

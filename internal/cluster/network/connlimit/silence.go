@@ -6,7 +6,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	// leastSilence is how long a client must have kept a request waiting before it loses its place.
 	leastSilence = 2 * time.Second

@@ -15,7 +15,6 @@ import (
 )
 
 // maxVectors is how many buffers go into one system call. Their list then fits on the stack.
-// It is a round number that was not measured.
 const maxVectors = 128
 
 // freeBytes of each request or answer are sent without a turn. Beside a crowd one turn can take most of a

@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/metadata/catalog"
 )
 
-// keptRevisions is a round number that was not measured.
 const keptRevisions = 4096
 
 type tree = btree.BTreeG[catalog.Pair]

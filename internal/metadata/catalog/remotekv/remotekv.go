@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// callTimeout outlasts an election.
 	callTimeout = 5 * time.Second

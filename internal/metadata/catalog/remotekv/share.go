@@ -9,7 +9,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// See journal/full-cores.md for sharedInFlight and extraEvery. The rest are round numbers that were not measured.
+// See journal/full-cores.md for sharedInFlight and extraEvery.
 const (
 	// sharedInFlight is how many reads go to the member at once before later ones start to share.
 	sharedInFlight = 2

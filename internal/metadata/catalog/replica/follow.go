@@ -17,7 +17,6 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 )
 
-// These are round numbers that were not measured.
 const (
 	// copyTries, which are retryPause apart, outlast an election.
 	copyTries = 50

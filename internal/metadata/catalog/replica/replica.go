@@ -45,7 +45,6 @@ const (
 	batchKey = "mayfly/catalog/batch"
 )
 
-// These are round numbers that were not measured.
 const (
 	// callTimeout outlasts an election.
 	callTimeout = 5 * time.Second

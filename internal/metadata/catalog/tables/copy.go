@@ -17,7 +17,6 @@ import (
 	"time"
 )
 
-// These are round numbers that were not measured.
 const (
 	// A copy whose last round was this short can catch up from etcd's history.
 	shortRound = 3 * time.Second

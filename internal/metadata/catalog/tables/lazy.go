@@ -25,7 +25,6 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// These are round numbers that were not measured.
 const (
 	// parallelDownloads take about 600 MB/s from S3.
 	parallelDownloads = 16

@@ -24,7 +24,7 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// parallelUploads is how many tables are in memory, on their way to the bucket. It is a round number that was not measured.
+// parallelUploads is how many tables are in memory, on their way to the bucket.
 const parallelUploads = 4
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// These are round numbers that were not measured.
 const (
 	// recentParts holds a part and an index for each level that a scan merges.
 	recentParts      = 48

@@ -35,7 +35,7 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// See journal/catalog-on-pebble.md for cacheSize and memTableSize. The rest are round numbers that were not measured.
+// See journal/catalog-on-pebble.md for cacheSize and memTableSize.
 const (
 	cacheSize     = 512 << 20
 	memTableSize  = 32 << 20

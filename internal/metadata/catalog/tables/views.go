@@ -13,7 +13,7 @@ import (
 )
 
 // History is how long a state should stay readable after the next batch, and after each scan of it.
-// Upkeep may list the whole log between its snapshot and its first scan. It is a round number that was not measured.
+// Upkeep may list the whole log between its snapshot and its first scan.
 const History = 5 * time.Minute
 
 // ErrNotKept means that this member does not have the state at a revision. Another one may.

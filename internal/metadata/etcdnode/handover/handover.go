@@ -27,7 +27,6 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// These are round numbers that were not measured.
 const (
 	// The leader looks for a doubt every lookEvery, and rests after settling one or failing to.
 	lookEvery = 50 * time.Millisecond

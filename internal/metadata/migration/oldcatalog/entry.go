@@ -6,7 +6,7 @@ import (
 )
 
 // CommandLife is how many entries a command stays valid for, and so how long its
-// receipt must be kept. It is a round number that was not measured.
+// receipt must be kept.
 const CommandLife = 2048
 
 // An Op is one change to the catalog.
