@@ -62,7 +62,7 @@ Random kills, pauses, cuts and bucket outages, overlapping and about 0.4 s apart
 
 | | leader | follower |
 | --- | --- | --- |
-| `internal/cluster/etcdclient`, no deadline; 30 trials of each | 0.59 to 1.15 s | 127 ms at most |
+| `internal/metadata/etcdclient`, no deadline; 30 trials of each | 0.59 to 1.15 s | 127 ms at most |
 | etcd's client with a deadline of 700 ms, put in its place in `load_test.go`; 9 trials of each | 0.69 to 1.44 s | 0.7 to 1.5 s if paused or cut |
 
 etcd's client also goes on sending a third of its calls to the silent member for as long as the fault lasts. Ours

@@ -47,7 +47,7 @@ The gateways' links were only half full, and yet small reads took 300 to 800 ms.
 
 - **Blocks** ([`agent/download.go`](../internal/agent/download.go)) make the gateways act as one large link. All four were within 4 points of each other in every run. All
   readers of a stripe meet on one gateway, so it is fetched once and crosses no second link.
-- **Turns** ([`datapath/pace`](../internal/datapath/pace/pace.go)) let a small read pass on that link. Without them the small reads' p99 is about twice as long.
+- **Turns** ([`base/pace`](../internal/base/pace/pace.go)) let a small read pass on that link. Without them the small reads' p99 is about twice as long.
 - **Choosing by load** balances the links as well as homes do. But readers of one file no longer meet, so gateways pass stripes to each other: their links were 55 % full against 49,
   and calls were refused nearly three times as often. It needs reports of load, where homes need nothing.
 - **Instances that send to the agent** are as quick for small files, and clearly quicker for crowds on medium ones, and with TLS. Their gateways' links were only a fifth full. If speed on this traffic were all, they

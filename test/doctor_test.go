@@ -23,9 +23,9 @@ import (
 	"mayfly/internal/admin/doctor"
 	"mayfly/internal/admin/health"
 	bucketclient "mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labtest"
 )

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/identity"
 )
 

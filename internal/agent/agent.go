@@ -36,11 +36,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/datapath/pace"
 	"mayfly/internal/relay"
 )
 

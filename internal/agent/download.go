@@ -15,7 +15,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/linked/spare"
+	"mayfly/internal/spare"
 )
 
 // See journal/agent.md for leaseHolders.

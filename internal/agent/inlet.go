@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/cluster/network"
-	"mayfly/internal/datapath/pace"
 )
 
 // See journal/the-peak.md for usableShare, and journal/agents-link.md for the rest.

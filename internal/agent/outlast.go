@@ -22,7 +22,7 @@ import (
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
-	"mayfly/internal/linked/spare"
+	"mayfly/internal/spare"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"context"
 	"time"
 
-	"mayfly/internal/datapath/pace"
+	"mayfly/internal/base/pace"
 )
 
 const (

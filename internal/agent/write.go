@@ -16,8 +16,8 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/datapath/pace"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/fair"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
-	"mayfly/internal/datapath/pace"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
 )

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/entrance"
-	"mayfly/internal/datapath/pace"
 )
 
 func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
-	"mayfly/internal/datapath/pace"
 	"mayfly/internal/stripe"
 )
 

@@ -20,10 +20,10 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/entrance"
-	"mayfly/internal/datapath/pace"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"

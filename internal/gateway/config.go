@@ -14,9 +14,9 @@ import (
 	"mayfly/internal/admin"
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/stripe"
 )
 

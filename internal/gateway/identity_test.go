@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/metadata/identity"
 )

@@ -11,9 +11,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 const (

@@ -23,8 +23,8 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/datapath/spool"
-	"mayfly/internal/linked/spare"
 	"mayfly/internal/object"
+	"mayfly/internal/spare"
 )
 
 // The journal has what the first costs.

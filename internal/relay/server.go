@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
-	"mayfly/internal/datapath/pace"
 )
 
 // An agent has room for fanOut children in a third of its bytes. So it sends at most four thirds of what it

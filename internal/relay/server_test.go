@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/datapath/pace"
+	"mayfly/internal/base/pace"
 )
 
 func frames(count int) Lend {

@@ -25,7 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/fair"
-	"mayfly/internal/datapath/pace"
+	"mayfly/internal/base/pace"
 )
 
 // Rates are requests a second. They and the counts are for each core.

@@ -20,13 +20,13 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/stripe"
 )
 

@@ -17,7 +17,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
@@ -26,6 +25,7 @@ import (
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link/linktest"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/stripe"
 )

@@ -11,9 +11,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 // The keys of one shard end in its number.

@@ -18,7 +18,7 @@ import (
 
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/object"
 )

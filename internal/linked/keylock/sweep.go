@@ -8,7 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 // Sweep removes the entries that have lapsed, until ctx ends. Every gateway and every member of the catalog

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 // This file puts the calls between processes on real connections. An Offer travels as a header

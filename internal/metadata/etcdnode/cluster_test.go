@@ -26,9 +26,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 )

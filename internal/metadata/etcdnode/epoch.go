@@ -16,7 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/identity"
 )
 

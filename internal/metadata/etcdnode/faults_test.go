@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/cluster/etcdclient"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 var (

@@ -20,12 +20,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/cluster/storeid"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/replica"
 	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 const (

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/object"
 )
 

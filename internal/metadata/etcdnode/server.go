@@ -28,9 +28,9 @@ import (
 	"google.golang.org/grpc"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog/replica"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 const (

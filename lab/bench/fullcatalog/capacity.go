@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labapi"
 )

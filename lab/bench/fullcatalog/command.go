@@ -20,9 +20,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"

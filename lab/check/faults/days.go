@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/lab/check/history"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 )
 
 // LoseRecords is `mayfly-lab lose-records`. It plays a bug that takes records from a catalog, and leaves the log alone.

@@ -15,7 +15,7 @@ import (
 
 // The catalog's members run the product's commitlog.Host and handover.Watch. Raft, and the gateways' choice
 // of a member, are modelled by their timing alone. The figures are those of
-// internal/metadata/etcdnode and internal/cluster/etcdclient.
+// internal/metadata/etcdnode and internal/metadata/etcdclient.
 const (
 	members = 3
 	// simulatedStore is the tag of a catalog that was told to expect none.

@@ -11,9 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"

@@ -10,9 +10,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/etcdnode/etcdtest"
 )
 
