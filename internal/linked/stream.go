@@ -23,15 +23,15 @@ func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length in
 	if err != nil {
 		return nil, err
 	}
-	if err := b.Confirm(ctx, found); err != nil {
+	if err := b.CheckUnchanged(ctx, found); err != nil {
 		answer.Body.Close()
 		return nil, err
 	}
 	return b.resuming(ctx, found.origin, answer.Body, first, length), nil
 }
 
-// Confirm fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.
-func (b *Bucket) Confirm(ctx context.Context, found *Object) error {
+// CheckUnchanged fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.
+func (b *Bucket) CheckUnchanged(ctx context.Context, found *Object) error {
 	now, err := b.Lookup(ctx, found.Version.Key)
 	if errors.Is(err, object.ErrNoSuchKey) {
 		return object.ErrChanged

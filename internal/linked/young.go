@@ -122,9 +122,9 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 	return nil, object.ErrChanged
 }
 
-// ConfirmUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
+// CheckUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
 // sets them after it has shown the file. If the key is deleted, or a later version has tags, this one may have had some unseen.
-func (b *Bucket) ConfirmUntagged(ctx context.Context, found *Object) error {
+func (b *Bucket) CheckUntagged(ctx context.Context, found *Object) error {
 	watches := !b.onS3 && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
 	for gap := publishTime / 64; watches && gap < publishTime; gap *= 2 {
 		sleep.For(ctx, gap)

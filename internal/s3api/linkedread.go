@@ -211,7 +211,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = link.Tags(c.ctx, key)
 		if _, refused := errors.AsType[linked.Refusal](err); err == nil || refused {
-			err = cmp.Or(link.Confirm(c.ctx, found), err) // or the answer may be about a later version, or a delete marker
+			err = cmp.Or(link.CheckUnchanged(c.ctx, found), err) // or the answer may be about a later version, or a delete marker
 		}
 		if err != nil {
 			return nil, err
@@ -224,7 +224,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 			if err != nil || !copiesTags {
 				return body, err
 			}
-			if err := link.ConfirmUntagged(ctx, found); err != nil {
+			if err := link.CheckUntagged(ctx, found); err != nil {
 				body.Close()
 				return nil, err
 			}

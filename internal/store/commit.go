@@ -167,18 +167,18 @@ func (c *commit) withdraw() {
 	}
 }
 
-// finish makes op take effect, now that the bucket has its bytes. witness has the leader find those that are new.
-func (c *commit) finish(ctx context.Context, op catalog.Op, witness func() error) (_ catalog.Result, err error) {
-	witness = sync.OnceValue(witness)
+// finish makes op take effect, now that the bucket has its bytes. askWitness has the leader find those that are new.
+func (c *commit) finish(ctx context.Context, op catalog.Op, askWitness func() error) (_ catalog.Result, err error) {
+	askWitness = sync.OnceValue(askWitness)
 	resolved := false
 	if c.staging != nil {
-		resolved, err = c.resolve(ctx, witness)
+		resolved, err = c.resolve(ctx, askWitness)
 	}
 	if resolved {
 		return c.staged.Result, nil
 	}
 	if err == nil {
-		err = witness()
+		err = askWitness()
 	}
 	if err != nil {
 		c.withdraw()
@@ -187,7 +187,7 @@ func (c *commit) finish(ctx context.Context, op catalog.Op, witness func() error
 	return c.plainlyOne(ctx, op)
 }
 
-func (c *commit) resolve(ctx context.Context, witness func() error) (resolved bool, _ error) {
+func (c *commit) resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	select {
 	case <-c.staging:
 		if c.stagingErr != nil && !errors.Is(c.stagingErr, errUnwanted) {
@@ -202,7 +202,7 @@ func (c *commit) resolve(ctx context.Context, witness func() error) (resolved bo
 	if err := c.client.Allowed(); err != nil {
 		return false, fmt.Errorf("%w: %w", errUnwanted, err)
 	}
-	return c.staged.Resolve(ctx, witness)
+	return c.staged.Resolve(ctx, askWitness)
 }
 
 // commitAll commits ops that name no bytes, each by itself. It leaves out those that are nil.

@@ -100,16 +100,16 @@ func (s Service) Do(ctx context.Context, r Request, progress func(bytes int64)) 
 	}
 	// A second pass, because warming more than fits pushes out what came first.
 	err = s.walk(ctx, r, t.object, func(ctx context.Context, key string, st stripe.Stripe) {
-		state, err := s.confirm(ctx, r, st)
+		state, err := s.checkOutcome(ctx, r, st)
 		t.found(st, state)
 		t.finished(key, st, err, r.Action == Stat)
 	})
 	return t.Result, err
 }
 
-// confirm describes a stripe, and fails if it is not as the action should have left it.
+// checkOutcome describes a stripe, and fails if it is not as the action should have left it.
 // It is here that a warm waits for the pins' record, so that one save serves all its stripes.
-func (s Service) confirm(ctx context.Context, r Request, st stripe.Stripe) (pool.StripeState, error) {
+func (s Service) checkOutcome(ctx context.Context, r Request, st stripe.Stripe) (pool.StripeState, error) {
 	for start := time.Now(); ; time.Sleep(loadPoll) {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		state, err := s.Memory.Stat(call, st)

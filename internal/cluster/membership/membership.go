@@ -64,7 +64,7 @@ type Roster struct {
 	self      Gateway
 	members   []Gateway
 	changed   chan struct{}
-	confirmed time.Time
+	currentAt time.Time
 }
 
 // New returns a roster that is empty until Run has reached etcd.
@@ -141,7 +141,7 @@ func (r *Roster) Registered() bool { return r.Age() < leaseTTL }
 func (r *Roster) Age() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.confirmed)
+	return time.Since(r.currentAt)
 }
 
 // Drain tells the others that this gateway is about to leave.
@@ -298,7 +298,7 @@ func (r *Roster) publish(members []Gateway, asOf time.Time) {
 	overruleSlowMajority(members)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.confirmed = asOf
+	r.currentAt = asOf
 	if slices.Equal(members, r.members) {
 		return
 	}

@@ -217,7 +217,7 @@ func (c *Catalog) Released(ctx context.Context, after uint64, limit int) ([]Rele
 	return collect(ctx, s, Range{releaseKey(after + 1), under(releaseKeys).To}, limit, codeRelease)
 }
 
-// Parts returns the first parts of an upload whose numbers are above after, confirmed or not.
+// Parts returns the first parts of an upload whose numbers are above after.
 func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int) ([]object.Part, error) {
 	content, _ := object.UploadContent(u.ID)
 	first := partKey(content, min(max(after, 0), object.MaxParts)+1)

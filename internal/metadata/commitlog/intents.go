@@ -48,12 +48,12 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // Resolve makes the write take effect, and must be called only once all its bytes are in the bucket. If it returns
 // false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
 //
-// In the witnessed way it first gathers the evidence of confirm.go, and calls witness, which must have the leader find
+// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the leader find
 // any bytes that the write has stored. It logs a claim meanwhile, since only S3 itself is trusted not to lose a segment.
-func (s *Staged) Resolve(ctx context.Context, witness func() error) (resolved bool, _ error) {
+func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
 	if !s.outcome.Direct {
-		if err := s.gatherEvidence(ctx, witness); err != nil {
+		if err := s.gatherEvidence(ctx, askWitness); err != nil {
 			return false, err
 		}
 	}
@@ -63,7 +63,7 @@ func (s *Staged) Resolve(ctx context.Context, witness func() error) (resolved bo
 	return outcome.Resolved, err
 }
 
-func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error {
+func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) error {
 	l := s.log
 	var evidence errgroup.Group
 	evidence.Go(func() error { return l.confirmFor(ctx, []catalog.Command{s.command}, s.outcome) })
@@ -79,7 +79,7 @@ func (s *Staged) gatherEvidence(ctx context.Context, witness func() error) error
 	if !doubtful {
 		evidence.Go(claim)
 	}
-	err := witness()
+	err := askWitness()
 	if ctx.Err() == nil && catalog.BroughtBytes(s.command.Op) > 0 {
 		l.unwitnessed.Store(err != nil)
 	}

@@ -110,7 +110,7 @@ type Member struct {
 	files       network.Files
 	polls       *http.Client
 	calls       *rpc.Client
-	witness     *rpc.Server
+	fellowCalls *rpc.Server
 	incarnation atomic.Pointer[incarnation] // nil between two incarnations
 	highest     atomic.Uint64
 	store       atomic.Pointer[identity.Store]
@@ -159,9 +159,9 @@ func New(cfg Config) (*Member, error) {
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
-	m.witness = m.witnessServer()
-	copyCall.Handle(m.witness, m.sendTables)
-	saveCall.Handle(m.witness, m.saveForFellow)
+	m.fellowCalls = m.newFellowCalls()
+	copyCall.Handle(m.fellowCalls, m.sendTables)
+	saveCall.Handle(m.fellowCalls, m.saveForFellow)
 	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}
@@ -281,7 +281,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		err = challenge(ctx, m.cfg.Bucket, needed)
 	}
 	if errors.Is(err, errSecondCatalog) {
-		return nil, m.confirm(ctx, epochs, err)
+		return nil, m.unlessByFellows(ctx, epochs, err)
 	}
 	if err != nil {
 		return nil, err
@@ -310,9 +310,9 @@ func (m *Member) checkUpgrade(ctx context.Context, epochs identity.Epochs) error
 	return ctx.Err()
 }
 
-// confirm returns answer unless our own fellows may have given it, by opening an epoch
+// unlessByFellows returns answer unless our own fellows may have given it, by opening an epoch
 // after the bucket said before. Then the next challenge, if one is needed, will tell.
-func (m *Member) confirm(ctx context.Context, before identity.Epochs, answer error) error {
+func (m *Member) unlessByFellows(ctx context.Context, before identity.Epochs, answer error) error {
 	now, err := m.readEpochs(ctx)
 	if err != nil {
 		return err

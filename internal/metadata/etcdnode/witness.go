@@ -36,14 +36,14 @@ func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte
 // testify is watched, because writes wait for it before they commit. A leader that
 // has lost the bucket would otherwise see no reason to hand the leadership on.
 func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, err error) {
-	err = m.cfg.Bucket.Witness(ctx, func() error {
+	err = m.cfg.Bucket.ObserveSearch(ctx, func() error {
 		answer, err = identity.Node{Bucket: m.cfg.Servers, Direct: m.cfg.Direct}.Testify(ctx, question)
 		return err
 	})
 	return answer, err
 }
 
-func (m *Member) witnessServer() *rpc.Server {
+func (m *Member) newFellowCalls() *rpc.Server {
 	server := rpc.NewServer(m.cfg.Secret)
 	testify := func(ctx context.Context, question *[]byte) (*[]byte, error) {
 		answer, err := m.testify(ctx, *question)

@@ -33,8 +33,8 @@ import (
 // it is its copy that shows it (see entries.go).
 // See journal/lost-history.md.
 
-// witnesses is how many of the log's last entries are asked what they had seen applied.
-const witnesses = 16
+// entriesAsked is how many of the log's last entries are asked what they had seen applied.
+const entriesAsked = 16
 
 // Mark says that the log has been applied up to a number, and which hash the catalog then had.
 type Mark struct {
@@ -132,7 +132,7 @@ func LastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return 0, err
 	}
 	applied := slices.Max(slices.Concat(checkpoints, noted, []uint64{newest.Number}))
-	for _, number := range later[max(0, len(later)-witnesses):] {
+	for _, number := range later[max(0, len(later)-entriesAsked):] {
 		e, err := FetchOne(ctx, bucket, number, applied)
 		if err != nil && !errors.Is(err, checkpoint.ErrIncomplete) {
 			return 0, err

@@ -32,7 +32,7 @@ const (
 
 	parallelParts   = 8
 	parallelEntries = 64
-	witnesses       = 16
+	entriesAsked    = 16
 )
 
 var (
@@ -212,7 +212,7 @@ func (l *oldLog) checkEnd(ctx context.Context) error {
 	}
 	applied := slices.Max(append(listed[history.AppliedPrefix], checkpointed, l.marked))
 	later := slices.Compact(slices.Sorted(slices.Values(append(listed[history.LogPrefix], listed[history.CopyPrefix]...))))
-	for _, number := range later[max(0, len(later)-witnesses):] {
+	for _, number := range later[max(0, len(later)-entriesAsked):] {
 		var s slot
 		if err := s.read(ctx, l.bucket, number, applied); err != nil {
 			return err

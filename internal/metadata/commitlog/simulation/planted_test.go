@@ -75,7 +75,7 @@ var plantedRepeatBugs = []plantedBug{
 
 var plantedUploadBugs = []plantedBug{
 	{"acknowledge an intent without resolving it", "../../../store/commit.go",
-		"return c.staged.Resolve(ctx, witness)", "return true, nil"},
+		"return c.staged.Resolve(ctx, askWitness)", "return true, nil"},
 	{"stage a part with a bad checksum", "../../../store/write.go",
 		"whole.Digest, bad = body.Finish()", "whole.Digest, _ = body.Finish()"},
 	{"commit a part again after a resolution of unknown fate", "../../catalog/intents.go",

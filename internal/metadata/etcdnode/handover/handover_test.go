@@ -110,7 +110,7 @@ func leadWatches(t *testing.T, first, second, third fate, newWatch func(backing.
 				requests.Go(func() { leader.Create(ctx, "entry", []byte("x")) })
 				requests.Go(func() { leader.List(ctx, "epochs/", "") })
 				if search != nil {
-					requests.Go(func() { leader.Witness(ctx, func() error { return search(ctx, false) }) })
+					requests.Go(func() { leader.ObserveSearch(ctx, func() error { return search(ctx, false) }) })
 				}
 			}
 		})

@@ -14,8 +14,8 @@ import (
 // TrySegmentsWith adds look to every trial. Call it before the first request.
 func (w *Watch) TrySegmentsWith(look func(context.Context) error) { w.look = look }
 
-// Witness notes how a search for segments fares, which does not pass through w.
-func (w *Watch) Witness(ctx context.Context, search func() error) error {
+// ObserveSearch notes how a search for segments fares, which does not pass through w.
+func (w *Watch) ObserveSearch(ctx context.Context, search func() error) error {
 	late := time.AfterFunc(backing.LateAfter, func() { w.suspectSegments(context.WithoutCancel(ctx)) })
 	err := w.Observe(ctx, search)
 	if failure(err) == nil {
