@@ -26,20 +26,12 @@ type KV struct {
 	history  map[int64]*tree
 	used     int64
 	quota    int64
-	kept     int64 // revisions
 }
 
 // New returns an empty KV with room to spare.
 func New() *KV {
 	empty := btree.NewG(8, func(a, b catalog.Pair) bool { return a.Key < b.Key })
-	return &KV{revision: 1, history: map[int64]*tree{1: empty}, quota: 1 << 40, kept: keptRevisions}
-}
-
-// NewWithoutHistory returns an empty KV that keeps only its latest revision, to save memory.
-func NewWithoutHistory() *KV {
-	kv := New()
-	kv.kept = 1
-	return kv
+	return &KV{revision: 1, history: map[int64]*tree{1: empty}, quota: 1 << 40}
 }
 
 // SetQuota sets the quota that Usage reports.
@@ -112,7 +104,7 @@ func (kv *KV) Write(_ context.Context, b catalog.Batch) error {
 	}
 	kv.revision++
 	kv.history[kv.revision] = t
-	delete(kv.history, kv.revision-kv.kept)
+	delete(kv.history, kv.revision-keptRevisions)
 	return nil
 }
 
