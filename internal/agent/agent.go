@@ -81,7 +81,8 @@ type Agent struct {
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have
-	// trustedUsers could read the file of a web identity's token anyway.
+	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
+	// read its file anyway.
 	trustedUsers []int
 
 	complaints rate.Sometimes
@@ -192,8 +193,8 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// asksReadiness tells a probe from a request for a key. No bucket has ReadyPath's first name, but a
-// host name with a dot may hold the bucket, and the path is then a key like any other.
+// asksReadiness tells a readiness probe from a request for a key. No bucket can be named "_mayfly", so the path is
+// enough in path style. But a host name with a dot may name the bucket, and the whole path is then a key.
 func asksReadiness(r *http.Request) bool {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	mayNameBucket := strings.Contains(host, ".") && net.ParseIP(host) == nil

@@ -26,7 +26,8 @@ const (
 	mostSeries = 256
 	// stretchRanges is how many of a client's ranges one of the agent's own GETs covers.
 	stretchRanges = 128
-	// guessDepth puts these blocks behind those of the ranges that the client has asked for. See fetchAt.
+	// guessDepth is the depth in the window that guessed blocks are given, so that they come after those that the
+	// client has asked for. See fetchAt.
 	guessDepth = 0.6
 )
 
@@ -168,7 +169,8 @@ func (a *Agent) openStretch(s *series, from int64) (*stretch, error) {
 // next is the offset in the object of the first byte that has not been dealt with.
 func (s *stretch) next() int64 { return s.place.Offset + s.asked }
 
-// expect cuts blocks where the client's ranges will, so that its extents are those of other machines' clients.
+// expect starts fetching the wanted bytes. It cuts blocks at the edges of the client's future ranges, so that they
+// match the extents that clients on other machines ask for.
 func (s *stretch) expect(wanted byteRange, step int64) {
 	for len(s.plan.Lengths) > 0 && s.next() < wanted.to {
 		from := s.next()

@@ -11,7 +11,8 @@ import (
 const (
 	smallBuffer = 16 << 10
 	largeBuffer = 256 << 10
-	// smallTicket, with its plan, is enough for about 2,000 equal parts. Larger ones share a budget.
+	// smallTicket is the size of a ticket and its plan for about 2,000 equal parts. Only larger ones count against the
+	// budget for tickets.
 	smallTicket = 16 << 10
 )
 
@@ -27,7 +28,7 @@ const (
 // allowances is how an agent's memory is divided.
 type allowances struct {
 	buffers, tickets int64 // bytes
-	// spare is for a crowd with large tickets, and otherwise lets the garbage collector rest.
+	// spare is for a crowd with large tickets. At other times it is headroom for the garbage collector.
 	spare       int64
 	connections int64
 }

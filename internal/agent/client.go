@@ -16,11 +16,11 @@ import (
 // costs others nothing, so this is generous.
 const stallLimit = 5 * time.Minute
 
-// mostUnsent is what a client's socket takes beyond what the client has room for. The
-// default of 4 MB would be fetched in vain for each client that hangs up early, and
-// held in the kernel for each that is slow.
-// A socket to a gateway takes as little, so that an upload's client does not finish sending
-// long before the gateway has the bytes.
+// mostUnsent is how many bytes a client's socket queues beyond the client's receive window. With the default of 4 MB,
+// that much would be fetched in vain for each client that hangs up early, and held in the kernel for each slow one.
+//
+// Sockets to gateways have the same limit, so that an upload's client does not finish sending long before the gateway
+// has the bytes.
 const mostUnsent = 512 << 10
 
 // clientListener hands out connections that drop a client who stops reading.

@@ -2,9 +2,9 @@ package agent
 
 import "sync/atomic"
 
-// crowdOfRequests is the most requests, of any kind, beside which anything is read ahead. More of them
-// keep the link busy without it, and their connections need the memory: with both, the garbage collector
-// would run without a pause. See journal/four-failed-runs.md.
+// crowdOfRequests is the number of requests, of any kind, above which nothing is read ahead. So many keep the link busy
+// anyway, and their connections need the memory. With read-ahead on top, the garbage collector would run without a
+// pause. See journal/four-failed-runs.md.
 const crowdOfRequests = 256
 
 // crowd counts what the requests under way hold.

@@ -25,7 +25,8 @@ const (
 	slowWait = 1400 * time.Millisecond
 	// clientCheck is how often a write to a slow client stops, so that its pace is judged.
 	clientCheck = 400 * time.Millisecond
-	// skimmed is how many bytes a client that skims is given as soon as they come.
+	// A client that will probably hang up early is given its first skimmed bytes as they arrive, without waiting for a
+	// full buffer.
 	skimmed = 512 << 10
 
 	// The first renewal must come before the collector can miss the first gateway,
@@ -41,12 +42,12 @@ const (
 	// firstWindow is how many bytes of one object may have been asked for and not yet given to
 	// clients. It allows 2.5 GB/s, since a block takes 40 ms to come.
 	firstWindow = 96 << 20
-	// wideWindow takes its place for a client that has shown that it can empty it within half a second.
+	// wideWindow replaces firstWindow for a client that has read fast enough to empty it within half a second.
 	wideWindow = 192 << 20
 	quickRate  = 2 * wideWindow // bytes a second
 
-	// retryShared is how long a download may have waited for another's fetch, and still try by itself when
-	// that fails. After longer, a search of its own would keep its client waiting for over 30 s.
+	// If another download's fetch fails, one that was waiting for it tries by itself, unless it has waited for
+	// retryShared. After that, a search of its own could keep its client waiting for over 30 s.
 	retryShared = 10 * time.Second
 )
 
@@ -84,7 +85,7 @@ type download struct {
 	place  protocol.Place
 	plan   protocol.Plan // what has not been asked for
 	asked  int64         // the offset at which that begins
-	pieces []*piece      // what has been, and is still to be sent
+	pieces []*piece      // what has been asked for, and is still to be sent
 	rest   *block        // all that remains, once the download has narrowed
 
 	// See outlast.go.
@@ -179,8 +180,8 @@ func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) 
 	return b
 }
 
-// topUp asks for pieces until the window is full, or the table. There is always one to send,
-// and one ahead of that is always within the window.
+// topUp asks for pieces until the window or the table is full. The piece to send now is always asked for, and the
+// window always has room for one more.
 func (d *download) topUp() {
 	if d.reader == nil {
 		return
@@ -235,8 +236,9 @@ func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 	}
 }
 
-// goesOnAlone judges how a claim has ended. If the failure need not be this download's too,
-// it gives the piece a block of its own for the rest. Another's ticket may have been revoked, for one.
+// goesOnAlone reports whether the download can go on after a claim has failed with err. It can if the table dropped the
+// bytes, or if it was another download's fetch that failed, as when that one's ticket has been revoked. The piece then
+// gets a block of its own for the rest.
 func (d *download) goesOnAlone(p *piece, err error, since time.Time) bool {
 	another := errors.Is(err, blocks.ErrSource) && !p.claim.Own && time.Since(since) < retryShared
 	if !another && !errors.Is(err, blocks.ErrDropped) {
@@ -369,7 +371,7 @@ func (d *download) tooSlow() bool { return d.waited-d.pieces[0].waited >= slowWa
 
 func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded() }
 
-// narrow makes one block of the rest of the body, and returns errNarrow.
+// narrow prepares to fetch the rest of the body as one block, outside the table, and returns errNarrow.
 func (d *download) narrow() error {
 	d.rest = d.newBlock(d.ctx, d.pieces[0].key, d.sent, d.length)
 	if d.place.MayVanish {

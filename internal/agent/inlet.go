@@ -15,10 +15,10 @@ import (
 const (
 	usableShare = 0.9
 	readBurst   = time.Millisecond
-	// smallShare of that is the most that large downloads leave to small ones, so that they never stop.
+	// smallShare is the most of the usable rate that large downloads yield to small ones, so that they never stop.
 	smallShare = 0.9
-	// inFlight is for how much of the link's time bytes may be on their way. A switch queues about
-	// 2 ms, and some of those bytes wait in front of their senders' links.
+	// inFlight bounds the bytes on their way here, as the time that the link needs for them. A switch queues about 2
+	// ms, and some of those bytes wait at their senders instead.
 	inFlight = 2500 * time.Microsecond
 	// leastWindow is ten of EC2's packets.
 	leastWindow = 90_000
@@ -69,7 +69,8 @@ func dueAtInlet(since, needed time.Time, slack time.Duration) time.Time {
 	return needed.Add(slack - min(needed.Sub(since)/8*7, mostSeniority))
 }
 
-// window gives a small download's block four times as much of the queue as a large one's.
+// window returns how far one sender may be ahead of its reader. A small download's block gets four times the share of a
+// large one's.
 func (i *inlet) window(slack time.Duration) int64 {
 	const weight = 4
 	share := i.queue / max(1, weight*i.small.Load()+i.large.Load())

@@ -65,8 +65,9 @@ func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, err
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// vetSTS judges a request to STS. One that is unsigned holds a web identity's token. Before its first key
-// the agent shares no secret with the gateways, so only HTTPS can tell it who would get that on another machine.
+// vetSTS refuses to send a web identity's token, which every unsigned request to STS holds, to another machine over
+// plain HTTP. Before its first key the agent shares no secret with the gateways, so only HTTPS can tell it who would
+// get the token.
 func (a *Agent) vetSTS(holdsToken bool) error {
 	remote := slices.ContainsFunc(a.monitor.seeds, func(seed string) bool { return !network.IsLoopback(seed) })
 	if holdsToken && remote && a.pool.tls == nil {
@@ -75,7 +76,8 @@ func (a *Agent) vetSTS(holdsToken bool) error {
 	return nil
 }
 
-// dialSTS leads connections for the first --gateway to any gateway, because that one may be long gone when the key is due.
+// dialSTS returns a dialler that replaces the first --gateway with any gateway, since that one may be long gone when
+// the key is due.
 func (a *Agent) dialSTS(other dialFunc, holdsToken *atomic.Bool) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != a.monitor.seeds[0] {

@@ -32,7 +32,8 @@ const (
 	holdTime = 1500 * time.Millisecond
 )
 
-// secure returns once the whole body is safe from an overwrite.
+// secure returns once the whole body is safe from an overwrite: either the table holds all of it, or a spare GET is
+// open.
 func (d *download) secure() error {
 	claimsAll := d.asked == d.length && d.pieces[0].claim != nil
 	if !claimsAll {
@@ -50,7 +51,8 @@ func (d *download) secure() error {
 	return d.spare.Opened()
 }
 
-// holdAll fails only if one of the download's own fetches does.
+// holdAll waits up to holdTime for all blocks, and reports whether the table now holds them. It returns an error only
+// if one of the download's own fetches fails.
 func (d *download) holdAll() (held bool, _ error) {
 	ctx, cancel := context.WithTimeout(d.ctx, holdTime)
 	defer cancel()

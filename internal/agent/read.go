@@ -79,7 +79,8 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	}
 }
 
-// readOnce returns errGoneAtOnce, or else an error only if the body has begun.
+// readOnce makes one try at a read. After errGoneAtOnce the client has been sent nothing. Any other error means that
+// the body broke off after it had begun.
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
@@ -172,8 +173,8 @@ func passOn(w http.ResponseWriter, r *http.Request, found *answer) error {
 	return relayBody(w, found.Body)
 }
 
-// askHome asks the gateway where the readers of a block meet. If they are too many there, it
-// asks one at random, which may not turn it away.
+// askHome asks a block's home, where its readers meet. If the home has too many of them, it asks a gateway at random,
+// which may not turn it away.
 func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx context.Context, address string, spill bool) (*answer, error)) (*answer, error) {
 	search := func(key route.Key, spill bool) (*answer, error) {
 		plan.Key = key
@@ -187,9 +188,9 @@ func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx con
 	return search(route.AnyKey(), false)
 }
 
-// fetch sends a request, and reads enough of the answer that a later failure of the
-// gateway can be hidden: all of it, unless its body is a ticket's bytes. Only a long
-// listing that finds the memory taken is passed on unprotected.
+// fetch sends a request. It reads the whole answer into memory, so that the client notices nothing if the gateway then
+// fails. A ticket's bytes are left on the connection, since they can be resumed elsewhere. So is an answer without a
+// length, or a long listing for which there is no room, and those are not protected.
 func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool) (*answer, error) {
 	if spill {
 		r = r.with(protocol.SpillHeader, "1")

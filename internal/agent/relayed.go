@@ -18,8 +18,8 @@ const (
 	// mostSources is how many agents are tried for one block, before its home must send it.
 	mostSources = 3
 
-	// After mostUnreachable sources in a row, this machine is probably the one that is walled in. It then asks for
-	// none for a while, and for twice as long each time, so that a fleet behind firewalls pays next to nothing.
+	// If mostUnreachable agents in a row cannot be reached, a firewall is probably in the way. This agent then asks for
+	// no relays for a while, which doubles each time. So a fleet behind firewalls pays next to nothing.
 	mostUnreachable = 3
 	firstSolitude   = 10 * time.Second
 	longestSolitude = time.Hour
@@ -87,7 +87,7 @@ func (b *sharedBlock) follow() (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = b.nextHash() // only now has the home got the bytes, and so cannot refuse them any more
+	_, err = b.nextHash() // a hash shows that the home has the bytes, and can no longer refuse them
 	return err
 }
 
@@ -166,7 +166,7 @@ func (b *sharedBlock) Close() {
 	b.hashes, b.peer = nil, nil
 }
 
-// solitude is how an agent stops asking for sources when it can reach none.
+// solitude is a spell in which an agent asks for no relays, because it could reach none.
 type solitude struct {
 	mu          sync.Mutex
 	unreachable int
@@ -190,7 +190,7 @@ func (s *solitude) note(unreachable bool) {
 		s.reached = time.Now()
 		return
 	}
-	if time.Since(s.reached) < firstSolitude { // so it is no wall, but a moment in which this machine was too busy
+	if time.Since(s.reached) < firstSolitude { // no firewall, then: this machine was too busy for a moment
 		return
 	}
 	s.unreachable++

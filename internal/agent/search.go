@@ -39,8 +39,8 @@ func (a *Agent) newSearch(ctx context.Context, plan route.Search) *search {
 	return s
 }
 
-// now returns how long the search has run. It is called every lookAgain, so a much
-// longer gap is a pause of the agent, for which no gateway is to blame.
+// now returns how long the search has run, not counting pauses of the agent, for which no gateway is to blame. It is
+// called every lookAgain, so a much longer gap must be such a pause.
 func (s *search) now() time.Duration {
 	now := time.Now()
 	s.elapsed += min(now.Sub(s.looked), route.Tick)
@@ -62,8 +62,8 @@ func (s *search) start(address string, try attempt) {
 	}()
 }
 
-// run returns the first answer that is not a 500 or a 503. Failing that it returns
-// the last that was, and failing that an error.
+// run returns the first answer that is not a 500 or a 503. If there is none, it returns the last 500 or 503, or else an
+// error.
 func (s *search) run(try attempt) (*answer, error) {
 	defer s.cancel()
 	ticker := time.NewTicker(lookAgain)

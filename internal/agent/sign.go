@@ -98,10 +98,12 @@ func (s *signer) sign(r *request, target url.URL, key aws.Credentials) {
 	r.target = target.RequestURI()
 }
 
-// vouch replaces whatever credentials a local caller used with the agent's own. A presigned URL
-// is left as it is, so that its expiry and its scope still hold, and so is a request that was
-// signed with one of the gateways' expiring keys. A call to STS is too: the agent's key is lent
-// to requests from this machine, and must not yield keys that can be taken elsewhere.
+// vouch replaces whatever credentials a local caller used with the agent's own. It leaves these requests as they are:
+//
+//   - A presigned URL, or a request that was signed with one of the gateways' expiring keys. Its expiry and its scope
+//     must still hold.
+//   - A call to STS. The agent's key is lent to this machine only, and must not yield keys that can be taken
+//     elsewhere.
 func (s *signer) vouch(from *http.Request, r *request) error {
 	if err := checkNotFromWeb(from); err != nil {
 		return err
@@ -151,6 +153,6 @@ func checkNotFromWeb(r *http.Request) error {
 	return nil
 }
 
-// namesPage reports whether a Referer could be a browser's. Hadoop's S3A, and so Spark, describes each request in one
-// under a reserved domain. A page can only give an address of its own site, and nobody can have a site there.
+// namesPage reports whether a Referer could be a browser's. Hadoop's S3A, and so Spark, sends one under a reserved
+// domain, to describe its request. A page can only send an address of its own site, and nobody can have a site there.
 func namesPage(referer string) bool { return !strings.HasPrefix(referer, "https://audit.example.org/") }

@@ -124,7 +124,8 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	}
 }
 
-// connect returns a connection on which nothing of the request has been sent. It passes by the gateway that has just failed it, if any.
+// connect returns a connection on which nothing of the request has been sent. It avoids the gateway at which the last
+// try failed, if any.
 func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
 	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
 	key := keyOf(r, max(part, 1)-1)                                       // a part usually becomes the block of that number
@@ -320,8 +321,8 @@ func (u *upload) sentAll() bool {
 
 func (u *upload) clientFailed() bool { return !u.stillSending() && u.clientErr != nil }
 
-// prepareAnswer tells a client whose body has not been read that the connection will close. So it does
-// one that was not told to continue, even with an empty body: botocore would misread the next answer.
+// prepareAnswer adds "Connection: close" if the client's body has not been read. It also does if the client is still
+// waiting for 100 Continue, even with an empty body, because botocore would misread the next answer.
 func (u *upload) prepareAnswer() {
 	awaitsContinue := u.r.Header.Get("Expect") != "" && !u.continued
 	if u.stillSending() || !u.ended || awaitsContinue {

@@ -27,7 +27,7 @@ import (
 const (
 	// keptLife is under the 2 s for which a gateway with no cache may keep bytes.
 	keptLife = 1500 * time.Millisecond
-	// keptShare is the part of the readers' budget, one in so many, beyond which nothing is kept.
+	// Nothing is kept while readers use more than 1/keptShare of their budget.
 	keptShare = 4
 	// downloadPause is how long a download may ask nothing of this gateway before it is taken to have ended.
 	downloadPause = 250 * time.Millisecond
@@ -48,7 +48,7 @@ type progress struct {
 	seen       time.Time
 }
 
-// orderOf rises from each of a content's stripes to the next.
+// orderOf returns a number that sorts a content's stripes in the order of their bytes.
 func orderOf(id stripe.ID) uint64 { return uint64(id.Part())<<32 | uint64(id.Index) }
 
 // Follow notes that a download has asked for the block of the blobs that ends at one offset, and

@@ -17,10 +17,10 @@ import (
 	"mayfly/internal/datapath/trace"
 )
 
-// bookingCrowd streams could book the link for a noticeable time.
+// bookingCrowd is how many open streams count as a crowd. Fewer cannot book the link for a noticeable time.
 const bookingCrowd = 32
 
-// nextBooking is for how many of the wanted bytes the stream may ask the link.
+// nextBooking returns how many of the wanted bytes the stream may book at once.
 func (s *Stream) nextBooking(wanted int64) int64 {
 	if s.tier.outbound == nil || s.tier.openStreams() < bookingCrowd {
 		return wanted
@@ -28,12 +28,13 @@ func (s *Stream) nextBooking(wanted int64) int64 {
 	return min(wanted, max(spool.BlockSize, s.booked))
 }
 
-// awaitLink waits for a turn at the link. That time is not the client's doing. The caller holds s.mu.
+// awaitLink waits for a turn at the link. The wait is not counted against the client when its speed is judged. The
+// caller holds s.mu.
 func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	began := time.Now()
 	s.tier.cfg.Cores.Yield(s.ctx, due)
 	if s.slow && due.Before(began) {
-		due = began // it is late by its client's doing
+		due = began // a slow client must not gain priority by being late
 	}
 	if !s.unsent {
 		s.tier.outbound.Wait(s.ctx, due, bytes)

@@ -25,9 +25,9 @@ import (
 
 // See journal/without-agents.md.
 const (
-	// fullLink is the line at a link from which its gateway declines. It is about three pieces at 25 Gbit/s.
+	// fullLink is the backlog at which a gateway starts to decline. It is about three pieces at 25 Gbit/s.
 	fullLink = 2 * time.Millisecond
-	// bypassSlack is more slack than any piece of a small download has.
+	// bypassSlack is the least slack with which a fetch may bypass a home. No piece of a small download has that much.
 	bypassSlack = 50 * time.Millisecond
 	// mostSockets is how many instances a gateway can have sockets to. It leaves most of 20,000 descriptors for clients.
 	mostSockets = 8192
@@ -69,7 +69,8 @@ func (t *Tier) bypass(ctx context.Context, j *job, answer peerAnswer, d demand) 
 	ctx, cancel := context.WithTimeout(ctx, 2*patienceFor(time.Until(d.due)))
 	defer cancel()
 	j.origin.timeline.Enter(trace.Locate, time.Now())
-	// If the peer has the stripe, it may be young. The directory would take a use of it for a miss, and load it a second time.
+	// If the peer has the stripe, it may be young, and so in no instance yet. Only peek at it then, or the directory
+	// would count a miss, and load the stripe a second time.
 	inHand := answer == declinedInHand
 	location, miss := t.locate(ctx, j.pieces[0].span.Stripe, d.peek || inHand)
 	j.origin.setLocated(miss == Absent)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	guestShare = 8 // one part in so many
+	guestShare = 8 // guests get 1/guestShare of a full cache
 	// noteUseEvery is how often the directory hears that clients still read a cached piece.
 	noteUseEvery = 2 * time.Second
 
@@ -159,7 +159,7 @@ func (t *Tier) evictHere(_ context.Context, s *stripe.Stripe) (*struct{}, error)
 	return &struct{}{}, nil
 }
 
-// EmptyCache is for a gateway that may have missed evictions.
+// EmptyCache drops every piece. A gateway calls it if it may have missed evictions.
 func (t *Tier) EmptyCache() {
 	pt := t.pieces
 	pt.mu.Lock()

@@ -36,8 +36,8 @@ func (m Miss) String() string {
 	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded", "bypassed"}[m]
 }
 
-// noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket
-// is behind, and the fetch has no turn there, it is held up. The caller holds f.mu.
+// noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket is overloaded
+// (ration.go), and the fetch has no turn there, it marks the fetch as held up. The caller holds f.mu.
 func (f *fetcher) noteNeedOfBucket() {
 	needed := &f.wanted[0].origin.needsBucket
 	if needed.Load() || !f.race.NeedsBucket() {
@@ -47,8 +47,8 @@ func (f *fetcher) noteNeedOfBucket() {
 	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe, fair.UserOf(f.ctx))
 }
 
-// watchedBody is an answer of a bucket. It tells the line when bytes come well after its head. Those that
-// come with the head show nothing: a quick answer has them, and so has one that then stalls.
+// watchedBody is the body of a bucket's answer. If bytes arrive long after the answer began, it tells the line that the
+// bucket is slow. Bytes that arrive at once show nothing, since the answer may still stall after them.
 type watchedBody struct {
 	io.Reader
 	opened time.Time

@@ -116,8 +116,8 @@ func (s *Stream) writeSpooled(w io.Writer) (int64, error) {
 	return n, nil
 }
 
-// takeBack has the last bytes that count as given fetched again, because the scratch disk has lost
-// them. A stream has no read-ahead while some of its bytes are on that disk.
+// takeBack rewinds the stream by the bytes that the scratch disk has lost, so that they are fetched again. There is no
+// read-ahead to undo, since a stream has none while some of its bytes are on that disk.
 func (s *Stream) takeBack(lost int64) {
 	s.given -= lost
 	s.fetched = s.given
@@ -279,9 +279,9 @@ func (s *Stream) dropSpooled() {
 	}
 }
 
-// fairTurn cuts short the spans that a stream is waiting for, if there is a crowd of slow
-// clients. Many of those in line will be slow too, and whole stripes for them all would
-// take many seconds. A crowd of fast clients is better served by whole stripes.
+// fairTurn cuts the spans that a stream is waiting for down to an equal share of the memory, if many clients are slow.
+// Many of those in line will then be slow too, and giving each a whole stripe would take many seconds. A crowd of fast
+// clients is better served by whole stripes.
 func (t *Tier) fairTurn(spans []stripe.Span, firstRow int) []stripe.Span {
 	if t.slowStreams.Load() < slowCrowd {
 		return spans

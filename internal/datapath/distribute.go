@@ -102,7 +102,8 @@ func (t *Tier) put(ctx context.Context, s stripe.Stripe, target fleet.Target, ch
 		return err
 	}
 	defer session.Close()
-	// On full cores the chunk waits here, and not on the socket, where the requests of reads would wait behind it.
+	// Take an empty turn at the cores. If they are full, the chunk then waits here, and not on the socket, where reads'
+	// requests would queue behind it.
 	t.coresFor(s).DoFor(fair.UserOf(ctx), turns.Coding, s.ChunkSize(), func() {})
 	return session.Put(ctx, stripe.Chunk{Stripe: s, Column: target.Column}, chunk, target.Drop)
 }

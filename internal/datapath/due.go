@@ -37,10 +37,10 @@ const (
 	rangesPerDownload = 32
 	// A range of whole MiB, and of leastSDKRange or more, is taken for an SDK's, which goes on to read all of the object.
 	leastSDKRange = 5 << 20
-	// partSlack is that of a stripe of usualPart bytes or more that is being written.
+	// partSlack is the slack of a stripe that is being written, if it has usualPart bytes or more.
 	partSlack = 800 * time.Millisecond
 	usualPart = 8 << 20
-	// upkeepSlack is that of bytes which no client is waiting for yet.
+	// upkeepSlack is the slack of bytes that no client is waiting for yet.
 	upkeepSlack = 800 * time.Millisecond
 
 	// usableShare of a link's speed is left for object bytes, after packet headers and small calls.
@@ -55,13 +55,14 @@ const (
 type Intent struct {
 	// Skim says that it will probably hang up early.
 	Skim bool
-	// Slack is what SlackOf gives for its request. It is needed only if the read is a part of that.
+	// Slack is what SlackOf gives for the client's whole request. Set it if this read is only a part of that request.
 	Slack time.Duration
 	// SendSlack is further slack, for sending the bytes to the client. Fetches have none of it, since other readers may share them.
 	SendSlack time.Duration `cbor:"-"`
 	// AwaitsCores, if set, reports whether a write to the client is waiting for the gateway's cores.
 	AwaitsCores func() bool `cbor:"-"`
-	// Begun says that the read goes on with a download, which a refusal would break.
+	// Begun says that the read continues a download. It is then not refused for a long line, which would break the
+	// download.
 	Begun bool `cbor:"-"`
 	// Unsent says that the bytes stay in this gateway, and so need no turns at its link.
 	Unsent bool `cbor:"-"`
@@ -85,10 +86,11 @@ func SlackOf(objectSize, length int64) time.Duration {
 
 // DirectIntent describes a client that has no agent, and asks for length bytes of an object.
 //
-// All of its download crosses this gateway's link, where it may meet all of an upload, and a crowd's other
-// readers. So its slack grows more slowly, which puts downloads of up to 1 GB before uploads. A large file in one stream is
-// sent as if it were eight times larger, since the bucket would take about so much longer over it than over ten ranges.
-// See journal/without-agents.md.
+// Its whole download crosses this gateway's link, where it may meet a whole upload and the other readers of a crowd. So
+// its slack grows more slowly, which puts downloads of up to 1 GB before uploads.
+//
+// A large file that is read in one stream is sent with the slack of one eight times its size. The bare bucket would
+// take about that much longer over one stream than over ten ranges. See journal/without-agents.md.
 func DirectIntent(objectSize, length int64, skim bool) Intent {
 	doublings := math.Log2(max(1, float64(min(objectSize, rangesPerDownload*length))/promptSize))
 	intent := Intent{Skim: skim, Slack: min(time.Duration(doublings*float64(slackPerDoubling)), maxSlack/2)}

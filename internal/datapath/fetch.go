@@ -91,10 +91,11 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 	}
 }
 
-// hedgeDelay is how long to wait for instances before racing the bucket. They are woken even if
-// that is no time at all, since the bucket may fail, and the hub must see when they are quick again.
-// Slow wake-ups that are not the platform's fault mean that the gateway is overloaded, and hedging
-// would add to that.
+// hedgeDelay is how long to wait for instances before racing the bucket.
+//
+// If the platform is slow, it is 0. The instances are woken all the same, since the bucket may fail, and the hub must
+// notice when they are quick again. If wake-ups are slow for any other reason, the gateway is overloaded. Hedging would
+// add to that, so the delay grows with them.
 func (t *Tier) hedgeDelay() time.Duration {
 	if t.cfg.Hub.PlatformIsSlow() {
 		return 0
@@ -201,7 +202,7 @@ func (f *fetcher) run() (left []*piece, err error) {
 	return left, f.err
 }
 
-// update reports something to the race, and starts whatever comes of it.
+// update makes a change to the race under f.mu, and then performs the actions that the race asks for.
 func (f *fetcher) update(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -323,8 +324,8 @@ func (f *fetcher) keep(i, column int, b []byte, useful bool) {
 	}
 }
 
-// assemble completes a piece's data columns. Parity cannot be checked by
-// itself, so what is rebuilt from it is.
+// assemble completes a piece's data columns. Parity has no tag to check, so the data that is rebuilt from it is checked
+// instead.
 func (f *fetcher) assemble(i int, columns [][]byte) {
 	p := f.wanted[i]
 	data := int(f.stripe.Data)
@@ -366,9 +367,8 @@ func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
 	return right
 }
 
-// distrustParity gives up on the parity that went into a wrong piece. If there
-// was more than one column of it, none is reported: a corrupt instance is caught
-// as soon as it is asked for a data column.
+// distrustParity drops the parity columns that went into a wrong piece. It reports a holder as corrupt only if there
+// was just one such column. Otherwise the culprit is unknown, and will be caught when it is asked for a data column.
 func (f *fetcher) distrustParity(i int) {
 	var used []int
 	for column := int(f.stripe.Data); column < len(f.holders); column++ {

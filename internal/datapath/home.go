@@ -98,7 +98,7 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	}
 	if answer, declined := t.declines(request); declined {
 		to.Begin(1)
-		_ = to.Send([]byte{byte(answer)}) // if it is lost, the other does the work too
+		_ = to.Send([]byte{byte(answer)}) // without an answer, the asking gateway also fetches the pieces itself
 		return
 	}
 	ctx = fair.WithUser(ctx, request.User)

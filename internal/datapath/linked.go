@@ -22,8 +22,8 @@ type Linked interface {
 	BucketOf(content stripe.ContentID) string
 }
 
-// linkedStall is how long a piece is asked for again while no try gets further than the last. It allows two
-// bodies that stall, and a read is then refused within 10 s.
+// linkedStall is for how long a piece is asked for again while no try gets further than the one before. It allows for
+// two stalled bodies, and still refuses a read within 10 s.
 const linkedStall = 5 * time.Second
 
 // linkedProgress is the furthest row of a piece that has come, and when it first did.

@@ -38,7 +38,7 @@ type loadRequest struct {
 	Writer fair.User // whose share of the gateway the load uses
 }
 
-// tellOtherZones has a stripe loaded that has just become durable. It does not block.
+// tellOtherZones asks the other zones to load a stripe that has just become durable. It does not block.
 func (t *Tier) tellOtherZones(s stripe.Stripe, writer fair.User) {
 	for _, home := range t.cfg.Directory.OtherHomes(s.ID) {
 		go func() {
@@ -52,7 +52,8 @@ func (t *Tier) tellOtherZones(s stripe.Stripe, writer fair.User) {
 	}
 }
 
-// startLoad answers tellOtherZones. No client waits for a load, so it is left out if anything that it needs is short.
+// startLoad answers tellOtherZones. No client waits for a load, so it is skipped if memory is short, the bucket is
+// busy, or nobody reads in this zone.
 func (t *Tier) startLoad(_ context.Context, request *loadRequest) (*struct{}, error) {
 	s := request.Stripe
 	if !s.Valid() {

@@ -77,7 +77,7 @@ func (p *piece) isAbsent(ctx context.Context) bool {
 	return p.origin.absent.Load()
 }
 
-// origin is what can be known of the fetch that brings a piece, by those who wait for it.
+// origin tells those who wait for a piece how its fetch is going.
 type origin struct {
 	began    time.Time
 	timeline trace.Timeline
@@ -124,12 +124,12 @@ type job struct {
 	origin   *origin
 }
 
-// demand is how much a reader needs some pieces.
+// demand says how urgently a reader needs some pieces, and where they may come from.
 type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
 	due  time.Time // see due.go
 	load bool      // see load.go
-	peek bool      // it is not a client, so this is not a use of the stripe
+	peek bool      // the reader is no client, so the directory does not count a use of the stripe
 	// forPeer means that another gateway has asked for them, so this one does not ask their home.
 	forPeer bool
 	// mayBypass means that they need not come from a peer whose link is full. See bypass.go.
@@ -138,9 +138,9 @@ type demand struct {
 	writer string
 	// private means that its pieces come from the bucket alone, and are shared with nobody. See Intent.Stored.
 	private bool
-	// inTurn means that it may use the bucket even if that is behind. See ration.go.
+	// inTurn means that it has a turn at an overloaded bucket, and so may use it. See ration.go.
 	inTurn bool
-	// divisible means that a few rows from firstRow on will do, if it has to wait for the spans.
+	// divisible means that if it has to wait for memory, it may be given only a few rows, from firstRow on.
 	divisible bool
 	firstRow  int
 }

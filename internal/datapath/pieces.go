@@ -18,8 +18,8 @@ import (
 const pieceRows = 16
 
 const (
-	// roomWait is how long a read waits for memory before it fails. So that those
-	// under way never do, new ones are refused once the line is crowdedWait long.
+	// roomWait is how long a read waits for memory before it fails. To spare running reads that, new ones are refused
+	// once their user's oldest request has waited for crowdedWait.
 	roomWait    = 25 * time.Second
 	crowdedWait = 8 * time.Second
 )
@@ -145,7 +145,7 @@ func (pt *pieceTable) hasWaiters() bool {
 	return pt.waiting.Len() > 0
 }
 
-// longestWait is how long a user's first in the line for memory has stood there.
+// longestWait is how long the first of a user's requests for memory has been waiting.
 func (pt *pieceTable) longestWait(u fair.User) time.Duration {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()

@@ -38,10 +38,10 @@ import (
 const (
 	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
 	heldUpAfter = 2 * time.Second
-	// linkedRefusal is how soon a linked bucket that is gone fails a read. Giving up sooner would begin
-	// that wait anew, so a reader of one does so only if memory is scarce.
+	// linkedRefusal is how long a read takes to fail if its linked bucket is gone. A reader that gave back its memory
+	// sooner would have to start that wait again, so it does so only if memory is scarce.
 	linkedRefusal = 10 * time.Second
-	// A turn should take turnLength, and one stream in turnsPerRound has one.
+	// Rations are sized so that a turn takes turnLength. At any moment, one stream in turnsPerRound has a turn.
 	turnLength             = 2 * time.Second
 	turnsPerRound          = 4
 	fewestTurns, mostTurns = 8, 256
@@ -49,15 +49,15 @@ const (
 	longestTurn = turnsPerRound * turnLength
 	// rationGrowth is the most by which one turn multiplies the ration.
 	rationGrowth = 4
-	// quickTurn says that a whole round would not have held anybody up.
+	// quickTurn is a turn so short that a whole round of them takes less than heldUpAfter.
 	quickTurn = heldUpAfter / turnsPerRound
 	// leastRation is rounded up to a row. A stream that has no more than lastRows left takes them
 	// together, since a short range often lies across two.
 	leastRation = 128 << 10
 	lastRows    = 2
-	// headStart puts a download that has begun before one that has not, which can still be refused.
+	// headStart moves a download that has begun ahead of those that have not, since those can still be refused cleanly.
 	headStart = 8 * time.Second
-	// deadTurn is how long a turn takes to fail if the bucket is gone, and not just one segment.
+	// A turn that fails after deadTurn or longer suggests that the whole bucket is gone, and not just one segment.
 	deadTurn = 5 * time.Second
 	// maxSilence is the longest that a stream waits for its next bytes. Clients are promised 30 s.
 	maxSilence = 28 * time.Second
@@ -75,7 +75,7 @@ type bucketLine struct {
 	memory *turnMemory
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
-	// laboured is when an answer last brought bytes slowly, or a turn ended slowly.
+	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
 	laboured atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
@@ -85,10 +85,11 @@ type bucketLine struct {
 	stuck    int // of those running
 	ration   int64
 	served   time.Time // when a turn last brought its bytes
-	strained time.Time // when one last was slow, or brought less than was wanted
+	strained time.Time // when a turn last was slow, or was cut to the ration
 }
 
-// turnMemory is for the turns under way. Lines that share it need not wake each other, since each may always have one turn.
+// turnMemory bounds the memory of the turns under way. A line that frees some need not wake the others that share it,
+// since each line may always run one turn.
 type turnMemory struct {
 	limit int64
 	used  atomic.Int64
@@ -175,8 +176,8 @@ func (l *bucketLine) serve() {
 	}
 }
 
-// review gives the place of an overdue turn to the next, since the bucket may stall on some segments
-// and send all others at once. If it is the bucket that is slow, more would not help.
+// review runs when a turn is overdue. If the bucket is quick otherwise, it has stalled on just these segments. The turn
+// then counts as stuck, and the next in line starts beside it. If the whole bucket is slow, more turns would not help.
 func (l *bucketLine) review(t *turn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -272,8 +273,8 @@ func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
 	return line.(*bucketLine)
 }
 
-// bucketIsBehind reports whether a fetch that needs a stripe's bucket must have a turn. A long wait for
-// memory counts too: a bucket can be too slow for a crowd though it holds up no one reader for long.
+// bucketIsBehind reports whether a fetch needs a turn to read a stripe's bucket. A long line for memory counts too,
+// because a bucket can be too slow for a crowd without holding up any one reader for long.
 func (t *Tier) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
 	return t.lineFor(s).behind() || t.pieces.longestWait(u) >= heldUpAfter
 }

@@ -19,10 +19,12 @@ import (
 const (
 	// readerMemory is how long a user who has stopped reading still counts as a reader.
 	readerMemory = 10 * time.Second
-	// heavySlack is how long instances put off a heavy reader, since they know nothing of users.
+	// heavySlack is added to the due time that instances are told for a heavy reader. They know nothing of users, so
+	// this is how others get to pass it there.
 	heavySlack = time.Second
-	// unhurriedShare is how much of the link fetches get that are not due yet. Their holders wake at random, so at the
-	// full rate a queue stands in front of the link, and instances are billed while they wait. See journal/instances-bill.md.
+	// unhurriedShare is the share of the link for fetches that are not due yet. Their holders wake at random times, so
+	// at the full rate a queue would form in front of the link, and instances are billed while they wait in it. See
+	// journal/instances-bill.md.
 	unhurriedShare = 0.8
 	// coreRate is a little more than the bytes a second that one core can fetch and send on.
 	coreRate = 1.25e9
@@ -45,7 +47,8 @@ const (
 	heavy
 )
 
-// readerOf also forgets the readers that have gone. The caller holds the table's lock.
+// readerOf returns a user's record, and now and then forgets the users who have stopped reading. The caller holds the
+// table's lock.
 func (pt *pieceTable) readerOf(u fair.User) *reader {
 	now := time.Now()
 	if now.Sub(pt.pruned) > time.Second {
@@ -64,7 +67,7 @@ func (pt *pieceTable) readerOf(u fair.User) *reader {
 	return r
 }
 
-// shareOf is the part of the budget that is a reader's by its weight. The caller holds the table's lock.
+// shareOf returns a reader's share of the budget, by its weight, and its standing. The caller holds the table's lock.
 func (pt *pieceTable) shareOf(r *reader) (bytes int64, _ standing) {
 	own, others := cmp.Or(r.user.Weight, 1), 0.0
 	for _, other := range pt.readers {
@@ -90,7 +93,8 @@ func (pt *pieceTable) limitInLine(s standing) int64 {
 	return pt.budget
 }
 
-// limitAtOnce is the same for a request that has just come. With 0, it can still share pieces that are there already.
+// limitAtOnce is limitInLine for a request that has just arrived. A limit of 0 still lets it share pieces that are in
+// the table.
 func (pt *pieceTable) limitAtOnce(c *pieceRequest) int64 {
 	_, s := pt.shareOf(pt.readerOf(c.user))
 	_, inLine := pt.waiting.Head(c.user)
@@ -151,8 +155,10 @@ func (j *job) dueAtHolders(due time.Time) time.Time {
 	return time.Now().Add(max(0, time.Until(due)) + heavySlack)
 }
 
-// inboundCost is what a job counts for on the link. If that is faster than the cores, it lets replies pile up in the
-// instances' sockets, where no user can pass another. So between users, fetches start no faster than the cores can follow.
+// inboundCost is how many bytes a job is charged on the inbound link.
+//
+// A job that is not due yet is charged extra (unhurriedShare). So is any job while several users read, if the link is
+// faster than the cores. Replies would otherwise pile up in the instances' sockets, where no user can pass another.
 func (t *Tier) inboundCost(j *job, due time.Time) int64 {
 	factor := 1.0
 	if time.Until(due) > fetchBurst {

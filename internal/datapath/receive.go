@@ -15,11 +15,12 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxSpooled is how much of a write is received on the scratch disk, once its first stripe has gone
-// there. Its sender may well stop in the next stripe and never come back. Uploading the earlier ones
-// at once would then cost several times what receiving them did, and a crowd of such senders would
-// take the cores and the bucket from everybody else. A write that is no longer than this does the same
-// from any stripe. It is as much as the largest usual stripe takes there. See journal/slow-clients.md.
+// maxSpooled is how much of a slow write is received on the scratch disk before any of it is uploaded.
+//
+// A slow sender may well stop and never come back. Uploading its early stripes at once would cost several times what
+// receiving them did, and a crowd of such senders would take the cores and the bucket from everybody else. This applies
+// if a write's first stripe is evicted, or any stripe of a write that is no longer than maxSpooled. The size is that of
+// the largest usual stripe. See journal/slow-clients.md.
 const maxSpooled = 40 << 20
 
 // intake is one stripe on its way in from a client.
@@ -102,8 +103,8 @@ func (w *write) spoolAhead(size int64) error {
 	return nil
 }
 
-// spoolFrom reads bytes that the body owes straight into the buffer's block, which is then all
-// the memory that a stalled sender holds here.
+// spoolFrom reads exactly size bytes of the body straight into the buffer's block. That block is then all the memory
+// that a stalled sender holds here.
 func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64) error {
 	for size > 0 && ctx.Err() == nil {
 		room, err := to.Extend(size)
@@ -118,7 +119,7 @@ func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64
 	return context.Cause(ctx)
 }
 
-// fill reads bytes that the body owes.
+// fill fills bytes from the body, and fails if that ends early.
 func fill(bytes []byte, body io.Reader) error {
 	_, err := io.ReadFull(body, bytes)
 	if err == io.EOF {

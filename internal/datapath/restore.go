@@ -16,7 +16,7 @@ const (
 	refillTimeout = time.Minute
 	// putTimeout bounds the copy of a stripe into instances, cold starts included.
 	putTimeout = 4 * time.Second
-	// maxSlowRestores go on while the bucket is behind. They take from its readers now, and spare it later.
+	// maxSlowRestores may run while the bucket is overloaded. They slow its readers now, but spare it reads later.
 	maxSlowRestores = 2
 )
 
@@ -43,7 +43,8 @@ func (t *Tier) Restore(ctx context.Context, s stripe.Stripe) error {
 	return err
 }
 
-// withStripe fetches a whole stripe for no client, and lends it to use. Without a turn, it gives up if the bucket holds it up.
+// withStripe fetches a whole stripe for no client, and lends it to use. Unless inTurn is set, it fails with errHeldUp
+// if it needs an overloaded bucket.
 func (t *Tier) withStripe(ctx context.Context, s stripe.Stripe, inTurn bool, use func(grid) error) error {
 	if err := t.restoring.Acquire(ctx, int64(s.Size)); err != nil {
 		return err

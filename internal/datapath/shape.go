@@ -6,9 +6,10 @@ import (
 
 // See journal/stripe-shape-and-linger.md for enoughStripes.
 const (
-	// enoughStripes keep a blob wide enough, however large their chunks.
+	// A blob's chunks are made larger only while it keeps enoughStripes, which spread it over enough instances.
 	enoughStripes = 16
-	// fewestHalved data columns are worth halving. Fewer would be mostly parity.
+	// fewestHalved is the fewest data columns that are halved for an upload's later parts. With fewer, a stripe would
+	// be mostly parity.
 	fewestHalved = 8
 )
 

@@ -13,12 +13,12 @@ import (
 	"mayfly/internal/datapath/overload"
 )
 
-// stoppedAfter is a gap between two looks that only a process which did not run can have.
+// If WatchLoad's rounds are more than stoppedAfter apart, the process must have been paused.
 const stoppedAfter = 400 * time.Millisecond
 
 type userLoad struct{ requests, reads, writes overload.Judge }
 
-// loads has the users whose work waits, or has lately, by name. A map that has been stored is never changed.
+// loads has, by name, the users whose work is waiting or lately was. A map that has been stored is never changed.
 type loads = atomic.Pointer[map[string]userLoad]
 
 // Admits waits for the turn of a request of the context's user. It reports false, at once, if that

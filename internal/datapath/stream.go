@@ -58,7 +58,7 @@ type Stream struct {
 	class class
 	// private, begun and unsent are Intent's Stored, Begun and Unsent.
 	private, begun, unsent bool
-	// requestSlack is that of the client's request, of which the stream may be a part.
+	// requestSlack is the slack of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 	sendSlack    time.Duration // see Intent
 	awaitsCores  func() bool   // the same
@@ -246,7 +246,7 @@ func (s *Stream) readAheadSize() int64 {
 	if wanted > whole/8 {
 		distance = max(distance, min(whole, budget/16))
 	}
-	if s.heldUp { // or it would again ask for far more than comes before it gives up
+	if s.heldUp { // ramp up slowly, or it would again ask for far more than the bucket sends in time
 		distance = min(distance, whole+(s.given-s.rampStart)/4)
 	}
 	if s.skim {

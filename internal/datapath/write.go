@@ -31,7 +31,7 @@ const (
 
 // Writer is what is known of a blob's writer.
 type Writer struct {
-	// Encryption, if set, is what the bucket must confirm for each segment.
+	// Encryption, if set, is what the bucket must apply to each segment.
 	Encryption object.Encryption
 }
 
@@ -99,9 +99,11 @@ func (w *write) makeDurable() error {
 	return context.Cause(w.ctx)
 }
 
-// awaitLink keeps a long write from taking in stripe i until its earlier stripes are on their way.
-// Stripes that wait for the link hold turns at the bucket, which small writes need too. But if
-// the client may have sent all the rest, it would see no progress between this wait and the next.
+// awaitLink keeps a long write from receiving stripe i until its earlier stripes have had the link. Stripes that wait
+// for the link hold turns at the bucket, which small writes need too.
+//
+// It does not wait if the rest of the body fits in the sockets. The client may then have sent everything, and would see
+// no progress through two waits in a row.
 func (w *write) awaitLink(i int) error {
 	if i == 0 || w.blob.Size-int64(i)*w.blob.Stride() <= inSockets {
 		return nil

@@ -36,7 +36,8 @@ const (
 	BatchAge = 700 * time.Millisecond
 	// chunkSlack lets small reads pass chunks on the link. With more, a burst of large reads would outlast YoungLife.
 	chunkSlack = 200 * time.Millisecond
-	// cacheGrace is added to both where a cache holds the young stripes. All reads then pass their chunks.
+	// cacheGrace is added to YoungLife and chunkSlack if the cache is large enough to hold the young stripes. Every
+	// read then goes ahead of their chunks.
 	cacheGrace = maxSlack
 	// youngBatches fit in the young generation. A batch leaves early once it has that share of the room.
 	youngBatches = 3
@@ -79,7 +80,8 @@ type youngStripe struct {
 	ended  chan struct{}
 }
 
-// keep makes a stripe young that this gateway has just made durable. It takes over the buffers, and does not block.
+// keep adds a stripe that this gateway has just made durable to the young generation. It takes over the buffers, and
+// does not block.
 func (t *Tier) keep(ctx context.Context, s stripe.Stripe, data grid) {
 	t.tellOtherZones(s, fair.UserOf(ctx))
 	home, here := t.cfg.Directory.Home(s.ID)
@@ -161,7 +163,7 @@ func (t *Tier) sendDueBatch() {
 		g.timer.Reset(BatchAge - waited)
 		return
 	}
-	// A batch leaves over as long as it took to gather.
+	// A batch is spread over as much time as it took to gather.
 	b := batch{start: now, spread: min(waited, BatchAge), slack: chunkSlack + g.grace}
 	if hurry || g.draining {
 		b.spread /= 4
