@@ -26,7 +26,8 @@ var (
 	// ErrRejected means that the bucket objects to the request itself
 	// (credentials, a missing bucket, a bad range), so repeating it is useless.
 	ErrRejected = errors.New("backing bucket rejected the request")
-	// ErrPlugged is the ErrRejected of a segment whose key a rebuild has taken, to cancel its write (commitlog/intents.go).
+	// ErrPlugged means that a rebuild has cancelled a segment's write, by creating an empty object (a plug) under its
+	// key. It wraps ErrRejected. See metadata/rebuild/intents.go.
 	ErrPlugged = fmt.Errorf("%w: the segment's write has been cancelled", ErrRejected)
 	// ErrPastEnd is the ErrRejected of a range that begins beyond its object's last byte.
 	ErrPastEnd = fmt.Errorf("%w: the object ends before the range", ErrRejected)
@@ -37,7 +38,8 @@ var (
 	ErrUnreachable = fmt.Errorf("%w altogether", ErrStalled)
 )
 
-// MayBeDamage reports whether a read may have failed for the sake of its own object, and not of the whole bucket.
+// MayBeDamage reports whether a read may have failed because its object is damaged, rather than because the whole
+// bucket is in trouble.
 func MayBeDamage(ctx context.Context, err error) bool {
 	return ctx.Err() == nil && !errors.Is(err, ErrThrottled) && !errors.Is(err, ErrUnreachable)
 }

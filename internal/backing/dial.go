@@ -17,13 +17,15 @@ import (
 type datedConn struct {
 	net.Conn
 	dialled time.Time
-	// No server had broken a connection from unbrokenSince until then, so this one is the same.
+	// No server broke a connection between unbrokenSince and dialled. So this one leads to the same server as any that
+	// was open in that time.
 	unbrokenSince time.Time
 	breaks        *breaks
 	closed        atomic.Bool // by this node
 }
 
-// Read is always pending on an idle connection too, so it soon learns of a server's end.
+// Read notes when the server breaks the connection. net/http keeps a Read pending even on an idle one, so that is
+// noticed at once.
 func (c *datedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && !c.closed.Load() {
@@ -40,7 +42,8 @@ func (c *datedConn) Close() error {
 // breaks notes when a server last broke a connection.
 type breaks struct{ last atomic.Pointer[time.Time] }
 
-// unbrokenSince goes back only as far as a look's connection is sure to have stayed open.
+// unbrokenSince returns a time since which no server has broken a connection. It goes back half an idle lifetime at
+// most: before that, there may have been no open connection on which to notice a break.
 func (b *breaks) unbrokenSince() time.Time {
 	since := time.Now().Add(-idleLifetime / 2)
 	if last := b.last.Load(); last != nil {

@@ -13,8 +13,8 @@ import (
 	"mayfly/internal/object"
 )
 
-// ErrNotEncrypted means that the bucket did not confirm the encryption that a write required.
-// The bytes may be in the bucket all the same, so nothing may refer to them.
+// ErrNotEncrypted means that the bucket did not report the encryption that a write required. The bytes may be in the
+// bucket all the same, so nothing may refer to them.
 var ErrNotEncrypted = fmt.Errorf("%w: it did not apply the required encryption", ErrRejected)
 
 var errStoredOtherwise = fmt.Errorf("%w, with the required encryption", ErrNotFound)

@@ -26,14 +26,15 @@ const (
 	createThrottleMemory = 5 * time.Second
 )
 
-// Evidence is all that a node knows about its own way to the bucket. Gateways decide from it whether they are
-// ready, and the catalog's leader whether to hand over. So a busy node need not probe, and a probe that is
-// merely slow is not taken for an outage. Most of it counts, and has a meaning only beside an earlier Evidence.
+// Evidence is all that a node knows about its own way to the bucket. Gateways decide from it whether they are ready,
+// and the catalog's leader whether to hand over. So a busy node need not probe, and a probe that is merely slow is not
+// taken for an outage. Most fields are counters, which mean something only when compared with an earlier Evidence.
 type Evidence struct {
 	// Answers to reads and writes show that the bucket serves this node, though perhaps by asking it to slow down.
 	Answers    uint64
 	Rejections uint64
-	// Misses are the rejections, and the requests that failed or were late while no like write was answered promptly.
+	// Misses counts the rejections, and the requests that failed or were late while no write of the same kind was
+	// answered promptly.
 	Misses uint64
 	// A policy, a proxy or a bad link may stop one kind of request alone, so these are also counted apart.
 	Writes, LogReads, Segments Tally
@@ -83,13 +84,14 @@ func IsAnswer(err error) bool {
 	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrThrottled)
 }
 
-// Observe makes a request that can count against this node, but whose answer does not show that objects can be read or written.
+// Observe makes a request, such as a listing, whose failure counts against this node. Its success counts for nothing,
+// since it does not show that objects can be read or written.
 func (l *ledger) Observe(ctx context.Context, request func() error) error {
 	return l.observe(ctx, &l.evidence.Writes, request)
 }
 
-// observe does not hold a failure or a delay against the node if one of the like writes is answered soon.
-// A repeat that succeeds is as good as a probe.
+// observe makes a request, and counts a miss if it fails or is late. It does not if a write in the tally like is
+// answered promptly meanwhile, since that shows as well as a probe would that the bucket serves this node.
 func (l *ledger) observe(ctx context.Context, like *Tally, request func() error) error {
 	var before uint64
 	l.update(func(*Evidence) { before = like.Prompt })

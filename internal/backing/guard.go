@@ -1,19 +1,21 @@
 package backing
 
-// A bucket's address can come to lead elsewhere while a node runs: to a server whose disk is not
-// mounted, say, or to another store. So a node keeps looking at whose bucket it has (lookout.go),
-// and each request waits for a look that is recent enough:
+// A bucket's address can come to lead elsewhere while a node runs: to a server whose disk is not mounted, say, or to
+// another store. So a node keeps checking which store the bucket holds. One such check is called a look (lookout.go).
+// Each request waits for a look that is recent enough:
 //
-//   - No request is sent on a connection before a look has passed through a younger one.
-//   - No delete is sent before a look that began after the call has passed.
-//   - No answer counts without a look that began in the second before it, plus the time that a look takes.
-//     For Create, which commits, the look must also have begun with the call. The two are sent side by side.
+//   - No request is sent on a connection until a look has passed on a connection that was made after it.
+//   - No delete is sent until a look that began after the call has passed.
+//   - No answer counts without a look that began in the second before it, plus the time that a look takes. For Create,
+//     which commits, the look must also have begun with the call. The two are sent side by side.
 //
-// A server that is replaced breaks its connections, so the first rule keeps every request from its
-// successor. The others are for what changes behind an open connection, as behind a proxy.
-// At S3 itself a name leads nowhere else, and the first rule would only cost a burst of writes a trip each. So there
+// A server that is replaced breaks its connections, so the first rule keeps every request from its successor. The other
+// rules catch what changes behind an open connection, as behind a proxy.
+//
+// At S3 itself a name cannot lead elsewhere, and the first rule would only cost each write of a burst a trip. So there
 // a recent look serves for a new connection too, unless the server has broken one since (TrustAddress).
-// Ranges are checked by their readers, so only the answer that one is missing waits for a look.
+//
+// Readers verify the bytes of a range themselves. So a ranged GET waits for a look only if its answer is "missing".
 
 import (
 	"context"
@@ -125,7 +127,8 @@ func (g guarded) vouch(ctx context.Context, since time.Time, answer error) error
 	}
 }
 
-// lately is early enough for a look to be back before the last one has expired.
+// lately returns the oldest start of a look that a request need not renew. It is half a lookLife ago, so that the new
+// look is back before the old one has expired.
 func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -48,8 +48,11 @@ func (g guarded) Head(ctx context.Context, key string, required object.Encryptio
 	return answer.size, err
 }
 
-// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It waits in no line.
-// A key that was lately refused takes the place of key, since S3 tells a role that may list, and not read, which keys are absent.
+// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It
+// does not wait in line.
+//
+// If a HEAD was refused lately, it asks for that key instead. A role that may list but not read gets a 404 for an
+// absent key, so only a key that exists shows the missing right.
 func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	g, ok := server.(guarded)
 	if !ok {

@@ -11,9 +11,9 @@ import (
 	"mayfly/internal/object"
 )
 
-// WithHedging sends a request again when it takes longer than its like have lately, and
-// uses whichever copy answers first. A few of a bucket's requests are slow or hang, by
-// chance, and a stripe needs up to ten: without hedging it waits for the unluckiest.
+// WithHedging sends a request again when it takes longer than recent ones of its kind, and uses whichever copy answers
+// first. A few of a bucket's requests are slow or hang, by chance, and a stripe needs up to ten: without hedging it
+// waits for the unluckiest.
 //
 // For example, ranged GETs usually answer within 80 ms. One that has not answered after
 // 95 ms is sent again, then after 190 ms more, then after 380 ms more, and so on, for as
@@ -85,8 +85,8 @@ type attempt[T any] struct {
 	took   time.Duration
 }
 
-// hedge returns the attempt that decides a request, which the caller must cancel, and whether
-// there were others. Those have ended by then, and discard has had their values.
+// hedge returns the attempt that decides a request, and whether there were others. The caller must cancel that attempt.
+// The others have ended by then, and their values have been passed to discard.
 //
 // The first success decides, and so does any failure of the original. A hedge that fails is
 // ignored. So a request never fails later than it would have without hedging.

@@ -15,15 +15,15 @@ const (
 	firstHedgeDelay = 500 * time.Millisecond
 	// leastHedgeDelay keeps a hiccup of our own process from passing for a slow request.
 	leastHedgeDelay = 50 * time.Millisecond
-	// A bucket whose requests usually take overloaded is short of bandwidth. Hedges would
-	// only take more of it, so it gets none.
+	// If requests usually take longer than overloaded, the bucket is short of bandwidth. Hedges would only take more of
+	// it, so none are sent.
 	overloaded = 750 * time.Millisecond
 	// When many requests are overdue together, that is not chance either: the bucket has just
 	// turned slow, or all of them hang. One hedge in every probeGap is enough to tell which.
 	probeGap = 4 * time.Second
-	// swampedAfter is how long an upload has lasted whose failure is a sign that the bucket has fallen behind. It leaves no usual
-	// time, yet hedges would keep the bucket from catching up. So swampedDebt of them are forgone.
-	// See journal/bugs/swamped-bucket-never-catches-up.md.
+	// A large upload that fails after swampedAfter shows that the bucket has fallen behind. Failures are not counted in
+	// the usual time, so the rule for overloaded misses this, and hedges would keep the bucket from catching up. So the
+	// budget is set to a debt of swampedDebt hedges. See journal/bugs/swamped-bucket-never-catches-up.md.
 	swampedAfter = 13500 * time.Millisecond
 	swampedDebt  = 5
 	// A small segment hangs if it fails after smallHangsAfter, and is quick if it is stored within smallIsQuick.
@@ -33,8 +33,8 @@ const (
 
 // allowance bounds the hedges of one kind of request.
 type allowance struct {
-	perRequest float64 // hedges earned
-	perSecond  float64 // and by waiting, for when every request hangs and so none begins
+	perRequest float64 // hedges earned by each request
+	perSecond  float64 // hedges earned by time, in case every request hangs and so no new one begins
 	saved      float64 // the most that can be saved up
 	byChance   int     // the most requests that can be overdue together by chance
 }
@@ -106,8 +106,10 @@ func (p *hedgePolicy) end(now time.Time, size int64, took time.Duration, err err
 	}
 }
 
-// endSmallSegment tells an outage that is over from a swamped bucket. Large uploads cannot, since they are
-// silent in both. But if small ones have hung and now are quick, the large ones from before will hang for good.
+// endSmallSegment notes how a small segment's upload ended, to tell an outage that is over from a swamped bucket.
+//
+// Large uploads are silent in both cases. But if small ones hung and are quick again, it was an outage. The large
+// uploads from before will then hang for good, so the budget is given a hedge for them.
 func (p *hedgePolicy) endSmallSegment(now time.Time, took time.Duration, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

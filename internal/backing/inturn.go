@@ -25,18 +25,20 @@ const (
 	longWait = defaultStall / 3
 
 	fewestPuts, mostPuts = 4, 1024
-	// mostDeletes in one request take a second of a bucket that has a thirtieth of S3's rate.
+	// mostDeletes is the most keys in one request. A bucket with a thirtieth of S3's rate limit needs a second for that
+	// many.
 	mostDeletes = 100
 
-	// A window holds still when one GET in three is refused, or one PUT in five.
-	// The log's entries share the PUTs' rate limit, so four in five of those pass at once.
+	// A window widens by this much for each request that is served, and narrows by one for each that is refused. So it
+	// settles where one GET in three is refused, or one PUT in five. The log's entries share the PUTs' rate limit, so
+	// four in five of them pass at the first try.
 	getGrowth, putGrowth = 0.5, 0.25
 
 	// throttledLimit is how long a request goes on asking a bucket that says to slow down.
 	throttledLimit = 20 * time.Second
 )
 
-// errThrottledTooLong has been repeated enough.
+// errThrottledTooLong ends a request that has been throttled for throttledLimit. WithRetry does not repeat it.
 var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttledLimit)
 
 // InTurn is a bucket that is sent no more requests for segments than it can take.
@@ -142,7 +144,7 @@ func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
 	return err
 }
 
-// isSegment goes by the two hexadecimal digits that begin a segment's key, and no other.
+// isSegment reports whether key is a segment's. Only those begin with a folder of two characters.
 func isSegment(key string) bool { return strings.IndexByte(key, '/') == 2 }
 
 // contentIn returns the part of a segment's key that all segments of an object have in common.

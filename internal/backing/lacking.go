@@ -27,7 +27,7 @@ import (
 const (
 	// ListingWeight is how many HEADs a listing counts as. A page must answer for so many segments to be worth sending.
 	ListingWeight = 8
-	// mostRoundsUnlisted of HEADs are sent without trying listings first.
+	// mostRoundsUnlisted is how many rounds of HEADs a search may need before it tries listings first.
 	mostRoundsUnlisted = 3
 	// longestListing is a little more than the stall limit, so that a listing which hangs is given up.
 	longestListing = 5 * time.Second
@@ -35,9 +35,9 @@ const (
 	longestSilence = longestListing + time.Second/2
 )
 
-// Lacking returns those blobs that the bucket does not hold whole.
-// A segment's bytes need not be read, since the bucket has verified their checksum. Its size counts, because
-// earlier versions sent no checksums, and on some servers left segments that were cut short.
+// Lacking returns those blobs that the bucket does not hold whole. A segment's bytes need not be read, since the bucket
+// has verified their checksum. But its size is checked: a plug is empty, and an old segment that was stored without a
+// checksum may be cut short.
 //
 // At most width HEADs, or their weight in listings, are under way at once. It goes on while the bucket
 // answers, and fails with ErrThrottled if the rate limit is why it does not.

@@ -100,7 +100,8 @@ func (e *lifecycleEvidence) err() error {
 	return nil
 }
 
-// readRules keeps the last verdict if it fails. A refusal says nothing of the rules, and no header would show one that archives.
+// readRules reads the bucket's lifecycle rules, and notes a harmful one. If it may not read them, the last verdict
+// stands, because no header would reveal a rule that archives.
 func (b *S3) readRules(ctx context.Context) (readable bool) {
 	out, err := b.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.bucket})
 	if err != nil {
@@ -180,8 +181,8 @@ func (l *Lifecycle) AllowWrite() error {
 	return l.Err()
 }
 
-// Read reads the rules of every server. Where it may not, it looks at what a gateway may never write
-// itself: an entry of the log, and an object of each of the store's folders in turn.
+// Read reads the rules of every server. Without the right to, it looks for x-amz-expiration on objects that a gateway
+// may never write itself: an entry of the log, and an object from each of the store's folders in turn.
 func (l *Lifecycle) Read(ctx context.Context) {
 	for i, server := range l.servers {
 		if !server.readRules(ctx) && i == 0 {
@@ -203,7 +204,8 @@ func (l *Lifecycle) Watch(ctx context.Context, b Bucket) {
 		if l.asked.Swap(false) {
 			lastAsked = time.Now()
 		}
-		// Its own writes tell a busy gateway, and its proofs an idle one.
+		// A probe is needed only if clients are writing and yet this gateway sends no PUT, whose answer would show a
+		// rule.
 		unseen := time.Since(lastAsked) < readLifecycleEvery && first.puts.Load() == puts
 		if known := first.expiry.Load(); unseen || known != nil && known.key == reachKey {
 			_ = b.Put(ctx, reachKey, AnyEncryption, []byte("reached")) // only the answer's header matters

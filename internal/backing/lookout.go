@@ -12,16 +12,18 @@ import (
 )
 
 const (
-	// lookSpacing is the least time between looks, for each that is under way.
+	// lookSpacing, times the number of looks under way, is the least time before the next begins.
 	lookSpacing = 10 * time.Millisecond
-	// lookAgainAfter is when a look is late, so that another begins beside it. It grows likewise.
+	// lookAgainAfter is how long a look may take before another is sent beside it. It too is multiplied by the number
+	// under way.
 	lookAgainAfter = 100 * time.Millisecond
 	lookLimit      = 2 * defaultStall
-	// mostHurried looks may be under way before those of commits are spaced too. A busy log has about six.
+	// mostHurried is how many looks may be under way before even a commit's look waits for lookSpacing. A busy log has
+	// about six.
 	mostHurried = 16
 )
 
-// lookout looks at whose bucket one server holds, whenever a request needs to know. Requests share looks.
+// lookout checks which store one server holds, whenever a request needs to know. Requests share these looks.
 type lookout struct {
 	server    *S3
 	recognise func(context.Context, Bucket) error
@@ -30,7 +32,7 @@ type lookout struct {
 	trusted   atomic.Bool // see TrustAddress
 
 	mu sync.Mutex
-	// eyes has connections of its own, all dialled after eyesOpened.
+	// eyes is the client that sends the looks. It has connections of its own, all dialled after eyesOpened.
 	eyes       *S3
 	eyesOpened time.Time
 	underWay   int
@@ -38,7 +40,7 @@ type lookout struct {
 	began, passed, failed time.Time
 	failure               error
 	took                  time.Duration // by the last look to pass
-	astray                bool          // the latest look to tell found no store, or another
+	astray                bool          // the latest conclusive look found no store, or another one
 	ended                 chan struct{} // closed when a look ends
 }
 
@@ -107,7 +109,7 @@ func (l *lookout) await(ctx context.Context, since time.Time) error {
 	}
 }
 
-// passedSince reports whether the latest look to tell has passed, and began at since or later.
+// passedSince reports whether a look that began at since or later has passed, and no later one has failed.
 func (l *lookout) passedSince(since time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -149,7 +151,8 @@ func (l *lookout) trip() time.Duration {
 	return l.took
 }
 
-// reopenEyes leaves connections that may lead elsewhere than the server's newest.
+// reopenEyes replaces the looks' client, whose old connections may lead to another server than the requests' newest one
+// does.
 func (l *lookout) reopenEyes() {
 	if l.eyes != nil {
 		l.eyes.transport.http.CloseIdleConnections()

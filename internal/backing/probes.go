@@ -8,7 +8,7 @@ import (
 const (
 	// reachKey is the object that a probe writes.
 	reachKey = "probe/reach"
-	// mockSegmentKey is in a segment's folder, and is no segment's key. Its body is larger than any packet.
+	// mockSegmentKey lies in a segments' folder, but no real segment has it. mockSegmentSize is larger than any packet.
 	mockSegmentKey  = "00/-probe"
 	mockSegmentSize = 16 << 10
 	// Probes read in the log's folder, since a gateway that cannot read there can acknowledge no write.
@@ -49,7 +49,8 @@ func ProbeSegment(ctx context.Context, b Bucket) error {
 	return err
 }
 
-// readAnEntry is needed because S3 tells a role that may list, and not read, which keys are absent.
+// readAnEntry reads an entry of the log. Reading an absent key is not enough: a role that may list but not read gets
+// the same 404 as any other.
 func readAnEntry(ctx context.Context, b Bucket) error {
 	page, err := b.List(ctx, LogFolder, "")
 	if err != nil || len(page.Entries) == 0 {

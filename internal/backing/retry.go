@@ -163,8 +163,8 @@ func retry(ctx context.Context, period time.Duration, worthRepeating func(error)
 	}
 }
 
-// Insist returns the first success of a request that is safe to repeat. It tries again
-// after a failure, and beside a try that has had delay to itself, until ctx ends.
+// Insist returns the first success of a request that is safe to repeat. Until ctx ends, it tries again after each
+// failure, and also whenever a try has gone unanswered for delay.
 func Insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
 	type outcome struct {
 		value T
@@ -243,7 +243,7 @@ type Patience struct {
 	Unknown     time.Duration // while there is no usual time yet
 }
 
-// HedgeDelay is how long a request's first copy has to itself.
+// HedgeDelay is how long to wait for a request before sending a second copy.
 func (l *Latencies) HedgeDelay(p Patience) time.Duration {
 	usual, known := l.Usual()
 	if !known {

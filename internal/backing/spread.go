@@ -13,9 +13,8 @@ import (
 	"mayfly/internal/object"
 )
 
-// spread is several buckets acting as one. Segments, whose first path element is
-// two digits, are dealt by that element. All else goes to the first bucket, so
-// every conditional write meets the server that Vet has tested.
+// spread is several buckets acting as one. Segments, whose first path element is two digits, are dealt by that element.
+// All else goes to the first bucket, so the log is on the server whose conditional writes Vet has tested.
 type spread []Bucket
 
 // Spread joins buckets that share nothing. Every node must list the same ones in

@@ -9,7 +9,7 @@ import (
 const (
 	// largeUpload is a body that a slow bucket may need longer than the stall limit for.
 	largeUpload = 256 << 10
-	// slowUploadLimit, in stall limits, ends even an upload that seems only slow.
+	// slowUploadLimit is after how many stall limits even an upload that seems merely slow is given up.
 	slowUploadLimit = 7
 	// unluckiest is how many times slower than another an upload may be, byte for byte.
 	unluckiest = 4
@@ -27,7 +27,7 @@ type stallDetector struct {
 	probed      time.Time
 	uploads     int    // large ones under way
 	lastQuick   bool   // whether the last large upload was quick
-	quick       flight // the last that was
+	quick       flight // the last large upload that was quick
 	quickTook   time.Duration
 }
 

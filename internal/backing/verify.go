@@ -22,9 +22,9 @@ var ErrUnconditional = errors.New("the backing bucket does not honour conditiona
 // vettingWait is how long a write waits for Vet, so that an outage still gets its refusal within 10 s.
 const vettingWait = 3 * time.Second
 
-// Vetted is a bucket that takes no write or delete until it has been shown to refuse an overwrite,
-// and a body that does not match its checksum, and to store an object in one step.
-// Reads go ahead, so a node that starts during an outage can read.
+// Vetted is a bucket that takes no write or delete until it has passed three tests: it refuses to overwrite a key in
+// Create, it refuses a body that does not match its checksum, and it stores an object in one step (onestep.go). Reads
+// go ahead, so a node that starts during an outage can read.
 type Vetted struct {
 	Bucket
 	servers []*S3

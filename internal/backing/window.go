@@ -14,9 +14,11 @@ const (
 	silenceLimit = defaultStall * 7 / 4
 	// throttleMemory outlasts the pause between two attempts.
 	throttleMemory = 2 * maxBackoff
-	// narrowFor is how long a window stays narrow without a new reason. A bucket that is still at its limit gives one.
+	// narrowFor is how long after it last narrowed a window opens fully again. If the bucket is still at its limit, it
+	// narrows again at once.
 	narrowFor = 5 * time.Second
-	// Reads may pass a line that is passAfter long, and mostPassing may be beyond the widest window. See mayPass.
+	// Once the line's oldest request has waited passAfter, reads may bypass the window, up to mostPassing beyond its
+	// widest. See mayPass.
 	passAfter   = 500 * time.Millisecond
 	mostPassing = 512
 )
@@ -32,7 +34,7 @@ type window struct {
 	width     float64
 	running   int
 	byContent map[string]int     // of those running
-	waiting   fair.Queue[*place] // with those that have left
+	waiting   fair.Queue[*place] // may still hold places that have left the line
 	heard     time.Time
 	silent    time.Time // when the first request since then was sent that stalled; zero if none
 	throttled time.Time
@@ -78,8 +80,14 @@ func (p *place) decide(verdict error) {
 	p.verdict <- verdict
 }
 
-// mayPass reports whether a read may go beyond the window. A bucket can stall on some
-// objects and send all others at once. Then the window is full, and yet the bucket shows no sign of being busy.
+// mayPass reports whether a read may be sent although the window is full.
+//
+// A bucket can stall on some objects and serve all others at once. Reads of those few would then fill the window, and
+// hold up the rest. So a read passes if all of these hold:
+//
+//  1. The line's oldest request has waited for passAfter.
+//  2. The bucket shows no sign of being busy: lately it has neither throttled nor sent bytes after a long wait.
+//  3. Few reads of the same content are running.
 func (w *window) mayPass(p *place) bool {
 	if p.left || p.content == "" || w.longestWait() < passAfter {
 		return false
@@ -146,7 +154,7 @@ func (w *window) leaveServed(content string, promptly bool) {
 	})
 }
 
-// noteWait learns from an answer's head or bytes, which have come after so long.
+// noteWait records that an answer's head or bytes arrived after a wait. A long wait shows that the bucket is busy.
 func (w *window) noteWait(waited time.Duration) {
 	if waited >= passAfter {
 		w.update(func() { w.trickled = time.Now() })
@@ -170,8 +178,9 @@ func (w *window) note(began time.Time, err error) {
 	})
 }
 
-// noteFailure turns the line away if the bucket is gone. Each windowful would otherwise
-// need seconds to find that out for itself. Failures that come at once empty the line anyway.
+// noteFailure fails all waiting requests if the bucket has stopped answering. Otherwise they would be sent a window at
+// a time, and each would stall for seconds. Errors that come at once need no such help, since they empty the line
+// quickly.
 func (w *window) noteFailure(now, began time.Time, err error) {
 	if !errors.Is(err, ErrStalled) {
 		return

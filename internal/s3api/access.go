@@ -67,7 +67,8 @@ func (c *call) authorizeAndServe(r route) error {
 	return r.serve(c)
 }
 
-// isBlindGuest reports whether the ACL that admitted the caller keeps it from listing, and so from knowing ETags.
+// isBlindGuest reports whether the caller is admitted only by the bucket's ACL, and may not list. It then must not
+// learn ETags from conditions.
 func (c *call) isBlindGuest() bool {
 	return c.guestNeeds != "" && !c.may(c.bucket, c.bucket.ACL, acl.Read)
 }
@@ -113,7 +114,7 @@ func (c *call) mayReach(bucket string) bool {
 	return c.user.Buckets == nil || slices.Contains(c.user.Buckets, bucket)
 }
 
-// controls tells whether the caller has all rights to b and its objects. Nobody has for a linked bucket.
+// controls tells whether the caller has all rights to b and its objects. Nobody controls a linked bucket.
 func (c *call) controls(b object.Bucket) bool {
 	if c.links.Find(b.Name) != nil {
 		return false

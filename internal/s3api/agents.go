@@ -172,10 +172,12 @@ func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
 	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named}
 }
 
-// checkGrant fails if a ticket rests on an ACL or a link that has dropped its user, and otherwise brings t.Grant
-// up to date. The download of a version that has been replaced or deleted goes on, unless its ACL had changed
-// since the grant was last seen: nothing says any more what it was changed to. Content that is copied back to a
-// key that had lost it is a new object, whose ACL does not end the ticket.
+// checkGrant fails if a ticket rests on an ACL or a link that no longer admits its user. Otherwise it brings t.Grant up
+// to date.
+//
+//   - If the version has been replaced or deleted, its download goes on, unless its ACL had changed since the grant
+//     was last checked. Nothing records what it was changed to, so the ticket ends.
+//   - Content that is copied back to a key that had lost it is a new object, whose ACL does not end the ticket.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)

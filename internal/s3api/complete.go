@@ -113,8 +113,8 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 	return parts, nil
 }
 
-// describes reports whether v is the object that was asked for. The store recognises a repeated
-// Complete by its parts' numbers alone, since a version keeps its parts' ETags only within its own.
+// describes reports whether v is the object that was asked for. The store recognises a repeated Complete by its parts'
+// numbers alone. A version does not keep their ETags, so they are checked here, through the version's own ETag.
 func (asked completion) describes(v object.Version) bool {
 	etags := md5.New()
 	for i, p := range asked.parts {

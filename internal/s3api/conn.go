@@ -27,9 +27,9 @@ const (
 	// a reader's progress in steps of 64 kB or more, so one that is merely slow looks
 	// stalled for long. It holds next to no memory meanwhile.
 	readerStalls = 10
-	// While there are more than manyDownloads, a socket takes only crowdedUnsent bytes that
-	// it cannot send yet. By default it takes 4 MB, which a crowd of slow readers would have
-	// us fetch for each before any looked slow. See journal/slow-clients.md.
+	// While there are more than manyDownloads, a socket queues only crowdedUnsent bytes that it cannot send yet. With
+	// the default of 4 MB, we would fetch that much for each of a crowd of slow readers before any of them looked slow.
+	// See journal/slow-clients.md.
 	manyDownloads = 128
 	crowdedUnsent = 256 << 10
 	// stallChecks is how often, within the stall limit, a blocked write looks for progress.

@@ -156,7 +156,8 @@ func (c *call) copyObject() error {
 	return c.replyXML("CopyObjectResult", copyResult{timestamp(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
-// copyUnseen copies whichever version the source has at the commit. One that is newer than this look has just been stored.
+// copyUnseen copies whichever version the source has at the commit. The KMS check may see an older one. That is safe,
+// because a newer one has only just been stored, so its key works.
 func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
 	if c.config.KMS.InUse() {
 		source, err := c.store.Head(c.ctx, order.From, order.FromKey)
@@ -300,10 +301,12 @@ func (c *call) copiedRange(source *store.Reading, wanted span) object.CopiedRang
 	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, c.isOwnKey(source))
 }
 
-// requiredStamp is what Complete must find on the key if a part is copied from there, and otherwise 0.
+// requiredStamp returns the stamp that Complete must find on the key, if a part is copied from the upload's own key.
+// Otherwise it returns 0.
 //
-// A client takes the size and the metadata before it opens the upload. So a source that is newer than the
-// upload would be cut to the old one's size. Unless the client names it, it gets a stamp that no version has.
+// A client reads the source's size and metadata before it opens the upload. So a source that is newer than the upload
+// would be cut to the old one's size. Unless the client has named that source by its ETag, the stamp is then one that
+// no version has, and the Complete fails.
 func (c *call) requiredStamp(u object.Upload, source *store.Reading) uint64 {
 	if !c.isOwnKey(source) {
 		return 0

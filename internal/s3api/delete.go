@@ -116,7 +116,8 @@ func (c *call) deleteObjects() error {
 	return c.replyXML("DeleteResult", out)
 }
 
-// quotable cuts text that is far too long to be a key, and leaves it too long.
+// quotable shortens text that an answer quotes back. What is left is still too long to be a key, so it cannot be
+// mistaken for one.
 func quotable(text string) string { return text[:min(len(text), 2*maxKeyBytes)] }
 
 // auditBatch logs a DeleteObjects before its answer is sent, and lets its keys go. They may take

@@ -1,10 +1,9 @@
 package s3api
 
-// An answer claims an encryption only if the backing bucket has just confirmed it, so only the answer to a
-// write does. What a record says may have stopped being true: a move or a restore encrypts the bytes anew.
-// This file decides what a writer may ask for, which is what the bucket applies by default. The store
-// holds each segment to that (store.Body.Encryption).
-// See journal/audit-and-encryption.md.
+// An answer claims an encryption only if the backing bucket has just reported it, so only the answer to a write does.
+// What a record says may have stopped being true: a move or a restore encrypts the bytes anew. This file decides what a
+// writer may ask for, which is what the bucket applies by default. The store holds each segment to that
+// (store.Body.Encryption). See journal/audit-and-encryption.md.
 
 import (
 	"fmt"

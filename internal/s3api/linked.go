@@ -89,7 +89,7 @@ func (c *call) serveLinked(r route) error {
 	return r.inLinked(c, r)
 }
 
-// alike is for an operation whose handler serves both kinds of bucket as it is.
+// alike is the route's inLinked for an operation whose handler serves both kinds of bucket.
 func alike(c *call, r route) error { return r.serve(c) }
 
 // passedOn is for a change whose handler reads and checks the request as usual, and then sends c.passed to the bucket in place of calling the store.
@@ -106,8 +106,9 @@ func refusedWith(err error) func(*call, route) error {
 
 var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has taken", object.ErrUnavailable)
 
-// checkLinkedName is for a gateway that was taken for replaced while it was paused or cut off. Its link's name may
-// have been freed and reused since. See journal/bugs/linked-name-is-reused-beside-an-absent-gateway.md.
+// checkLinkedName fails if one of the store's own buckets has a link's name. That can happen if this gateway was paused
+// or cut off for so long that the others freed the name. See
+// journal/bugs/linked-name-is-reused-beside-an-absent-gateway.md.
 func (c *call) checkLinkedName(name string) error {
 	_, err := c.store.Bucket(c.ctx, name)
 	if errors.Is(err, object.ErrNoSuchBucket) {
@@ -167,7 +168,7 @@ func (c *call) beginPassing(r route) (linked.Request, error) {
 	return request, err
 }
 
-// takePlaces takes them in place of any that an earlier try holds.
+// takePlaces takes count of the places for requests that are passed on, after releasing any that an earlier try holds.
 func (c *call) takePlaces(count int) error {
 	c.releasePlaces()
 	taken := c.passing.TryAcquire(int64(count))

@@ -133,7 +133,8 @@ func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
 // atStart names the note of what an upload's key held when the upload began.
 func atStart(upload string) string { return upload + "/start" }
 
-// beginLinkedUpload makes that note, in case the upload turns out to copy its key.
+// beginLinkedUpload opens an upload in a linked bucket. It notes the key's present ETag, in case the upload turns out
+// to copy its own key.
 func (c *call) beginLinkedUpload() error {
 	var etag string
 	var looking errgroup.Group // the upload begins at any moment of this call, so the HEAD need not come first
@@ -158,8 +159,9 @@ func (c *call) beginLinkedUpload() error {
 	return c.send(answer.StatusCode, document)
 }
 
-// noteSource is for a part that is copied from its upload's own key. The client chose its ranges for the
-// version that it saw before the upload began, unless it names another, so a later one would be cut to that size.
+// noteSource records the ETag of a part's source, when that is the upload's own key. It refuses a version that is newer
+// than the upload, unless the client names it: the client chose its ranges for the older one, so the copy would be cut
+// to that size.
 func (c *call) noteSource(etag string) error {
 	first, err := c.store.LinkedSource(c.ctx, atStart(c.linkedUpload()))
 	if err != nil {
@@ -171,7 +173,7 @@ func (c *call) noteSource(etag string) error {
 	return c.store.SetLinkedSource(c.ctx, c.linkedUpload(), etag)
 }
 
-// forgetSource is for an upload that has ended. If it fails, a small record stays.
+// forgetSource removes the notes of an upload that has ended. If that fails, a small record stays.
 func (c *call) forgetSource() {
 	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()

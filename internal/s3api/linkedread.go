@@ -146,7 +146,8 @@ func dropConditions(h http.Header) bool {
 	return len(h) < before
 }
 
-// passAttributes judges conditions by a HEAD, since the answer may lack the ETag. A date that has been told names one version.
+// passAttributes passes on a GetObjectAttributes. Its answer may lack the ETag, so conditions are judged by a HEAD. If
+// both have the same Last-Modified, they describe the same version (see AskDated).
 func (c *call) passAttributes(r route) error {
 	request, err := c.beginPassing(r)
 	if err != nil {
@@ -202,7 +203,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if !c.isCopy() {
 		c.returnHeaders(found.Header, c.linkedWords.reported)
 	}
-	if found.Remembered() { // the bucket has not just confirmed its encryption
+	if found.Remembered() { // the bucket has not just reported its encryption
 		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
 			return strings.HasPrefix(http.CanonicalHeaderKey(name), object.EncryptionHeader)
 		})

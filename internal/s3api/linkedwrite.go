@@ -88,7 +88,8 @@ func (c *call) checkStillLinked() error {
 	return nil
 }
 
-// unlessWanted refuses a change as the store does, so that its client may repeat it.
+// unlessWanted turns a doubt that the client still wants a change into a 503, as the store does, so that the client may
+// repeat it.
 func unlessWanted(doubt error) error {
 	if doubt == nil {
 		return nil

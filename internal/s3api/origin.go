@@ -22,19 +22,22 @@ import (
 )
 
 const (
-	// provingTime is for how long the lag of a connection's writes must stay the same to count as a clock's.
+	// provingTime is how long a connection's lag must stay steady before it is put down to its client's clock.
 	provingTime = catalog.ClearlyLater * time.Second
-	// doubtSeconds are added to that if the connection was on time before, or clearly less late: clocks seldom jump, but
-	// proxies share their connections. See journal/bugs/late-writes-share-a-connection.md.
+	// doubtSeconds are added to provingTime if the connection was on time before, or clearly less late. Clocks seldom
+	// jump, so that is more likely a proxy which sends delayed requests on a shared connection. See
+	// journal/bugs/late-writes-share-a-connection.md.
 	doubtSeconds = 20
 )
 
 // lag is by how many seconds the dates of a connection's latest writes were before their arrival.
 //
-// A client whose clock is behind looks late with every request, and must not be refused for ever. But it
-// reads its answers, and goes on using the connection, just as far behind. A client that had given a
-// request up would not. So once the lag has been steady for provingTime, their dates are not compared.
-// An agent's connections are shared, so it keeps this for each of its clients (protocol.LagHeader).
+// A request that looks late was either held up, and perhaps given up, or comes from a client whose clock is behind. The
+// latter must not be refused for ever. It can be told apart because it reads its answers and goes on using the
+// connection, always just as far behind. So once the lag has been steady for provingTime, the connection's writes count
+// as on time.
+//
+// An agent's connections are shared, so it keeps the lag of each of its clients itself (protocol.LagHeader).
 type lag struct {
 	seconds int64
 	since   int64 // the date of the first of those writes
@@ -80,7 +83,8 @@ func (c *call) trackLag(signed, arrived int64) bool {
 	return known.isClocks(signed)
 }
 
-// trackLagOfRefused lets a write that is not understood show how late its connection is, as any other does.
+// trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
+// connection is.
 func (c *call) trackLagOfRefused() {
 	isRead := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead
 	if signed := c.signedAt(); signed > 0 && !isRead {
@@ -140,8 +144,9 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-// holdIfSuperseded delays that refusal until a new attempt can show that its client's clock is behind.
-// Asking whether anyone waits for it takes in the rest of the body, so the connection can be used again.
+// holdIfSuperseded delays the refusal of a late write by provingTime. If the client's clock is merely behind, its next
+// attempt then shows a steady lag. checkWaiting also reads the rest of the body, so that the attempt can use the same
+// connection.
 func (c *call) holdIfSuperseded(err error) {
 	if !errors.Is(err, object.ErrSuperseded) {
 		return

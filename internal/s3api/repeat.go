@@ -23,7 +23,8 @@ func (c *call) repeated() (held time.Duration, ids []string) {
 	return time.Duration(milliseconds) * time.Millisecond, strings.Fields(rest)
 }
 
-// recallEarlierTry comes before anything of a change is judged.
+// recallEarlierTry finds out whether an earlier try of a repeated write has taken effect. Call it before anything else
+// about the change is judged.
 func (c *call) recallEarlierTry() error {
 	if c.link != nil && c.header(protocol.RepeatHeader) != "" {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
@@ -45,7 +46,7 @@ func (c *call) recallEarlierTry() error {
 }
 
 // serveWithoutBucket refuses a request whose bucket does not exist, unless it is a repeat that must be told what an
-// earlier try has done. That is given a reference which no bucket matches, so it can change nothing more.
+// earlier try did. Such a repeat is served with a reference that matches no bucket, so it can change nothing more.
 func (c *call) serveWithoutBucket(r route) error {
 	_, ids := c.repeated()
 	mayHaveDeleted := len(ids) > 0 && r.name == "DeleteObjects" // which recalls each of its keys by itself
@@ -58,7 +59,8 @@ func (c *call) serveWithoutBucket(r route) error {
 
 func (c *call) tookEffectEarlier() bool { return c.change != nil && c.change.TookEffectEarlier() }
 
-// vouchUnmade lets the agent pass on the refusal of a repeat, if no earlier try has taken effect. They must all have been recalled.
+// vouchUnmade tells the agent that no earlier try has taken effect, if that is so. Only then may the agent pass a
+// refusal on to its client. Call it after all earlier tries have been recalled.
 func (c *call) vouchUnmade() {
 	if _, ids := c.repeated(); len(ids) > 0 && !c.tookEffectEarlier() {
 		c.set(protocol.UnmadeHeader, "1")

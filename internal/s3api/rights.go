@@ -15,7 +15,7 @@ import (
 
 var errRightsEnded = errors.New("its key has expired, or has lost rights that it had")
 
-// reliance is what an access to a bucket rested on in the users file.
+// reliance is what the users file must go on saying for an access to a bucket to stay allowed.
 type reliance struct {
 	grantor fingerprint
 	issued  bool // the key was an expiring one

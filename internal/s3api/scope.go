@@ -138,7 +138,7 @@ func (c *call) sharesByHeader() bool {
 	return !slices.Contains([]string{"", "private", "bucket-owner-full-control"}, c.header("X-Amz-Acl"))
 }
 
-// dearBatch is the most steps of judging that any number of batches may take at once.
+// dearBatch is the cost of judging, in a policy's steps, above which only one DeleteObjects is served at a time.
 const dearBatch = 2 << 20
 
 // isDear reports whether a batch takes long to judge. Its sender chooses both the policy and the keys.

@@ -7,9 +7,9 @@ import (
 	"mayfly/internal/object"
 )
 
-// sharedScans lets like listings that wait together share one scan of the catalog. Without that, a crowd on one
-// prefix waits for a scan each, and the last of it is refused. A listing takes only a scan that began after it had
-// arrived, so its page is as new as one of its own could be. Only the last few scans are kept.
+// sharedScans lets identical listings that wait together share one scan of the catalog. Otherwise a crowd on one prefix
+// would need a scan each, and the last would be refused. A listing shares only a scan that began after it arrived, so
+// its page is as fresh as its own would be. Only the last few scans are kept.
 type sharedScans struct {
 	mu     sync.Mutex
 	begun  uint64

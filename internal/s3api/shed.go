@@ -31,11 +31,11 @@ func (c *call) shed(bytes int64, write, begun bool) error {
 	return nil
 }
 
-// shedRead takes a range that does not begin the object for a later part of a download. A client that gives up
-// at the first range wastes little. One that was refused in the middle would waste all that it had got.
+// shedRead is shed for a read. A range that does not start at the object's first byte counts as part of a download that
+// has begun. Refusing a first range wastes little, whereas refusing a later one may waste all that the client has got.
 func (c *call) shedRead(part span) error { return c.shed(part.length, false, part.offset > 0) }
 
-// shedWrite refuses an upload in parts as it is created, for the same reason.
+// shedWrite is shed for a write. An upload in parts is refused when it is created, rather than half way.
 func (c *call) shedWrite() error {
 	switch c.served.Operation {
 	case "CreateMultipartUpload":

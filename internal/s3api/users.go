@@ -127,7 +127,7 @@ func (s *Server) followUsers(text []byte, readErr error, now time.Time) {
 	case f.faultySince.IsZero():
 		f.faultySince = now
 	case readErr == nil && now.Sub(f.faultySince) >= usersSettle:
-		keys, _ := newKeyring(stillListed(f.sound, text)) // less than a sound list is sound
+		keys, _ := newKeyring(stillListed(f.sound, text)) // a subset of a valid list is valid
 		s.keyring.Store(keys)
 		f.inForce = nil
 	case now.Sub(f.lastRead) >= usersUnreadLimit:

@@ -1,9 +1,8 @@
 package s3api
 
-// A users file with a slip in it grants nothing, since what looks like a whole entry may have
-// lost a limit to that slip. But it must still revoke: the edit that broke it may well have
-// been the removal of a key. So while the file is broken, the users are those of its last sound
-// version, less whatever can be seen to have been taken away since.
+// A users file with a mistake in it grants nothing new, since an entry that looks whole may have lost a limit to that
+// mistake. But it must still revoke: the edit that broke it may well have been the removal of a key. So while the file
+// is broken, the users are those of its last valid version, less whatever can be seen to have been taken away since.
 
 import (
 	"bytes"

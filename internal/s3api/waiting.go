@@ -62,7 +62,7 @@ func (w writer) Allowed() error {
 	if err := w.checkRights(); err != nil {
 		return err
 	}
-	return w.checkWritable() // the answers to this write's own segments may have shown a rule
+	return w.checkWritable() // the answers to this write's own segments may have revealed a lifecycle rule
 }
 
 // Waiting implements store.Client.
@@ -118,7 +118,8 @@ func (c *call) sendProbe(conn clientConn) error {
 	return conn.sendAhead(c.r)
 }
 
-// finishBody comes before any question. A DELETE, for one, has had no reason to read its body.
+// finishBody reads the rest of the request's body, which must be done before its client is asked. Some handlers, such
+// as a DELETE's, never read it.
 func (c *call) finishBody() error {
 	c.body.discard(time.Now().Add(c.config.StallLimit))
 	if c.body.err != io.EOF {

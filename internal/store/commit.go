@@ -21,7 +21,7 @@ const maxOvertaken = 16
 
 var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnavailable)
 
-// commit is all the tries at making some ops take effect, once each.
+// commit is one client's change on its way through the log. It may take several tries, but each op takes effect once.
 type commit struct {
 	*Write
 	bytes commitlog.Footing
@@ -39,7 +39,10 @@ type commit struct {
 	stagingErr  error
 }
 
-// draft returns the commands of the next try, once the client has been seen waiting. Each op has a place among those of the first try.
+// draft checks that the client is still waiting, and returns the commands of the next try.
+//
+// places[i] is the index that ops[i] had in the first try. It gives the op the same first id in every try, by which the
+// log recognises a repeat.
 func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]catalog.Command, error) {
 	// The order matters: the position is read first, and the client is asked afterwards.
 	commands, position, err := c.commandsFor(ctx, ops)
@@ -102,7 +105,7 @@ func (c *commit) plainly(ctx context.Context, all []catalog.Op) ([]catalog.Resul
 			return nil, err
 		}
 		judged, err := c.store.log.CommitFenced(ctx, new(c.fence), c.bytes, commands)
-		if c.sent && isRefusal(err) { // which would promise that no earlier try has taken effect either
+		if c.sent && isRefusal(err) { // a refusal says that nothing changed, but an earlier try may have
 			return nil, fmt.Errorf("%w: %v", object.ErrUnavailable, err)
 		}
 		if err != nil {
@@ -129,8 +132,8 @@ func isRefusal(err error) bool {
 	return refused
 }
 
-// stage starts to log an intent for the op that prepare returns, while its bytes are being stored or looked for.
-// The caller must go on to finish or withdraw.
+// stage logs, in the background, an intent for the op that prepare returns. Meanwhile the caller stores the op's bytes,
+// or looks for them. It must then call finish or withdraw.
 func (c *commit) stage(ctx context.Context, required object.Encryption, prepare func() (catalog.Op, error)) {
 	ctx, c.stopStaging = context.WithCancel(ctx)
 	c.staging = make(chan struct{})
@@ -167,7 +170,8 @@ func (c *commit) withdraw() {
 	}
 }
 
-// finish makes op take effect, now that the bucket has its bytes. askWitness has the leader find those that are new.
+// finish makes op take effect, now that the bucket has its bytes. It resolves the intent if there is one, and otherwise
+// commits plainly. askWitness has the leader look in the bucket for the bytes that this write stored.
 func (c *commit) finish(ctx context.Context, op catalog.Op, askWitness func() error) (_ catalog.Result, err error) {
 	askWitness = sync.OnceValue(askWitness)
 	resolved := false
@@ -191,7 +195,7 @@ func (c *commit) resolve(ctx context.Context, askWitness func() error) (resolved
 	select {
 	case <-c.staging:
 		if c.stagingErr != nil && !errors.Is(c.stagingErr, errUnwanted) {
-			return false, nil // the failure has cost no time, so there is enough left for a plain commit
+			return false, nil // staging failed before the bytes were stored, so there is time for a plain commit
 		}
 	default:
 		<-c.staging

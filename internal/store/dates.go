@@ -8,8 +8,11 @@ import (
 	"mayfly/internal/object"
 )
 
-// commitCopy commits a copy. The log cannot tell a date that is uncertain, so a condition by date is judged
-// here, and the log is told to copy the very version that passed. If that has changed, the next one is judged.
+// commitCopy commits a copy.
+//
+// Conditions on the source's date are judged here, because the log cannot tell when a date is too coarse to decide one.
+// The log is then told to copy exactly the version that passed. If the source has changed meanwhile, its new version is
+// judged in turn.
 func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result, error) {
 	asked := op.Source.FromIf
 	if asked.ModifiedSince.IsZero() && asked.UnmodifiedSince.IsZero() {
@@ -36,8 +39,10 @@ func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result
 	return catalog.Result{}, object.ErrOvertaken
 }
 
-// RedateIfRefused is given the outcome of a condition. If that refused the key's version only for sharing
-// its second, the version is soon given a date of its own, by which its holder can then go on.
+// RedateIfRefused gives a version a later date, if its present one has just made a condition fail.
+//
+// Dates have whole seconds. If two versions of a key share a second, a condition that names that second could mean
+// either, so it is refused. Once the version has a second of its own, a client that reads it again can succeed.
 func (s *Store) RedateIfRefused(ctx context.Context, outcome error, b object.BucketRef, key string, c object.Condition) {
 	byDate := !c.UnmodifiedSince.IsZero() || !c.ModifiedAt.IsZero()
 	if !byDate || !errors.Is(outcome, object.ErrPreconditionFailed) {

@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// commitBesideLook commits an op unless look fails. It stages the op meanwhile, if there are bytes to look for.
+// commitBesideLook commits op if look finds its bytes in the bucket. To save a trip, it stages op while look runs.
 func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bool, look func(context.Context) error) (catalog.Result, error) {
 	if err := w.checkDate(ctx, op); err != nil {
 		return catalog.Result{}, err
@@ -73,7 +73,7 @@ func (s *Store) checkSource(ctx context.Context, from object.Copy) error {
 	return unlessRefusal(err)
 }
 
-// unlessRefusal leaves a refusal to the log.
+// unlessRefusal drops an error that is a refusal, because the log will judge the commit and refuse it itself.
 func unlessRefusal(err error) error {
 	if isRefusal(err) {
 		return nil

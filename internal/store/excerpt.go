@@ -41,9 +41,11 @@ func IDOf(blobs []stripe.Blob) string {
 	return hex.EncodeToString(sum[:16])
 }
 
-// ID names the bytes of the version, which must not be empty or inline. A content has one list of blobs, since
-// an upload is completed once. So its id would do, and a version of 10,000 parts need not be hashed for each
-// of its ranges. The rest guards against an upload that is completed in another way after the log was restored.
+// ID names the bytes of the version, which must not be empty or inline.
+//
+// It does not hash every blob, which for 10,000 parts would be slow for each range. The content's id is nearly enough,
+// since an upload is completed once. The size, the ETag and the outer blobs are added in case the log is restored to an
+// earlier state, and the upload is then completed with other parts.
 func (r *Reading) ID() string {
 	v := &r.Version
 	ends := catalog.PackBlobs([]stripe.Blob{v.Blobs[0], v.Blobs[len(v.Blobs)-1]})

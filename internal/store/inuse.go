@@ -51,9 +51,10 @@ func (p *inUse) lookingUp() (done func()) {
 	}
 }
 
-// InUse lists the contents that this gateway is reading, writing or has leased. A
-// content that was released before the call, and is not listed, will never be found
-// by a Get here: InUse waits for the lookups in flight, and later ones cannot find it.
+// InUse lists the contents that this gateway is reading, writing or has leased.
+//
+// If a content was released before the call and is not listed, no Get here will ever read it. That is because InUse
+// first waits for the lookups in flight, and later lookups no longer find it.
 func (s *Store) InUse(ctx context.Context) ([]stripe.ContentID, error) {
 	p := s.inUse
 	p.mu.Lock()

@@ -1,8 +1,9 @@
 package store
 
-// A lease keeps a content for an agent's download, which may go on at any gateway. It runs out
-// in the agent's own time, which passes only while this gateway hears from that agent. So a pause
-// of either, or a cut between them, ends no lease before its ticket ends.
+// A lease keeps a content from the collector during an agent's download, which may go on at any gateway.
+//
+// Leases run out by a clock that this gateway keeps for each agent, and that advances only while it hears from that
+// agent. So if either is paused, or they are cut apart, the lease lasts until its ticket ends.
 
 import (
 	"bytes"
@@ -18,24 +19,26 @@ import (
 const (
 	// leaseTime is the least time for which Lease keeps a content. Agents renew far more often.
 	leaseTime = 30 * time.Second
-	// longestGap is the most that one word from an agent adds to its time, unless it says that it ran for longer.
+	// longestGap is the most that one message from an agent advances its clock, unless the agent reports that it ran
+	// longer.
 	longestGap = time.Second
-	// maxLessees agents have a time of their own. The leases of any more run out in real time.
+	// maxLessees is how many agents get a clock of their own. The leases of any others run out in real time.
 	maxLessees = 4096
-	// savedLifeStep keeps the saved leases from changing with every second. Each heir may add that much to a lease.
+	// savedLifeStep rounds the life of saved leases up, so that their record does not change every second. Each gateway
+	// that inherits a lease may thus lengthen it by this much.
 	savedLifeStep = 10 * time.Second
 )
 
-// Lease keeps an excerpt's bytes from being collected for a while, if they are still there.
-// While the agent is silent, they are kept for as long as life. Agents of earlier versions have no name.
+// Lease keeps an excerpt's bytes from being collected for a while, if they are still there. If the agent falls silent,
+// they are kept for as long as life. If agent is empty, the lease runs out in real time.
 func (s *Store) Lease(agent string, e Excerpt, life time.Duration) {
 	s.inUse.mu.Lock()
 	defer s.inUse.mu.Unlock()
 	s.inUse.lessees.lease(agent, e.Blobs[0].Content, life, time.Now())
 }
 
-// HeardFrom notes that an agent is running, and so has had the chance to renew its leases. rested is how
-// long it says that it ran without polling this gateway. It could reach others in that time, and renew there.
+// HeardFrom advances an agent's clock, because the agent is running and so could have renewed its leases. rested is how
+// long it reports having run without polling this gateway. That time counts too, since it could renew elsewhere.
 func (s *Store) HeardFrom(agent string, rested time.Duration) {
 	s.inUse.mu.Lock()
 	defer s.inUse.mu.Unlock()
@@ -67,7 +70,8 @@ func (s *Store) SavedLeases() []byte {
 	return record
 }
 
-// InheritLeases gives the leases that another process saved anew, and returns their contents. A damaged record has none.
+// InheritLeases takes over the leases that another process saved, and returns their contents. It ignores a damaged
+// record.
 func (s *Store) InheritLeases(record []byte) (contents []stripe.ContentID) {
 	var saved []savedLessee
 	_ = cbor.Unmarshal(record, &saved)

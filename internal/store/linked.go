@@ -1,7 +1,7 @@
 package store
 
-// The log does not know what a linked bucket holds. But it can tell, for a change there as for any
-// other write, whether its client has given it up. linked/order.go does the rest.
+// The log does not know what a linked bucket holds. But it does record who asked for each change there, and when. So it
+// can tell, as for any other write, whether the client has given the change up. linked/order.go does the rest.
 
 import (
 	"cmp"
@@ -27,8 +27,8 @@ func (w *Write) AdmitLinked(ctx context.Context) error {
 	return err
 }
 
-// RecordLinked commits the attempt and the date of a change's request, by which ExpectLinked and AdmitLinked refuse earlier
-// ones. The lines of the names order the changes, so its fence overtakes no other.
+// RecordLinked logs the attempt's number and the date of a change's request. ExpectLinked and AdmitLinked then refuse
+// earlier requests. Its fence overtakes no other write, because linked changes are ordered by their locks.
 func (w *Write) RecordLinked(ctx context.Context, names []string) error {
 	ops := changesOf(names)
 	if err := w.checkDate(ctx, ops...); err != nil {

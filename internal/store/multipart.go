@@ -117,8 +117,8 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	return v, err
 }
 
-// checkCondition keeps a Complete that is bound to fail from the appender, which would read all the upload's
-// parts for it while other commits wait. The log judges afresh whatever passes.
+// checkCondition refuses a Complete early if its condition is bound to fail. Otherwise the appender would read all the
+// upload's parts for nothing, while other commits wait. If it passes here, the log still judges it.
 func (s *Store) checkCondition(ctx context.Context, b object.BucketRef, key, id string, c object.Condition) error {
 	if len(c.Match) == 0 && len(c.NoneMatch) == 0 {
 		return nil
@@ -175,7 +175,8 @@ func (w *Write) completed(ctx context.Context, b object.BucketRef, key string, c
 	if v == nil || v.Content != content || len(chosen) == 0 || !slices.EqualFunc(v.Parts, chosen, same) {
 		return object.Version{}, object.ErrNoSuchUpload
 	}
-	// The first try may have been refused because its entry went to a copy of the bucket. This fails while entries still do.
+	// The first try may have failed because its entry went to a copy of the bucket. An empty commit shows that entries
+	// reach the right bucket now.
 	return *v, w.commit(ctx, catalog.Collected{})
 }
 

@@ -9,8 +9,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// beganWithin is how old a reading of the log's position may be that says when a part began. An older one is
-// safe too: the collector only refuses the part that much sooner.
+// beganWithin is how stale the log position may be that a part records as its start. A staler one would be safe too:
+// the part would only be refused as too old that much sooner.
 const beganWithin = time.Second
 
 // PutPart writes a part, in place of any earlier one of that number. The log judges whether

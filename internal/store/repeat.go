@@ -18,15 +18,16 @@ import (
 	"mayfly/internal/object"
 )
 
-// Repeat says that the request repeats a write whose client was told those ids, one for each earlier try. If one of
-// them has taken effect, the request's change will only return its result.
+// Repeat marks the request as a repeat of earlier tries, whose ids their gateways told the client. If one of those has
+// taken effect, this request changes nothing, and returns that try's result.
 func (w *Write) Repeat(ctx context.Context, ids ...catalog.CommandID) error {
 	w.repeats = ids
 	_, err := w.recall(ctx, 1)
 	return err
 }
 
-// TookEffectEarlier reports whether an earlier try is known to have. Until DeleteMany is called, only its first key counts.
+// TookEffectEarlier reports whether an earlier try is known to have taken effect. For a batch of deletes it speaks only
+// of the first key, until DeleteMany has been called.
 func (w *Write) TookEffectEarlier() bool { return w.earlier != nil }
 
 // recall reports which of the repeated write's ops have taken effect.
@@ -71,7 +72,7 @@ func (w *Write) withoutRepeats(ctx context.Context, ops []catalog.Op) (_ []catal
 	return left, err
 }
 
-// MadeEarlier returns the size, digest and date of what the repeated write has made, if it has.
+// MadeEarlier returns the size, digest and date of the version that an earlier try made, if one did.
 func (w *Write) MadeEarlier(key string) (v object.Version, made bool) {
 	if w.earlier == nil || w.earlier.Copied == nil {
 		return v, false

@@ -32,7 +32,7 @@ type Write struct {
 
 	mu     sync.Mutex
 	origin catalog.Origin
-	// The request counts as sent at the later of its date and whatever else shows. Both are in Unix seconds.
+	// sent is the date of the request's signature, or a later time that NoteSentAt gave. Both are in Unix seconds.
 	sent, arrived int64
 	sources       []catalog.Op // ops whose subjects are what it copies
 	dateChecked   bool
@@ -53,7 +53,7 @@ type bucketRead struct {
 	at       time.Time
 }
 
-// positionAge is how long that position serves for a fence. An older one would be safe too, but
+// positionAge is how long a bucketRead's log position may be reused for a fence. An older one would be safe too, but
 // more writes would be overtaken.
 const positionAge = 5 * time.Millisecond
 
@@ -66,7 +66,8 @@ func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, err
 	return b, err
 }
 
-// commandsFor returns a command, without an id, for each op, and the last entry that had been applied at some moment since the request arrived.
+// commandsFor returns a command without an id for each op. It also returns the log's position: the number of the last
+// applied entry, as read at some moment after the request arrived.
 func (w *Write) commandsFor(ctx context.Context, ops []catalog.Op) (commands []catalog.Command, position uint64, _ error) {
 	for _, op := range ops {
 		commands = append(commands, catalog.Command{Op: op})
@@ -95,8 +96,8 @@ func (w *Write) NoteSource(b object.BucketRef, key string) {
 	w.sources = []catalog.Op{catalog.SetObject{Bucket: b, Key: key}}
 }
 
-// NoteGuest says that the request rests on its bucket's ACL, which Client.Allowed reads.
-// If the ACL changes before the commit, that is called again.
+// NoteGuest says that the request is allowed only by its bucket's ACL. If that ACL changes before the commit,
+// Client.Allowed is asked again.
 func (w *Write) NoteGuest() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -109,9 +110,10 @@ func (w *Write) currentOrigin() catalog.Origin {
 	return w.origin
 }
 
-// checkDate refuses a request that has arrived after a write which was signed clearly later. Only a
-// request's first call looks. A write with a body makes it before it takes the body in, so
-// that a slow upload is not refused for what happened while it was arriving.
+// checkDate refuses a request that was held up so long that a write which was signed clearly later got here first.
+//
+// Only the first call for a request checks anything. A write with a body calls it before reading the body, so that a
+// slow upload is not refused for writes that happened while it was arriving.
 func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

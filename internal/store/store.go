@@ -31,7 +31,7 @@ type Tier interface {
 	AtHome(blob stripe.Blob) stripe.Blob
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error
-	// Confirm has the last word on whether a blob that was written is in the right bucket.
+	// Confirm returns nil only if a blob that Write has stored is in the right bucket, and not in a copy of it.
 	Confirm(ctx context.Context, blob stripe.Blob) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
@@ -89,7 +89,8 @@ func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {
 	if w.TookEffectEarlier() {
 		return nil
 	}
-	// A refused command overtakes like any other, so a stranger's must not reach the log.
+	// Even a refused command overtakes concurrent writes of the bucket. So another user's try is refused here, before
+	// the log.
 	old, err := w.store.catalog.Bucket(ctx, b.Name)
 	if err == nil && old.Owner != b.Owner {
 		return object.ErrBucketExists
@@ -113,7 +114,8 @@ func (s *Store) Bucket(ctx context.Context, name string) (object.Bucket, error) 
 	return s.catalog.Bucket(ctx, name)
 }
 
-// Buckets returns everyone's buckets, by name, without their settings. Those still come from the catalog, so callers take turns.
+// Buckets returns everyone's buckets, sorted by name and without their settings. The catalog still has to send the
+// settings, which can be large, so only a few calls run at once.
 func (s *Store) Buckets(ctx context.Context) ([]object.Bucket, error) {
 	snapshot, err := s.catalog.Snapshot(ctx)
 	if err != nil {

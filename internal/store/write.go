@@ -87,11 +87,12 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 		return object.Part{}, catalog.Result{}, object.ErrCatalogFull
 	}
 	part.Size = body.Size
-	// A tiny first part is too small to be followed, so it is a whole tiny object.
+	// A tiny first part can be inline too. It is below the least size of a part, so no other can follow it.
 	if body.Size == 0 || body.Size <= object.MaxInline && part.Number <= 1 && body.Encryption.Algorithm == "" {
 		part.Blob = stripe.Blob{}
 	} else if body.Spread {
-		// The bytes arrive here anyway. A client that may send everything to one gateway would fill only that one's shards.
+		// Make this gateway the first stripe's home, since the bytes are here anyway. That is done only for senders
+		// that spread their writes: one that sends everything here would fill only this gateway's shards.
 		part.Blob = s.tier.AtHome(part.Blob)
 	}
 	blobs := catalog.BlobsOf(part)
@@ -180,7 +181,7 @@ func (w *endWatcher) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// discard takes in a body that is not needed, since its client expects no success before it has sent all.
+// discard reads a body that is not needed, because a client expects no success before it has sent all of it.
 func (b Body) discard() error {
 	_, err := io.CopyN(io.Discard, b.Reader, b.Size)
 	return err
@@ -195,8 +196,8 @@ func (s *Store) checkBody(ctx context.Context, blobs []stripe.Blob) error {
 	return err
 }
 
-// Abandoned yields blobs that may have segments in the bucket, and whose writes have failed. No
-// client was told that they are stored. Condemning one does nothing to it if its commit got there first.
+// Abandoned yields the blobs of failed writes, which may have left segments in the bucket. No client was told that they
+// are stored. It is safe to condemn one: if its commit took effect after all, the log ignores that.
 func (s *Store) Abandoned() <-chan catalog.Attempt { return s.abandoned }
 
 func (s *Store) abandon(blobs []stripe.Blob) {

@@ -2,9 +2,9 @@ package catalog
 
 // How a change of a version's ACL is remembered after that version is gone.
 //
-// A guest's download outlives its key, but must end with its grant. Once the key has been deleted or
-// replaced, no ACL is left to say which of the two happened. So the catalog keeps the entry at which the
-// ACL of each key and content last changed, in a table like those of origin.go. No op goes by that table.
+// A guest's download outlives its key, but must end with its grant. Once the key has been deleted or replaced, no ACL
+// is left to say which of the two happened. So the catalog keeps the entry at which the ACL of each key and content
+// last changed, in a table like those of origin.go. No op's outcome depends on that table.
 //
 // See journal/bugs/guest-ticket-revived.md.
 
@@ -30,7 +30,8 @@ func (s *state) aclSlotsOf(commands []hearing) (keys []string) {
 	return keys
 }
 
-// noteACL is told that a key's version keeps its content, and gets the ACL next. A private one had no guests.
+// noteACL records that a key keeps its content, but changes its ACL to next. A private version had no guests, so it
+// needs no record.
 func (s *state) noteACL(bucket, key string, old object.Version, next string) {
 	if old.ACL != "" && old.ACL != next {
 		s.raiseRank(aclPlace(versionKey(bucket, key), old.Content), s.head.Number+1)
@@ -72,7 +73,8 @@ func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe
 	return g, nil
 }
 
-// latestPossibleIn allows for what a full slot may have forgotten, which was no later than the oldest that it has.
+// latestPossibleIn returns the latest entry at which the ACL can have changed. If a full slot lacks the name, it may
+// have forgotten it. That change was then no later than the oldest that the slot still has.
 func (p place) latestPossibleIn(slot []ranked) uint64 {
 	entry := p.rankIn(slot)
 	if entry == 0 && len(slot) == slotDepth {

@@ -37,11 +37,12 @@ type scope struct {
 	changes []string
 	// regrants is the record of the version whose ACL the op may change. See acls.go.
 	regrants string
-	// undoes names what the op could undo if it came late, and makes what it could lose to one that does. See fence.go.
+	// These are the op's subjects in the fence (fence.go). undoes is what it could undo if it came late. makes is what
+	// a late op could undo of it.
 	undoes, makes []string
 	// brings are the blobs that nothing will name if the op is not applied.
 	brings []stripe.Blob
-	// made and upload are for the Result, so that a repeat can be answered from that.
+	// made and upload go into the Result, so that a repeated request can be answered from its receipt.
 	made   *Copied
 	upload string
 	// grows means that the op can make the catalog larger for good.
@@ -64,7 +65,7 @@ var opKinds = [...]Op{
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool { return op.scope().grows }
 
-// BroughtBytes counts the bytes that op names and its own request stores.
+// BroughtBytes counts the bytes that op's own request stores. Those that a copy or a Complete only names do not count.
 func BroughtBytes(op Op) (size int64) {
 	for _, blob := range op.scope().brings {
 		size += blob.Size
@@ -79,7 +80,7 @@ type CommandID struct {
 	Nonce [12]byte
 }
 
-// NewCommandID is given an entry that has been applied.
+// NewCommandID returns a random id. seen must be the number of an entry that has been applied.
 func NewCommandID(seen uint64) CommandID {
 	id := CommandID{Seen: seen}
 	rand.Read(id.Nonce[:])
@@ -113,7 +114,8 @@ type Command struct {
 	Fence *Fence
 	// DatedAfter, unless zero, is an entry that had been applied when the op's version was dated. See Command.Date.
 	DatedAfter uint64
-	// First is the id of the first command of a client's write. Of all that have the same, one takes effect at most.
+	// First is the id of the first command that was sent for a client's write. Of all commands with the same First, at
+	// most one takes effect.
 	First CommandID
 	// Stage asks for an intent, whose bytes count only with this Encryption. See intents.go.
 	Stage      bool

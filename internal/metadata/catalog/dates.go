@@ -85,7 +85,8 @@ func codeDeletions(c *coder, d *deletions) {
 	})
 }
 
-// mayInclude reports whether a key is among those named, or may have been deleted after an entry and been forgotten since.
+// mayInclude reports whether a key may have been deleted after an entry. That is so if the slot names the key, or if it
+// may have forgotten a deletion of that time.
 func (d deletions) mayInclude(name [8]byte, after uint64) bool {
 	forgetsTooSoon := len(d.recent) == namesPerSlot && d.recent[0].entry > after
 	return forgetsTooSoon || slices.ContainsFunc(d.recent, func(d deletion) bool { return d.name == name })
@@ -125,8 +126,8 @@ func (s *state) noteDeletion(bucket, key string, date time.Time) {
 	s.put(deletedKey(bucket, key), encode(d, codeDeletions))
 }
 
-// dateReplaced dates a Put that counts as replaced at once. Its writer may quote that date, so the
-// key's present and future versions must count as modified since.
+// dateReplaced dates a Put that gave way to a later write (fence.go). Its writer may quote that date in a condition, so
+// the key's present and future versions must all count as modified since then.
 func (s *state) dateReplaced(o Put) {
 	now := load(s, versionKey(o.Bucket.Name, o.Version.Key), codeVersion)
 	switch {

@@ -46,7 +46,7 @@ func (e *Editor) Version(ctx context.Context, bucket, key string) (*object.Versi
 	return v, s.err
 }
 
-// SetVersion leaves all counts to Finish.
+// SetVersion sets or deletes a key's version. The counts are wrong until Finish.
 func (e *Editor) SetVersion(ctx context.Context, c VersionChange) error {
 	record := Pair{Key: versionKey(c.Bucket, c.Key)}
 	if c.Version != nil {
@@ -136,7 +136,7 @@ func (e *Editor) recount(ctx context.Context) error {
 	return e.write(ctx, append(counts, shares...))
 }
 
-// contentsAtOnce take 256 MiB.
+// contentsAtOnce is how many content ids countShares holds at a time, which takes 256 MiB.
 const contentsAtOnce = 16 << 20
 
 // countShares returns the records that count copies. It scans the versions once for each piece of the contents, which bounds its memory.
@@ -173,12 +173,12 @@ type VersionChange struct {
 	Version     *object.Version
 }
 
-// VersionChanges returns those that the entry makes, and then those that its intents would.
+// VersionChanges returns the changes of versions that the entry makes, followed by those that its intents would make.
 func (e *Entry) VersionChanges() ([]VersionChange, error) {
 	return versionChanges(slices.Concat(e.writesIn(under(versionKeys)), e.writesIn(under(intentKeys))))
 }
 
-// IntendedChanges returns those that the catalog's intents would make.
+// IntendedChanges returns the changes of versions that the catalog's intents would make.
 func (e *Editor) IntendedChanges(ctx context.Context) ([]VersionChange, error) {
 	s := e.state(ctx)
 	changes, err := versionChanges(s.all(intentKeys))

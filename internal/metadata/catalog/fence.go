@@ -70,8 +70,8 @@ func codeFence(c *coder, f *Fence) {
 	codeOrigin(c, &f.Origin)
 }
 
-// Subjects names what the command could undo, and what it could lose to one that comes late.
-// A command without a fence has none.
+// Subjects returns the command's subjects: what it could undo if it came late, and what a late command could undo of
+// it. A command without a fence has none.
 func (c Command) Subjects() (undoes, makes []string) {
 	if c.Fence == nil {
 		return nil, nil
@@ -137,7 +137,7 @@ type replacer interface {
 	isPlain() bool
 	// isHarmless reports whether it is bound to change nothing.
 	isHarmless(s *state) bool
-	// giveWay takes the place of apply, if it counts as made just before the write that overtook it.
+	// giveWay is called instead of apply, if the op counts as made just before the write that overtook it.
 	giveWay(s *state)
 }
 
@@ -163,7 +163,8 @@ func (s *state) perform(c hearing) error {
 		write.giveWay(s)
 		return nil
 	}
-	// A refused op is noted too, since it may be acknowledged: creating a bucket again is.
+	// A refused op raises the fence too, since its client may still be told of a success, as when it creates its own
+	// bucket again.
 	err := c.Op.apply(s)
 	own := recent{began: c.Fence.Began}
 	if plain && err == nil {

@@ -43,7 +43,8 @@ import (
 )
 
 const (
-	// maxIntents lets one command cancel them all, and still make its own page of writes.
+	// maxIntents is low enough that one command can cancel all of them, and still fit a page of its own writes in the
+	// entry.
 	maxIntents = mostWrites - object.MaxPage - 100
 	// maxIntentBytes and maxIntentBlobs bound a rebuild's work. A larger write hardly notices one more trip.
 	maxIntentBytes = 128 << 10
@@ -73,8 +74,8 @@ type Intent struct {
 	result                Result
 	objects, bytes, parts int64         // of the head
 	growth                Amount        // of the accounts
-	shares                bool          // Blobs gain a version
-	dropped               []stripe.Blob // these lose one
+	shares                bool          // one more version names Blobs, as after a copy
+	dropped               []stripe.Blob // one version fewer names these
 	released              []stripe.Blob
 
 	// The rest is not stored, and is set only in the judge that staged it.
@@ -188,7 +189,7 @@ func (t *intents) metBy(sc scope) *Intent {
 	return nil
 }
 
-// stage opens an intent for a command that would take effect. For any other it does nothing at all.
+// stage opens an intent for a command that would take effect. It declines any other, and then changes nothing.
 func (s *state) stage(h hearing) Result {
 	declined := Result{Stage: Declined}
 	if h.Fence == nil || len(s.intents.all) >= maxIntents || s.intents.metBy(h.scope) != nil || s.mayBeLate(h) {
@@ -214,7 +215,8 @@ func (s *state) stage(h hearing) Result {
 	if err != nil || len(in.Blobs) == 0 || tooLarge || slices.ContainsFunc(in.writes, isShared) {
 		return declined
 	}
-	// The fence hears of it now, but not as of a write that has replaced its key: nobody may give way to an intent.
+	// Raise the fence's began now, but not its replaced. A plain write must not give way to an intent, which may yet be
+	// cancelled.
 	s.noteOrigin(h)
 	s.raise(h.raised, recent{began: h.Fence.Began})
 	s.put(record.Key, record.Value)
@@ -227,21 +229,21 @@ func (s *state) stage(h hearing) Result {
 // isShared reports whether commands on other keys could change a record, which a resolution must therefore not write.
 func isShared(p Pair) bool { return !strings.Contains(versionKeys+uploadKeys+partKeys, p.Key[:1]) }
 
-// cancelIntentsMetBy is rule 1.
+// cancelIntentsMetBy cancels every intent that conflicts with an op. This is rule 1.
 func (s *state) cancelIntentsMetBy(sc scope) {
 	for in := s.intents.metBy(sc); in != nil; in = s.intents.metBy(sc) {
 		s.endIntent(in)
 	}
 }
 
-// endIntent releases nothing, since the writer may go on to commit the same blobs.
+// endIntent removes an intent. It does not release its blobs, since the writer may go on to commit them plainly.
 func (s *state) endIntent(in *Intent) {
 	s.put(intentKey(in.ID), nil)
 	s.intents.remove(in)
 }
 
-// settleIntents begins each entry. It also cancels the intents that are stale, or were inherited.
-// If it leaves any, the entry is full, and so no command is judged ahead of them.
+// settleIntents runs at the start of each entry. It settles the resolved intents, and cancels those that are stale or
+// were inherited. It leaves some only if the entry is full, so no command is ever judged ahead of them.
 func (s *state) settleIntents() {
 	now := time.Now()
 	ending := slices.DeleteFunc(slices.Clone(s.intents.all), func(in *Intent) bool { return in.State != Resolved && now.Before(in.due) })
@@ -328,14 +330,16 @@ func (s *state) settle(in *Intent) {
 	s.conclude(in.First, in.result)
 }
 
-// conclude records that no further command of a write may take effect, and what any is told.
+// conclude records a write's final result under its first id. Any later command of that write gets this result, and
+// does nothing.
 func (s *state) conclude(first CommandID, result Result) {
 	if first != (CommandID{}) && !s.expired(first) { // an expired write is refused anyway, and no sweep would clear its receipt
 		s.put(first.receiptKey(), encode(result, codeResult))
 	}
 }
 
-// conclusion returns what conclude has recorded, or nil. A refusal is none, since its writer may mend the cause and try again.
+// conclusion returns what conclude has recorded, or nil. An ordinary refusal is not final, since its writer may mend
+// the cause and try again.
 func (s *state) conclusion(first CommandID) *Result {
 	if first == (CommandID{}) {
 		return nil
@@ -385,9 +389,9 @@ func (j *Judge) Due() (due time.Time, ever bool) {
 // Resolution is the changes that make a staged write visible.
 type Resolution struct{ changes Entry }
 
-// Resolve is told that an intent's bytes are in the bucket, and the last entry that is published ahead of the resolution. It returns false
-// if the intent cannot be resolved. Otherwise the caller must publish the resolution before any entry that
-// the judge makes afterwards, or else drop the judge.
+// Resolve resolves an intent whose bytes are in the bucket. applied is the last entry that will be published before the
+// resolution. It returns false if the intent cannot be resolved. Otherwise the caller must publish the resolution
+// before any entry that the judge makes afterwards, or else drop the judge.
 func (j *Judge) Resolve(id CommandID, applied uint64) (Resolution, bool) {
 	in := j.intents.byID[id]
 	if in == nil || in.entry == 0 || in.entry > applied || in.State == Resolved {
@@ -398,7 +402,8 @@ func (j *Judge) Resolve(id CommandID, applied uint64) (Resolution, bool) {
 	return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}, true
 }
 
-// PublishResolutions shows them to readers if the catalog has that head, and otherwise returns ErrConflict. The head stays.
+// PublishResolutions makes resolved writes visible if the catalog's head is at, and otherwise returns ErrConflict. It
+// does not move the head.
 func (c *Catalog) PublishResolutions(ctx context.Context, at Head, resolutions []Resolution) error {
 	var changes []Entry
 	for _, r := range resolutions {
@@ -434,7 +439,7 @@ func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent
 // Unsettled is the intents that a snapshot shows resolved. Their records are ahead of its log, its counts and its releases.
 type Unsettled []Intent
 
-// Unsettled reads them.
+// Unsettled returns the intents that are resolved, but not yet settled in the log.
 func (s *Snapshot) Unsettled(ctx context.Context) (resolved Unsettled, _ error) {
 	err := visitAll(ctx, s, intentKeys, codeIntent, func(in Intent) error {
 		if in.State == Resolved {
@@ -513,8 +518,9 @@ func (o Withdraw) apply(s *state) error {
 	return nil
 }
 
-// Recall is the last command of the write that its Command.First names, and comes from another gateway than the rest. If the
-// write has taken effect, it gets that result. If not, the write never will, and it gets object.ErrSuperseded.
+// Recall decides the fate of the write that its Command.First names. A gateway sends it before it repeats another's
+// write. If the write has taken effect, Recall gets that result. Otherwise it gets object.ErrSuperseded, and the write
+// can never take effect.
 type Recall struct{}
 
 func (o Recall) code(*coder) Op { return o }

@@ -98,7 +98,7 @@ func (j *Judge) sweep(s *state, entry uint64) {
 	}
 }
 
-// hearing is a command, with all that can be worked out before the state is read.
+// hearing is a command that is about to be judged, with all that can be worked out before the state is read.
 type hearing struct {
 	Command
 	scope
@@ -150,7 +150,7 @@ func nextWindow(commands []Command) (window []hearing) {
 	return window
 }
 
-// judge gives a command its effect, unless it has had it.
+// judge applies a command, and returns its result. One that has been judged before only gets its earlier result.
 func (s *state) judge(h hearing) Result {
 	if s.expired(h.ID) || h.First != (CommandID{}) && s.expired(h.First) {
 		return Result{Expired: true, Entry: s.head.Number + 1}

@@ -49,8 +49,9 @@ func (c *Catalog) LastOpening() Opening {
 	return c.opening
 }
 
-// NoteAnswer is noteSighting for an appender's answer. It only refuses one of a catalog that lacks what was seen before. That is no
-// proof that the bucket has gone back, since a replaced catalog's leader may answer a command that is sent again. The next read will tell.
+// NoteAnswer is noteSighting for an appender's answer, but for one difference. If the answer's catalog lacks an entry
+// that was seen before, only this answer is refused. It is no proof that the bucket has gone back, since a replaced
+// catalog's leader may answer a command that is sent again. The next read will tell.
 func (c *Catalog) NoteAnswer(before Sighting, answer Outcome) error {
 	if answer.Opening.Lacks(before) {
 		return ErrEarlierState
@@ -73,7 +74,8 @@ func (c *Catalog) noteSighting(before, found Sighting) error {
 	return c.wentBack
 }
 
-// NoteWentBack is for a caller who has found that out from the bucket itself. It returns WentBack.
+// NoteWentBack makes every later read fail. It is for a caller that has seen in the bucket itself that it has gone back
+// to an earlier state. It returns that error.
 func (c *Catalog) NoteWentBack(evidence string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,7 +87,7 @@ func wentBack(evidence string) error {
 	return fmt.Errorf("%w: the bucket has gone back to an earlier state: %s", object.ErrUnavailable, evidence)
 }
 
-// WentBack returns the error of Follows, with which every read now fails, or nil.
+// WentBack returns the error with which every read fails once the bucket is known to have gone back, or nil.
 func (c *Catalog) WentBack() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

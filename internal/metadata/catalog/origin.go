@@ -128,7 +128,8 @@ func (s *state) isSuperseded(o Origin) bool {
 	return p.rankIn(s.slotOf(p)) > o.Attempt
 }
 
-// noteOrigin counts a command whatever becomes of it, since its request was sent in any case.
+// noteOrigin records a command's attempt and date. It does so even if the command is refused, since its request was
+// sent all the same.
 func (s *state) noteOrigin(c hearing) {
 	o := c.Fence.Origin
 	if o.Attempt > 1 { // a first attempt supersedes nothing

@@ -21,8 +21,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// A gateway remembers the owners of knownBuckets, and for unlimitedFor that no quota applied to one. A write of
-// alwaysAsked bytes would not notice one more read, so it does not go by that.
+// A gateway remembers the owners of knownBuckets buckets. If no quota applied to one, it skips the check for
+// unlimitedFor. A write of alwaysAsked bytes or more is checked anyway, since it will not notice one more read.
 const (
 	knownBuckets = 1024
 	unlimitedFor = time.Second
@@ -91,7 +91,7 @@ type Account struct {
 	Quota Quota  `json:"quota"`
 }
 
-// record has no value if there is nothing to tell.
+// record has no value for an account that stores nothing and has no quota, which deletes its key.
 func (a Account) record() Pair {
 	if a == (Account{Holder: a.Holder}) {
 		return Pair{Key: a.key()}
@@ -188,7 +188,8 @@ func (s *state) checkQuotas(bucket string, growth Amount) error {
 	return nil
 }
 
-// reservedIn returns the most that the open intents can add to an account. One that would free room may be cancelled.
+// reservedIn returns the most that the open intents can add to an account. Room that one would free does not count,
+// since it may be cancelled.
 func (t *intents) reservedIn(h Holder) (sum Amount) {
 	for _, in := range t.all {
 		if slices.Contains(in.holders, h) {

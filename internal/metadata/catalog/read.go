@@ -168,8 +168,9 @@ func (c *Catalog) BucketAt(ctx context.Context, name string) (_ object.Bucket, e
 	return b, s.Head.Number, err
 }
 
-// TrySearch makes the search with which DeleteBucket is judged, within a lookup's time. That fails for
-// some minutes after millions of the bucket's keys were deleted, and in the log it would hold up all writes.
+// TrySearch tries, within a lookup's time, the scan with which the judge checks that a bucket is empty. After millions
+// of its keys were deleted, that scan is slow for some minutes. It is better that it fails here than that it holds up
+// all writes in the log.
 func (c *Catalog) TrySearch(ctx context.Context, bucket string) error {
 	_, _, err := c.kv.Scan(ctx, Query{Range: under(versionKey(bucket, "")), Limit: 1})
 	return err
@@ -378,7 +379,7 @@ func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(
 	})
 }
 
-// each is for upkeep. What a client waits for uses collect.
+// each visits a range in large pages, which suits upkeep. Reads that a client waits for use collect.
 func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) error {
 	c := cursor{snapshot: s, rest: r, page: bulkPage, bulk: true}
 	for p, ok := c.next(ctx); ok; p, ok = c.next(ctx) {

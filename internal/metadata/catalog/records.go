@@ -176,7 +176,7 @@ func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
 		func(_ int, b *stripe.Blob, v uint64) { b.Shape = shapeOf(uint8(v), v>>8) })
 }
 
-// rowsAndKey makes one number of both, so that a shape without a key has the bytes that it had before format 4.
+// rowsAndKey packs a shape's rows and its key into the one number that a record holds for them.
 func rowsAndKey(s stripe.Shape) uint64 { return uint64(s.Key)<<16 | uint64(s.Rows) }
 
 func shapeOf(data uint8, rowsAndKey uint64) stripe.Shape {

@@ -284,7 +284,7 @@ func parse[T any](s *state, p Pair, code func(*coder, *T)) *T {
 	return &v
 }
 
-// bucket leaves out the settings.
+// bucket returns the bucket that ref names, without its settings, or a refusal.
 func (s *state) bucket(ref object.BucketRef) (*object.Bucket, error) {
 	b := load(s, bucketKey(ref.Name), skimBucket)
 	err := checkBucket(b, ref)

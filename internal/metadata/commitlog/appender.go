@@ -25,13 +25,13 @@ const (
 	maxBackoff   = 400 * time.Millisecond
 )
 
-// appender has queued requests judged, stores the entries that come of them, and applies those.
+// appender has the judge turn queued requests into entries, stores those in the bucket, and applies them to the
+// catalog.
 //
-// It works in streaks. A streak starts from the catalog's head and assumes that
-// it will win every number, so it sends an entry without waiting for the one
-// before, and a commit costs one trip to the bucket. Any surprise ends the
-// streak; the next one first applies whatever the log holds, its own entries or
-// not, and asks the catalog what became of the requests.
+// It works in streaks. A streak starts from the catalog's head, and assumes that no other appender will take its
+// entries' numbers. So it sends each entry without waiting for the one before, and a commit costs one trip to the
+// bucket. Any error ends the streak. The next streak first applies whatever the log holds, whoever wrote it, and asks
+// the catalog what became of the requests.
 type appender struct {
 	catalog   *catalog.Catalog
 	bucket    backing.Bucket
@@ -114,7 +114,9 @@ func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, er
 	return a.submit(ctx, offer.Commands)
 }
 
-// checkFollows keeps out commands whose bytes may have gone with a later state. Only a fresh reading refuses them.
+// checkFollows refuses commands whose bytes a restore of the bucket may have taken away. That is so if their sender has
+// seen entries that this catalog lacks, or looked for the bytes before this catalog was rebuilt. A cached head is
+// enough to accept commands, but only a fresh one refuses them.
 func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	known := a.latest.Load()
 	if len(offer.Commands) == 0 || known != nil && !known.opening.Lacks(offer.Seen) && !offer.lookedBefore(known.opening) {
@@ -132,8 +134,9 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 	return catalog.Outcome{Rebuilt: offer.lookedBefore(opening), Opening: opening}, nil
 }
 
-// noteHead takes a head that has been read. An answer that joined one catalog's entry to an
-// earlier catalog's opening would make its gateway believe that the bucket had gone back.
+// noteHead records a head that has been read. It stores the catalog's opening before the position. Otherwise an answer
+// could pair a new catalog's entry with an earlier catalog's opening, and its gateway would conclude that the bucket
+// had been restored to an earlier state.
 func (a *appender) noteHead(head catalog.Head) {
 	for noted := !head.Ready; !noted; {
 		known := a.latest.Load()
@@ -163,8 +166,10 @@ func (a *appender) run(ctx context.Context) {
 	}
 }
 
-// dropOutdatedJudge makes the next streak take over afresh if the head has moved. A deposed leader can still publish
-// an intent after this one has begun. Nothing else would end that intent until the next command, and a rebuild would make its write.
+// dropOutdatedJudge makes the next streak take over afresh if another appender has moved the head.
+//
+// A deposed leader can still publish an intent after this one has begun. In an idle log that intent would stay open
+// until the next command, and a rebuild in the meantime would commit its write.
 func (a *appender) dropOutdatedJudge(ctx context.Context) {
 	if a.judge != nil && a.judge.Outdated(ctx) {
 		a.judge = nil
@@ -222,9 +227,10 @@ type flight struct {
 type pipeline struct {
 	head    catalog.Head
 	flights []*flight // consecutive, from head.Number+1
-	// resolved must be published ahead of any more flights, since a later one may change their records again.
+	// resolved must be published before any further flight, which may change the same records again.
 	resolved []*resolver
-	// landing is the last entry that has been given to land. Its callers may be back before the streak hears that it is applied.
+	// landing is the last entry that was passed to land. Its callers may ask to resolve an intent in it before the
+	// streak has heard that it is applied.
 	landing uint64
 	depth   int
 	won     bool // some entry of the streak has been applied
@@ -251,7 +257,7 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.
 func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err error) {
-	if a.judge == nil { // one that is kept finds out for itself if the head has moved
+	if a.judge == nil { // a judge that is kept notices by itself if the head has moved
 		if a.judge, err = a.newJudge(ctx, surprised); err != nil {
 			return err
 		}
@@ -261,7 +267,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err
 	var judging <-chan struct{} // nil unless the last flight is being judged
 	var applying <-chan landing // nil unless the leading flights are being applied
 	for {
-		if judging == nil || closed(judging) { // the select may never have chosen it, and the streak must not end with a resolver waiting
+		if judging == nil || closed(judging) { // also if the select has not seen it closed, or the streak could end with a resolver waiting
 			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.landing))...)
 		}
 		if applying == nil && len(p.resolved) > 0 {
@@ -372,8 +378,8 @@ func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
 			done <- landing{from, err}
 			return
 		}
-		// Winning a number is not committing: it may be one that truncation has
-		// freed. Then the head has moved on, and Apply says so.
+		// Creating an entry's object does not yet commit it, since truncation may have freed that number. In that case
+		// the head has moved on, and Apply fails.
 		applied, err := a.apply(ctx, from, entries)
 		for _, f := range flights {
 			a.expectLosers(f.requests, applied)
@@ -406,8 +412,8 @@ func (a *appender) abandon(p *pipeline) {
 	a.putBack(requests)
 }
 
-// catchUp applies the entries beyond head, and answers the queued requests that are done.
-// One that it misses is logged again, which costs time and does nothing.
+// catchUp applies the entries beyond head, and answers the queued requests that have taken effect. If it misses one,
+// that is logged again, which costs time but changes nothing.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
 		// Every commit waits for this after an election, so the catalog is asked beside the bucket.
@@ -430,9 +436,12 @@ func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head
 
 // fetchBeyond returns the next few entries, once they may be applied.
 //
-// Every commit waits for this, so it spares trips. A new leader's first call reads whatever the last one may
-// have sent. Later calls often find the bucket in trouble, so they read only what is listed. The look for a
-// later epoch must follow the first sight of the entries (history/takeover.go), and runs beside whatever comes after that.
+// Every commit waits for this, so it saves trips where it can:
+//
+//   - A new leader's first call reads, without listing, as many entries as the last leader can have had in flight.
+//   - Later calls follow errors, when the bucket is often in trouble. So they read only what a listing shows.
+//   - The check for a later epoch must start after the entries were first seen (history/takeover.go). It runs beside
+//     the requests that remain.
 func (a *appender) fetchBeyond(ctx context.Context, head catalog.Head) (_ []catalog.Entry, err error) {
 	var replaced error
 	var checking sync.WaitGroup
@@ -472,8 +481,8 @@ func (a *appender) collectReceipts(ctx context.Context) error {
 		ids[i] = r.ID
 	}
 	results, head, err := a.catalog.Receipts(ctx, ids)
-	// The last leader may have applied them since this one read the head, and
-	// their senders look for them only up to the head that they are told.
+	// The last leader may have applied these commands after this one read the head. Their gateways look for them only
+	// up to the head in the reply, so that must be the newer one.
 	a.noteHead(head)
 	a.putBack(settle(requests, results))
 	return err

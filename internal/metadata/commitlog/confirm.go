@@ -8,13 +8,13 @@ package commitlog
 // searches for a gap meanwhile. If the two addresses lead to different places, the client gets 503.
 //
 // The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
-// The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways.
-// A gap that opens after that search is as one that opens just after the answer. Whenever the leader cannot vouch
+// The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
+// that opens after that search is no worse than one that opens just after the answer. Whenever the leader cannot vouch
 // for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way.
 //
-// Only clients' commits wait for any of this. A repair must go through while the leader is astray, since
-// its checkpoint is what puts those entries' effects into the right bucket.
-// See journal/bugs/gateway-led-to-a-copy.md and journal/direct-writes.md.
+// Only clients' commits wait for any of this. A repair must be able to commit while the leader writes to a copy, since
+// the repair's checkpoint is what puts those entries' effects into the right bucket. See
+// journal/bugs/gateway-led-to-a-copy.md and journal/direct-writes.md.
 
 import (
 	"cmp"
@@ -36,7 +36,7 @@ const entriesPerSearch = 32
 
 var errNotInBucket = errors.New("this gateway does not find the entry, so either it or the catalog's leader is led to a copy of the bucket")
 
-// noteEntry tells the callers of the commands that have been applied where those are.
+// noteEntry records, for each of the flight's requests that has been applied, the number of its entry.
 func (f *flight) noteEntry(applied catalog.Applied) {
 	for _, r := range f.requests {
 		if _, done := applied.Results[r.ID]; done {
@@ -79,7 +79,7 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 	defer cancel()
 	sought := map[catalog.CommandID]uint64{}
 	for i, c := range commands {
-		if outcome.Results[i].Refusal != object.ErrOvertaken { // which is no answer yet
+		if outcome.Results[i].Refusal != object.ErrOvertaken { // an overtaken command is sent again, and no client hears of it
 			sought[c.ID] = cmp.Or(outcome.Entries[i], outcome.Results[i].Entry)
 		}
 	}

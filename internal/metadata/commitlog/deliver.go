@@ -29,7 +29,8 @@ type Offer struct {
 	Store uint64
 	// Seen is how far the sender had seen the log applied. An appender whose catalog lacks that refuses them too.
 	Seen catalog.Sighting
-	// Looked, if set, is the catalog that stood before the sender looked for the commands' bytes. See RestingOn.
+	// Looked, if set, identifies the catalog that was live before the sender stored or found the commands' bytes. See
+	// RestingOn.
 	Looked catalog.Opening
 	// Direct asks the appender to vouch for the commands, if it can (confirm.go). The sender knows of no gap up to entry Searched.
 	Direct   bool
@@ -43,7 +44,8 @@ func (o Offer) lookedBefore(now catalog.Opening) bool {
 	return o.Looked != catalog.Opening{} && o.Looked != now
 }
 
-// Footing is what a commit knows of the bytes that it names. The zero value is for one that names none.
+// Footing lets a commit notice that the catalog was rebuilt after its bytes were stored, and look for them again. The
+// zero value is for a commit that names no bytes.
 type Footing struct {
 	opening   catalog.Opening
 	lookAgain func(context.Context) error
@@ -51,11 +53,12 @@ type Footing struct {
 
 // RestingOn returns the Footing of commits that name bytes in the bucket. Call it before those are stored or looked for.
 //
-// A restore takes the bytes away, and if no entry was written since its snapshot, the log shows nothing of that.
-// So a catalog that has been rebuilt since this call takes the commands only once lookAgain has returned nil.
-// That must not return an object.Refusal, since the old catalog may have logged an earlier try.
+// A restore of the bucket can take those bytes away. If no entry was written after the restored snapshot, the log shows
+// no sign of that. So a catalog that was rebuilt after this call accepts the commands only once lookAgain has returned
+// nil. lookAgain must not return an object.Refusal, which would promise that nothing changed: the old catalog may have
+// logged an earlier try.
 func (l *Log) RestingOn(lookAgain func(context.Context) error) Footing {
-	unknown := catalog.Opening{Nonce: 1} // no catalog has it, whereas all take the zero value
+	unknown := catalog.Opening{Nonce: 1} // matches no catalog; the zero value would match all
 	return Footing{cmp.Or(l.cfg.Catalog.LastOpening(), unknown), lookAgain}
 }
 

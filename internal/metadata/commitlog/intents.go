@@ -1,7 +1,7 @@
 package commitlog
 
-// This file carries out staged writes, whose protocol is told in catalog/intents.go: a gateway's
-// calls, and the appender's resolutions. rebuild/intents.go decides those that a lost catalog has left.
+// This file carries out staged writes, whose protocol is described in catalog/intents.go: a gateway's calls, and the
+// appender's resolutions. rebuild/intents.go decides those that a lost catalog has left.
 
 import (
 	"cmp"
@@ -48,8 +48,9 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // Resolve makes the write take effect, and must be called only once all its bytes are in the bucket. If it returns
 // false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
 //
-// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the leader find
-// any bytes that the write has stored. It logs a claim meanwhile, since only S3 itself is trusted not to lose a segment.
+// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the leader
+// find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored, since
+// only S3 itself is trusted not to lose a segment.
 func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
 	if !s.outcome.Direct {
@@ -74,7 +75,9 @@ func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) er
 		_, err := l.Commit(ctx, catalog.Claim{Intent: s.command.ID})
 		return err
 	}
-	// A false claim can put its key in doubt. So a gateway whose bytes may be going to a copy of the bucket claims them only once they are found.
+	// If bytes are claimed and a rebuild does not find them, their key is put in doubt. So if the leader did not find
+	// this gateway's last write, which may have gone to a copy of the bucket, the claim waits until it has found this
+	// one.
 	doubtful := l.unwitnessed.Load()
 	if !doubtful {
 		evidence.Go(claim)
@@ -119,7 +122,7 @@ func (a *appender) resolve(ctx context.Context, intent catalog.CommandID) (catal
 	}
 }
 
-// take returns those whose intents the judge resolves, and answers the others.
+// take returns the resolvers whose intents the judge resolves, and answers the others with false.
 func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resolver) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -135,7 +138,7 @@ func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resol
 	return taken
 }
 
-// intentsDueIn returns how long the judge's intents can wait for an entry. Nobody else may be using the judge.
+// intentsDueIn returns how soon the judge needs an entry for its intents. Call it only while the judge is not in use.
 func (a *appender) intentsDueIn() time.Duration {
 	if a.judge != nil {
 		if due, ever := a.judge.Due(); ever {

@@ -50,8 +50,8 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Bucket  backing.Bucket
-	// Unguarded is Bucket without its guard, if it has one. Entries are read back through it, since the guard's look would
-	// cost a trip, and prove less than a command's own id does. See confirm.go.
+	// Unguarded is Bucket without its guard, if it has one. Entries are read back through it (confirm.go). The guard's
+	// check would cost a trip, and finding a command's own id in an entry proves more.
 	Unguarded backing.Bucket
 	// Direct says that Bucket is reached at S3 itself. See confirm.go.
 	Direct bool
@@ -78,7 +78,7 @@ type Log struct {
 	background chan catalog.Op
 }
 
-// New returns a Log. Commits need no call of Run, but their spare marks do.
+// New returns a Log. Commits work without Run, but background commits and spare marks need it.
 func New(cfg Config) *Log {
 	cfg.Unguarded = cmp.Or(cfg.Unguarded, cfg.Bucket)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -139,7 +139,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Foot
 func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Command, catalog.Outcome, error) {
 	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
-	seen := l.cfg.Catalog.Furthest() // first, since it may move on in a catalog that has gone back
+	seen := l.cfg.Catalog.Furthest() // read first, since the next read could advance it in a catalog that was restored
 	commands, err := l.commandsOf(ctx, fence, drafts)
 	if err != nil {
 		return nil, catalog.Outcome{}, err
@@ -164,7 +164,8 @@ func (l *Log) confirmFor(ctx context.Context, commands []catalog.Command, outcom
 	return nil
 }
 
-// withCommitLimit asks for the bucket's speed only once commitLimit is over, since the bucket may just have become slow.
+// withCommitLimit returns a context that ends after commitLimit and one more trip to the bucket, or after longestCommit
+// at most. It reads the trip's length only when commitLimit is over, since the bucket may have just become slow.
 func (l *Log) withCommitLimit(ctx context.Context) (context.Context, context.CancelFunc) {
 	if l.cfg.Trip == nil {
 		return context.WithTimeout(ctx, commitLimit)

@@ -8,8 +8,8 @@ package commitlog
 // asked only a few times. So the appender remembers each loser, and keeps in its queue the commands
 // that could overtake it again: those on its subjects that began after it lost.
 //
-// A command waits only for those that lost before it began, so nobody waits in a circle, or for
-// longer than one hold. This is only an order among concurrent writes, and no answer depends on it.
+// A command waits only for the losers that lost before it began, so nobody waits in a circle, or for longer than one
+// hold. This is only an order among concurrent writes, and no answer depends on it.
 
 import (
 	"slices"
@@ -47,7 +47,7 @@ func (all losers) holdBack(c catalog.Command) bool {
 	})
 }
 
-// welcome forgets the loser that c is, if it is one. Losers that began together need not be told apart.
+// welcome stops waiting for a loser if c is its next try. Losers that began at the same position are interchangeable.
 func (all losers) welcome(c catalog.Command) {
 	if len(all) == 0 {
 		return

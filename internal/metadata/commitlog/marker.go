@@ -17,14 +17,15 @@ const (
 	markEvery = 250 * time.Millisecond
 	// lastMarkLimit is how long a process puts off its exit for a mark.
 	lastMarkLimit = 500 * time.Millisecond
-	// A gateway gives the appender spareMarkAfter to write a mark, and then gives the
-	// catalog spareProbeLimit to show that it has lived that long.
+	// A gateway waits spareMarkAfter, in which a living appender writes the mark. It writes the mark itself unless the
+	// catalog then answers within spareProbeLimit.
 	spareMarkAfter  = markEvery + 150*time.Millisecond
 	spareProbeLimit = 200 * time.Millisecond
 )
 
-// marker writes a mark as soon as it hears of an applied entry, but at most one in markEvery.
-// It needs nothing but the bucket, so a gateway's is written even if the catalog is lost first.
+// marker records in the bucket how far the log has been applied, so that a rebuild can tell if the last entries are
+// lost. It writes such a mark as soon as it hears of an applied entry, but at most one in markEvery. It needs only the
+// bucket, so a gateway can write one even after the catalog is lost.
 type marker struct {
 	bucket backing.Bucket
 	news   chan struct{}
@@ -39,7 +40,7 @@ func newMarker(bucket backing.Bucket) *marker {
 	return &marker{bucket: bucket, news: make(chan struct{}, 1)}
 }
 
-// newSpareMarker returns a marker that writes only what may have died with the appender.
+// newSpareMarker returns a gateway's marker, which writes a mark only if the appender may have died before writing it.
 func newSpareMarker(bucket backing.Bucket, c *catalog.Catalog) *marker {
 	m := newMarker(bucket)
 	m.needless = func(ctx context.Context, due history.Mark) bool {

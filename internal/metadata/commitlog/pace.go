@@ -11,7 +11,8 @@ import "time"
 const (
 	// leastGap is the least time between two entries that are on their way together.
 	leastGap = 10 * time.Millisecond
-	// budgetGap is their mean distance in a busy log, which makes 50 a second. The log may be budgetBurst ahead of that.
+	// budgetGap is the mean time between entries in a busy log, which makes 50 a second. A burst may overdraw the
+	// budget by budgetBurst.
 	budgetGap   = 20 * time.Millisecond
 	budgetBurst = 4 * budgetGap
 	// patientGap is longer than budgetGap, so that commands which can wait leave some of the budget to those which cannot.
@@ -59,7 +60,8 @@ func (p *pace) wait(now time.Time, n need, busy bool) time.Duration {
 	return max(least, patientGap-since)
 }
 
-// note takes an entry that is sent now. The debt is bounded, so an urgent one never waits longer than budgetGap for it.
+// note charges the budget for an entry that is sent now. The debt is capped, so that an urgent entry never waits longer
+// than budgetGap.
 func (p *pace) note(now time.Time) {
 	p.last = now
 	p.spent = now.Add(budgetGap + min(max(p.spent.Sub(now), 0), budgetBurst))

@@ -44,7 +44,7 @@ type queue struct {
 	losers   losers
 }
 
-// submit queues commands and waits for all their results. It fills in only those and their entries.
+// submit queues commands and waits for all their results. Of the outcome it fills in only Results and Entries.
 func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog.Outcome, error) {
 	requests := make([]request, len(commands))
 	entries := make([]uint64, len(commands))
@@ -69,7 +69,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
-// need passes over the requests that must wait for a loser.
+// need returns how urgently the queue needs an entry. Requests that must wait for a loser do not count.
 func (q *queue) need() need {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -21,17 +21,19 @@ import (
 
 // Widths are counted in HEADs.
 const (
-	// laneWidth is for each kind of a gateway's looks, without their hedges: the tiny, the short and the long.
+	// Looks run in three lanes by their size (tiny, short and long), so that small ones do not wait for large ones.
+	// laneWidth is how many HEADs each lane may have under way, not counting hedges.
 	laneWidth = 128 * backing.ListingWeight
-	// tinyLook is the most segments of a look that need not wait for the short ones.
+	// tinyLook is the most segments of a look in the tiny lane.
 	tinyLook = 12
-	// shortLook is the most segments of a look that is sure to take one round. Four such fill their lane.
+	// shortLook is the most segments of a look in the short lane, which sends all its HEADs at once. Four such looks
+	// fill the lane.
 	shortLook = laneWidth / 4
 	// widestLook covers a content's 256 folders in three rounds, and leaves room for another look.
 	widestLook = laneWidth - shortLook
-	// longestLaneWait keeps a refusal within 10 s, with the time that a look gives a silent bucket.
+	// longestLaneWait, together with the time that a look waits for a silent bucket, keeps a refusal within 10 s.
 	longestLaneWait = 4 * time.Second
-	// longestLookWait leaves the commit its time, before a client has heard nothing for 30 s.
+	// longestLookWait leaves time for the commit within the 30 s that a client may go without an answer.
 	longestLookWait = 15 * time.Second
 	// lateResultKept covers the pause before an SDK repeats a request.
 	lateResultKept = 20 * time.Second
@@ -130,7 +132,7 @@ func (s *looks) inTurn(ctx context.Context, bucket backing.Bucket, blobs []strip
 	if lane.Acquire(waiting, width) != nil {
 		return nil, fmt.Errorf("%w: too many requests are looking for their segments", object.ErrBusy)
 	}
-	// It takes more of what nobody waits for, so as to end in time at a slow bucket.
+	// Take more of the lane if nobody is waiting for it, so as to finish in time at a slow bucket.
 	for width < min(segments, widestLook) && lane.TryAcquire(1) {
 		width++
 	}

@@ -1,10 +1,10 @@
 package commitlog
 
-// An entry beyond a gap is in the bucket, and yet no rebuild applies it. The appender leaves no gap, but its
-// entries may go to a copy of the bucket for a while, or the bucket may be put back to an earlier state.
-// So before a write is acknowledged, or what it has released is deleted, some node finds every entry up to there.
-// It begins with the last one that it found before, since a bucket that was put back lacks that too.
-// A gap ends with the checkpoint that repairs it. See journal/bugs/acknowledged-beyond-a-gap.md.
+// An entry beyond a gap is in the bucket, and yet no rebuild applies it. The appender leaves no gap, but its entries
+// may go to a copy of the bucket for a while, or the bucket may be put back to an earlier state. So before a write is
+// acknowledged, or what it has released is deleted, some node finds every entry up to there. Each search begins with
+// the last entry that the one before found, which a bucket that was put back would lack. A gap ends with the checkpoint
+// that repairs it. See journal/bugs/acknowledged-beyond-a-gap.md.
 
 import (
 	"cmp"
@@ -41,15 +41,16 @@ var (
 // trail is how far a node has followed the log in the bucket.
 type trail struct {
 	bucket backing.Bucket
-	// readsBoth makes a search quicker than the entry beside which it runs, for twice the reads. Only the leader's is worth that, since it serves all gateways.
+	// readsBoth has a search read each entry and its copy at once. That doubles the reads, but the search then ends
+	// before the new entry beside it is stored. Only the leader does so, since its search serves all gateways.
 	readsBoth bool
 	searches  singleflight.Group
 	readings  singleflight.Group // by the entry's key
 	latencies backing.Latencies  // of the readings
 
 	mu      sync.Mutex
-	found   uint64 // the last entry before which none was missing
-	missing uint64 // an entry that was, until a later search has passed it; or 0
+	found   uint64 // the log is known to be whole up to this entry
+	missing uint64 // an entry that was found missing, until a later search gets past it; or 0
 	latest  *step  // the short search that has begun last
 }
 
@@ -68,7 +69,8 @@ func (t *trail) start(last uint64) (first uint64, far bool) {
 	return first, last >= first+entriesPerSearch
 }
 
-// reach ignores a search that began beyond a gap which another has found meanwhile.
+// reach records that the entries from first to last are there. It ignores that if another search has meanwhile found a
+// gap before first.
 func (t *trail) reach(first, last uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -143,8 +145,8 @@ func (t *trail) checkUnbrokenTo(ctx context.Context, last uint64) error {
 	return t.stepAhead(ctx, first, last)
 }
 
-// stepAhead is a short search. It outlasts its caller too: past a checkpoint it takes three
-// requests in a row, and at a slow bucket each next write would give up at the same place.
+// stepAhead is a short search, which reads the entries. It goes on if its caller gives up. Past a checkpoint it takes
+// three requests in a row, so at a slow bucket every write would otherwise give up at the same place.
 func (t *trail) stepAhead(ctx context.Context, first, last uint64) error {
 	_, err := outlast(ctx, new(singleflight.Group), "", longestStep, func(ctx context.Context) (any, error) {
 		this := &step{first: first, last: last, done: make(chan struct{})}
@@ -161,8 +163,8 @@ func (t *trail) stepAhead(ctx context.Context, first, last uint64) error {
 	return err
 }
 
-// lastUnreadAfter is lastUnread, but leaves the first entries to a search that is still reading them. Each
-// read may be a slow one, which would hold up the commits of every later entry.
+// lastUnreadAfter is lastUnread, but does not read again the entries that the search before is still reading. Any read
+// may be slow, and a slow one holds up the commits of all later entries.
 func (t *trail) lastUnreadAfter(ctx context.Context, before *step, first, last uint64) (uint64, error) {
 	if before == nil || closed(before.done) || first < before.first || before.last < first || last < before.last {
 		return t.lastUnread(ctx, first, last)
@@ -177,7 +179,8 @@ func (t *trail) lastUnreadAfter(ctx context.Context, before *step, first, last u
 	return t.lastUnread(ctx, first, before.last)
 }
 
-// catchUp starts a long search, or joins the one under way. That outlasts its caller, or with slow listings none would ever end.
+// catchUp starts a long search, which lists the entries, or joins the one under way. The search goes on if its caller
+// gives up, since with slow listings none would otherwise ever finish.
 func (t *trail) catchUp(ctx context.Context, first, last uint64) error {
 	_, err := outlast(ctx, &t.searches, "", longestSearch, func(ctx context.Context) (any, error) {
 		return nil, t.follow(ctx, first, last, t.lastUnlisted)
@@ -253,7 +256,8 @@ func (t *trail) lastUnlisted(ctx context.Context, first, last uint64) (uint64, e
 	return history.LastUnlisted(ctx, t.bucket, first, last)
 }
 
-// holds is entryOrCopy for a search, to which either object will do. So it asks for the copy well before the original is late.
+// holds reports whether the bucket has an entry or its copy. Either will do, so it asks for the copy well before the
+// original is late.
 func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
@@ -271,7 +275,8 @@ func (t *trail) holds(ctx context.Context, number uint64) (bool, error) {
 	return e != nil || context.Cause(ctx) == errHasCopy, err
 }
 
-// entryOrCopy returns nil if neither object is sound. It fails only if, besides, one of them could not be read.
+// entryOrCopy returns an entry from whichever of its two objects is sound. If neither is, it returns nil, with an error
+// if one of them could not be read.
 func (t *trail) entryOrCopy(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
 	for _, key := range history.EntryKeys(number) {
 		s, err := t.readShared(ctx, key, number)
