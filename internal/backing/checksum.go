@@ -18,7 +18,8 @@ import (
 // ErrUnchecked means that a bucket stores a body that does not match its checksum.
 var ErrUnchecked = errors.New("the backing bucket does not verify checksums (x-amz-checksum-crc32c)")
 
-func checksumOf(body ...[]byte) string {
+// ChecksumOf returns a body's x-amz-checksum-crc32c.
+func ChecksumOf(body ...[]byte) string {
 	table := crc32.MakeTable(crc32.Castagnoli)
 	var sum uint32
 	for _, part := range body {
@@ -35,7 +36,7 @@ func (b *S3) verifyChecksums(ctx context.Context) error {
 		return err
 	}
 	defer b.Delete(ctx, key) // at worst five bytes stay behind
-	switch err := b.put(ctx, key, AnyEncryption, nil, checksumOf(whole), [][]byte{whole[:2]}); {
+	switch err := b.put(ctx, key, AnyEncryption, nil, ChecksumOf(whole), [][]byte{whole[:2]}); {
 	case err == nil:
 		return ErrUnchecked
 	case statusOf(err) != http.StatusBadRequest:

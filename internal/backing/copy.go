@@ -26,14 +26,8 @@ func CopySegment(ctx context.Context, from, to Bucket, key string) error {
 		in.ExpectedSourceBucketOwner = &source.config.Owner
 	}
 	_, err := target.client.CopyObject(ctx, in)
-	return classify("copy", key, err)
+	return Classify("copy", key, err)
 }
 
 // ClientOf returns the SDK's client for the first server of a bucket, as Flags.Open returned it. It sends each call once.
 func ClientOf(bare Bucket) *s3.Client { return servers(bare)[0].client }
-
-// Classify turns an error of that client into one of this package.
-func Classify(verb, key string, err error) error { return classify(verb, key, err) }
-
-// ChecksumOf returns a body's x-amz-checksum-crc32c.
-func ChecksumOf(body []byte) string { return checksumOf(body) }

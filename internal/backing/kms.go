@@ -24,7 +24,7 @@ func (b *S3) noteKMS(stored object.Encryption) {
 	}
 }
 
-// noteRefusal returns err, which classify has seen.
+// noteRefusal returns err, which Classify has seen.
 func (b *S3) noteRefusal(err error) error {
 	if errors.Is(err, object.ErrKeyRefused) {
 		b.sawKMS.Store(true)

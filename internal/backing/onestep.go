@@ -27,11 +27,11 @@ func (b *S3) verifyOneStep(ctx context.Context) error {
 	key := "probe/" + rand.Text()
 	first, second := []byte("first"), []byte("second")
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: b.bucket, Key: &key, Body: bytes.NewReader(first), ChecksumCRC32C: new(checksumOf(first)),
+		Bucket: b.bucket, Key: &key, Body: bytes.NewReader(first), ChecksumCRC32C: new(ChecksumOf(first)),
 		Metadata: map[string]string{attribute: "first"},
 	})
 	if err != nil {
-		return classify("put", key, err)
+		return Classify("put", key, err)
 	}
 	defer b.Delete(ctx, key) // at worst six bytes stay behind
 	if err := b.Put(ctx, key, AnyEncryption, second); err != nil {
@@ -39,7 +39,7 @@ func (b *S3) verifyOneStep(ctx context.Context) error {
 	}
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key})
 	if err != nil {
-		return classify("get", key, err)
+		return Classify("get", key, err)
 	}
 	defer out.Body.Close()
 	kept, err := io.ReadAll(out.Body)
@@ -47,5 +47,5 @@ func (b *S3) verifyOneStep(ctx context.Context) error {
 	if bytes.Equal(kept, second) && out.Metadata[attribute] != "" {
 		return ErrAttributesApart
 	}
-	return classify("get", key, err)
+	return Classify("get", key, err)
 }

@@ -96,9 +96,9 @@ func (b *S3) probe() {
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if !isSegment(key) {
-		return b.put(ctx, key, required, nil, checksumOf(body...), body)
+		return b.put(ctx, key, required, nil, ChecksumOf(body...), body)
 	}
-	if err := b.put(ctx, key, required, aws.String("*"), checksumOf(body...), body); !errors.Is(err, ErrExists) {
+	if err := b.put(ctx, key, required, aws.String("*"), ChecksumOf(body...), body); !errors.Is(err, ErrExists) {
 		return err
 	}
 	size, err := b.Head(ctx, key, required) // an earlier try has the same size, and a plug has none
@@ -113,7 +113,7 @@ func (b *S3) Put(ctx context.Context, key string, required object.Encryption, bo
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, AnyEncryption, aws.String("*"), checksumOf(body...), body)
+	return b.put(ctx, key, AnyEncryption, aws.String("*"), ChecksumOf(body...), body)
 }
 
 func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body [][]byte) error {
@@ -131,7 +131,7 @@ func (b *S3) put(ctx context.Context, key string, required object.Encryption, if
 	}
 	out, err := b.client.PutObject(ctx, in, unsigned, b.viaSender)
 	if err != nil {
-		return b.noteRefusal(classify("put", key, err))
+		return b.noteRefusal(Classify("put", key, err))
 	}
 	b.lifecycle.puts.Add(1)
 	b.lifecycle.note(key, out.Expiration)
@@ -154,13 +154,13 @@ func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
 func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
 	out, err := b.client.GetObject(ctx, in, b.viaSender)
 	if err != nil {
-		return nil, "", b.noteRefusal(classify("get", *in.Key, err))
+		return nil, "", b.noteRefusal(Classify("get", *in.Key, err))
 	}
 	defer out.Body.Close()
 	b.lifecycle.note(*in.Key, out.Expiration)
 	data, err = io.ReadAll(out.Body)
 	if err != nil {
-		return nil, "", classify("get", *in.Key, err)
+		return nil, "", Classify("get", *in.Key, err)
 	}
 	return data, aws.ToString(out.ETag), nil
 }
@@ -173,7 +173,7 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span}, b.viaSender)
 	if err != nil {
-		return nil, b.noteRefusal(classify("get", key, err))
+		return nil, b.noteRefusal(Classify("get", key, err))
 	}
 	b.noteKMS(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId))
 	return out.Body, nil
@@ -188,7 +188,7 @@ func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (
 	case status == http.StatusServiceUnavailable:
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
 	case err != nil:
-		return 0, classify("head", key, err)
+		return 0, Classify("head", key, err)
 	case !meets(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId), required):
 		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
 	}
@@ -203,7 +203,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 	}
 	out, err := b.firstKeys(ctx, in)
 	if err != nil {
-		return Page{}, classify("list", prefix, err)
+		return Page{}, Classify("list", prefix, err)
 	}
 	page := Page{More: aws.ToBool(out.IsTruncated)}
 	for _, o := range out.Contents {
@@ -242,7 +242,7 @@ func (b *S3) Delete(ctx context.Context, keys ...string) error {
 		}
 		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: b.bucket, Delete: &request}, b.viaSender)
 		if err != nil {
-			return classify("delete", batch[0], err)
+			return Classify("delete", batch[0], err)
 		}
 		if len(out.Errors) > 0 {
 			first := out.Errors[0]
@@ -256,15 +256,15 @@ func (b *S3) Delete(ctx context.Context, keys ...string) error {
 func (b *S3) Presign(ctx context.Context, key string, ttl time.Duration) (string, error) {
 	request, err := b.presigner.PresignGetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key}, s3.WithPresignExpires(ttl))
 	if err != nil {
-		return "", classify("presign", key, err)
+		return "", Classify("presign", key, err)
 	}
 	return request.URL, nil
 }
 
-// classify turns the SDK's errors into this package's. Only a definite answer
+// Classify turns the SDK's errors into this package's. Only a definite answer
 // gets a type: a 409 between racing conditional writes, for one, says nothing
 // about who won.
-func classify(verb, key string, err error) error {
+func Classify(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -44,7 +44,7 @@ type OldVersions struct {
 func CountOldVersions(ctx context.Context, b Bucket) (old OldVersions, err error) {
 	for _, server := range servers(b) {
 		if err := server.countOldVersions(ctx, &old); err != nil {
-			return OldVersions{}, classify("count", "old versions", err)
+			return OldVersions{}, Classify("count", "old versions", err)
 		}
 	}
 	return old, nil

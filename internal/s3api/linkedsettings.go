@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"net/http"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/s3api/acl"
@@ -14,13 +15,18 @@ import (
 // maxLinkedACL is far more than S3's 100 grants need. It fits in a request's place.
 const maxLinkedACL = 256 << 10
 
-// passSetting leaves the document as it is. A rule's <ID> is no account, and must not be hidden as a listing's is.
-func (c *call) passSetting(r route) error {
+// askLinked passes the request on, and returns the bucket's answer.
+func (c *call) askLinked(r route) (*http.Response, error) {
 	request, err := c.beginPassing(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	answer, err := c.link.Ask(c.ctx, request)
+	return c.link.Ask(c.ctx, request)
+}
+
+// passSetting leaves the document as it is. A rule's <ID> is no account, and must not be hidden as a listing's is.
+func (c *call) passSetting(r route) error {
+	answer, err := c.askLinked(r)
 	if err != nil {
 		return err
 	}
@@ -29,11 +35,7 @@ func (c *call) passSetting(r route) error {
 
 // passACL adds a grant for the caller, whom the bucket does not know. Nextflow looks for that to see whether it may read or write.
 func (c *call) passACL(r route) error {
-	request, err := c.beginPassing(r)
-	if err != nil {
-		return err
-	}
-	answer, err := c.link.Ask(c.ctx, request)
+	answer, err := c.askLinked(r)
 	if err != nil {
 		return err
 	}

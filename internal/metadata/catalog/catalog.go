@@ -62,7 +62,8 @@ func (h Head) guard() Pair {
 	return Pair{headKey, h.record()}
 }
 
-func parseHead(record []byte) (Head, error) {
+// ParseHead decodes the value of HeadKey.
+func ParseHead(record []byte) (Head, error) {
 	if record == nil {
 		return Head{}, nil
 	}
@@ -127,7 +128,7 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	return parseHead(values[0])
+	return ParseHead(values[0])
 }
 
 // See journal/full-catalog.md for FullShare and measureEvery.
@@ -174,7 +175,7 @@ func Fullness(used, quota int64) float64 { return float64(used) / (FullShare * f
 
 // Reset empties a catalog whose head is from, and gives it the head to.
 func (c *Catalog) Reset(ctx context.Context, from, to Head) error {
-	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{allRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{AllRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
 }
 
 // Move replaces the head from with to, and leaves the records alone.

@@ -13,12 +13,6 @@ type Opener interface {
 // KV returns what holds the records.
 func (c *Catalog) KV() KV { return c.kv }
 
-// AllRecords is the keys that a checkpoint must hold.
-func AllRecords() Range { return allRecords() }
-
-// ParseHead decodes the value of HeadKey.
-func ParseHead(record []byte) (Head, error) { return parseHead(record) }
-
 // SwapHead returns the batch that replaces the head from with to.
 func SwapHead(from, to Head) Batch {
 	return Batch{If: from.guard(), Writes: []Pair{{headKey, to.record()}}}

@@ -187,7 +187,7 @@ func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {
 	}
 	for older, name := range map[byte]string{1: "format 1", 3: "format 3", 4: "format 4", 5: "format 5", 6: "format 6"} {
 		record[0] = older
-		if _, err := parseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), name) {
+		if _, err := ParseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), name) {
 			t.Errorf("an older catalog's head gives %v", err)
 		}
 	}

@@ -99,7 +99,8 @@ const (
 	accountKeys  = "z" // "b" and a bucket, or "u" and a user; see quota.go
 )
 
-func allRecords() Range { return Range{"a", "{"} }
+// AllRecords is the keys that a checkpoint must hold.
+func AllRecords() Range { return Range{"a", "{"} }
 
 // under returns the range of keys that start with prefix.
 func under(prefix string) Range {

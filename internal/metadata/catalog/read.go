@@ -64,7 +64,7 @@ func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)
 	if err != nil {
 		return nil, err
 	}
-	head, err := parseHead(record)
+	head, err := ParseHead(record)
 	if err == nil && !head.Ready {
 		err = ErrNotReady
 	}
@@ -366,7 +366,7 @@ func (s *Snapshot) HasReceipts(ctx context.Context, count int) (bool, error) {
 
 // Records visits all that a checkpoint must hold beside the head, in key order.
 func (s *Snapshot) Records(ctx context.Context, visit func(Pair) error) error {
-	return s.each(ctx, allRecords(), visit)
+	return s.each(ctx, AllRecords(), visit)
 }
 
 func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(*coder, *T), visit func(T) error) error {

@@ -96,7 +96,7 @@ func (v *view) read(ctx context.Context, keys []string, values [][]byte) error {
 	for i, place := range places {
 		values[place] = stored[i]
 	}
-	head, err := parseHead(stored[len(places)])
+	head, err := ParseHead(stored[len(places)])
 	if err != nil {
 		return err
 	}

@@ -15,14 +15,15 @@ import (
 	"strconv"
 	"strings"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/checkpoint"
 )
 
 // Where the log keeps things in the bucket. People leave other objects there, such as notes,
 // backups and the markers of folders, so a key counts only if it has exactly the form of ours.
 const (
-	LogPrefix      = "log/"
-	CopyPrefix     = "log-copies/"
+	LogPrefix      = backing.LogFolder
+	CopyPrefix     = backing.CopiesFolder
 	MarkPrefix     = "marks/"
 	StartPrefix    = "epoch-starts/"
 	ManifestPrefix = checkpoint.ManifestPrefix
