@@ -163,3 +163,15 @@ func TestAMemberExitsIfItsRebuildMeetsALaterLevel(t *testing.T) {
 		t.Errorf("the member ends with %v", err)
 	}
 }
+
+func TestAMemberIsRefusedWithoutItsServers(t *testing.T) {
+	cfg := memberConfig(t, "only", map[string]string{"only": "127.0.0.1:1"}, backingtest.New())
+	cfg.ClientAddress = "127.0.0.1:2"
+	if _, err := etcdnode.New(cfg); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Servers = nil
+	if _, err := etcdnode.New(cfg); err == nil {
+		t.Error("a member would start that cannot tell its bucket's servers apart")
+	}
+}
