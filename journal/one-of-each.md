@@ -47,3 +47,40 @@ end, since they hold pooled buffers. The log repeats failures, and must hedge ho
 | the cache of pieces, and the pool's queues | `hashicorp/golang-lru` | Pieces that have readers cannot be evicted. A stripe moves between several queues, and is evicted by its age and position together. |
 
 `x/time/rate` does serve the collector's deletes, `provision`, and the agent's log.
+
+## A second pass
+
+The product had grown from 65,000 lines to over 85,000. The guess was that much of that would be dead or copied. It was wrong.
+
+| search | what it found |
+| --- | --- |
+| `deadcode ./cmd/...` | Only `rebuild.Recover`, which is `RecoverAloud` without a logger. It stays, since 46 calls in tests would each grow longer than it is. |
+| every function, field and constant that the product and the lab never use, by `go/types` | `memkv.NewWithoutHistory`, now deleted. `Keeper.Owners`, `Hub.Probe` and three counters of `datapath.Stats` serve only tests or nobody, and are still there. |
+| flags that 45033b0's documents do not name | 22. Each belongs to a command or a limit that users have, so none went. |
+| runs of six like lines, in the product without `migration/oldcatalog` | 148 pairs. Of the 60 longest, two linked handlers began alike, and were joined. The others are imports, constants, metrics and encoders. |
+
+`oldcatalog` repeats much of `catalog` on purpose: it must go on judging old logs by the old rules, whatever becomes of today's.
+
+### Three ideas that seem to stand several times
+
+Each had been joined as far as it is one idea, so this pass merged nothing more.
+
+| idea | its one place | what stays apart, and why |
+| --- | --- | --- |
+| sending a request to the bucket again | `backing/retry.go` has the pauses, the estimate of lateness and `Insist`, which the log, HEADs and listings share | `WithHedging` has a budget, as above. `linked` sends a client's own request to another's bucket, and must never repeat a change of unknown fate. An agent's and a gateway's repeats go to another node, and rest on a write's id. |
+| is the bucket serving this node? | `backing.Evidence`, which both `gateway/bucketwatch.go` and `etcdnode/handover` read | Those two decide different things from it: readiness, and who leads. `backing/stall.go` judges one request. `upkeep.Watchdog` looks for commits that fail although the bucket answers. `gateway/linkwatch.go` is about other buckets. |
+| what time is it? | `base/clock` | `linked/clock.go` follows another server, and dates signatures that must have ended by a certain time. So it may never be ahead of that server, whereas `Clock.Now` keeps this machine's time if that is within a second. The files called `dates.go` and `object/date.go` hold rules about versions' dates. |
+
+### Safety out of contexts
+
+| what | was | is | cost |
+| --- | --- | --- | --- |
+| a required encryption | a value in the context, set by a wrapper | an argument of `Put` and `Head` | Most of 172 calls say `AnyEncryption`. A second pair of methods would have spared those, but a wrapper that forgot them would be bypassed in silence. |
+| the guard's check of a connection | a value in the context | a field of the client that the guard hands to each request | two small allocations a request |
+| that a linked read serves a change | a value in the context | `Request.forChange` | six places set it or pass it on |
+| a member's `Config.Servers` | nil stood for the wrapped bucket, which looks like one server | required | |
+
+Contexts still carry a request's user, its trace, its sender's clock and its connection, and the place for `DefaultEncryption`'s answer. Losing one of
+those costs fairness or a log line, or fails the request. It gives no wrong answer.
+
+`fleet` still says "confirm" of an instance's answer to a hold and of a shard's claim, and the frozen `oldcatalog` says it of parts.

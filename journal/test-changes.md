@@ -1877,3 +1877,10 @@ It now wipes all members again and again for 45 s, under more writers. The bug a
 `many-parts-exhaust-a-gateway` and `-an-agent` emptied segments to spare the disk, and a Complete now compares their sizes. With holes of the right size instead, and nothing else changed, both hold.
 
 Second reading: pending.
+
+## The planted "segment that is sent without a checksum" edits the line that segments reach
+
+Since segments are put with a condition, the line that it edited serves only other keys, so it planted nothing. It now takes the checksum from the conditional PUT. Its flags and its rule are unchanged.
+The two tests in `backing/encryption_test.go` pass the required encryption as an argument, and assert the same.
+
+Second reading: pending.
