@@ -72,6 +72,11 @@ func TestTheClustersPlumbingDoesNotImportWhatRestsOnIt(t *testing.T) {
 	refuse(t, []string{"mayfly/internal/cluster/..."}, "mayfly/internal/metadata", "mayfly/internal/backing")
 }
 
+func TestTheAgentDoesNotImportAGatewaysPackages(t *testing.T) {
+	refuse(t, []string{"mayfly/internal/agent/...", "mayfly/internal/relay"},
+		"mayfly/internal/datapath", "mayfly/internal/linked", "mayfly/internal/s3api", "mayfly/internal/metadata")
+}
+
 func TestTheProductDoesNotImportTheLab(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/...", "mayfly/internal/..."}, "mayfly/lab")
 }
