@@ -24,7 +24,11 @@ const (
 	// under the stall limit, so the queue is gone before any request is taken for hung.
 	longWait = defaultStall / 3
 
-	fewestPuts, mostPuts = 4, 1024
+	// Every gateway may always send fewestPuts, so together those must leave room for the log.
+	// See journal/bugs/rate-limit-starves-the-log.md.
+	fewestPuts, mostPuts = 2, 1024
+	// fewDeletes is the most keys that are deleted without waiting for a turn.
+	fewDeletes = 4
 	// mostDeletes is the most keys in one request. A bucket with a thirtieth of S3's rate limit needs a second for that
 	// many.
 	mostDeletes = 100
@@ -119,7 +123,7 @@ func (b *InTurn) Put(ctx context.Context, key string, required object.Encryption
 // Delete implements Bucket. Each key counts against the rate limit, and the bucket takes a batch whole
 // and then refuses everybody for as long as that needs. So batches are small, and no wider than the window.
 func (b *InTurn) Delete(ctx context.Context, keys ...string) error {
-	if len(keys) <= fewestPuts {
+	if len(keys) <= fewDeletes {
 		return b.Bucket.Delete(ctx, keys...)
 	}
 	for len(keys) > 0 {

@@ -19,3 +19,13 @@ no larger than it is wide, and of 100 keys at most.
 `TestTheLogTakesFewRequestsOfABucketAtItsRateLimit` in `internal/store`. All fail without the fix.
 
 **Cost.** A write to a bucket that only throttles is refused after 20 s, where it was 5 s. At the rate limit a commit takes up to 200 ms longer, and garbage waits behind the writers. Collecting takes five times as many requests.
+
+**The window's floor.** It was four PUTs. Eight gateways at that floor still sent a bucket of 100 writes a second too much, and the first test failed often, mostly with under 40 entries in 20 s.
+
+| floor | failed runs |
+| --- | --- |
+| 4 | 117 of 800 |
+| 3 | 13 of 300 |
+| **2** | 2 of 1,000 |
+
+In both of the last two, one entry was refused for all of the 5 s for which the test repeats it. That was not traced. Any fixed floor is too high for enough gateways: a cure would let a window fall below one request, by pauses.
