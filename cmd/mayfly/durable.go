@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/identity"
 )
 
-// These are round numbers that were not measured.
 const (
 	// reachTimeout bounds the first answers of the catalog and the bucket.
 	reachTimeout = 15 * time.Second

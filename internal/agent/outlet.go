@@ -13,10 +13,9 @@ import (
 	"context"
 	"time"
 
-	"mayfly/internal/datapath/pace"
+	"mayfly/internal/base/pace"
 )
 
-// These are round numbers that were not tuned.
 const (
 	sendShare   = 0.93
 	sendBurst   = time.Millisecond // it covers a timer that is late

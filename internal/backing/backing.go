@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"mayfly/internal/object"
 )
 
 var (
@@ -24,7 +26,8 @@ var (
 	// ErrRejected means that the bucket objects to the request itself
 	// (credentials, a missing bucket, a bad range), so repeating it is useless.
 	ErrRejected = errors.New("backing bucket rejected the request")
-	// ErrPlugged is the ErrRejected of a segment whose key a rebuild has taken, to cancel its write (commitlog/intents.go).
+	// ErrPlugged means that a rebuild has cancelled a segment's write, by creating an empty object (a plug) under its
+	// key. It wraps ErrRejected. See metadata/rebuild/intents.go.
 	ErrPlugged = fmt.Errorf("%w: the segment's write has been cancelled", ErrRejected)
 	// ErrPastEnd is the ErrRejected of a range that begins beyond its object's last byte.
 	ErrPastEnd = fmt.Errorf("%w: the object ends before the range", ErrRejected)
@@ -35,7 +38,8 @@ var (
 	ErrUnreachable = fmt.Errorf("%w altogether", ErrStalled)
 )
 
-// MayBeDamage reports whether a read may have failed for the sake of its own object, and not of the whole bucket.
+// MayBeDamage reports whether a read may have failed because its object is damaged, rather than because the whole
+// bucket is in trouble.
 func MayBeDamage(ctx context.Context, err error) bool {
 	return ctx.Err() == nil && !errors.Is(err, ErrThrottled) && !errors.Is(err, ErrUnreachable)
 }
@@ -48,7 +52,8 @@ type Bucket interface {
 	// Put stores the concatenation of body. The buffers are not copied, and
 	// are not touched after Put returns. It never replaces a segment, and
 	// fails with ErrPlugged if the one that it finds has another size.
-	Put(ctx context.Context, key string, body ...[]byte) error
+	// It fails with ErrNotEncrypted unless the bucket applies the required encryption.
+	Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error
 	// Create is Put, except that it fails with ErrExists if the key exists.
 	Create(ctx context.Context, key string, body ...[]byte) error
 	// Get returns a whole object.
@@ -57,7 +62,8 @@ type Bucket interface {
 	// ends first. A broken stream gives an error, never a clean EOF.
 	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 	// Head returns an object's size. Its answer has no body, so it does not queue behind uploads at a slow bucket.
-	Head(ctx context.Context, key string) (size int64, _ error)
+	// An object that lacks the required encryption counts as missing.
+	Head(ctx context.Context, key string, required object.Encryption) (size int64, _ error)
 	// List returns, in byte order, a page of the keys under prefix that are
 	// greater than after.
 	List(ctx context.Context, prefix, after string) (Page, error)

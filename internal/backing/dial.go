@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
@@ -16,13 +17,15 @@ import (
 type datedConn struct {
 	net.Conn
 	dialled time.Time
-	// No server had broken a connection from unbrokenSince until then, so this one is the same.
+	// No server broke a connection between unbrokenSince and dialled. So this one leads to the same server as any that
+	// was open in that time.
 	unbrokenSince time.Time
 	breaks        *breaks
 	closed        atomic.Bool // by this node
 }
 
-// Read is always pending on an idle connection too, so it soon learns of a server's end.
+// Read notes when the server breaks the connection. net/http keeps a Read pending even on an idle one, so that is
+// noticed at once.
 func (c *datedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && !c.closed.Load() {
@@ -39,7 +42,8 @@ func (c *datedConn) Close() error {
 // breaks notes when a server last broke a connection.
 type breaks struct{ last atomic.Pointer[time.Time] }
 
-// unbrokenSince goes back only as far as a look's connection is sure to have stayed open.
+// unbrokenSince returns a time since which no server has broken a connection. It goes back half an idle lifetime at
+// most: before that, there may have been no open connection on which to notice a break.
 func (b *breaks) unbrokenSince() time.Time {
 	since := time.Now().Add(-idleLifetime / 2)
 	if last := b.last.Load(); last != nil {
@@ -76,19 +80,18 @@ func (t *transport) dialledAfter(moment time.Time) bool {
 // connectionCheck decides whether a request may use a connection.
 type connectionCheck func(ctx context.Context, conn *datedConn) error
 
-type connectionCheckKey struct{}
-
-// beforeSending returns a context in which no byte of a request is sent until check has passed.
-func beforeSending(ctx context.Context, check connectionCheck) context.Context {
-	return context.WithValue(ctx, connectionCheckKey{}, check)
+// checkedTransport sends no byte of a request until check has passed.
+type checkedTransport struct {
+	transport *transport
+	check     connectionCheck
 }
 
-// withConnectionCheck makes net/http apply the check that ctx carries, if any, and then call passed or cancel.
-func withConnectionCheck(ctx context.Context, passed func(), cancel context.CancelCauseFunc) context.Context {
-	check, wanted := ctx.Value(connectionCheckKey{}).(connectionCheck)
-	if !wanted {
-		return ctx
-	}
+func (c checkedTransport) Do(request *http.Request) (*http.Response, error) {
+	return c.transport.send(request, c.check)
+}
+
+// withConnectionCheck makes net/http apply check to the connection that it picks, and then call passed or cancel.
+func withConnectionCheck(ctx context.Context, check connectionCheck, passed func(), cancel context.CancelCauseFunc) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		conn := datedConnOf(got)
 		if err := check(ctx, conn); err != nil {

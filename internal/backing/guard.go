@@ -1,19 +1,21 @@
 package backing
 
-// A bucket's address can come to lead elsewhere while a node runs: to a server whose disk is not
-// mounted, say, or to another store. So a node keeps looking at whose bucket it has (lookout.go),
-// and each request waits for a look that is recent enough:
+// A bucket's address can come to lead elsewhere while a node runs: to a server whose disk is not mounted, say, or to
+// another store. So a node keeps checking which store the bucket holds. One such check is called a look (lookout.go).
+// Each request waits for a look that is recent enough:
 //
-//   - No request is sent on a connection before a look has passed through a younger one.
-//   - No delete is sent before a look that began after the call has passed.
-//   - No answer counts without a look that began in the second before it, plus the time that a look takes.
-//     For Create, which commits, the look must also have begun with the call. The two are sent side by side.
+//   - No request is sent on a connection until a look has passed on a connection that was made after it.
+//   - No delete is sent until a look that began after the call has passed.
+//   - No answer counts without a look that began in the second before it, plus the time that a look takes. For Create,
+//     which commits, the look must also have begun with the call. The two are sent side by side.
 //
-// A server that is replaced breaks its connections, so the first rule keeps every request from its
-// successor. The others are for what changes behind an open connection, as behind a proxy.
-// At S3 itself a name leads nowhere else, and the first rule would only cost a burst of writes a trip each. So there
+// A server that is replaced breaks its connections, so the first rule keeps every request from its successor. The other
+// rules catch what changes behind an open connection, as behind a proxy.
+//
+// At S3 itself a name cannot lead elsewhere, and the first rule would only cost each write of a burst a trip. So there
 // a recent look serves for a new connection too, unless the server has broken one since (TrustAddress).
-// Ranges are checked by their readers, so only the answer that one is missing waits for a look.
+//
+// Readers verify the bytes of a range themselves. So a ranged GET waits for a look only if its answer is "missing".
 
 import (
 	"context"
@@ -22,9 +24,10 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// lookLife is how long a look vouches for answers.
 	lookLife = time.Second
@@ -93,12 +96,12 @@ type guarded struct {
 }
 
 // send makes a request, and returns its answer once a look that began at since or later has passed.
-func (g guarded) send(ctx context.Context, since time.Time, request func(context.Context) error) error {
+func (g guarded) send(ctx context.Context, since time.Time, request func(checked Bucket) error) error {
 	if err := g.lookout.prepare(ctx, since); err != nil {
 		return err
 	}
 	var dialled time.Time // of the connection, if that needed a look
-	err := request(beforeSending(ctx, func(ctx context.Context, conn *datedConn) error {
+	err := request(g.lookout.server.checking(func(ctx context.Context, conn *datedConn) error {
 		if g.lookout.trusted.Load() && g.lookout.passedSince(conn.unbrokenSince) {
 			return nil
 		}
@@ -124,39 +127,40 @@ func (g guarded) vouch(ctx context.Context, since time.Time, answer error) error
 	}
 }
 
-// lately is early enough for a look to be back before the last one has expired.
+// lately returns the oldest start of a look that a request need not renew. It is half a lookLife ago, so that the new
+// look is back before the old one has expired.
 func lately() time.Time { return time.Now().Add(-lookLife / 2) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-func (g guarded) Put(ctx context.Context, key string, body ...[]byte) error {
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Put(ctx, key, body...) })
+func (g guarded) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return g.send(ctx, lately(), func(checked Bucket) error { return checked.Put(ctx, key, required, body...) })
 }
 
 func (g guarded) Create(ctx context.Context, key string, body ...[]byte) error {
 	since := time.Now().Add(-sameMoment)
 	g.lookout.hurry(since)
-	return g.send(ctx, since, func(ctx context.Context) error { return g.Bucket.Create(ctx, key, body...) })
+	return g.send(ctx, since, func(checked Bucket) error { return checked.Create(ctx, key, body...) })
 }
 
 func (g guarded) Delete(ctx context.Context, keys ...string) error {
 	if err := g.lookout.await(ctx, time.Now()); err != nil {
 		return err
 	}
-	return g.send(ctx, lately(), func(ctx context.Context) error { return g.Bucket.Delete(ctx, keys...) })
+	return g.send(ctx, lately(), func(checked Bucket) error { return checked.Delete(ctx, keys...) })
 }
 
 func (g guarded) Get(ctx context.Context, key string) (data []byte, err error) {
-	err = g.send(ctx, lately(), func(ctx context.Context) error {
-		data, err = g.Bucket.Get(ctx, key)
+	err = g.send(ctx, lately(), func(checked Bucket) error {
+		data, err = checked.Get(ctx, key)
 		return err
 	})
 	return data, err
 }
 
 func (g guarded) List(ctx context.Context, prefix, after string) (page Page, err error) {
-	err = g.send(ctx, lately(), func(ctx context.Context) error {
-		page, err = g.Bucket.List(ctx, prefix, after)
+	err = g.send(ctx, lately(), func(checked Bucket) error {
+		page, err = checked.List(ctx, prefix, after)
 		return err
 	})
 	return page, err

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"mayfly/internal/object"
 )
 
-// These are round numbers that were not measured.
 const (
 	// The HEADs share the readers' rate limit. Their window is narrower and opens more slowly, since a write may be slowed, and a read must not fail.
 	fewestHeads, mostHeads = 6, 1024
@@ -24,10 +25,10 @@ type refusal struct {
 
 // Head tries until ctx ends, and then fails with ErrThrottled if the rate limit was in its way.
 // Only the answer that the key is missing waits for a look, so ask only for a key that no other store can have.
-func (g guarded) Head(ctx context.Context, key string) (int64, error) {
+func (g guarded) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	var answer headAnswer
 	err := sendInTurn(ctx, g.heads, "", func() (err error) {
-		answer, err = g.insistOnHead(ctx, key)
+		answer, err = g.insistOnHead(ctx, key, required)
 		if errors.Is(answer.err, ErrThrottled) {
 			return ErrThrottled
 		}
@@ -47,8 +48,11 @@ func (g guarded) Head(ctx context.Context, key string) (int64, error) {
 	return answer.size, err
 }
 
-// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It waits in no line.
-// A key that was lately refused takes the place of key, since S3 tells a role that may list, and not read, which keys are absent.
+// AnswersFor returns nil if one of a guarded bucket's Servers answers a HEAD, if only by asking it to slow down. It
+// does not wait in line.
+//
+// If a HEAD was refused lately, it asks for that key instead. A role that may list but not read gets a 404 for an
+// absent key, so only a key that exists shows the missing right.
 func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	g, ok := server.(guarded)
 	if !ok {
@@ -57,7 +61,7 @@ func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	if last := g.lookout.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
 		key = last.key
 	}
-	_, err := g.insistOnHead(ctx, key)
+	_, err := g.insistOnHead(ctx, key, AnyEncryption)
 	return err
 }
 
@@ -67,9 +71,9 @@ type headAnswer struct {
 	err  error
 }
 
-func (g guarded) insistOnHead(ctx context.Context, key string) (headAnswer, error) {
+func (g guarded) insistOnHead(ctx context.Context, key string, required object.Encryption) (headAnswer, error) {
 	return Insist(ctx, headAgainAfter, func(ctx context.Context) (headAnswer, error) {
-		size, err := g.Bucket.Head(ctx, key)
+		size, err := g.Bucket.Head(ctx, key, required)
 		if !IsAnswer(err) {
 			return headAnswer{}, err
 		}

@@ -24,7 +24,7 @@ func (b *S3) noteKMS(stored object.Encryption) {
 	}
 }
 
-// noteRefusal returns err, which classify has seen.
+// noteRefusal returns err, which Classify has seen.
 func (b *S3) noteRefusal(err error) error {
 	if errors.Is(err, object.ErrKeyRefused) {
 		b.sawKMS.Store(true)
@@ -41,7 +41,7 @@ func refusesKey(err error) bool {
 // Without any, it writes one under the bucket's default key, and reads that.
 func TryRead(ctx context.Context, b Bucket, keys ...string) error {
 	if len(keys) == 0 {
-		if err := b.Put(ctx, reachKey, []byte("reached")); err != nil {
+		if err := b.Put(ctx, reachKey, AnyEncryption, []byte("reached")); err != nil {
 			return err
 		}
 		keys = []string{reachKey}

@@ -23,9 +23,10 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
-// See journal/bucket-client.md for retryPeriod. longRetryPeriod, firstBackoff and maxBackoff are round numbers that were not measured.
+// See journal/bucket-client.md for retryPeriod.
 const (
 	// With the default stall limit this allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.
@@ -59,9 +60,9 @@ func WithLongRetry(b Bucket) Bucket { return longRetrying{retrying{b, longRetryP
 // longRetrying also repeats HEADs, which nodes hedge instead.
 type longRetrying struct{ retrying }
 
-func (r longRetrying) Head(ctx context.Context, key string) (size int64, err error) {
+func (r longRetrying) Head(ctx context.Context, key string, required object.Encryption) (size int64, err error) {
 	err = RetryLong(ctx, func() error {
-		size, err = r.Bucket.Head(ctx, key)
+		size, err = r.Bucket.Head(ctx, key, required)
 		return err
 	})
 	return size, err
@@ -83,8 +84,8 @@ type retrying struct {
 	worthRepeating func(error) bool
 }
 
-func (r retrying) Put(ctx context.Context, key string, body ...[]byte) error {
-	return retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Put(ctx, key, body...) })
+func (r retrying) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	return retry(ctx, r.period, r.worthRepeating, func() error { return r.Bucket.Put(ctx, key, required, body...) })
 }
 
 func (r retrying) Create(ctx context.Context, key string, body ...[]byte) error {
@@ -162,8 +163,8 @@ func retry(ctx context.Context, period time.Duration, worthRepeating func(error)
 	}
 }
 
-// Insist returns the first success of a request that is safe to repeat. It tries again
-// after a failure, and beside a try that has had delay to itself, until ctx ends.
+// Insist returns the first success of a request that is safe to repeat. Until ctx ends, it tries again after each
+// failure, and also whenever a try has gone unanswered for delay.
 func Insist[T any](ctx context.Context, delay time.Duration, request func(context.Context) (T, error)) (T, error) {
 	type outcome struct {
 		value T
@@ -242,7 +243,7 @@ type Patience struct {
 	Unknown     time.Duration // while there is no usual time yet
 }
 
-// HedgeDelay is how long a request's first copy has to itself.
+// HedgeDelay is how long to wait for a request before sending a second copy.
 func (l *Latencies) HedgeDelay(p Patience) time.Duration {
 	usual, known := l.Usual()
 	if !known {

@@ -36,6 +36,12 @@ type Config struct {
 
 // S3 is a Bucket reached through the S3 API. Each call is sent once.
 type S3 struct {
+	*endpoint
+	sender s3.HTTPClient // the endpoint's transport, with or without a check of its connections
+}
+
+// endpoint is what all clients of one server share.
+type endpoint struct {
 	config    Config
 	transport *transport
 	bucket    *string
@@ -48,8 +54,9 @@ type S3 struct {
 
 // NewS3 returns a client for the bucket, without contacting it.
 func NewS3(c Config) *S3 {
-	b := &S3{config: c, bucket: &c.Bucket}
+	b := &S3{endpoint: &endpoint{config: c, bucket: &c.Bucket}}
 	b.transport = newTransport(c, b.probe)
+	b.sender = b.transport
 	options := s3.Options{
 		Region:                     c.Region,
 		Credentials:                c.Credentials,
@@ -73,20 +80,28 @@ func NewS3(c Config) *S3 {
 	return b
 }
 
+// checking returns a client of the same server that uses a connection only once check has passed.
+func (b *S3) checking(check connectionCheck) Bucket {
+	return &S3{b.endpoint, checkedTransport{b.transport, check}}
+}
+
+// viaSender is the SDK's option for every request that a method of Bucket sends.
+func (b *S3) viaSender(o *s3.Options) { o.HTTPClient = b.sender }
+
 // probe asks for a sign of life. Any answer is one, and the transport notes it.
 func (b *S3) probe() {
 	_, _ = b.client.HeadObject(context.Background(), &s3.HeadObjectInput{Bucket: b.bucket, Key: aws.String("probe/pulse")})
 }
 
 // Put implements Bucket.
-func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
+func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if !isSegment(key) {
-		return b.put(ctx, key, nil, checksumOf(body...), body)
+		return b.put(ctx, key, required, nil, ChecksumOf(body...), body)
 	}
-	if err := b.Create(ctx, key, body...); !errors.Is(err, ErrExists) {
+	if err := b.put(ctx, key, required, aws.String("*"), ChecksumOf(body...), body); !errors.Is(err, ErrExists) {
 		return err
 	}
-	size, err := b.Head(ctx, key) // an earlier try has the same size, and a plug has none
+	size, err := b.Head(ctx, key, required) // an earlier try has the same size, and a plug has none
 	if err != nil {
 		return fmt.Errorf("put %s: the key is taken, but then: %v", key, err)
 	}
@@ -98,16 +113,15 @@ func (b *S3) Put(ctx context.Context, key string, body ...[]byte) error {
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, aws.String("*"), checksumOf(body...), body)
+	return b.put(ctx, key, AnyEncryption, aws.String("*"), ChecksumOf(body...), body)
 }
 
-func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum string, body [][]byte) error {
+func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body [][]byte) error {
 	loan := lend(body)
 	defer loan.end()
 	// The checksum is signed and covers the body, so hashing that again for the
 	// signature would only cost a core per 1.5 GB/s.
 	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-	required := requiredEncryption(ctx)
 	in := &s3.PutObjectInput{
 		Bucket: b.bucket, Key: &key, Body: loan, ContentLength: aws.Int64(totalSize(body)), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm), ChecksumCRC32C: &checksum,
@@ -115,9 +129,9 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 	if required.KeyID != "" {
 		in.SSEKMSKeyId = &required.KeyID
 	}
-	out, err := b.client.PutObject(ctx, in, unsigned)
+	out, err := b.client.PutObject(ctx, in, unsigned, b.viaSender)
 	if err != nil {
-		return b.noteRefusal(classify("put", key, err))
+		return b.noteRefusal(Classify("put", key, err))
 	}
 	b.lifecycle.puts.Add(1)
 	b.lifecycle.note(key, out.Expiration)
@@ -125,7 +139,7 @@ func (b *S3) put(ctx context.Context, key string, ifNoneMatch *string, checksum 
 	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
 	noteEncryption(ctx, applied)
 	b.noteKMS(applied)
-	if lacksEncryption(ctx, applied) {
+	if !meets(applied, required) {
 		return fmt.Errorf("put %s: %w", key, ErrNotEncrypted)
 	}
 	return nil
@@ -138,15 +152,15 @@ func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
-	out, err := b.client.GetObject(ctx, in)
+	out, err := b.client.GetObject(ctx, in, b.viaSender)
 	if err != nil {
-		return nil, "", b.noteRefusal(classify("get", *in.Key, err))
+		return nil, "", b.noteRefusal(Classify("get", *in.Key, err))
 	}
 	defer out.Body.Close()
 	b.lifecycle.note(*in.Key, out.Expiration)
 	data, err = io.ReadAll(out.Body)
 	if err != nil {
-		return nil, "", classify("get", *in.Key, err)
+		return nil, "", Classify("get", *in.Key, err)
 	}
 	return data, aws.ToString(out.ETag), nil
 }
@@ -157,25 +171,25 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 		return nil, fmt.Errorf("get %s: %w: range %d+%d", key, ErrRejected, offset, length)
 	}
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span})
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span}, b.viaSender)
 	if err != nil {
-		return nil, b.noteRefusal(classify("get", key, err))
+		return nil, b.noteRefusal(Classify("get", key, err))
 	}
 	b.noteKMS(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId))
 	return out.Body, nil
 }
 
 // Head implements Bucket.
-func (b *S3) Head(ctx context.Context, key string) (int64, error) {
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key})
+func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key}, b.viaSender)
 	switch status := statusOf(err); { // the answer has no body, and so no error's code
 	case status == http.StatusNotFound:
 		return 0, fmt.Errorf("head %s: %w", key, ErrNotFound)
 	case status == http.StatusServiceUnavailable:
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
 	case err != nil:
-		return 0, classify("head", key, err)
-	case lacksEncryption(ctx, encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)):
+		return 0, Classify("head", key, err)
+	case !meets(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId), required):
 		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
 	}
 	return aws.ToInt64(out.ContentLength), nil
@@ -189,7 +203,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 	}
 	out, err := b.firstKeys(ctx, in)
 	if err != nil {
-		return Page{}, classify("list", prefix, err)
+		return Page{}, Classify("list", prefix, err)
 	}
 	page := Page{More: aws.ToBool(out.IsTruncated)}
 	for _, o := range out.Contents {
@@ -207,7 +221,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 // S3 sends pages without any, and only its token leads past those.
 func (b *S3) firstKeys(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
 	for {
-		out, err := b.client.ListObjectsV2(ctx, in)
+		out, err := b.client.ListObjectsV2(ctx, in, b.viaSender)
 		if err != nil || len(out.Contents) > 0 || !aws.ToBool(out.IsTruncated) {
 			return out, err
 		}
@@ -226,9 +240,9 @@ func (b *S3) Delete(ctx context.Context, keys ...string) error {
 		for _, key := range batch {
 			request.Objects = append(request.Objects, types.ObjectIdentifier{Key: &key})
 		}
-		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: b.bucket, Delete: &request})
+		out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: b.bucket, Delete: &request}, b.viaSender)
 		if err != nil {
-			return classify("delete", batch[0], err)
+			return Classify("delete", batch[0], err)
 		}
 		if len(out.Errors) > 0 {
 			first := out.Errors[0]
@@ -242,15 +256,15 @@ func (b *S3) Delete(ctx context.Context, keys ...string) error {
 func (b *S3) Presign(ctx context.Context, key string, ttl time.Duration) (string, error) {
 	request, err := b.presigner.PresignGetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key}, s3.WithPresignExpires(ttl))
 	if err != nil {
-		return "", classify("presign", key, err)
+		return "", Classify("presign", key, err)
 	}
 	return request.URL, nil
 }
 
-// classify turns the SDK's errors into this package's. Only a definite answer
+// Classify turns the SDK's errors into this package's. Only a definite answer
 // gets a type: a 409 between racing conditional writes, for one, says nothing
 // about who won.
-func classify(verb, key string, err error) error {
+func Classify(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
 // ErrUnconditional means that a bucket lets Create overwrite a key. The commit
@@ -19,12 +20,11 @@ import (
 var ErrUnconditional = errors.New("the backing bucket does not honour conditional writes (If-None-Match)")
 
 // vettingWait is how long a write waits for Vet, so that an outage still gets its refusal within 10 s.
-// It is a round number that was not measured.
 const vettingWait = 3 * time.Second
 
-// Vetted is a bucket that takes no write or delete until it has been shown to refuse an overwrite,
-// and a body that does not match its checksum, and to store an object in one step.
-// Reads go ahead, so a node that starts during an outage can read.
+// Vetted is a bucket that takes no write or delete until it has passed three tests: it refuses to overwrite a key in
+// Create, it refuses a body that does not match its checksum, and it stores an object in one step (onestep.go). Reads
+// go ahead, so a node that starts during an outage can read.
 type Vetted struct {
 	Bucket
 	servers []*S3
@@ -99,11 +99,11 @@ func (v *Vetted) await(ctx context.Context) error {
 }
 
 // Put implements Bucket.
-func (v *Vetted) Put(ctx context.Context, key string, body ...[]byte) error {
+func (v *Vetted) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if err := v.await(ctx); err != nil {
 		return err
 	}
-	return v.Bucket.Put(ctx, key, body...)
+	return v.Bucket.Put(ctx, key, required, body...)
 }
 
 // Create implements Bucket.

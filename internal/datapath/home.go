@@ -29,7 +29,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// pieceTimeout is how long another gateway may take over each piece. It outlasts a fetch from the bucket.
 	// Pieces that are not due yet are put off on purpose, and get a quarter of their slack on top.
@@ -99,7 +98,7 @@ func (t *Tier) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Se
 	}
 	if answer, declined := t.declines(request); declined {
 		to.Begin(1)
-		_ = to.Send([]byte{byte(answer)}) // if it is lost, the other does the work too
+		_ = to.Send([]byte{byte(answer)}) // without an answer, the asking gateway also fetches the pieces itself
 		return
 	}
 	ctx = fair.WithUser(ctx, request.User)

@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
@@ -32,7 +31,7 @@ const (
 
 // Writer is what is known of a blob's writer.
 type Writer struct {
-	// Encryption, if set, is what the bucket must confirm for each segment.
+	// Encryption, if set, is what the bucket must apply to each segment.
 	Encryption object.Encryption
 }
 
@@ -43,7 +42,7 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 	if blob.Shape.Key != t.cfg.Key.ID { // its segments would have no checksums
 		return fmt.Errorf("the blob was not shaped by this tier (%w)", ErrNothingSent)
 	}
-	w := &write{Tier: t, blob: blob, bucket: backing.WithEncryption(t.cfg.Bucket, by.Encryption), body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
+	w := &write{Tier: t, blob: blob, encryption: by.Encryption, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 
@@ -66,11 +65,11 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 // write is one call of Write.
 type write struct {
 	*Tier
-	blob   stripe.Blob
-	bucket backing.Bucket
-	gate   *admission.Writer
-	ctx    context.Context
-	fail   context.CancelCauseFunc // the first cause is the write's error
+	blob       stripe.Blob
+	encryption object.Encryption
+	gate       *admission.Writer
+	ctx        context.Context
+	fail       context.CancelCauseFunc // the first cause is the write's error
 
 	body   io.Reader
 	unread int64         // bytes that are still with the client
@@ -100,9 +99,11 @@ func (w *write) makeDurable() error {
 	return context.Cause(w.ctx)
 }
 
-// awaitLink keeps a long write from taking in stripe i until its earlier stripes are on their way.
-// Stripes that wait for the link hold turns at the bucket, which small writes need too. But if
-// the client may have sent all the rest, it would see no progress between this wait and the next.
+// awaitLink keeps a long write from receiving stripe i until its earlier stripes have had the link. Stripes that wait
+// for the link hold turns at the bucket, which small writes need too.
+//
+// It does not wait if the rest of the body fits in the sockets. The client may then have sent everything, and would see
+// no progress through two waits in a row.
 func (w *write) awaitLink(i int) error {
 	if i == 0 || w.blob.Size-int64(i)*w.blob.Stride() <= inSockets {
 		return nil
@@ -156,7 +157,7 @@ func (w *write) upload(s stripe.Stripe, data grid) error {
 	for _, segment := range s.Segments() {
 		g.Go(func() error {
 			w.outbound.Wait(together, due, int64((segment.To-segment.From)*s.ChunkSize()))
-			return w.bucket.Put(together, segment.Key, data.columns(segment.From, segment.To)...)
+			return w.cfg.Bucket.Put(together, segment.Key, w.encryption, data.columns(segment.From, segment.To)...)
 		})
 	}
 	err := g.Wait()

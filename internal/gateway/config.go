@@ -14,13 +14,12 @@ import (
 	"mayfly/internal/admin"
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	leastInstanceMemory = 64 << 20
 	leastGatewayMemory  = 256 << 20

@@ -23,11 +23,11 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/datapath/spool"
-	"mayfly/internal/linked/spare"
 	"mayfly/internal/object"
+	"mayfly/internal/spare"
 )
 
-// These are round numbers. The journal has what the first costs.
+// The journal has what the first costs.
 const (
 	// maxTaken is the longest download that is taken in whole, and takenAtOnce how much of them a gateway holds.
 	maxTaken    = 32 << 20

@@ -25,9 +25,9 @@ import (
 const (
 	// settleTime is the object's own second, and one more for a file that is dated before it is published.
 	settleTime = 2 * time.Second
-	// settleGap is how often a range of a young object is asked for again. It was not measured.
+	// settleGap is how often a range of a young object is asked for again.
 	settleGap = 250 * time.Millisecond
-	// busyTime is how far apart two versions of a key must be for a read to expect no third within a second. It was not measured.
+	// busyTime is how far apart two versions of a key must be for a read to expect no third within a second.
 	busyTime = 30 * time.Second
 	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
 	recentFiles = 8192
@@ -122,9 +122,9 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 	return nil, object.ErrChanged
 }
 
-// ConfirmUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
+// CheckUntagged fails with object.ErrChanged if a young version that was found without tags soon gets some, since versitygw
 // sets them after it has shown the file. If the key is deleted, or a later version has tags, this one may have had some unseen.
-func (b *Bucket) ConfirmUntagged(ctx context.Context, found *Object) error {
+func (b *Bucket) CheckUntagged(ctx context.Context, found *Object) error {
 	watches := !b.onS3 && found.Header.Get(TagCount) == "" && b.justWritten(found.Version.Key, found.Header)
 	for gap := publishTime / 64; watches && gap < publishTime; gap *= 2 {
 		sleep.For(ctx, gap)

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/base/pace"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
-	"mayfly/internal/datapath/pace"
 )
 
 // An agent has room for fanOut children in a third of its bytes. So it sends at most four thirds of what it
@@ -26,7 +26,6 @@ const (
 	roomEvery = 3
 )
 
-// These are round numbers that were not measured.
 const (
 	// offerLife outlasts the home's record, and the wait for the home's answer.
 	offerLife = 3 * time.Second

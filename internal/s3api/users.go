@@ -17,10 +17,8 @@ import (
 
 // usersCheck is how often the users file is read. Reading it, and not asking to be told of
 // changes, also works for a file on a network disk or behind a link that is swapped.
-// It is a round number that was not measured.
 const usersCheck = 2 * time.Second
 
-// These are round numbers that were not measured.
 const (
 	usersReadLimit = 5 * time.Second
 	maxHungReads   = 1000
@@ -129,7 +127,7 @@ func (s *Server) followUsers(text []byte, readErr error, now time.Time) {
 	case f.faultySince.IsZero():
 		f.faultySince = now
 	case readErr == nil && now.Sub(f.faultySince) >= usersSettle:
-		keys, _ := newKeyring(stillListed(f.sound, text)) // less than a sound list is sound
+		keys, _ := newKeyring(stillListed(f.sound, text)) // a subset of a valid list is valid
 		s.keyring.Store(keys)
 		f.inForce = nil
 	case now.Sub(f.lastRead) >= usersUnreadLimit:

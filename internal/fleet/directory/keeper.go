@@ -20,13 +20,13 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/stripe"
 )
 
@@ -65,7 +65,6 @@ type Config struct {
 }
 
 // maxRestores bounds the stripes that recovery holds in this gateway's memory.
-// It is a round number that was not measured.
 const maxRestores = 12
 
 // Keeper is one gateway's part in running the pool. It is a fleet.Directory.

@@ -11,12 +11,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/etcdclient"
 )
 
-// The keys of one shard end in its number. ledgerTimeout is a round number that was not measured.
+// The keys of one shard end in its number.
 const (
 	claimPrefix      = "shards/claim/"      // its owner; the key's revision is the term
 	handoffPrefix    = "shards/legacy/"     // its instances, for the next owner

@@ -35,7 +35,8 @@ type Head struct {
 	Loading string  // the checkpoint that is being loaded, if one is
 	Store   uint64  // tells this store's catalogs from those of other stores
 	Opening Opening // set when it becomes ready
-	// Takeovers counts the judges that have stopped an earlier one from resolving intents.
+	// Takeovers is raised by a new judge that finds intents. That changes the head, and so stops earlier judges from
+	// resolving them.
 	Takeovers uint64
 	Position
 }
@@ -61,7 +62,8 @@ func (h Head) guard() Pair {
 	return Pair{headKey, h.record()}
 }
 
-func parseHead(record []byte) (Head, error) {
+// ParseHead decodes the value of HeadKey.
+func ParseHead(record []byte) (Head, error) {
 	if record == nil {
 		return Head{}, nil
 	}
@@ -126,10 +128,10 @@ func (c *Catalog) Head(ctx context.Context) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	return parseHead(values[0])
+	return ParseHead(values[0])
 }
 
-// See journal/full-catalog.md for FullShare and measureEvery. measureLimit is a round number that was not measured.
+// See journal/full-catalog.md for FullShare and measureEvery.
 const (
 	// FullShare leaves room for deletes, which take more of it until the tables have
 	// been compacted, and for that compaction.
@@ -173,7 +175,7 @@ func Fullness(used, quota int64) float64 { return float64(used) / (FullShare * f
 
 // Reset empties a catalog whose head is from, and gives it the head to.
 func (c *Catalog) Reset(ctx context.Context, from, to Head) error {
-	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{allRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
+	return c.kv.Write(ctx, Batch{If: from.guard(), Clears: []Range{AllRecords()}, Writes: []Pair{{Key: obstacleKey}, {headKey, to.record()}}})
 }
 
 // Move replaces the head from with to, and leaves the records alone.

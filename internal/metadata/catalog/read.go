@@ -12,13 +12,13 @@ import (
 	"mayfly/internal/object"
 )
 
-// Each page is a call to a member, so scans that read everything take large ones. These are round numbers that were not measured.
+// Each page is a call to a member, so scans that read everything take large ones.
 const (
 	scanPage = 2000
 	bulkPage = 40_000
 )
 
-// The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded. These are round numbers that were not measured.
+// The last sharedBuckets records of leastSharedBucket bytes or more are kept decoded.
 const (
 	sharedBuckets     = 4
 	leastSharedBucket = 4 << 10
@@ -64,7 +64,7 @@ func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)
 	if err != nil {
 		return nil, err
 	}
-	head, err := parseHead(record)
+	head, err := ParseHead(record)
 	if err == nil && !head.Ready {
 		err = ErrNotReady
 	}
@@ -168,8 +168,9 @@ func (c *Catalog) BucketAt(ctx context.Context, name string) (_ object.Bucket, e
 	return b, s.Head.Number, err
 }
 
-// TrySearch makes the search with which DeleteBucket is judged, within a lookup's time. That fails for
-// some minutes after millions of the bucket's keys were deleted, and in the log it would hold up all writes.
+// TrySearch tries, within a lookup's time, the scan with which the judge checks that a bucket is empty. After millions
+// of its keys were deleted, that scan is slow for some minutes. It is better that it fails here than that it holds up
+// all writes in the log.
 func (c *Catalog) TrySearch(ctx context.Context, bucket string) error {
 	_, _, err := c.kv.Scan(ctx, Query{Range: under(versionKey(bucket, "")), Limit: 1})
 	return err
@@ -217,7 +218,7 @@ func (c *Catalog) Released(ctx context.Context, after uint64, limit int) ([]Rele
 	return collect(ctx, s, Range{releaseKey(after + 1), under(releaseKeys).To}, limit, codeRelease)
 }
 
-// Parts returns the first parts of an upload whose numbers are above after, confirmed or not.
+// Parts returns the first parts of an upload whose numbers are above after.
 func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int) ([]object.Part, error) {
 	content, _ := object.UploadContent(u.ID)
 	first := partKey(content, min(max(after, 0), object.MaxParts)+1)
@@ -365,7 +366,7 @@ func (s *Snapshot) HasReceipts(ctx context.Context, count int) (bool, error) {
 
 // Records visits all that a checkpoint must hold beside the head, in key order.
 func (s *Snapshot) Records(ctx context.Context, visit func(Pair) error) error {
-	return s.each(ctx, allRecords(), visit)
+	return s.each(ctx, AllRecords(), visit)
 }
 
 func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(*coder, *T), visit func(T) error) error {
@@ -378,7 +379,7 @@ func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(
 	})
 }
 
-// each is for upkeep. What a client waits for uses collect.
+// each visits a range in large pages, which suits upkeep. Reads that a client waits for use collect.
 func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) error {
 	c := cursor{snapshot: s, rest: r, page: bulkPage, bulk: true}
 	for p, ok := c.next(ctx); ok; p, ok = c.next(ctx) {

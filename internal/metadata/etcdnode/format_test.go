@@ -22,7 +22,7 @@ func TestMembersOfTwoFormatsTakeEachOtherForSilent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, ClientAddress: "127.0.0.1:2", Network: plain})
+	m, err := New(Config{Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, ClientAddress: "127.0.0.1:2", Network: plain, Servers: backingtest.New()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,12 +57,12 @@ func TestAnOlderStoreIsLeftAloneIfThisVersionCannotUseItsBucket(t *testing.T) {
 	}
 	bucket, logger := backingtest.New(), slog.New(slog.DiscardHandler)
 	m, err := New(Config{
-		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), TakeOver: true, Logger: logger,
+		Name: "a", Members: map[string]string{"a": "127.0.0.1:1"}, Network: plain, Bucket: handover.NewWatch(bucket, logger), Servers: bucket, TakeOver: true, Logger: logger,
 		ClientAddress: "127.0.0.1:2",
 		Examine:       func(context.Context) error { return backing.ErrUnchecked },
 	})
 	if err == nil {
-		err = bucket.Put(t.Context(), "epochs/4294967294", []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
+		err = bucket.Put(t.Context(), "epochs/4294967294", backing.AnyEncryption, []byte(`{"format": 2, "store": "OLD", "epoch": 1}`))
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -17,12 +17,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/etcdclient"
 )
 
-// These are round numbers that were not measured.
 const (
 	// changeTimeout bounds one attempt to change the membership.
 	changeTimeout = 2 * time.Second

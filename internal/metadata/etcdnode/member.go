@@ -52,7 +52,6 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// These are round numbers that were not measured.
 const (
 	pollEvery     = 100 * time.Millisecond
 	pollTimeout   = 700 * time.Millisecond
@@ -79,7 +78,7 @@ type Config struct {
 	Network   *network.Network
 	// Bucket must also carry the requests of Rebuild and of the Appender.
 	Bucket *handover.Watch
-	// Servers is Bucket without its wrappers, for backing.Servers. Nil stands for Bucket.
+	// Servers is Bucket without its wrappers, so that backing.Servers can tell its servers apart. It is required.
 	Servers backing.Bucket
 	// Direct is as in identity.Node.
 	Direct bool
@@ -111,7 +110,7 @@ type Member struct {
 	files       network.Files
 	polls       *http.Client
 	calls       *rpc.Client
-	witness     *rpc.Server
+	fellowCalls *rpc.Server
 	incarnation atomic.Pointer[incarnation] // nil between two incarnations
 	highest     atomic.Uint64
 	store       atomic.Pointer[identity.Store]
@@ -155,14 +154,14 @@ func New(cfg Config) (*Member, error) {
 	}
 	cfg.Quota = max(cmp.Or(cfg.Quota, storage.DefaultQuotaBytes), leastQuota)
 	if cfg.Servers == nil {
-		cfg.Servers = cfg.Bucket
+		return nil, errors.New("a member needs the servers of its bucket")
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
-	m.witness = m.witnessServer()
-	copyCall.Handle(m.witness, m.sendTables)
-	saveCall.Handle(m.witness, m.saveForFellow)
+	m.fellowCalls = m.newFellowCalls()
+	copyCall.Handle(m.fellowCalls, m.sendTables)
+	saveCall.Handle(m.fellowCalls, m.saveForFellow)
 	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}
@@ -282,7 +281,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		err = challenge(ctx, m.cfg.Bucket, needed)
 	}
 	if errors.Is(err, errSecondCatalog) {
-		return nil, m.confirm(ctx, epochs, err)
+		return nil, m.unlessByFellows(ctx, epochs, err)
 	}
 	if err != nil {
 		return nil, err
@@ -311,9 +310,9 @@ func (m *Member) checkUpgrade(ctx context.Context, epochs identity.Epochs) error
 	return ctx.Err()
 }
 
-// confirm returns answer unless our own fellows may have given it, by opening an epoch
+// unlessByFellows returns answer unless our own fellows may have given it, by opening an epoch
 // after the bucket said before. Then the next challenge, if one is needed, will tell.
-func (m *Member) confirm(ctx context.Context, before identity.Epochs, answer error) error {
+func (m *Member) unlessByFellows(ctx context.Context, before identity.Epochs, answer error) error {
 	now, err := m.readEpochs(ctx)
 	if err != nil {
 		return err

@@ -20,15 +20,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/etcdclient"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/cluster/storeid"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/replica"
 	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/etcdclient"
 )
 
-// These are round numbers that were not measured.
 const (
 	measureEvery = 200 * time.Millisecond
 	// mostReserve, or half of a smaller disk, is left free for etcd, and for what gateways admit before they next ask for the room.

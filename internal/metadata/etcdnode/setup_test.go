@@ -35,7 +35,7 @@ func memberConfig(t *testing.T, name string, members map[string]string, bucket b
 	}
 	quiet := slog.New(slog.DiscardHandler)
 	return etcdnode.Config{
-		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Logger: quiet,
+		Name: name, Dir: t.TempDir(), Members: members, Network: plain, Bucket: handover.NewWatch(bucket, quiet), Servers: bucket, Logger: quiet,
 		Rebuild: func(context.Context, *clientv3.Client, catalog.KV, uint64) error { return nil },
 	}
 }
@@ -161,5 +161,17 @@ func TestAMemberExitsIfItsRebuildMeetsALaterLevel(t *testing.T) {
 	defer cancel()
 	if err := m.Serve(ctx, peers, clients); !errors.Is(err, catalog.ErrLaterLevel) {
 		t.Errorf("the member ends with %v", err)
+	}
+}
+
+func TestAMemberIsRefusedWithoutItsServers(t *testing.T) {
+	cfg := memberConfig(t, "only", map[string]string{"only": "127.0.0.1:1"}, backingtest.New())
+	cfg.ClientAddress = "127.0.0.1:2"
+	if _, err := etcdnode.New(cfg); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Servers = nil
+	if _, err := etcdnode.New(cfg); err == nil {
+		t.Error("a member would start that cannot tell its bucket's servers apart")
 	}
 }

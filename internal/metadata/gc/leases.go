@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// These are round numbers that were not measured.
 const (
 	leasePrefix = "leases/"
 	bootLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" // as in rand.Text
@@ -67,7 +66,7 @@ func (c *Collector) saveLeases(ctx context.Context) (tried bool, err error) {
 	case len(leases) == 0:
 		err = c.cfg.Bucket.Delete(ctx, key)
 	default:
-		err = c.cfg.Bucket.Put(ctx, key, leases)
+		err = c.cfg.Bucket.Put(ctx, key, backing.AnyEncryption, leases)
 	}
 	r.stored = leases
 	r.unsure = err != nil

@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/cluster/membership"
 )
 
-// These are round numbers that were not measured.
 const (
 	registerPrefix = "gateways/"
 	registerEvery  = 10 * time.Minute
@@ -54,7 +53,7 @@ type entryKeeper struct {
 }
 
 func (k *entryKeeper) renew(ctx context.Context, every time.Duration) {
-	if time.Since(k.written) >= every && k.bucket.Put(ctx, k.key, []byte(k.name)) == nil {
+	if time.Since(k.written) >= every && k.bucket.Put(ctx, k.key, backing.AnyEncryption, []byte(k.name)) == nil {
 		k.written = time.Now()
 	}
 }

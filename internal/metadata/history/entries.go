@@ -28,7 +28,7 @@ import (
 //     is lost, or it never landed, and then it might as well have landed late.
 
 const (
-	// MaxCommands is the most that an entry holds. It is a round number that was not measured.
+	// MaxCommands is the most that an entry holds.
 	MaxCommands = 1000
 	// longestCreate is as long as any commit waits.
 	longestCreate = 9 * time.Second
@@ -258,7 +258,7 @@ func (p Pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, m
 			return err
 		}
 		_, err := Insist(ctx, MaxHedgeDelay, func(ctx context.Context) (any, error) {
-			return nil, bucket.Put(ctx, Numbered(CopyPrefix, p.Number), p.original.data)
+			return nil, bucket.Put(ctx, Numbered(CopyPrefix, p.Number), backing.AnyEncryption, p.original.data)
 		})
 		return err
 	}

@@ -33,8 +33,8 @@ import (
 // it is its copy that shows it (see entries.go).
 // See journal/lost-history.md.
 
-// witnesses is how many of the log's last entries are asked what they had seen applied. It is a round number that was not measured.
-const witnesses = 16
+// entriesAsked is how many of the log's last entries are asked what they had seen applied.
+const entriesAsked = 16
 
 // Mark says that the log has been applied up to a number, and which hash the catalog then had.
 type Mark struct {
@@ -53,8 +53,8 @@ func (m Mark) Key() string {
 // Write stores the mark, and the note of it that a sync brings first (see whole.go).
 func (m Mark) Write(ctx context.Context, bucket backing.Bucket) error {
 	var requests errgroup.Group
-	requests.Go(func() error { return bucket.Put(ctx, Numbered(AppliedPrefix, m.Number)) })
-	return errors.Join(bucket.Put(ctx, m.Key()), requests.Wait())
+	requests.Go(func() error { return bucket.Put(ctx, Numbered(AppliedPrefix, m.Number), backing.AnyEncryption) })
+	return errors.Join(bucket.Put(ctx, m.Key(), backing.AnyEncryption), requests.Wait())
 }
 
 // NewestMark returns the zero mark if the bucket has none.
@@ -132,7 +132,7 @@ func LastKnownApplied(ctx context.Context, bucket backing.Bucket, from uint64) (
 		return 0, err
 	}
 	applied := slices.Max(slices.Concat(checkpoints, noted, []uint64{newest.Number}))
-	for _, number := range later[max(0, len(later)-witnesses):] {
+	for _, number := range later[max(0, len(later)-entriesAsked):] {
 		e, err := FetchOne(ctx, bucket, number, applied)
 		if err != nil && !errors.Is(err, checkpoint.ErrIncomplete) {
 			return 0, err

@@ -30,10 +30,9 @@ const (
 	// A salvage that was begun has left a void entry with this in place of its predecessor's hash.
 	claimed = "salvage's claim."
 
-	// These are round numbers that were not measured.
 	parallelParts   = 8
 	parallelEntries = 64
-	witnesses       = 16
+	entriesAsked    = 16
 )
 
 var (
@@ -213,7 +212,7 @@ func (l *oldLog) checkEnd(ctx context.Context) error {
 	}
 	applied := slices.Max(append(listed[history.AppliedPrefix], checkpointed, l.marked))
 	later := slices.Compact(slices.Sorted(slices.Values(append(listed[history.LogPrefix], listed[history.CopyPrefix]...))))
-	for _, number := range later[max(0, len(later)-witnesses):] {
+	for _, number := range later[max(0, len(later)-entriesAsked):] {
 		var s slot
 		if err := s.read(ctx, l.bucket, number, applied); err != nil {
 			return err

@@ -15,7 +15,6 @@ import (
 
 // This file decides the staged writes that the log leaves open. Their protocol is told in catalog/intents.go.
 
-// These are round numbers that were not measured.
 const (
 	parallelLooks = 64
 	headsPerLook  = 32
@@ -118,7 +117,7 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 }
 
 func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
-	lacking, err := backing.Lacking(ctx, backing.WithEncryption(v.bucket, in.Encryption), in.Blobs, headsPerLook)
+	lacking, err := backing.LackingEncrypted(ctx, v.bucket, in.Blobs, in.Encryption, headsPerLook)
 	return len(lacking) == 0, err
 }
 

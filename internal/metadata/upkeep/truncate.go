@@ -13,8 +13,7 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// See journal/checkpoints.md for deleteBatch and deletePause. checkpointPoll and entryWeight are round numbers that were
-// not measured.
+// See journal/checkpoints.md for deleteBatch and deletePause.
 const (
 	checkpointPoll = 2 * time.Second
 	// entryWeight is what fetching an entry costs a replay, in commands.
@@ -178,7 +177,7 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 			case !spared[e.Key]:
 				keys = append(keys, e.Key)
 			case e.Size > 0:
-				if err := bucket.Put(ctx, e.Key); err != nil {
+				if err := bucket.Put(ctx, e.Key, backing.AnyEncryption); err != nil {
 					return err
 				}
 			}
