@@ -65,6 +65,25 @@ With slow invocations the bucket sent the old files. A read then waits for the s
 
 **A wrong guess.** I let a node keep its partner until a ping was late, and counted that ping. On a busy machine healthy nodes changed partner every second, met the slow node, and so seemed as slow as it.
 
+## Why uploads waited for 10 s
+
+I played half of that peak, with links and gateways of half the size, slowed four times on ten cores of a shared machine, and listed the waits by second:
+
+    make peak PEAK='--fault slow-gateway --share 0.1 --gbit 12.5 --machines 10 --duration 3s --old 0 --seed 301 --reads 0 --no-bucket'
+
+The verdict came about 3.5 s into the fault, and agents knew half a second later. Downloads moved then. **Writes did not.** A client keeps ten parts under way, and they went round the gateways blindly,
+so by then nearly all of them were at the slow one. It was left to finish them, which took it four more seconds. The files of all those seconds were then read together, and up to 5 s later, which is after the tenth second.
+
+| single runs, none with a failure | the slowest upload of the fault's first second: small, medium, large, in s | GB/s read in seconds 7 to 9 | slowest read from 10 s on: small, medium, large, in ms |
+| --- | --- | --- | --- |
+| before | 4.7, 6.6, 7.1 | 4.6 | 125, 169, 1,005 |
+| a write leaves a slow gateway, and is repeated at another | 2.9, 3.3, 3.7 | 2.1 | 167, 187, 693 |
+
+At this size the backlog had gone by the tenth second, so **the full peak's slow reads were not reproduced**, only its slow uploads. That the same backlog explains them is an inference. The full peak has not been run since.
+
+A linked write cannot be repeated, so moving it would turn a late success into a 503. An agent is not told which buckets are linked. It moves only writes to buckets for which a gateway has once told it a write's id.
+An upload's creation shows that before its first part. The first PUT to a bucket stays, and so do reads and writes without an agent.
+
 ## What is left
 
 - A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.

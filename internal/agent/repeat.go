@@ -10,8 +10,13 @@ package agent
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/route"
@@ -27,6 +32,8 @@ const (
 	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.
 	// If no gateway can write, the client then has its 503 within 10 s.
 	repeatWithin = 9500 * time.Millisecond
+	// mostOwnBuckets is more than one machine has uploads under way.
+	mostOwnBuckets = 1024
 )
 
 // mayRepeat reports whether a write that has failed at a gateway is safe and worth sending to another.
@@ -48,6 +55,24 @@ func (u *upload) overdue() bool {
 
 func (u *upload) repeatHeader() string {
 	return fmt.Sprint(time.Since(u.began).Milliseconds(), " ", u.id)
+}
+
+// ownBuckets remembers the buckets for which a gateway has told a write's id, and which therefore are not linked.
+// A linked write cannot be repeated, so to take it from a gateway that is only slow would turn a success into a 503.
+type ownBuckets struct{ known *lru.Cache[uint64, struct{}] }
+
+func newOwnBuckets() ownBuckets {
+	known, _ := lru.New[uint64, struct{}](mostOwnBuckets) // fails only for a size of 0
+	return ownBuckets{known}
+}
+
+func (b ownBuckets) add(r *http.Request)      { b.known.Add(hashOfBucket(r), struct{}{}) }
+func (b ownBuckets) has(r *http.Request) bool { return b.known.Contains(hashOfBucket(r)) }
+
+// hashOfBucket covers both the host and the start of the path, since only a gateway knows which of them names the bucket.
+func hashOfBucket(r *http.Request) uint64 {
+	first, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	return xxhash.Sum64String(r.Host + "/" + first)
 }
 
 // keptBody is the bytes of a body so far, as long as there is room for them all.

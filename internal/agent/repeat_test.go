@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/agent/route"
 	"mayfly/internal/base/knownissue"
 )
 
@@ -256,6 +257,41 @@ func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {
 	s.homeOf("/bkt/k").pause()
 	s.do("PUT /bkt/k", []byte("first")).is(200)
 	s.do("GET /bkt/k", nil).is(200).holds([]byte("first"))
+}
+
+// holdUp makes the first gateway that gets a request of that beginning slow. It holds up that request
+// until release is closed, and goes on answering all others.
+func (s *site) holdUp(beginning string, release <-chan struct{}) (tries *atomic.Int64) {
+	tries = new(atomic.Int64)
+	for _, g := range s.gateways {
+		g.relayed.Store(func(data []byte) {
+			if bytes.HasPrefix(data, []byte(beginning)) && tries.Add(1) == 1 {
+				g.slow.Store(true)
+				<-release
+			}
+		})
+	}
+	return tries
+}
+
+func TestAWriteThatASlowGatewayHasGoesToAnother(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.http.Timeout = 20 * time.Second
+	s.holdUp("PUT /bkt/k", t.Context().Done())
+	s.do("PUT /bkt/k", []byte("first")).is(200)
+	s.do("GET /bkt/k", nil).is(200).holds([]byte("first"))
+}
+
+// A repeat would be answered with 503.
+func TestASlowGatewayIsLeftToFinishALinkedWrite(t *testing.T) {
+	s := newSite(t, options{gateways: 2, linked: true})
+	release := make(chan struct{})
+	time.AfterFunc(3*route.Tick, func() { close(release) })
+	tries := s.holdUp("PUT /refs/k", release)
+	s.do("PUT /refs/k", []byte("new"))
+	if tries.Load() != 1 {
+		t.Errorf("it was sent %d times", tries.Load())
+	}
 }
 
 // The other gateway only declines to repeat it, and is not the one to look at.

@@ -51,6 +51,7 @@ type gateway struct {
 	store      *store.Store
 	outOfTouch atomic.Bool
 	draining   atomic.Bool
+	slow       atomic.Bool
 	cluster    atomic.Value
 
 	hidesHangUps atomic.Bool  // the relay keeps one end open when the other closes
@@ -184,7 +185,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 }
 
 func (s *site) status(g *gateway) protocol.Status {
-	status := protocol.Status{Cluster: g.cluster.Load().(string), Address: g.address, InTouch: !g.outOfTouch.Load(), Draining: g.draining.Load()}
+	status := protocol.Status{Cluster: g.cluster.Load().(string), Address: g.address, InTouch: !g.outOfTouch.Load(), Draining: g.draining.Load(), Slow: g.slow.Load()}
 	for i := range s.listed.Load() {
 		status.Gateways = append(status.Gateways, s.gateways[i].address)
 	}

@@ -50,6 +50,9 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 			return
 		}
 		answered := a.tryWrite(u, c, request)
+		if u.id != "" {
+			a.ownBuckets.add(r)
+		}
 		if answered {
 			return
 		}
@@ -69,7 +72,8 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
 			return u.overdue()
 		}
-		return view.Leaves(c.address) && !u.unrepeatable.Load() && !u.overdue()
+		leaves := view.Leaves(c.address) || view.Outpaces(c.address) && a.ownBuckets.has(u.r)
+		return leaves && !u.unrepeatable.Load() && !u.overdue()
 	})
 
 	earlier := u.id

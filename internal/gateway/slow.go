@@ -65,7 +65,7 @@ func (g *gateway) slow() bool {
 	return slices.ContainsFunc(g.roster.Members(), func(m membership.Gateway) bool { return m.Name == g.config.Name && m.Slow })
 }
 
-// readyAndQuick answers /readyz. Agents are told of slowness apart from readiness, so that they let the writes that it has finish.
+// readyAndQuick answers /readyz. Agents are told of slowness apart from readiness, so that they let it finish the writes that they cannot repeat.
 func (g *gateway) readyAndQuick() error {
 	err := g.ready()
 	if err == nil && g.slow() {

@@ -287,7 +287,7 @@ func (t *Table) View() (view View) {
 				health = max(health, Unready)
 			}
 			view = append(view, Gateway{
-				Address: address, Health: health, Foreign: t.foreign(r), role: r.role,
+				Address: address, Health: health, Foreign: t.foreign(r), role: r.role, slow: r.status.Slow,
 				faltering: max(r.silent, r.troubled) >= falteringTicks && !finishing,
 				failing:   failing && !finishing, lost: lost && !finishing,
 			})

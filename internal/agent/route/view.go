@@ -34,6 +34,7 @@ type Gateway struct {
 	Foreign bool // it is in another zone than the agent
 
 	role      *protocol.Role
+	slow      bool // it has found itself far slower than its peers
 	faltering bool // it has been silent or out of touch for about a second
 	failing   bool // it has been silent or out of touch for longer than an election takes
 	lost      bool // it has been silent for so long that waiting is pointless
@@ -148,6 +149,9 @@ func (v View) Find(address string) Gateway {
 
 // Leaves reports whether a write that can be repeated should go to another gateway, before Abandons says so.
 func (v View) Leaves(address string) bool { return v.Find(address).faltering && v.AnyReady() }
+
+// Outpaces reports whether a gateway is slow while another is ready. It would finish its writes, but only after seconds.
+func (v View) Outpaces(address string) bool { return v.Find(address).slow && v.AnyReady() }
 
 // Abandons reports whether to stop waiting for a write that a gateway has, and to
 // answer 503. That is so if the client's next try would fare better elsewhere, or if
