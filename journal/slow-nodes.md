@@ -78,11 +78,14 @@ so by then nearly all of them were at the slow one. It was left to finish them, 
 | --- | --- | --- | --- |
 | before | 4.7, 6.6, 7.1 | 4.6 | 125, 169, 1,005 |
 | a write leaves a slow gateway, and is repeated at another | 2.9, 3.3, 3.7 | 2.1 | 167, 187, 693 |
+| and a part goes to the gateway that has the fewest from its agent | 2.7, 2.9, 3.1 | 2.1 | 88, 161, 635 |
 
 At this size the backlog had gone by the tenth second, so **the full peak's slow reads were not reproduced**, only its slow uploads. That the same backlog explains them is an inference. The full peak has not been run since.
 
 A linked write cannot be repeated, so moving it would turn a late success into a 503. An agent is not told which buckets are linked. It moves only writes to buckets for which a gateway has once told it a write's id.
 An upload's creation shows that before its first part. The first PUT to a bucket stays, and so do reads and writes without an agent.
+
+Counting parts gains little beside that, perhaps no more than noise, and was not measured alone. It was kept because it needs no verdict, so it also serves linked buckets and the slow gateways that are never judged.
 
 ## What is left
 

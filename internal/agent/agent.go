@@ -80,6 +80,7 @@ type Agent struct {
 	relays      *relay.Server // nil if the operator has turned them off
 	solitude    solitude
 	ownBuckets  ownBuckets
+	parts       partsUnderWay
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
 	connections int // the most that clients may have

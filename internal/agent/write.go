@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,6 +63,10 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 // tryWrite sends the request to one gateway. It answers the client, unless the write is to be repeated.
 func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	u.tries++
+	if partNumber(u.r) > 0 {
+		a.parts.add(c.address, 1)
+		defer a.parts.add(c.address, -1)
+	}
 	ctx, cancel := context.WithCancelCause(u.r.Context())
 	defer cancel(nil)
 	keepOpen := context.AfterFunc(ctx, c.close)
@@ -131,9 +134,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 
 // connect returns a connection on which nothing of the request has been sent. It passes by the gateway that has just failed it, if any.
 func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
-	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // absent is 0
-	key := keyOf(r, max(part, 1)-1)                                       // a part usually becomes the block of that number
-	plan := route.Search{Key: key}
+	plan := route.Search{Key: a.parts.keyOfWrite(r)}
 	if failed != "" {
 		plan.Refused(failed, 0)
 	}

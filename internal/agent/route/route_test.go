@@ -187,6 +187,15 @@ func TestConsecutiveBlocksHaveDifferentHomesAndOnlyAnUnfitGatewaysMove(t *testin
 	}
 }
 
+func TestAPartGoesToTheFitGatewayOfTheZoneThatHasFewest(t *testing.T) {
+	view := View{{Address: "a"}, {Address: "b"}, {Address: "silent", Health: Silent}, {Address: "far", Foreign: true, role: &protocol.Role{Zone: "far"}}}
+	for part := range uint64(len(view)) {
+		if first := view.Rank(KeyOf("/bucket/key", part).Beside(map[string]int{"a": 3, "b": 2}))[0]; first.Address != "b" {
+			t.Errorf("part %d goes to %s", part, first.Address)
+		}
+	}
+}
+
 func TestAWriteOnAGatewayThatIsPausedWhileItDrainsIsAbandoned(t *testing.T) {
 	table := tableOf("a", "b")
 	pass(table, 1, func() { table.Answered("a", protocol.Status{InTouch: true, Draining: true}) })

@@ -57,6 +57,7 @@ type Key struct {
 	object, block uint64
 	position      stripe.Position
 	positioned    bool
+	parts         map[string]int // see Beside
 }
 
 // KeyOf returns the key of one numbered block of the object at a path.
@@ -70,6 +71,14 @@ func KeyOfFirst(path string, plan protocol.Plan) Key {
 		key.positioned = true
 	}
 	return key
+}
+
+// Beside returns the key of a part that is sent while gateways have so many others from this agent, by address. In each
+// zone those that have the fewest rank first. A client sends only a few parts at a time, so if they went
+// round blindly, all of them would soon be waiting at the slowest gateway. See journal/slow-nodes.md.
+func (k Key) Beside(parts map[string]int) Key {
+	k.parts = parts
+	return k
 }
 
 // AnyKey returns a key for work that need not meet any other.
@@ -103,7 +112,9 @@ func (v View) Rank(key Key) View {
 		slices.SortFunc(ring, func(a, b Gateway) int { return cmp.Compare(score(a.Address), score(b.Address)) })
 		start := key.block % uint64(len(ring))
 		ring = slices.Concat(ring[start:], ring[:start])
-		slices.SortStableFunc(ring, func(a, b Gateway) int { return compareBools(b.isHome(key), a.isHome(key)) })
+		slices.SortStableFunc(ring, func(a, b Gateway) int {
+			return cmp.Or(compareBools(b.isHome(key), a.isHome(key)), cmp.Compare(key.parts[a.Address], key.parts[b.Address]))
+		})
 		ranked = append(ranked, ring...)
 	}
 	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.unfitness(), b.unfitness()) })
