@@ -59,3 +59,10 @@ These are single runs on a busy machine, and count 4 s.
 
 `--overload 1.5 --gateways 2 --seed 301 --duration 8s`, on a calm host: 7.4 GB/s were offered, and 5.0, 3.3, 4.1, 4.4 and 4.7 moved in each fifth. The cores were 89 % busy and the links 79 %, with 69,000 drops outwards.
 Nothing failed, but **nothing was refused either** in those 11 s, and small reads had p99s of 1,432, 802 and 958 ms. So neither goal was shown.
+
+**That run was hardly an overload.** `--overload` took each byte read to cross a gateway's link, but agents get about half from each other. It also left out a stripe's way to its home.
+By the links' own counts, its 1.5 was about 1.1. It now counts both. With `--old 0` it is still less than it says, since a slow upload puts off its readers.
+
+The runs below have the new meaning, at half the size, slowed four times on ten cores of a shared machine. Each is a single run, and nothing failed in any.
+
+    make peak PEAK='--overload 1.5 --gateways 2 --gbit 12.5 --machines 10 --old 0 --duration 11s --seed 301 --reads 0 --no-bucket --slowest 6'

@@ -35,9 +35,17 @@ const mostWithheld, mostLeftOut = 0.03, 2
 
 const linkedBucket = "linked"
 
-// sentAtThePeak is the bytes a second that leave the gateways at the whole peak, if each byte read
-// is sent once, and each byte written goes to the bucket and, with four tenths of parity, to instances.
-const sentAtThePeak = traffic.ReadRate + 2.4*traffic.WriteRate
+// sentAtThePeak is about how many bytes a second leave the gateways at the whole peak. A written byte goes to the bucket,
+// with four tenths of parity to instances, and to its home if that is another gateway.
+// Agents get half of what they read from each other. See journal/overload.md.
+func (s Setup) sentAtThePeak() float64 {
+	read := float64(traffic.ReadRate)
+	if s.WayIn != "dns" {
+		read /= 2
+	}
+	toHomes := 1 - 1/float64(s.Gateways)
+	return read + (2.4+toHomes)*traffic.WriteRate
+}
 
 // Setup is what the traffic is played against.
 type Setup struct {
@@ -146,7 +154,7 @@ func (c *Command) settle() error {
 		c.Warmup = max(c.Warmup, timeToAdapt)
 	}
 	if c.Overload > 0 {
-		share := c.Overload * float64(c.Gateways) * c.Gbit * 1e9 / 8 / sentAtThePeak
+		share := c.Overload * float64(c.Gateways) * c.Gbit * 1e9 / 8 / c.sentAtThePeak()
 		c.Share = math.Round(share*1e4) / 1e4
 	}
 	return nil
