@@ -66,3 +66,15 @@ By the links' own counts, its 1.5 was about 1.1. It now counts both. With `--old
 The runs below have the new meaning, at half the size, slowed four times on ten cores of a shared machine. Each is a single run, and nothing failed in any.
 
     make peak PEAK='--overload 1.5 --gateways 2 --gbit 12.5 --machines 10 --old 0 --duration 11s --seed 301 --reads 0 --no-bucket --slowest 6'
+
+### Small reads that took 5 s
+
+In one of two such runs, and in a longer one of a quarter of the size, small reads waited over 4 s for the link, whose line was under 0.9 s long. Lateness counts only up to 500 ms there.
+Beyond that all transfers take turns in rotation, and a block needs ten turns. Now more of a small download's lateness counts, in proportion to the large transfers' bytes that are that late.
+
+The slowest small read was 590 and 5,056 ms before. Since then it has been 2,125, 1,010 and 799, with other work on the same cores, and 2,643 just after one run's end. In the package's test, ten turns among 400 late transfers now take under a second.
+
+| option, not built | why not |
+| --- | --- |
+| a large transfer that is so late counts as due now | a long stream would never catch up while the line stays half a second long |
+| all of a small download's lateness counts | a crowd of small reads would again [hold up every write](fourth-review.md) |

@@ -35,7 +35,11 @@ func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	if s.slow && due.Before(began) {
 		due = began // it is late by its client's doing
 	}
-	if !s.unsent {
+	switch {
+	case s.unsent:
+	case s.requestSlack == 0:
+		s.tier.outbound.WaitPromptly(s.ctx, due, bytes)
+	default:
 		s.tier.outbound.Wait(s.ctx, due, bytes)
 	}
 	trace.FromContext(s.ctx).Since(began, trace.Link)

@@ -39,6 +39,9 @@ const countedShare = 0.5
 // otherwise hold up everybody else until all of them had finished. See journal/fourth-review.md.
 const mostOverdue = 500 * time.Millisecond
 
+// lateBulkShare is the least of the link that is left to bulk transfers which are more than mostOverdue behind. See WaitPromptly.
+const lateBulkShare = 1.0 / 8
+
 // Link is one direction of a link. It is safe for concurrent use. A nil Link has no limit.
 type Link struct {
 	rate    float64
@@ -49,6 +52,7 @@ type Link struct {
 	busyUntil    time.Time // when all the bytes that have had their turn will have passed
 	countedUntil time.Time // the same for those that took no turn, had they only countedShare of the link
 	waiting      fair.Queue[*turn]
+	lateBulk     int64 // bytes of the waiting turns of Wait that came more than mostOverdue late
 	timer        *time.Timer
 }
 
@@ -56,6 +60,8 @@ type turn struct {
 	due   time.Time
 	bytes int64
 	given chan struct{}
+	// lateBulk is its part of Link.lateBulk.
+	lateBulk int64
 }
 
 // New returns a link that carries rate bytes a second, or nil if rate is 0. Turns are given
@@ -79,21 +85,54 @@ func (l *Link) CountingUpTo(share float64) *Link {
 }
 
 // Wait returns when it is the turn of so many bytes, or when ctx ends.
-func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) {
+func (l *Link) Wait(ctx context.Context, due time.Time, bytes int64) { l.wait(ctx, due, bytes, false) }
+
+// WaitPromptly is Wait for a turn of a small download.
+//
+// Transfers that are more than mostOverdue behind all count as equally late, and so take turns in rotation. A small
+// download among hundreds of large ones would wait a whole round for each of its ten turns. So more of its
+// lateness counts: as much as such a round can take. See journal/overload.md.
+func (l *Link) WaitPromptly(ctx context.Context, due time.Time, bytes int64) {
+	l.wait(ctx, due, bytes, true)
+}
+
+func (l *Link) wait(ctx context.Context, due time.Time, bytes int64, prompt bool) {
 	if l == nil {
 		return
 	}
 	t := &turn{due: due, bytes: bytes, given: make(chan struct{})}
-	if earliest := time.Now().Add(-mostOverdue); due.Before(earliest) {
-		due = earliest
-	}
 	user := fair.UserOf(ctx)
-	l.update(func() { l.waiting.Push(user, t, due, bytes) })
+	l.update(func() { l.enqueue(user, t, prompt) })
 	select {
 	case <-t.given:
 	case <-ctx.Done():
-		l.update(func() { l.waiting.Remove(t) })
+		l.update(func() {
+			removed := l.waiting.Remove(t)
+			if removed {
+				l.lateBulk -= t.lateBulk
+			}
+		})
 	}
+}
+
+func (l *Link) enqueue(user fair.User, t *turn, prompt bool) {
+	earliest := time.Now().Add(-mostOverdue)
+	if prompt {
+		earliest = earliest.Add(-timeFor(l.lateBulk, lateBulkShare*l.rate))
+	}
+	if !t.due.Before(earliest) {
+		l.waiting.Push(user, t, t.due, t.bytes)
+		return
+	}
+	if !prompt {
+		t.lateBulk = t.bytes
+		l.lateBulk += t.bytes
+	}
+	l.waiting.Push(user, t, earliest, t.bytes)
+}
+
+func timeFor(bytes int64, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 // SetRate changes the rate, also for the turns that are waiting.
@@ -106,7 +145,7 @@ func (l *Link) Backlog() time.Duration {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Duration(float64(l.waiting.Cost()) / l.rate * float64(time.Second))
+	return timeFor(l.waiting.Cost(), l.rate)
 }
 
 // AddWaits adds the turns that are waiting. A download takes many turns, one after another,
@@ -141,7 +180,7 @@ func extend(until, now time.Time, bytes int64, rate float64) time.Time {
 	if until.Before(now) {
 		until = now
 	}
-	return until.Add(time.Duration(float64(bytes) / rate * float64(time.Second)))
+	return until.Add(timeFor(bytes, rate))
 }
 
 // update makes a change, and then gives all the turns that the link has room for.
@@ -156,6 +195,7 @@ func (l *Link) update(change func()) {
 			return
 		}
 		next := l.waiting.Pop()
+		l.lateBulk -= next.lateBulk
 		l.busyUntil = extend(l.busyUntil, now, next.bytes, l.rate)
 		close(next.given)
 	}

@@ -117,3 +117,38 @@ func TestABacklogThatIsLongOverdueLetsANewcomerPass(t *testing.T) {
 		}
 	})
 }
+
+// transfer takes so many turns of a millisecond, all due as it begins, and returns how long that took.
+func transfer(t *testing.T, wait func(context.Context, time.Time, int64), turns int) time.Duration {
+	began := time.Now()
+	for range turns {
+		wait(t.Context(), began, 1000)
+	}
+	return time.Since(began)
+}
+
+func TestASmallDownloadWaitsOnlyOnceForLargeOnesThatAreLongOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		for range 400 {
+			go transfer(t, l.Wait, 30)
+		}
+		time.Sleep(2 * time.Second)
+		if took := transfer(t, l.WaitPromptly, 10); took > time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestSmallDownloadsThatAreLongOverdueLeaveLargeOnesTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		go transfer(t, l.WaitPromptly, 100_000)
+		for range 9 {
+			go transfer(t, l.Wait, 100)
+		}
+		if took := transfer(t, l.Wait, 100); took > 10*time.Second {
+			t.Errorf("a second's worth of turns took %v", took)
+		}
+	})
+}
