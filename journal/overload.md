@@ -4,7 +4,7 @@
 
 ## The rule
 
-[`datapath/overload`](../internal/datapath/overload/overload.go) follows how long each user's work waits for the cores and the link. After 3 s of waits over a second, new transfers get SlowDown
+[`datapath/overload`](../internal/datapath/overload/overload.go) follows how long each user's work waits for the cores and the link. After 3 s of waits over a second, or [longer of shorter ones](#why-shedding-began-late), new transfers get SlowDown
 whenever the wait is over half a second. That ends when such waits have become rare.
 
 - **Bursts are never refused.** htslib does not retry, and a crowd is over in a second or two.
@@ -78,3 +78,25 @@ The slowest small read was 590 and 5,056 ms before. Since then it has been 2,125
 | --- | --- |
 | a large transfer that is so late counts as due now | a long stream would never catch up while the line stays half a second long |
 | all of a small download's lateness counts | a crowd of small reads would again [hold up every write](fourth-review.md) |
+
+### Why shedding began late
+
+Behind agents a gateway sees only each download's window, and those bytes go first once they are due. So the oldest wait does not grow with the overload. It swings between 0.6 and 1.7 s, and each dip under a second started the 3 s anew.
+I logged the waits of three runs, and replayed them to each rule. The links are full from about the third second.
+
+| the second in which each of the two gateways would begin to refuse reads | first run | second | third, on busy cores |
+| --- | --- | --- | --- |
+| 3 s on end over a second | never, 11.9 | never, never | never, never |
+| waits over 500 ms count half, once one has been over a second | 8.8, 10.2 | 9.7, 9.6 | never, never |
+| all waits over 250 ms count in proportion | 7.5, 7.4 | 7.8, 8.2 | 7.8, 10.0 |
+| **all over 500 ms do, and shorter ones count back** | 8.3, 8.0 | 8.6, 8.9 | 8.3, 16.1 |
+
+The third row would put a gateway into shedding whose waits are all within the target. The last failed `TestBurstsAreNeverRefused`, since bursts added up. So an empty line now clears the count, which the replay did not have.
+
+| played | first refusal, s | refused, and within how many ms | GB/s in each fifth | slowest admitted read: small, medium, large, in s |
+| --- | --- | --- | --- | --- |
+| before | 12 | 15, 3 | 2.4, 2.7, 2.8, 2.7, 2.8 | 0.6, 6.8, 14.7 |
+| now, on busier cores | 10 | 40, 12 | 2.6, 2.6, 2.6, 2.7, 2.6 | 0.8, 4.4, 8.6 |
+
+So throughput holds and refusals are quick, but **medium and large reads that were admitted before the shedding are not quick**, and those after it took up to 1.9 s. The run has only 4 s of shedding, which is no steady state.
+An agent also asks a second gateway when one refuses a plan, so reads are refused only once two gateways shed. The next step is to judge by the bytes that open downloads have still to fetch.

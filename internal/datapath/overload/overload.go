@@ -4,7 +4,8 @@
 // never retry. A queue that stays means that more comes in than can go out. It would grow until
 // every request is slow and then fails. So a Judge has two states:
 //
-//  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds on end.
+//  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds.
+//     A wait of over half a second counts in part, and a shorter one counts back.
 //  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
@@ -38,8 +39,11 @@ type Judge struct {
 // Note takes how long the oldest of the work in line has waited.
 func (j *Judge) Note(wait time.Duration) {
 	j.wait = wait
-	j.longRun += Period
-	if wait <= longWait {
+	// A large transfer asks only for a window of its bytes, and those go first once they are due. So however many such
+	// transfers there are, the wait swings around a second, and a dip must not start the count anew.
+	weight := float64(min(wait, longWait)-targetWait) / float64(longWait-targetWait)
+	j.longRun = min(max(0, j.longRun+time.Duration(weight*float64(Period))), longFor)
+	if wait == 0 { // the burst is over
 		j.longRun = 0
 	}
 	switch {

@@ -80,3 +80,27 @@ func TestALineOfKnownLengthIsToppedUpWhileItsOldestHasWaitedLong(t *testing.T) {
 		t.Error("the oldest wait decides, and not the line")
 	}
 }
+
+// These are the least and the longest waits of each half second, on a gateway behind agents at 1.5 times its link.
+func TestAnOverloadIsNoticedThoughItsWaitsSwingAroundASecond(t *testing.T) {
+	var j Judge
+	for _, ms := range []time.Duration{1027, 652, 1275, 580, 801, 807, 1139, 1414, 727, 696, 806, 823, 1274, 1297, 1454, 696, 846, 819, 1120} {
+		for range 250 * time.Millisecond / Period {
+			j.Note(ms * time.Millisecond)
+		}
+	}
+	if !j.Refuses(false) {
+		t.Error("nothing is refused after almost 5 s")
+	}
+}
+
+func TestWaitsThatSwingAroundTheTargetAreNoOverload(t *testing.T) {
+	var j Judge
+	for range time.Minute / Period {
+		j.Note(100 * time.Millisecond)
+		j.Note(900 * time.Millisecond)
+	}
+	if j.Refuses(false) {
+		t.Error("a client that merely keeps the link full is refused")
+	}
+}
