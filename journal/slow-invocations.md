@@ -57,6 +57,21 @@ Overload, with clients, gateways and instances on the same four cores, for 8 s e
 | 400 clients flat out on one gateway | 30 % | 29 % | 29 %, 28 % |
 | 100 clients, and it runs for a tenth of the time | 43 % | 37 % | 38 %, 47 % |
 
+## At the peak
+
+Small reads in ten ranges had a p99 of 214 ms, against the bare bucket's 146. Much of that was the lab. A gateway has 32 GETs under way for each core, and in slow motion one core stands for several. Now that limit is multiplied too.
+**Every earlier figure in slow motion that read much from the bucket had the narrow limit**, those of zones included.
+
+    make peak PEAK='--fault slow-invocations --share 0.1 --gbit 12.5 --machines 10 --duration 4s --seed 301 --reads 0 --no-bucket --slowest 6'
+
+| about 30 small reads in each way, on ten shared cores | median, ms | slowest: one stream, ten ranges, the CLI |
+| --- | --- | --- |
+| before | 142 to 146 | 183, 177, 178 |
+| **with the limit multiplied** | 100 to 110 | 137, 158, 158 |
+| and GETs wait in order of due time, not of arrival (dropped, as it showed no gain) | 103 to 104 | 154, 285, 147 |
+
+**So the goal is still missed.** Those of 158 ms met a full host: the bucket took 79 ms, and sending 56. The one of 285 waited 278 for the bucket, for a reason that is not known.
+
 ## What is left
 
 - The verdict needs all invocations to be slow. If only a half are, as when one zone's functions are slow, reads wait as they did. A share would catch that, but would have to be

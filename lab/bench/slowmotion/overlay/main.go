@@ -38,6 +38,8 @@ func edits(runtime string) []edit {
 		// It sets a timer of the kernel's. Beyond ten times the kernel refuses that, which is to the product's cost.
 		{"internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
 			"FACTOR * 20 * time.Millisecond\n\tnearbyPeer = FACTOR * "},
+		// One core stands for so many, and must have as many GETs under way as they would.
+		{"internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "},
 		{"lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
 	}
 }
