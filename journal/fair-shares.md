@@ -56,6 +56,20 @@ The unchanged benchmark then ran twice on six cores of that machine, and **did w
 | flood of GETs | 2.9, 3.4 (20 ms more) | 2.6, **3.5** | **4.7**, 2.5 | 1.1, 1.8 | 1.9, 2.6 |
 | flood of PUTs | **9.5, 11.9** | **4.4, 6.3** | **3.3, 6.1** | 2.4, **4.1** | **3.2, 5.6** |
 
+### The queue that is left is the kernel's
+
+A further trace of 4 s of that flood showed three or four threads wanting the two cores for 62 % of the time. Steps of microseconds lasted up to 21 ms, so their threads were waiting for the kernel. There was one garbage collection.
+The worst moments were those in which a batch started about 150 goroutines, one for each chunk. I tried two things, in turn with the unchanged program, on ten cores of a busy machine. **Neither was kept.**
+
+| p99 in ms, in each run | HEAD among GETs | HEAD among PUTs | read of 1 MB among PUTs | of 10 MB |
+| --- | --- | --- | --- | --- |
+| unchanged | 16, 17, 36, 17 | 41, 62, 63, 59 | 84, 99, 119, 126 | 106, 152, 134, 171 |
+| a chunk gets its goroutine only in its turn | 24, 15, 15, 19 | 73, 111, 44, 67 | 144, 161, 89, 127 | 220, 195, 104, 178 |
+| and a step that has waited for its turn first calls `sched_yield` | 4, 7 | 35, 35 | 87, 155 | 105, 200 |
+
+So the bursts of goroutines were a wrong guess. The yield helps lookups and cost the flood nothing, but still misses the goal among PUTs. Beside another busy process it would give away a time slice for every 160 kB, which was not measured.
+It needs a bound on the time that yields may take before it is safe.
+
 ## A flood of small requests
 
 The same run with 1,000 clients of 64 kB objects passed every lane by, since no step of theirs is large enough to take a turn. [`datapath/entrance`](../internal/datapath/entrance/entrance.go) is the limit at the door after all,
