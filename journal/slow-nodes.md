@@ -71,7 +71,7 @@ I played half of that peak, with links and gateways of half the size, slowed fou
 
     make peak PEAK='--fault slow-gateway --share 0.1 --gbit 12.5 --machines 10 --duration 3s --old 0 --seed 301 --reads 0 --no-bucket'
 
-The verdict came about 3.5 s into the fault, and agents knew half a second later. Downloads moved then. **Writes did not.** A client keeps ten parts under way, and they went round the gateways blindly,
+The verdict came about 3 s into the fault, and agents knew half a second later. Downloads moved then. **Writes did not.** A client keeps ten parts under way, and they went round the gateways blindly,
 so by then nearly all of them were at the slow one. It was left to finish them, which took it four more seconds. The files of all those seconds were then read together, and up to 5 s later, which is after the tenth second.
 
 | single runs, none with a failure | the slowest upload of the fault's first second: small, medium, large, in s | GB/s read in seconds 7 to 9 | slowest read from 10 s on: small, medium, large, in ms |
@@ -85,7 +85,7 @@ At this size the backlog had gone by the tenth second, so **the full peak's slow
 A linked write cannot be repeated, so moving it would turn a late success into a 503. An agent is not told which buckets are linked. It moves only writes to buckets for which a gateway has once told it a write's id.
 An upload's creation shows that before its first part. The first PUT to a bucket stays, and so do reads and writes without an agent.
 
-Counting parts gains little beside that, perhaps no more than noise, and was not measured alone. It was kept because it needs no verdict, so it also serves linked buckets and the slow gateways that are never judged.
+Counting parts **showed no gain** beside that: the verdict came half a second sooner in its run, which explains its row. It was not measured alone. It was kept because it needs no verdict, so it also serves linked buckets and the slow gateways that are never judged.
 
 ## What is left
 
