@@ -36,7 +36,11 @@ func (s *Stream) awaitLink(due time.Time, bytes int64) {
 	if s.slow && due.Before(began) {
 		due = began // a slow client must not gain priority by being late
 	}
-	if !s.unsent {
+	switch {
+	case s.unsent:
+	case s.requestSlack == 0:
+		s.tier.outbound.WaitPromptly(s.ctx, due, bytes)
+	default:
 		s.tier.outbound.Wait(s.ctx, due, bytes)
 	}
 	trace.FromContext(s.ctx).Since(began, trace.Link)

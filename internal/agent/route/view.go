@@ -34,6 +34,7 @@ type Gateway struct {
 	Foreign bool // it is in another zone than the agent
 
 	role      *protocol.Role
+	slow      bool // it has found itself far slower than its peers
 	faltering bool // it has been silent or out of touch for about a second
 	failing   bool // it has been silent or out of touch for longer than an election takes
 	lost      bool // it has been silent for so long that waiting is pointless
@@ -56,6 +57,7 @@ type Key struct {
 	object, block uint64
 	position      stripe.Position
 	positioned    bool
+	parts         map[string]int // see Beside
 }
 
 // KeyOf returns the key of one numbered block of the object at a path.
@@ -69,6 +71,14 @@ func KeyOfFirst(path string, plan protocol.Plan) Key {
 		key.positioned = true
 	}
 	return key
+}
+
+// Beside returns the key of a part that is sent while gateways have so many others from this agent, by address. In each
+// zone those that have the fewest rank first. A client sends only a few parts at a time, so if they went
+// round blindly, all of them would soon be waiting at the slowest gateway. See journal/slow-nodes.md.
+func (k Key) Beside(parts map[string]int) Key {
+	k.parts = parts
+	return k
 }
 
 // AnyKey returns a key for work that need not meet any other.
@@ -102,7 +112,9 @@ func (v View) Rank(key Key) View {
 		slices.SortFunc(ring, func(a, b Gateway) int { return cmp.Compare(score(a.Address), score(b.Address)) })
 		start := key.block % uint64(len(ring))
 		ring = slices.Concat(ring[start:], ring[:start])
-		slices.SortStableFunc(ring, func(a, b Gateway) int { return compareBools(b.isHome(key), a.isHome(key)) })
+		slices.SortStableFunc(ring, func(a, b Gateway) int {
+			return cmp.Or(compareBools(b.isHome(key), a.isHome(key)), cmp.Compare(key.parts[a.Address], key.parts[b.Address]))
+		})
 		ranked = append(ranked, ring...)
 	}
 	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.unfitness(), b.unfitness()) })
@@ -148,6 +160,9 @@ func (v View) Find(address string) Gateway {
 
 // Leaves reports whether a write that can be repeated should go to another gateway, before Abandons says so.
 func (v View) Leaves(address string) bool { return v.Find(address).faltering && v.AnyReady() }
+
+// Outpaces reports whether a gateway is slow while another is ready. It would finish its writes, but only after seconds.
+func (v View) Outpaces(address string) bool { return v.Find(address).slow && v.AnyReady() }
 
 // Abandons reports whether to stop waiting for a write that a gateway has, and to
 // answer 503. That is so if the client's next try would fare better elsewhere, or if
