@@ -35,9 +35,13 @@ func edits(runtime string) []edit {
 		{runtime + "/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("},
 		// The product compares this with a round trip that the kernel has timed on the real clock.
 		{"internal/cluster/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "},
-		// It sets a timer of the kernel's. Beyond ten times the kernel refuses that, which is to the product's cost.
+		// It sets a timer of the kernel's, which refuses over 200 ms. So beyond ten times, lost packets are resent somewhat early.
 		{"internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
-			"FACTOR * 20 * time.Millisecond\n\tnearbyPeer = FACTOR * "},
+			"min(FACTOR*20, 200) * time.Millisecond\n\tnearbyPeer = FACTOR * "},
+		// The kernel counts processor time on the real clock. A gateway would take itself for overloaded, and so never for slow.
+		{"internal/admin/utilisation/meter.go", "used.Stime.Nano()).Seconds()", "used.Stime.Nano()).Seconds() / FACTOR"},
+		// A slowed core stands for several.
+		{"internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "},
 		{"lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
 	}
 }
