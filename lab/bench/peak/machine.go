@@ -125,6 +125,17 @@ func (c *MachineCommand) locate() (m machine, err error) {
 	return m, nil
 }
 
+func (m machine) name() string { return fmt.Sprintf("%s-%d", m.role, m.number) }
+
+// cores are the node's. A gateway gets its slowed share, and the machine's others are left to its network.
+func (m machine) cores() []int {
+	all := host.Allowed()
+	if m.role != labapi.RoleGateway {
+		return all
+	}
+	return all[max(0, len(all)-int(math.Ceil(m.setup.Gbit*coresPerGbit/slowmotion.Factor))):]
+}
+
 func (m machine) path(name string) string { return filepath.Join(m.Dir, name) }
 
 func (m machine) own(port uint16) string { return netip.AddrPortFrom(m.Host, port).String() }
@@ -157,7 +168,7 @@ func (m machine) commandLine(bin string) []string {
 		return strings.Join(m.addresses("http://", role, port), ",")
 	}
 	zone := fmt.Sprint("--zone=zone-", m.number%m.Zones)
-	store := []string{fmt.Sprintf("--name=%s-%d", m.role, m.number), "--allow-plain-links",
+	store := []string{"--name=" + m.name(), "--allow-plain-links",
 		"--backing-bucket=mayfly", "--backing-is-s3", "--backing-endpoint=" + list(labapi.RoleBacking, objectServerPort)}
 	switch m.role {
 	case labapi.RoleBacking:
@@ -174,10 +185,7 @@ func (m machine) commandLine(bin string) []string {
 	case labapi.RoleAgent:
 		return []string{mayfly, "agent", zone, "--gateway=" + list(labapi.RoleGateway, s3Port), "--relay-listen=:9601"}
 	}
-	// A gateway gets its slowed share of cores, and the machine's others are left to its network.
-	cores := host.Allowed()
-	cores = cores[max(0, len(cores)-int(math.Ceil(m.setup.Gbit*coresPerGbit/slowmotion.Factor))):]
-	gateway := []string{"taskset", "-c", coreList(cores), mayfly, "gateway", zone, "--users-file=users.json", "--scratch-dir=.",
+	gateway := []string{"taskset", "-c", coreList(m.cores()), mayfly, "gateway", zone, "--users-file=users.json", "--scratch-dir=.",
 		"--etcd=" + list(labapi.RoleCatalog, memberClientPort), "--lambda-endpoint=" + strings.Join(m.lambdaEndpoints(), ","),
 		"--s3-listen=" + m.own(s3Port), "--peer-listen=" + m.own(peerPort), "--link-listen=" + m.own(linkPort),
 		fmt.Sprint("--min-instances=", scaled(peakInstances)), fmt.Sprint("--max-instances=", scaled(peakInstances)),

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -134,7 +135,7 @@ func (m machine) watch(ctx context.Context, start time.Time) (*usage, error) {
 		if err != nil {
 			return nil, err
 		}
-		var now look
+		now := look{at: time.Since(start)}
 		if now.stats, err = m.stats(); err != nil {
 			return nil, err
 		}
@@ -167,6 +168,7 @@ func (m machine) watch(ctx context.Context, start time.Time) (*usage, error) {
 	for i, now := range looks[1:] {
 		u.Host = u.Host.worse(hostUsage{BusiestSecond: now.Since(looks[i].State, host.Allowed()).Busy, LeastFreeGB: now.FreeGB})
 	}
+	u.Separate = map[string][]hostSecond{m.name(): secondsBetween(looks, m.cores())}
 	return u, nil
 }
 
@@ -229,6 +231,10 @@ func (u *usage) add(other *usage) {
 		u.CoreSeconds[role] += seconds
 	}
 	u.Host = u.Host.worse(other.Host)
+	if u.Separate == nil {
+		u.Separate = map[string][]hostSecond{}
+	}
+	maps.Copy(u.Separate, other.Separate)
 }
 
 // addCounters adds every number in more to its like in sum, however deep it lies.

@@ -6,9 +6,12 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	fleetpool "mayfly/internal/fleet/pool"
+	"mayfly/lab/bench/host"
 	"mayfly/lab/bench/peak/traffic"
 	"mayfly/lab/cluster/labapi"
 )
@@ -73,5 +76,35 @@ func TestTheUseOfSeparateMachinesAddsUp(t *testing.T) {
 	u := runs[0].Usage
 	if u.After.Instances.BilledGBSeconds != 5 || u.After.CrossingBytes() != 14 || u.CoreSeconds[labapi.RoleAgent] != 3 || u.Host.Stolen != 0.1 || u.Host.LeastFreeGB != 4 {
 		t.Errorf("got %+v", u)
+	}
+}
+
+func TestEachSecondNamesItsWorstMachines(t *testing.T) {
+	var files []string
+	for i, uses := range [][]host.Use{{{Busy: 0.9}, {Stolen: 0.3, Kernel: 0.1}}, {{Stolen: 0.2, Kernel: 0.4}, {Busy: 0.5}}} {
+		var seconds []hostSecond
+		for n, use := range uses {
+			seconds = append(seconds, hostSecond{From: time.Duration(n) * time.Second, To: time.Duration(n+1) * time.Second, Use: use})
+		}
+		part := result{Traffic: traffic.Settings{Machines: 2, Duration: 2 * time.Second}, Played: []int{i}, Setup: &Setup{Zones: 2}}
+		part.Usage = &usage{Separate: map[string][]hostSecond{fmt.Sprint("agent-", i): seconds}}
+		for n, second := range seconds {
+			wait := time.Duration(10*(n+1)+i) * time.Millisecond
+			part.Records = append(part.Records, traffic.Record{Way: traffic.CLI, Size: 20e6, Machine: i, Due: second.From, Wait: wait})
+		}
+		files = append(files, filepath.Join(t.TempDir(), fmt.Sprint(i)))
+		if err := part.save(files[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	runs, err := readPool(files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var report strings.Builder
+	printSeconds(&report, runs)
+	const want = "0\t0\t[10 11]\t90 agent-0\t40 agent-1\t20 agent-1\n" + "0\t1\t[20 21]\t50 agent-1\t10 agent-0\t30 agent-0\n"
+	if !strings.HasSuffix(report.String(), want) {
+		t.Errorf("got %s", &report)
 	}
 }

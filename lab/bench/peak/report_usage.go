@@ -1,8 +1,11 @@
 package peak
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"mayfly/lab/bench/daysim/bill"
@@ -117,15 +120,45 @@ func printHost(w io.Writer, runs pool) {
 
 // printSeconds sets the small reads of each second beside the host's state, to show whether the host caused a bad moment.
 func printSeconds(w io.Writer, runs pool) {
+	if len(runs[0].Usage.Separate) > 0 {
+		printSeparateSeconds(w, runs)
+		return
+	}
 	fmt.Fprintln(w, "\nseed\tsecond\tsmall p50\tslowest\thost busy, %\tin the kernel\twithheld\tGB free")
-	small := traffic.Classes()[0]
 	for _, run := range runs {
 		for _, s := range run.Usage.Host.Seconds {
-			waits := pool{run}.waits(func(r traffic.Record) bool {
-				return isRead(r) && small.Holds(r.Size) && s.From <= r.Due && r.Due < s.To
-			})
+			waits := run.smallReadsIn(s, func(traffic.Record) bool { return true })
 			fmt.Fprintf(w, "%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n",
 				run.Traffic.Seed, s.From.Seconds(), waits.ms(0.5), waits.ms(1), 100*s.Busy, 100*s.Kernel, 100*s.Stolen, s.FreeGB)
+		}
+	}
+}
+
+func (r result) smallReadsIn(s hostSecond, chosen func(traffic.Record) bool) times {
+	return pool{r}.waits(func(read traffic.Record) bool {
+		return isRead(read) && traffic.Classes()[0].Holds(read.Size) && s.From <= read.Due && read.Due < s.To && chosen(read)
+	})
+}
+
+// printSeparateSeconds names each second's worst machines. It keeps the zones apart, since a gateway delays only its own.
+func printSeparateSeconds(w io.Writer, runs pool) {
+	fmt.Fprintln(w, "\nseed\tsecond\teach zone's slowest small read\tbusiest cores, %\tmost in the kernel\tmost withheld")
+	for _, run := range runs {
+		machines := run.Usage.Separate
+		names := slices.Sorted(maps.Keys(machines))
+		for i, second := range machines[names[0]] {
+			worst := func(share func(hostSecond) float64) string {
+				name := slices.MaxFunc(names, func(a, b string) int { return cmp.Compare(share(machines[a][i]), share(machines[b][i])) })
+				return fmt.Sprintf("%.0f %s", 100*share(machines[name][i]), name)
+			}
+			var slowest []float64
+			for zone := range run.Setup.Zones {
+				slowest = append(slowest, run.smallReadsIn(second, func(r traffic.Record) bool { return r.Machine%run.Setup.Zones == zone }).ms(1))
+			}
+			fmt.Fprintf(w, "%d\t%.0f\t%.0f\t%s\t%s\t%s\n", run.Traffic.Seed, second.From.Seconds(), slowest,
+				worst(func(s hostSecond) float64 { return s.Busy }),
+				worst(func(s hostSecond) float64 { return s.Kernel }),
+				worst(func(s hostSecond) float64 { return s.Stolen }))
 		}
 	}
 }

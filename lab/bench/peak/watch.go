@@ -30,6 +30,8 @@ type usage struct {
 	// MachineDrops counts the packets lost on the links of the pipelines' machines.
 	MachineDrops float64
 	Host         hostUsage
+	// Separate has each machine's seconds, by its node's name, in a run on separate machines.
+	Separate map[string][]hostSecond `json:",omitempty"`
 }
 
 type gatewayUsage struct {
@@ -242,11 +244,17 @@ func (w *watcher) sum(linksBefore, linksAfter map[string]link) *usage {
 	}
 	u.Host = hostUsage{LeastFreeGB: first.FreeGB}
 	u.Host.Stolen = last.Since(first.State, w.stage.cores.all).Stolen
-	for i, now := range w.looks[1:] {
-		use := now.Since(w.looks[i].State, w.stage.cores.others)
-		u.Host.Seconds = append(u.Host.Seconds, hostSecond{From: w.looks[i].at, To: now.at, Use: use, FreeGB: now.FreeGB})
-		u.Host.BusiestSecond = max(u.Host.BusiestSecond, use.Busy)
-		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, now.FreeGB)
+	u.Host.Seconds = secondsBetween(w.looks, w.stage.cores.others)
+	for _, second := range u.Host.Seconds {
+		u.Host.BusiestSecond = max(u.Host.BusiestSecond, second.Busy)
+		u.Host.LeastFreeGB = min(u.Host.LeastFreeGB, second.FreeGB)
 	}
 	return u
+}
+
+func secondsBetween(looks []look, cores []int) (seconds []hostSecond) {
+	for i, now := range looks[1:] {
+		seconds = append(seconds, hostSecond{From: looks[i].at, To: now.at, Use: now.Since(looks[i].State, cores), FreeGB: now.FreeGB})
+	}
+	return seconds
 }
