@@ -68,5 +68,6 @@ With slow invocations the bucket sent the old files. A read then waits for the s
 ## What is left
 
 - A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.
+- A gateway on which all work costs a few times too much looks overloaded, and [keeps its share](the-peak-in-three-zones.md#what-the-slow-reads-waited-for).
 - A slow member may still be chosen to save a checkpoint.
 - A gateway whose way to the bucket alone is slow, and not lost, is not judged either.

@@ -32,8 +32,7 @@ No operation failed. These are p50/p99 in ms before the loss, on about 950, 250 
 **Small and medium reads in ten ranges are slower than the bucket's at p99.** The tail all lies in seconds 3 to 10. There each second's slowest small read took 183 to 459 ms, and from then on 73 to 139.
 Small uploads took up to 2.3 s in the same spell, and under 0.5 s outside it.
 
-The hypervisors withheld 35 % of one object server's cores, 22 and 31 % of two schedulers', and up to 16 % of agents'. Most machines lost under 3 %. One slow object server of 15 would explain the uploads, and the reads that other zones load from it.
-But old files were as slow, and those come from instances. The figures are for the whole span, so **it is not shown that the hosts caused that spell**. The logs later showed that the tail was in one zone, and led to one gateway whose fresh cache was filling. The other zones' p99 was 93. The next run should record what is withheld in each second.
+That was [one gateway, while its cache filled](#what-the-slow-reads-waited-for).
 
 | ended, s after the loss | small reads | their p99 | the slowest | medium p99 | slowest small upload |
 | --- | --- | --- | --- | --- | --- |
@@ -46,3 +45,46 @@ So a zone that is killed costs readers hardly anything. One that is cut off take
 
 **The bill is $130 an hour, against a goal of 100**: instances 49, calls 13, PUTs 31, GETs 10, gateways 21, and 5 for the rest. 0.03 % of the bytes crossed a border.
 A fifth of the peak had given $103, with no old files. Instances took 26.6 GB-seconds for each GB, about twice one zone's, because each zone puts every new byte into its own fleet.
+
+## What the slow reads waited for
+
+**Wrong guess: the starved hosts.** The hypervisors withheld 35 % of one object server's cores, 22 and 31 % of two schedulers', and up to 16 % of agents'. But all zones share the object servers, and only one zone was slow.
+These are p99s in ms, by when the operation was due:
+
+| | zone 0, seconds 3 to 10 | zone 0, 11 to 16 | the other zones, 3 to 10 | 11 to 16 |
+| --- | --- | --- | --- | --- |
+| small reads | **347** | 85 | 94 | 86 |
+| medium reads | **1,400** | 318 | 322 | 339 |
+| small uploads | **2,274** | 476 | 489 | 448 |
+
+Gateways logged each request of over 70 ms. These waited over 50 ms for one thing, while clients read 21 GB/s in the first span and 22 in the second:
+
+| | a turn to send | holders' bytes | the bucket | a lookup |
+| --- | --- | --- | --- | --- |
+| gateway 15, of zone 0, seconds 3 to 10 | **262** | **141** | 15 | 9 |
+| the other 29 together | 237 | 48 | 31 | 0 |
+| gateway 15, seconds 11 to 17 | 5 | 0 | 4 | 0 |
+| the other 29 together | 10 | 4 | 59 | 0 |
+
+So the spell ended at once on all gateways. By the bytes written and the old files read, their caches became full between 10.1 and 10.4 s. They had been restarted just before, and until then every byte went into a fresh page.
+Gateway 15 used 105 core-seconds against a median of 72, with only 2 % withheld. A host that is slow to supply pages would look like that. **Page faults were not counted, so that last step is inferred.**
+The old files had filled the same memory minutes earlier, so these hosts probably take free pages back, and touching a machine's memory before its node starts may not last.
+
+**A gateway now takes a large cache's memory when it starts**, [in the background](../internal/base/buffer/reserve.go). That also serves one that joins at the peak. On an ordinary host, filling a GB of buffers took 0.60 to 0.62 s
+without the reserve, and 0.10 to 0.12 with it, in three tries each. The cost is that an idle gateway holds its whole cache. The run was not repeated, so the gain in the p99 is not measured.
+Even the two good zones missed the goal of 75: their old files had p99s of 79 to 115.
+
+**Slow motion had three faults of its own**, all against the product. They are mended, and earlier slowed figures still have them.
+
+| fault | what it did |
+| --- | --- |
+| Processor time was counted on the real clock | Gateways reported a utilisation of 2 to 3. One that is over 0.7 [never takes itself for slow](slow-nodes.md), so none could be passed by |
+| The kernel refused TCP's short timeout, times 16 | A timeout cost 200 ms and not 20. The nine slow lookups began within 2 ms on one gateway, and all took 190 ms, which fits one lost packet. Every machine had 14 timeouts, and six gateways 50 to 214 |
+| A gateway sent the bucket 32 GETs at a time for each real core | Here that is 32, where 8 cores have 256. At 8 times, it doubled large reads from the bucket, and delayed a fresh small read behind them from 86 ms to 263 |
+
+Two limits that act only between several users still count real cores: the entrance's allowances, and the pace of fetches.
+
+**One gateway can still set its zone's tail.** If each byte costs it three times the usual, its own work fills its cores, and it counts as overloaded and not as slow. A file of four blocks meets one gateway in ten a third of the time.
+Comparing processor time for each byte with the peers' might tell the two apart, but that also varies with the size of requests. It was not built.
+
+`peak-machine` now records each second's use of its node's cores: busy, in the kernel, and withheld. The report names the worst machine for each, beside each zone's slowest read.

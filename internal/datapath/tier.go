@@ -10,6 +10,7 @@ package datapath
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -168,6 +169,18 @@ func New(cfg Config) *Tier {
 	takeMethod.Handle(cfg.Peers.Server, t.take)
 	evictMethod.Handle(cfg.Peers.Server, t.evictHere)
 	return t
+}
+
+// smallCache fills within a second under load. It is left alone, so that an idle gateway with the default settings stays small.
+const smallCache = 256 << 20
+
+// ReserveCache takes a large cache's memory from the kernel. Otherwise requests would do that, a page at a
+// time and in their turns at the cores, until the cache was full. See journal/the-peak-in-three-zones.md.
+func (t *Tier) ReserveCache(ctx context.Context) {
+	const usualColumn = pieceRows * stripe.MaxCell
+	if t.cfg.CacheSize > smallCache {
+		t.buffers.Reserve(ctx, usualColumn, t.cfg.CacheSize)
+	}
 }
 
 // Stats returns the counters.

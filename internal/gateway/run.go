@@ -47,6 +47,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	}
 	defer g.close()
 	go g.cores.FollowCores(ctx)
+	go g.tier.ReserveCache(ctx)
 	go shedIdleBuffers(ctx, g.hub.Buffers())
 	l, err := g.listen()
 	defer l.close()

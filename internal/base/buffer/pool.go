@@ -25,6 +25,7 @@ type Pool struct {
 
 	mu       sync.Mutex
 	classes  [(32 - smallest) << steps]shelf
+	reserve  reserve
 	idle     int64
 	trimming bool
 }
@@ -42,7 +43,11 @@ func (p *Pool) Get(n int) []byte {
 	s := &p.classes[index]
 	if len(s.slices) == 0 {
 		p.giveWay(size)
+		reserved := p.reserve.take(size)
 		p.mu.Unlock()
+		if reserved != nil {
+			return reserved[:n]
+		}
 		return make([]byte, n, size)
 	}
 	b := p.pop(s)
@@ -51,12 +56,18 @@ func (p *Pool) Get(n int) []byte {
 }
 
 func (p *Pool) pop(s *shelf) []byte {
-	last := len(s.slices) - 1
-	b := s.slices[last]
-	s.slices[last] = nil
-	s.slices = s.slices[:last]
-	s.unused = min(s.unused, last)
+	b := popLast(&s.slices)
+	s.unused = min(s.unused, len(s.slices))
 	p.idle -= int64(cap(b))
+	return b
+}
+
+// popLast leaves no reference behind, so that the collector can free the slice.
+func popLast(slices *[][]byte) []byte {
+	last := len(*slices) - 1
+	b := (*slices)[last]
+	(*slices)[last] = nil
+	*slices = (*slices)[:last]
 	return b
 }
 
@@ -66,11 +77,13 @@ func (p *Pool) giveWay(size int) {
 	p.drop(size, p.Limit/4)
 }
 
-// Shed leaves about so many idle bytes to the collector, or all if there are fewer.
+// Shed leaves about so many idle bytes to the collector, or all if there are fewer. The reserve goes first.
 func (p *Pool) Shed(size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.drop(size, 0)
+	reserved := int(min(int64(size), p.reserve.bytes()))
+	p.reserve.shrink(reserved)
+	p.drop(size-reserved, 0)
 }
 
 // drop forgets size bytes of idle slices, the largest first, unless no more than floor are idle.
