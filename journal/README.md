@@ -175,6 +175,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
 | [without-agents](without-agents.md) | Why were reads through DNS slower than the bucket, and what is their floor? |
 | [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
+| [other-zones-copies](other-zones-copies.md) | Must every zone put every new byte into its instances? |
 | [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
 | [scaling-measurements](scaling-measurements.md) | What did the early runs on many machines, and with 5,000 instances, measure? |
 | [soak](soak.md) | What did long runs under faults find? |

@@ -47,7 +47,7 @@ At `ac64c60e`, with `--seed 301 --duration 10s`, one run each:
 The second row's waits say little. It used all but 9 GB of a fresh host's memory, and the object server took 3.5 times as long as in the first. Instances pay $10.6 an hour for each zone's copy, whatever is read.
 
 **The goal of $100 is missed, and so is that for the p99s.** Not tried: no parity for loaded stripes until they are read (about $3); and sending
-them to instances only when they leave the cache. The last would look free in this benchmark, which deletes each file after its readers, and would not be for users.
+them to instances only when they leave the cache. The last would look free in this benchmark, which deletes each file after its readers, and would not be for users. [Others were tried later](other-zones-copies.md).
 
 ## Losing a zone
 

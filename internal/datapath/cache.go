@@ -5,8 +5,12 @@ package datapath
 // Whatever is written or read enters the cache, and the least recently used piece leaves it. Pieces whose
 // home is another gateway are guests. They leave first once they have more than their share, or else clients
 // without agents would fill every gateway's cache with the same bytes.
+//
+// Tails that were loaded from another zone have no copy in this zone's instances (see load.go). They may
+// take half of the cache. They leave last for tailLife, and first after that.
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"slices"
@@ -16,9 +20,13 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// tailLife is how long a new object should be in memory in every zone, whether or not it is read there.
+const tailLife = 30 * time.Second
+
 // These are round numbers that were not measured.
 const (
 	guestShare = 8 // one part in so many
+	tailShare  = 2
 	// noteUseEvery is how often the directory hears that clients still read a cached piece.
 	noteUseEvery = 2 * time.Second
 
@@ -27,8 +35,8 @@ const (
 
 // cache is guarded by the piece table's lock.
 type cache struct {
-	limit       int64
-	own, guests cacheQueue
+	limit              int64
+	own, guests, tails cacheQueue
 }
 
 type cacheQueue struct {
@@ -36,10 +44,21 @@ type cacheQueue struct {
 	idle  list.List // of *piece, most recently used first
 }
 
-func (c *cache) bytes() int64 { return c.own.bytes + c.guests.bytes }
+// oldest returns the least recently used idle piece, or nil.
+func (q *cacheQueue) oldest() *piece {
+	if q.idle.Len() == 0 {
+		return nil
+	}
+	return q.idle.Back().Value.(*piece)
+}
+
+func (c *cache) bytes() int64 { return c.own.bytes + c.guests.bytes + c.tails.bytes }
 
 func (c *cache) queueOf(p *piece) *cacheQueue {
-	if p.guest {
+	switch {
+	case !p.tailUntil.IsZero():
+		return &c.tails
+	case p.guest:
 		return &c.guests
 	}
 	return &c.own
@@ -47,14 +66,58 @@ func (c *cache) queueOf(p *piece) *cacheQueue {
 
 // victim returns the idle piece that should leave first, or nil.
 func (c *cache) victim() *piece {
-	q := &c.own
-	if c.guests.idle.Len() > 0 && (c.guests.bytes > c.limit/guestShare || q.idle.Len() == 0) {
-		q = &c.guests
+	if c.hasExpiredTail() {
+		return c.tails.oldest()
 	}
-	if q.idle.Len() == 0 {
-		return nil
+	if guest := c.guests.oldest(); guest != nil && c.guests.bytes > c.limit/guestShare {
+		return guest
 	}
-	return q.idle.Back().Value.(*piece)
+	return cmp.Or(c.own.oldest(), c.guests.oldest(), c.tails.oldest())
+}
+
+func (c *cache) hasExpiredTail() bool {
+	p := c.tails.oldest()
+	return p != nil && time.Now().After(p.tailUntil)
+}
+
+// keepTail reports whether the cache will keep all of a stripe's pieces for tailLife. The caller is one of their readers.
+func (pt *pieceTable) keepTail(pieces []*piece) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	c := &pt.cache
+	var size int64
+	for _, p := range pieces {
+		pt.admit(p)
+		if !p.cached {
+			return false
+		}
+		size += footprint(p.columns)
+	}
+	for c.tails.bytes+size > c.limit/tailShare {
+		if !c.hasExpiredTail() {
+			return false
+		}
+		pt.evict(c.tails.oldest())
+	}
+	for _, p := range pieces {
+		c.setTailUntil(p, time.Now().Add(tailLife))
+	}
+	return true
+}
+
+// setTailUntil makes a piece a tail, or with the zero time an ordinary one. It must have a reader.
+func (c *cache) setTailUntil(p *piece, until time.Time) {
+	if p.cached {
+		c.queueOf(p).bytes -= footprint(p.columns)
+		p.tailUntil = until
+		c.queueOf(p).bytes += footprint(p.columns)
+	}
+}
+
+func (pt *pieceTable) tailBytes() int64 {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return pt.cache.tails.bytes
 }
 
 // admit counts a piece that has arrived against the cache, if idle pieces can make room for it.
@@ -124,6 +187,7 @@ func (pt *pieceTable) setYoung(pieces []*piece, young bool) {
 	defer pt.serveWaiting()
 	for _, p := range pieces {
 		pt.refund(p)
+		pt.cache.setTailUntil(p, time.Time{})
 		p.noted = time.Now() // placing a stripe counts as a use
 		if !young && !p.cached {
 			pt.charge(p)
@@ -152,12 +216,19 @@ func (t *Tier) EvictAt(ctx context.Context, address string, s stripe.Stripe) err
 }
 
 func (t *Tier) evictHere(_ context.Context, s *stripe.Stripe) (*struct{}, error) {
-	t.abandonYoung(s.ID)
 	pt := t.pieces
 	pt.mu.Lock()
-	defer pt.mu.Unlock()
-	pt.evictStripe(s.ID)
+	pt.evictStripe(s.ID) // first, so that no load under way makes it young afterwards
+	pt.mu.Unlock()
+	t.abandonYoung(s.ID)
 	return &struct{}{}, nil
+}
+
+// wereEvicted reports whether any of some shared pieces has been taken out of the table.
+func (pt *pieceTable) wereEvicted(pieces []*piece) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return slices.ContainsFunc(pieces, func(p *piece) bool { return p.private })
 }
 
 // EmptyCache is for a gateway that may have missed evictions.

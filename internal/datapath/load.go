@@ -9,6 +9,11 @@ package datapath
 //
 // The fleet has no room for three copies of everything. So the pool keeps a loaded stripe on
 // probation until a client of that zone reads it. See journal/zones.md.
+//
+// Sending a stripe to instances costs five times as much as loading it. So the tail of a large object stays
+// in the cache alone, if that has room, and goes to instances when the zone first reads it. A first reader
+// who comes after it has left the cache gets it from the bucket, behind the object's start.
+// See journal/other-zones-copies.md.
 
 import (
 	"context"
@@ -67,25 +72,72 @@ func (t *Tier) startLoad(_ context.Context, request *loadRequest) (*struct{}, er
 }
 
 func (t *Tier) load(ctx context.Context, s stripe.Stripe) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
-	// The last part of the young generation is for this gateway's own writes.
-	forInstances := t.young.usage() < t.young.limit*3/4 && t.cfg.Directory.Expect(s)
+	forCache := t.cachesTail(s)
+	forInstances := !forCache && t.expectLoaded(s)
 	if !forInstances && t.cfg.CacheSize == 0 {
 		return
 	}
-	pieces, _ := t.acquire(ctx, cut(s.Whole(), pieceRows), demand{due: time.Now().Add(handOverSlack), peek: true, load: true}) // only waiting can fail
-	whole := pieces != nil
-	for _, p := range pieces {
-		whole = whole && t.awaitUnlessHeldUp(ctx, p) == nil
+	pieces := t.fetchWhole(ctx, s, demand{due: time.Now().Add(handOverSlack), peek: true, load: true})
+	if pieces == nil {
+		return
 	}
-	if !whole || !forInstances {
+	if forCache {
+		kept := t.pieces.keepTail(pieces)
+		forInstances = !kept && t.expectLoaded(s)
+	}
+	if !forInstances {
 		t.pieces.release(pieces...)
 		return
 	}
-	if y := t.beginYoung(context.WithoutCancel(ctx), pieces, fleet.Loaded); y != nil {
+	t.sendLoaded(ctx, pieces)
+}
+
+// cachesTail reports whether the stripe is a tail, and there is a cache to keep it in.
+func (t *Tier) cachesTail(s stripe.Stripe) bool { return fleet.IsTail(s) && t.cfg.CacheSize > 0 }
+
+// placeTail finishes the load of a tail that a client of this zone is reading, and reports whether that is settled.
+// An ordinary refill would wake an instance for each chunk, and leave the stripe on probation.
+func (t *Tier) placeTail(ctx context.Context, s stripe.Stripe) bool {
+	if !t.cachesTail(s) || len(t.cfg.Directory.OtherHomes(s.ID)) == 0 || !t.young.hasRoomForLoads() {
+		return false
+	}
+	pieces := t.fetchWhole(ctx, s, demand{due: time.Now().Add(upkeepSlack), peek: true})
+	if pieces == nil {
+		return false
+	}
+	sent := t.sendLoaded(ctx, pieces)
+	return sent || t.pieces.wereEvicted(pieces)
+}
+
+// fetchWhole returns all of a stripe's pieces, or nil if memory is short or the bucket is slow.
+func (t *Tier) fetchWhole(ctx context.Context, s stripe.Stripe, d demand) []*piece {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	pieces, _ := t.acquire(ctx, cut(s.Whole(), pieceRows), d) // only waiting can fail
+	for _, p := range pieces {
+		if err := t.awaitUnlessHeldUp(ctx, p); err != nil {
+			t.pieces.release(pieces...)
+			return nil
+		}
+	}
+	return pieces
+}
+
+// expectLoaded tells the directory of a loaded stripe, and reports whether it can go to instances.
+func (t *Tier) expectLoaded(s stripe.Stripe) bool {
+	return t.young.hasRoomForLoads() && t.cfg.Directory.Expect(s)
+}
+
+// hasRoomForLoads leaves the last part of the room to this gateway's own writes.
+func (g *youngGeneration) hasRoomForLoads() bool { return g.usage() < g.limit*3/4 }
+
+// sendLoaded takes over the pieces of a stripe, and reports whether they have joined the next batch.
+func (t *Tier) sendLoaded(ctx context.Context, pieces []*piece) bool {
+	y := t.beginYoung(context.WithoutCancel(ctx), pieces, fleet.Loaded)
+	if y != nil {
 		t.enqueue(y)
 	}
+	return y != nil
 }
 
 // unreadLoads counts the bytes that a gateway was asked to load since it last served any.

@@ -28,11 +28,13 @@ type piece struct {
 	private bool      // it is neither in the table nor in the cache
 	unread  bool      // it was loaded from another zone, and no client has read it
 	noted   time.Time // when the directory last heard of its use
-	readers int
-	job     *job          // nil once ready
-	charge  int64         // against the readers' budget
-	cached  bool          // counted against the cache instead
-	idle    *list.Element // in the cache, with no reader
+	// tailUntil is set if the cache keeps it in place of instances, and says for how long it should.
+	tailUntil time.Time
+	readers   int
+	job       *job          // nil once ready
+	charge    int64         // against the readers' budget
+	cached    bool          // counted against the cache instead
+	idle      *list.Element // in the cache, with no reader
 }
 
 func (p *piece) await(ctx context.Context) error {

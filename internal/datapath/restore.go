@@ -79,6 +79,9 @@ func (t *Tier) refill(s stripe.Stripe) {
 		defer t.refills.Release(1)
 		ctx, cancel := context.WithTimeout(context.Background(), refillTimeout)
 		defer cancel()
+		if settled := t.placeTail(ctx, s); settled {
+			return
+		}
 		if err := t.Restore(ctx, s); err != nil {
 			t.cfg.Logger.Debug("refill failed", "stripe", s.ID, "error", err)
 		}

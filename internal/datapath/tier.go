@@ -124,6 +124,7 @@ type Stats struct {
 	RefusedWrites  int64 // answered SlowDown
 	ReadBuffers    int64 // bytes held for readers now
 	CachedBytes    int64 // bytes kept between requests now
+	TailBytes      int64 // those of them that the cache keeps in place of instances
 	YoungBytes     int64 // bytes on their way to instances now
 	LeftToRecovery int64 // new stripes that found no room or no time to reach instances
 	Backlog        admission.Stats
@@ -191,7 +192,7 @@ func (t *Tier) Stats() Stats {
 		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
-		Spool:      t.cfg.Spool.Stats(),
+		Spool: t.cfg.Spool.Stats(), TailBytes: t.pieces.tailBytes(),
 		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(), BypassedBytes: t.bypassed.Load(),
 	}
 	for miss := range misses {

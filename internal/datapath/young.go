@@ -109,7 +109,8 @@ func (t *Tier) beginYoung(ctx context.Context, pieces []*piece, why fleet.Reason
 	if cached := t.pieces.admitAll(pieces); !cached {
 		limit = g.uncachedLimit
 	}
-	if g.stripes[s.ID] != nil || g.bytes > 0 && g.bytes+weight(s) > limit {
+	evicted := why == fleet.Loaded && t.pieces.wereEvicted(pieces)
+	if evicted || g.stripes[s.ID] != nil || g.bytes > 0 && g.bytes+weight(s) > limit {
 		t.pieces.release(pieces...)
 		return nil
 	}

@@ -124,6 +124,7 @@ func (e emitter) tier(t datapath.Stats) {
 	e.gauge("scratch_bytes", "Bytes on the scratch disk for slow clients.", float64(t.Spool.UsedBytes))
 	e.counter("scratch_failures_total", "Times that the scratch disk was full or failed.", float64(t.Spool.Failures))
 	e.gauge("cache_bytes", "Object bytes kept between requests.", float64(t.CachedBytes))
+	e.gauge("cache_tail_bytes", "Those of them that are other zones' new tails, kept in place of a copy in instances.", float64(t.TailBytes))
 	e.gauge("young_bytes", "New object bytes on their way to instances.", float64(t.YoungBytes))
 	e.counter("left_to_recovery_stripes_total", "New stripes that found no room or no time to reach instances, and are loaded from the bucket instead.", float64(t.LeftToRecovery))
 	for source, n := range map[string]int64{"memory": t.MemoryBytes, "bucket": t.BucketBytes} {

@@ -18,30 +18,18 @@ package pool
 import (
 	"time"
 
-	"mayfly/internal/stripe"
+	"mayfly/internal/fleet"
 )
 
 // See journal/misses.md for headSize and headAdvantage.
 const (
 	headSize      = 30 << 20 // the first four parts of the AWS CLI
 	headAdvantage = 3
-	// smallestPart is S3's limit for every part but the last.
-	smallestPart = 5 << 20
 )
-
-// likelyOffset estimates where a stripe starts in its object. It needs only the stripe's name
-// and size, so a new owner comes to the same answer. The estimate assumes equal parts,
-// and is too low if they have several stripes each.
-func likelyOffset(s stripe.Stripe) int64 {
-	inPart := int64(s.ID.Index) * int64(s.Size)
-	partSize := max(smallestPart, inPart+int64(s.Size))
-	earlierParts := max(0, int64(s.ID.Part())-1)
-	return earlierParts*partSize + inPart
-}
 
 // protectedQueue is where a stripe belongs once it has been written, or read again.
 func (e *entry) protectedQueue() queueID {
-	if likelyOffset(e.stripe) < headSize {
+	if fleet.LikelyOffset(e.stripe) < headSize {
 		return heads
 	}
 	return bodies
