@@ -10,6 +10,7 @@ package datapath
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -123,6 +124,7 @@ type Stats struct {
 	RefusedWrites  int64 // answered SlowDown
 	ReadBuffers    int64 // bytes held for readers now
 	CachedBytes    int64 // bytes kept between requests now
+	TailBytes      int64 // those of them that the cache keeps in place of instances
 	YoungBytes     int64 // bytes on their way to instances now
 	LeftToRecovery int64 // new stripes that found no room or no time to reach instances
 	Backlog        admission.Stats
@@ -170,6 +172,18 @@ func New(cfg Config) *Tier {
 	return t
 }
 
+// smallCache fills within a second under load. It is left alone, so that an idle gateway with the default settings stays small.
+const smallCache = 256 << 20
+
+// ReserveCache takes a large cache's memory from the kernel. Otherwise requests would do that, a page at a
+// time and in their turns at the cores, until the cache was full. See journal/the-peak-in-three-zones.md.
+func (t *Tier) ReserveCache(ctx context.Context) {
+	const usualColumn = pieceRows * stripe.MaxCell
+	if t.cfg.CacheSize > smallCache {
+		t.buffers.Reserve(ctx, usualColumn, t.cfg.CacheSize)
+	}
+}
+
 // Stats returns the counters.
 func (t *Tier) Stats() Stats {
 	used, cached := t.pieces.usage()
@@ -178,7 +192,7 @@ func (t *Tier) Stats() Stats {
 		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
-		Spool:      t.cfg.Spool.Stats(),
+		Spool: t.cfg.Spool.Stats(), TailBytes: t.pieces.tailBytes(),
 		YoungBytes: t.young.usage(), LeftToRecovery: t.leftToRecovery.Load(), BypassedBytes: t.bypassed.Load(),
 	}
 	for miss := range misses {
