@@ -1885,3 +1885,11 @@ Since segments are put with a condition, the line that it edited serves only oth
 The two tests in `backing/encryption_test.go` pass the required encryption as an argument, and assert the same.
 
 Second reading: pending.
+
+## The recorder's Python, written out
+
+The scripts in `test/recorder` were rewritten by a program that works on their syntax trees, and then formatted by `ruff`. `a(), b()` became two statements, and so did an assignment of
+unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
+of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
+
+Second reading: pending.

@@ -1,9 +1,15 @@
-#!/usr/bin/python3
+#!/usr/bin/python3 -B
 """Trials of the members' tables, with the same arguments as trials.py. The quota is so small that etcd keeps a second or two of history."""
-import sys
-sys.dont_write_bytecode = True
+
+import collections
+import contextlib
+import glob
+import os
 import resource
-from trials import *
+import time
+
+import botocore.exceptions as bx
+from trials import demand, listed, main, md5, now, read, status, trial, within
 
 FLAGS = "--max-instances", "0", "--time-scale", "30", "--catalog-flag=--quota=8MiB"
 WRITERS = 24
@@ -13,17 +19,29 @@ class Ledger:
     """Each writer has keys of its own, whose bytes are in the catalog. It repeats a write until that is acknowledged, and reads at once by another way."""
 
     def __init__(self, c):
-        self.c, self.holds, self.wrong, self.counts = c, [{} for _ in range(WRITERS)], [], collections.Counter()
+        self.c = c
+        self.holds = [{} for _ in range(WRITERS)]
+        self.wrong = []
+        self.counts = collections.Counter()
 
     def work(self, n, rng):
-        holds, key, body = self.holds[n], f"{n}/{rng.randrange(60):02}", rng.randbytes(rng.randint(2000, 4000)) if rng.random() < .85 else None
-        write = lambda s3: status(s3.put_object, Bucket="own", Key=key, Body=body) == 200 if body else status(s3.delete_object, Bucket="own", Key=key) == 204
+        holds = self.holds[n]
+        key = f"{n}/{rng.randrange(60):02}"
+        body = rng.randbytes(rng.randint(2000, 4000)) if rng.random() < 0.85 else None
+
+        def write(s3):
+            return (
+                status(s3.put_object, Bucket="own", Key=key, Body=body) == 200
+                if body
+                else status(s3.delete_object, Bucket="own", Key=key) == 204
+            )
+
         assert within(120, lambda: write(rng.choice(self.c.ways))), f"{key} cannot be written"
         holds[key] = md5(body) if body else 404
         self.counts["writes"] += 1
         for k in key, rng.choice(list(holds)):
             self.compare(k, read(rng.choice(self.c.ways), "own", k), holds[k])
-        if rng.random() < .15:
+        if rng.random() < 0.15:
             with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
                 found = {o["Key"]: o["ETag"].strip('"') for o in listed(rng.choice(self.c.ways), "own", Prefix=f"{n}/", MaxKeys=25)}
                 [self.compare("listed " + k, found.get(k, 404), holds.get(k, 404)) for k in {*found, *holds}]
@@ -34,7 +52,8 @@ class Ledger:
             self.wrong.append((time.strftime("%T"), what, got, wanted))
 
     def judge(self):
-        c, wanted = self.c, {k: v for holds in self.holds for k, v in holds.items()}
+        c = self.c
+        wanted = {k: v for holds in self.holds for k, v in holds.items()}
         demand("P3, P151 no answer was stale or wrong", not self.wrong and self.counts["writes"] > 1000, self.wrong or dict(self.counts))
         demand("P151 every key is right", not (got := c.differing(wanted)), got)
         c.destroy()
@@ -43,7 +62,12 @@ class Ledger:
 
 
 def said(c, words):
-    return sorted((line, os.path.basename(f)[:-4]) for f in glob.glob(c.dir + "/logs/catalog-*.log") for line in open(f, errors="replace") if words in line)
+    return sorted(
+        (line, os.path.basename(f)[:-4])
+        for f in glob.glob(c.dir + "/logs/catalog-*.log")
+        for line in open(f, errors="replace")
+        if words in line
+    )
 
 
 def leader_and_others(c):
@@ -57,11 +81,14 @@ def behind(c):
     ledger = Ledger(c)
     with c.load(ledger.work, WRITERS):
         time.sleep(8)
-        for action, then in zip(["pause", "cut", "cut_peers", "pause", "cut"], c.rng.sample(["nothing", "kill", "pause", "wipe", "cut"], 5)):
+        for action, then in zip(
+            ["pause", "cut", "cut_peers", "pause", "cut"], c.rng.sample(["nothing", "kill", "pause", "wipe", "cut"], 5)
+        ):
             away = c.rng.choice(leader_and_others(c))
             c.fault("catalog", action, names=[away], for_s=16)
             time.sleep(16 + c.rng.random())
-            then == "nothing" or c.fault("catalog", then, names=[next(m for m in leader_and_others(c) if m != away)], for_s=4)
+            if not (then == "nothing"):
+                c.fault("catalog", then, names=[next(m for m in leader_and_others(c) if m != away)], for_s=4)
             time.sleep(5)
             demand("P32 service returns", c.undo())
             time.sleep(3)
@@ -70,7 +97,9 @@ def behind(c):
 
 
 def spoil(c, member, how):
-    files = glob.glob(f"{c.dir}/{member}/etcd/" + ("*/member/*/*" if "etcd" in how else "*.tables/MANIFEST-*" if "manifest" in how else "*.tables/*.sst"))
+    files = glob.glob(
+        f"{c.dir}/{member}/etcd/" + ("*/member/*/*" if "etcd" in how else "*.tables/MANIFEST-*" if "manifest" in how else "*.tables/*.sst")
+    )
     print(time.strftime("%T"), "spoil ", member, how, len(files), "files", flush=True)
     for path in files:
         with contextlib.suppress(OSError, ValueError), open(path, "r+b") as f:
@@ -86,21 +115,27 @@ def spoil(c, member, how):
 @trial(*FLAGS, "--md5-etags")
 def damaged(c):
     """The files of one member or two are damaged, and the third is wiped, so that it copies them. Then it is made to answer."""
-    ledger, ways = Ledger(c), ["flipped", "torn", "gone", "flipped manifest", "torn manifest"]
+    ledger = Ledger(c)
+    ways = ["flipped", "torn", "gone", "flipped manifest", "torn manifest"]
     with c.load(ledger.work, WRITERS):
         time.sleep(8)
         for how in c.rng.sample(ways, len(ways)):
             for member in leader_and_others(c)[1:]:  # a member that sends a copy writes its tables out, and one that gets it has read none
-                c.fault("catalog", "wipe", names=[member], for_s=.2), time.sleep(3)
+                c.fault("catalog", "wipe", names=[member], for_s=0.2)
+                time.sleep(3)
             members = leader_and_others(c)
-            [spoil(c, member, how) for member in members[:c.rng.choice([1, 2, 2])]]
-            c.fault("catalog", "wipe", names=members[2:], for_s=.2), time.sleep(5)
-            c.fault("catalog", "pause", names=members[:1], for_s=3), time.sleep(4)
+            [spoil(c, member, how) for member in members[: c.rng.choice([1, 2, 2])]]
+            c.fault("catalog", "wipe", names=members[2:], for_s=0.2)
+            time.sleep(5)
+            c.fault("catalog", "pause", names=members[:1], for_s=3)
+            time.sleep(4)
             began = now()
             demand(f"P32 service returns after {how}", c.undo(), now() - began)
             time.sleep(2)
     ledger.judge()
-    demand("damage was noticed", (reasons := [line for line, _ in said(c, 'msg="copying the catalog') if "missed" not in line]), len(reasons))
+    demand(
+        "damage was noticed", (reasons := [line for line, _ in said(c, 'msg="copying the catalog') if "missed" not in line]), len(reasons)
+    )
 
 
 @trial(*FLAGS, "--md5-etags")
@@ -114,13 +149,15 @@ def disk(c):
             if how == "full":
                 resource.prlimit(next(p["pid"] for p in c.lab("/processes") if p["name"] == member), resource.RLIMIT_FSIZE, (4096, 4096))
             else:
-                c.fault("catalog", "pause", names=[member], for_s=.4)
-                [spoil(c, member, how) for _ in range(10)]
+                c.fault("catalog", "pause", names=[member], for_s=0.4)
+                for _ in range(10):
+                    spoil(c, member, how)
             time.sleep(6)
             before = ledger.counts["writes"]
             time.sleep(2)
             demand(f"P151 writes go on with {member}, {how}", ledger.counts["writes"] > before, ledger.counts["writes"] - before)
-            c.fault("catalog", "kill", names=[member], for_s=.2), time.sleep(4)
+            c.fault("catalog", "kill", names=[member], for_s=0.2)
+            time.sleep(4)
         demand("P106 no rebuild", len(got := said(c, "founding a new epoch")) <= 3, got)
     ledger.judge()
 

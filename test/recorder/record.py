@@ -4,61 +4,114 @@
     record.py OUT SEED SECONDS [OPTIONS] [-- FLAGS OF mayfly up]
 
 README.md says what the clients do, and what the options are."""
-import argparse, contextlib, glob, hashlib, json, multiprocessing, os, random, re, shutil, signal, socket, subprocess, sys, threading, time
-import urllib.error, urllib.parse, urllib.request, zlib, io
-from concurrent.futures import ThreadPoolExecutor
-import boto3, botocore.config, botocore.exceptions as bx
 
-MIB, now = 1 << 20, time.monotonic
+import argparse
+import contextlib
+import glob
+import hashlib
+import io
+import json
+import multiprocessing
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import boto3
+import botocore.config
+import botocore.exceptions as bx
+
+MIB = 1 << 20
+now = time.monotonic
 POOL = memoryview(random.Random(1).randbytes(64 * MIB))
 MAYFLY = os.environ.get("MAYFLY", os.path.abspath("bin/mayfly"))
 KEYS = ["hot/a", "hot/b c", "hot/d+é", "hot/e/f"]
 OPEN = dict(Bucket="own", Key="open")  # an upload that stays open for the whole run
 WIDE = [(kind, "own", k) for k in ("tagged", "bucket-tags") for kind in ("tag", "tags")]
-WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "exists")] + [(kind, "own", "open") for kind in ("part", "parts")]
+WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "exists")] + [
+    (kind, "own", "open") for kind in ("part", "parts")
+]
 LINGERERS = 57, 58, 59
-local, resolve = threading.local(), socket.getaddrinfo
+local = threading.local()
+resolve = socket.getaddrinfo
 
 
 def body(c):
     """A content is an offset and a length in POOL, so the judge can make its bytes again."""
-    return bytes(POOL[c[0]:c[0] + c[1]])
+    return bytes(POOL[c[0] : c[0] + c[1]])
 
 
 def etags(data):
     """What the bytes may be called: after one PUT, in parts of 5 MiB, and in the 8 MiB of boto3 and the CLI."""
+
     def parts(n):
-        sums = [hashlib.md5(data[i:i + n]).digest() for i in range(0, len(data), n)]
+        sums = [hashlib.md5(data[i : i + n]).digest() for i in range(0, len(data), n)]
         return f"{hashlib.md5(b''.join(sums)).hexdigest()}-{len(sums)}"
+
     return [hashlib.md5(data).hexdigest(), parts(5 * MIB)] + ([parts(8 * MIB)] if len(data) >= 8 * MIB else [])
 
 
 class Client:
     """Makes one call at a time. self.r is its record, and self.attempts has each request that the SDK sent for it."""
 
+    r: dict  # the record of the call that is under way
+
     def __init__(self, info, args, number, way, url, emit):
-        self.info, self.args, self.number, self.way, self.url, self.emit = info, args, number, way, url, emit
-        self.rng, self.count, self.seen, self.dates, self.headers, self.attempts = random.Random(f"{args.seed}/{number}"), 0, {}, {}, {}, []
+        self.info = info
+        self.args = args
+        self.number = number
+        self.way = way
+        self.url = url
+        self.emit = emit
+        self.rng = random.Random(f"{args.seed}/{number}")
+        self.count = 0
+        self.seen = {}
+        self.dates = {}
+        self.headers = {}
+        self.attempts = []
         self.kept = []
         keys = info["backing"] if way == "bucket" else info
         self.keys = keys["access_key"], keys["secret_key"]
         config = botocore.config.Config(retries={"mode": "standard"}) if number % 2 else None
-        self.s3 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=self.keys[0], aws_secret_access_key=self.keys[1], config=config)
-        self.s3.meta.events.register("before-call.s3", lambda params, model, **_: params["headers"].update(self.headers.get(model.name, {})))
+        self.s3 = boto3.session.Session().client(
+            "s3", "us-east-1", endpoint_url=url, aws_access_key_id=self.keys[0], aws_secret_access_key=self.keys[1], config=config
+        )
+        self.s3.meta.events.register(
+            "before-call.s3", lambda params, model, **_: params["headers"].update(self.headers.get(model.name, {}))
+        )
         self.s3.meta.events.register("before-send.s3", lambda **_: setattr(local, "t0", now()))
         # The default retries raise the last attempt's exception from their own handler, so one that came after it would miss that attempt.
-        self.s3.meta.events.register_first("needs-retry.s3", lambda response, **more: None if response else self.attempted(response, **more))
+        self.s3.meta.events.register_first(
+            "needs-retry.s3", lambda response, **more: None if response else self.attempted(response, **more)
+        )
         self.s3.meta.events.register_last("needs-retry.s3", lambda response, **more: response and self.attempted(response, **more))
 
     def attempted(self, response, operation, caught_exception, **_):
-        status, code = (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
+        status, code = (
+            (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
+        )
         way = getattr(local, "led", "dns") if self.way == "dns" else self.way
-        self.r.setdefault("ids", []).append([operation.name, status, response and response[0].headers.get("x-amz-request-id"), local.t0, now()])
+        self.r.setdefault("ids", []).append(
+            [operation.name, status, response and response[0].headers.get("x-amz-request-id"), local.t0, now()]
+        )
         self.attempts.append([operation.name, local.t0, now(), status, code, way])
 
     def content(self, least=0):
         r = self.rng.random()
-        size = self.rng.randint(*((16, 4200) if r < .3 else (4200, 300_000) if r < .8 else (MIB, 3 * MIB) if r < .95 else (9 * MIB, 19 * MIB)))
+        size = self.rng.randint(
+            *((16, 4200) if r < 0.3 else (4200, 300_000) if r < 0.8 else (MIB, 3 * MIB) if r < 0.95 else (9 * MIB, 19 * MIB))
+        )
         self.count += 1
         c = (self.count * 64 + self.number, max(size, least))
         data = body(c)
@@ -69,7 +122,8 @@ class Client:
         return {"content": str(self.r["content"][0])}
 
     def condition(self, operation, key, kinds=("none", "none", "match", "absent")):
-        kind, known = self.rng.choice(kinds), self.seen.get(key)
+        kind = self.rng.choice(kinds)
+        known = self.seen.get(key)
         if kind == "match" and known:
             self.r["match"], self.headers = known, {operation: {"If-Match": f'"{known}"'}}
         elif kind == "absent":
@@ -81,7 +135,7 @@ class Client:
     def put(self, b, k):
         data = self.content()
         self.condition("PutObject", (b, k))
-        more = {"ChecksumAlgorithm": self.rng.choice(["CRC32", "SHA256"])} if self.rng.random() < .2 else {}
+        more = {"ChecksumAlgorithm": self.rng.choice(["CRC32", "SHA256"])} if self.rng.random() < 0.2 else {}
         self.saw((b, k), self.s3.put_object(Bucket=b, Key=k, Body=data, Metadata=self.label(), **more)["ETag"])
 
     def multipart(self, b, k):
@@ -93,11 +147,15 @@ class Client:
         at = dict(Bucket=b, Key=k, UploadId=self.s3.create_multipart_upload(Bucket=b, Key=k)["UploadId"])
         try:
             parts = [{"PartNumber": n, "ETag": send(at, n, i, min(size, i + 5 * MIB))} for n, i in enumerate(range(0, size, 5 * MIB), 1)]
-            listed = [{"PartNumber": p["PartNumber"], "ETag": p["ETag"]} for p in self.s3.list_parts(**at).get("Parts", [])] if b == "own" else parts
+            listed = (
+                [{"PartNumber": p["PartNumber"], "ETag": p["ETag"]} for p in self.s3.list_parts(**at).get("Parts", [])]
+                if b == "own"
+                else parts
+            )
             if listed != parts:
                 self.r["wrong"] = f"P12 sent {parts}, listed {listed}"
             self.saw((b, k), self.s3.complete_multipart_upload(**at, MultipartUpload={"Parts": parts})["ETag"])
-            if b == "own" and not self.args.gentle and self.rng.random() < .2:
+            if b == "own" and not self.args.gentle and self.rng.random() < 0.2:
                 self.complete_with_other_parts(at, parts)
         except Exception:
             with contextlib.suppress(Exception):
@@ -116,18 +174,22 @@ class Client:
         self.s3.upload_fileobj(io.BytesIO(self.content(9 * MIB)), b, k)
 
     def source(self, b, k):
-        sb = b if self.way == "bucket" or self.rng.random() < .6 else self.rng.choice(self.args.buckets)
-        self.r["source"] = source = self.rng.choice(self.kept) if self.kept and self.rng.random() < .2 else (sb, self.rng.choice(KEYS))
+        sb = b if self.way == "bucket" or self.rng.random() < 0.6 else self.rng.choice(self.args.buckets)
+        self.r["source"] = source = self.rng.choice(self.kept) if self.kept and self.rng.random() < 0.2 else (sb, self.rng.choice(KEYS))
         return source
 
     def copy(self, b, k):
-        source, more = self.source(b, k), {}
+        source = self.source(b, k)
+        more = {}
         if source == (b, k):
             more.update(MetadataDirective="REPLACE", Metadata={"n": str(now())})
-        if self.seen.get(source) and self.rng.random() < .3:
+        if self.seen.get(source) and self.rng.random() < 0.3:
             self.r["source_match"] = self.seen[source]
             more["CopySourceIfMatch"] = f'"{self.seen[source]}"'
-        self.saw((b, k), self.s3.copy_object(Bucket=b, Key=k, CopySource=dict(Bucket=source[0], Key=source[1]), **more)["CopyObjectResult"]["ETag"])
+        self.saw(
+            (b, k),
+            self.s3.copy_object(Bucket=b, Key=k, CopySource=dict(Bucket=source[0], Key=source[1]), **more)["CopyObjectResult"]["ETag"],
+        )
 
     def copy_parts(self, b, k):
         sb, sk = self.source(b, k)
@@ -135,11 +197,17 @@ class Client:
             return
         head = self.s3.head_object(Bucket=sb, Key=sk)
         self.r["source_match"] = head["ETag"].strip('"')
-        self.finish(b, k, head["ContentLength"], lambda at, n, i, j: self.s3.upload_part_copy(
-            **at, PartNumber=n, CopySource=dict(Bucket=sb, Key=sk), CopySourceIfMatch=head["ETag"], CopySourceRange=f"bytes={i}-{j - 1}")["CopyPartResult"]["ETag"])
+        self.finish(
+            b,
+            k,
+            head["ContentLength"],
+            lambda at, n, i, j: self.s3.upload_part_copy(
+                **at, PartNumber=n, CopySource=dict(Bucket=sb, Key=sk), CopySourceIfMatch=head["ETag"], CopySourceRange=f"bytes={i}-{j - 1}"
+            )["CopyPartResult"]["ETag"],
+        )
 
     def delete(self, b, k):
-        if b == "own" and (b, k) in self.dates and not self.args.gentle and self.rng.random() < .3:
+        if b == "own" and (b, k) in self.dates and not self.args.gentle and self.rng.random() < 0.3:
             self.r["match_date"], date = self.dates[b, k]
             self.headers = {"DeleteObject": {"x-amz-if-match-last-modified-time": date.strftime("%a, %d %b %Y %H:%M:%S GMT")}}
         elif b == "own":
@@ -153,7 +221,8 @@ class Client:
 
     def listing(self, b, k):
         self.r["pages"], more = [], {}
-        first, n = self.rng.random() < .4, self.rng.choice([1, 2, 1000])
+        first = self.rng.random() < 0.4
+        n = self.rng.choice([1, 2, 1000])
         for _ in range(8):
             page = (self.s3.list_objects if first else self.s3.list_objects_v2)(Bucket=b, Prefix="hot/", MaxKeys=n, **more)
             found = [(o["Key"], o["ETag"].strip('"'), o["Size"]) for o in page.get("Contents", [])]
@@ -163,30 +232,48 @@ class Client:
             more = {"Marker": found[-1][0]} if first else {"ContinuationToken": page["NextContinuationToken"]}
 
     def get(self, b, k, plain=False, rest=0):
-        more, known, r = {}, self.seen.get((b, k)), 1 if plain else self.rng.random()
-        if r < .15 and known:
+        more = {}
+        known = self.seen.get((b, k))
+        r = 1 if plain else self.rng.random()
+        if r < 0.15 and known:
             self.r["match"], more["IfMatch"] = known, f'"{known}"'
-        elif r < .3 and known:
+        elif r < 0.3 and known:
             self.r["unless"], more["IfNoneMatch"] = known, f'"{known}"'
-        elif r < .4 and (b, k) in self.dates and (b == "own" or not self.args.gentle) and self.way != "bucket":
+        elif r < 0.4 and (b, k) in self.dates and (b == "own" or not self.args.gentle) and self.way != "bucket":
             self.r["unless_date"], more["IfModifiedSince"] = self.dates[b, k]
-        elif r < .5 and (b, k) in self.dates and not self.args.gentle and self.way != "bucket":
+        elif r < 0.5 and (b, k) in self.dates and not self.args.gentle and self.way != "bucket":
             self.r["match_date"], more["IfUnmodifiedSince"] = self.dates[b, k]
         r = 1 if plain else self.rng.random()
-        if r < .35:
+        if r < 0.35:
             i = self.rng.choice([0, 7, self.rng.randrange(16)])
-            self.r["range"] = more["Range"] = self.rng.choice([f"bytes={i}-", f"bytes=-{self.rng.randint(1, 2 * MIB)}", f"bytes={i}-{i + self.rng.randint(0, 12 * MIB)}", f"bytes={i}-{i + self.rng.randint(0, 9000)}"])
-        elif r < .4 and b == "own":
+            self.r["range"] = more["Range"] = self.rng.choice(
+                [
+                    f"bytes={i}-",
+                    f"bytes=-{self.rng.randint(1, 2 * MIB)}",
+                    f"bytes={i}-{i + self.rng.randint(0, 12 * MIB)}",
+                    f"bytes={i}-{i + self.rng.randint(0, 9000)}",
+                ]
+            )
+        elif r < 0.4 and b == "own":
             self.r["part"] = more["PartNumber"] = 1
         reply = self.s3.get_object(Bucket=b, Key=k, **more)
         self.saw((b, k), reply["ETag"])
         self.dates[b, k] = self.r["etag"], reply["LastModified"]
-        self.r.update(span=reply.get("ContentRange"), length=reply["ContentLength"], got=0, crc=0, gap=0, date=reply["LastModified"].timestamp(), label=reply["Metadata"].get("content"))
-        slow, last = not plain and self.rng.random() < .15, now()
+        self.r.update(
+            span=reply.get("ContentRange"),
+            length=reply["ContentLength"],
+            got=0,
+            crc=0,
+            gap=0,
+            date=reply["LastModified"].timestamp(),
+            label=reply["Metadata"].get("content"),
+        )
+        slow = not plain and self.rng.random() < 0.15
+        last = now()
         try:
             for chunk in reply["Body"].iter_chunks(256 << 10):
                 self.r.update(got=self.r["got"] + len(chunk), crc=zlib.crc32(chunk, self.r["crc"]), gap=max(self.r["gap"], now() - last))
-                time.sleep(rest or .04 * slow)
+                time.sleep(rest or 0.04 * slow)
                 last = now()
         except Exception as e:
             self.r.update(broken=type(e).__name__, gap=max(self.r["gap"], now() - last))
@@ -206,7 +293,10 @@ class Client:
         self.count += 1
         self.r["sets"] = value = f"{self.number}-{self.count}"
         tags = {"TagSet": [{"Key": "n", "Value": value}]}
-        self.s3.put_bucket_tagging(Bucket=b, Tagging=tags) if k == "bucket-tags" else self.s3.put_object_tagging(Bucket=b, Key=k, Tagging=tags)
+        if k == "bucket-tags":
+            self.s3.put_bucket_tagging(Bucket=b, Tagging=tags)
+        else:
+            self.s3.put_object_tagging(Bucket=b, Key=k, Tagging=tags)
 
     def tags(self, b, k):
         self.r["reads"] = None
@@ -223,7 +313,7 @@ class Client:
 
     def exists(self, b, k):
         self.r["reads"] = None
-        if self.rng.random() < .5:
+        if self.rng.random() < 0.5:
             self.s3.head_bucket(Bucket=k)
         elif k not in [found["Name"] for found in self.s3.list_buckets()["Buckets"]]:
             return
@@ -242,16 +332,21 @@ class Client:
     def close_upload(self, b, k):
         """The part that is listed last must still have its bytes."""
         self.parts(b, k)
-        self.s3.complete_multipart_upload(**OPEN, UploadId=self.info["upload"], MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": self.r["reads"]}]})
+        self.s3.complete_multipart_upload(
+            **OPEN, UploadId=self.info["upload"], MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": self.r["reads"]}]}
+        )
         self.r["md5"] = hashlib.md5(self.s3.get_object(**OPEN)["Body"].read()).hexdigest()
 
     def spoilt(self, b, k):
-        self.s3.put_object(Bucket=b, Key=k, Body=self.content(), **self.rng.choice([{"ChecksumCRC32": "AAAAAA=="}, {"ContentMD5": "A" * 22 + "=="}]))
+        self.s3.put_object(
+            Bucket=b, Key=k, Body=self.content(), **self.rng.choice([{"ChecksumCRC32": "AAAAAA=="}, {"ContentMD5": "A" * 22 + "=="}])
+        )
 
     def linger(self, b, k):
         """Reads an object for about 40 s, and deletes it as soon as that has begun. The collector must wait."""
         self.count += 1
-        first, data = self.r, body((self.count * 64 + self.number, 40 * MIB))
+        first = self.r
+        data = body((self.count * 64 + self.number, 40 * MIB))
         first.update(kind="put", content=(self.count * 64 + self.number, len(data)), etags=etags(data))
         self.saw((b, k), self.s3.put_object(Bucket=b, Key=k, Body=data, Metadata=self.label())["ETag"])
         self.emit(dict(first, t1=now(), attempts=self.attempts))
@@ -260,26 +355,43 @@ class Client:
         deleting = threading.Timer(2, other.one, ("delete", b, k))
         deleting.start()
         try:
-            self.get(b, k, plain=True, rest=.25)
+            self.get(b, k, plain=True, rest=0.25)
         finally:
             deleting.join()
 
     def cli(self, b, k):
-        path, kind = f"{self.args.out}/cli-{self.number}", self.rng.choice(["put", "put", "get", "get", "delete", "listing"])
+        path = f"{self.args.out}/cli-{self.number}"
+        kind = self.rng.choice(["put", "put", "get", "get", "delete", "listing"])
         self.r.update(kind="cli_" + kind, ways=self.way)
-        argv = {"put": ["s3", "cp", path, f"s3://{b}/{k}"], "get": ["s3api", "get-object", "--bucket", b, "--key", k, path],
-                "delete": ["s3", "rm", f"s3://{b}/{k}"], "listing": ["s3api", "list-objects-v2", "--bucket", b, "--prefix", "hot/"]}[kind]
+        argv = {
+            "put": ["s3", "cp", path, f"s3://{b}/{k}"],
+            "get": ["s3api", "get-object", "--bucket", b, "--key", k, path],
+            "delete": ["s3", "rm", f"s3://{b}/{k}"],
+            "listing": ["s3api", "list-objects-v2", "--bucket", b, "--prefix", "hot/"],
+        }[kind]
         if kind == "put":
             with open(path, "wb") as f:
                 f.write(self.content(self.rng.choice([0, 9 * MIB])))
-        env = dict(os.environ, AWS_ACCESS_KEY_ID=self.keys[0], AWS_SECRET_ACCESS_KEY=self.keys[1], AWS_DEFAULT_REGION="us-east-1", LC_ALL="C.UTF-8")
+        env = dict(
+            os.environ, AWS_ACCESS_KEY_ID=self.keys[0], AWS_SECRET_ACCESS_KEY=self.keys[1], AWS_DEFAULT_REGION="us-east-1", LC_ALL="C.UTF-8"
+        )
         done = subprocess.run(["/usr/bin/aws", "--endpoint-url", self.url, *argv], env=env, capture_output=True, text=True, timeout=240)
         self.r.update(exit=done.returncode, said=done.stderr[-200:])
         if done.returncode == 0 and kind == "get":
-            data, reply = open(path, "rb").read(), json.loads(done.stdout)
-            self.r.update(etag=reply["ETag"].strip('"'), length=reply["ContentLength"], got=len(data), crc=zlib.crc32(data), span=None, gap=0)
+            data = open(path, "rb").read()
+            reply = json.loads(done.stdout)
+            self.r.update(
+                etag=reply["ETag"].strip('"'), length=reply["ContentLength"], got=len(data), crc=zlib.crc32(data), span=None, gap=0
+            )
         if done.returncode == 0 and kind == "listing":
-            self.r["pages"] = [[self.r["t0"], now(), [(o["Key"], o["ETag"].strip('"'), o["Size"]) for o in json.loads(done.stdout or "{}").get("Contents", [])], False]]
+            self.r["pages"] = [
+                [
+                    self.r["t0"],
+                    now(),
+                    [(o["Key"], o["ETag"].strip('"'), o["Size"]) for o in json.loads(done.stdout or "{}").get("Contents", [])],
+                    False,
+                ]
+            ]
 
     def one(self, kind, b, k, **more):
         self.r, self.attempts, self.headers = dict(kind=kind, bucket=b, key=k, client=self.number, way=self.way, t0=now()), [], {}
@@ -293,7 +405,7 @@ class Client:
 
     def target(self, kind, b):
         """Mostly a contested key. The next write would hide a loss there, so some calls are for keys that are written once."""
-        if self.way != "bucket" and self.rng.random() < .15:
+        if self.way != "bucket" and self.rng.random() < 0.15:
             if kind in ("put", "multipart", "managed", "copy", "copy_parts"):
                 self.kept.append((b, f"kept/{self.number}-{len(self.kept)}"))
                 return self.kept[-1]
@@ -302,19 +414,33 @@ class Client:
         return b, self.rng.choice(KEYS)
 
     def run(self, stop, cli):
-        mix = dict(put=18, multipart=4, managed=.6, copy=7, copy_parts=2, delete=4, batch=1.5, listing=8, get=42, head=10, empty_refused=0 if self.args.gentle else .05)
+        mix = dict(
+            put=18,
+            multipart=4,
+            managed=0.6,
+            copy=7,
+            copy_parts=2,
+            delete=4,
+            batch=1.5,
+            listing=8,
+            get=42,
+            head=10,
+            empty_refused=0 if self.args.gentle else 0.05,
+        )
         if self.way == "bucket":
-            mix = dict(put=2, delete=.5, get=5, head=3, listing=1)
+            mix = dict(put=2, delete=0.5, get=5, head=3, listing=1)
         while self.number in LINGERERS and self.args.wide and not stop.is_set():
             self.one("linger", "own", f"kept/{self.number}-{now()}")
             time.sleep(1)
         while not stop.is_set():
-            if self.args.wide and not cli and self.way != "bucket" and self.rng.random() < .2:
-                self.one(*self.rng.choice(WIDE + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2]))  # the others would repeat it
+            if self.args.wide and not cli and self.way != "bucket" and self.rng.random() < 0.2:
+                self.one(
+                    *self.rng.choice(WIDE + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2])
+                )  # the others would repeat it
             b = "lnk" if self.way == "bucket" else self.rng.choice(["own", *self.args.buckets])
             kind = "cli" if cli else self.rng.choices(list(mix), mix.values())[0]
             self.one(kind, *self.target(kind, b))
-            time.sleep(self.rng.random() * (1.5 if cli else .04))
+            time.sleep(self.rng.random() * (1.5 if cli else 0.04))
 
 
 def worker(info, args, plan, stop, name):
@@ -322,6 +448,7 @@ def worker(info, args, plan, stop, name):
         if host == "localhost":
             local.led, port = random.choice(info["dns"])
         return resolve("127.0.0.1" if host == "localhost" else host, port, *more)
+
     socket.getaddrinfo = lead
     with open(f"{args.out}/{name}.jsonl", "w") as out:
         lock = threading.Lock()
@@ -329,24 +456,42 @@ def worker(info, args, plan, stop, name):
         def emit(r):
             with lock:
                 out.write(json.dumps(r) + "\n")
+
         threads = [threading.Thread(target=Client(info, args, n, way, url, emit).run, args=(stop, cli)) for n, way, url, cli in plan]
-        [t.start() for t in threads]
-        [t.join() for t in threads]
+        for t in threads:
+            t.start()
+        for t in threads:
+            t.join()
 
 
 def fill(info, numbers):
     """Adds objects that no client touches again."""
-    s3 = boto3.session.Session().client("s3", "us-east-1", endpoint_url=random.choice(info["s3"]), aws_access_key_id=info["access_key"],
-                                        aws_secret_access_key=info["secret_key"], config=botocore.config.Config(max_pool_connections=60))
+    s3 = boto3.session.Session().client(
+        "s3",
+        "us-east-1",
+        endpoint_url=random.choice(info["s3"]),
+        aws_access_key_id=info["access_key"],
+        aws_secret_access_key=info["secret_key"],
+        config=botocore.config.Config(max_pool_connections=60),
+    )
     with ThreadPoolExecutor(60) as pool:
-        list(pool.map(lambda n: s3.put_object(Bucket="own", Key=f"cold/run-{n % 97}/sample-{n}.vcf", Body=os.urandom(9000 if n % 10 == 0 else 600)), numbers))
+        list(
+            pool.map(
+                lambda n: s3.put_object(
+                    Bucket="own", Key=f"cold/run-{n % 97}/sample-{n}.vcf", Body=os.urandom(9000 if n % 10 == 0 else 600)
+                ),
+                numbers,
+            )
+        )
 
 
 class Relay:
     """A TCP proxy before a gateway. While it is stuck, it resets its clients and delivers their requests later."""
 
     def __init__(self, port):
-        self.port, self.flowing, self.listener = port, threading.Event(), socket.create_server(("127.0.0.1", 0))
+        self.port = port
+        self.flowing = threading.Event()
+        self.listener = socket.create_server(("127.0.0.1", 0))
         self.flowing.set()
         threading.Thread(target=self.serve, daemon=True).start()
 
@@ -356,12 +501,14 @@ class Relay:
 
     def relay(self, near):
         with contextlib.suppress(OSError), near, socket.create_connection(("127.0.0.1", self.port)) as far:
+
             def back():
                 with contextlib.suppress(OSError):
                     while data := far.recv(MIB):
                         near.sendall(data)
                 with contextlib.suppress(OSError):
                     near.shutdown(socket.SHUT_RDWR)
+
             threading.Thread(target=back, daemon=True).start()
             while data := near.recv(MIB):
                 if not self.flowing.is_set():
@@ -381,8 +528,18 @@ class LostEntry:
     """Takes the newest entry of the commit log out of the bucket, as an operator's slip might."""
 
     def __init__(self, backing):
-        self.s3 = boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"], aws_secret_access_key=backing["secret_key"])
-        names = [o["Key"] for page in self.s3.get_paginator("list_objects_v2").paginate(Bucket="mayfly", Prefix="log/") for o in page.get("Contents", [])]
+        self.s3 = boto3.client(
+            "s3",
+            "us-east-1",
+            endpoint_url=backing["endpoint"],
+            aws_access_key_id=backing["access_key"],
+            aws_secret_access_key=backing["secret_key"],
+        )
+        names = [
+            o["Key"]
+            for page in self.s3.get_paginator("list_objects_v2").paginate(Bucket="mayfly", Prefix="log/")
+            for o in page.get("Contents", [])
+        ]
         self.key = max((name for name in names if re.fullmatch(r"log/\d+", name)), default=None)
         if self.key:
             self.data = self.s3.get_object(Bucket="mayfly", Key=self.key)["Body"].read()
@@ -392,38 +549,64 @@ class LostEntry:
         """Unless the store has used its number again."""
         self.s3.meta.events.register("before-call.s3.PutObject", lambda params, **_: params["headers"].update({"If-None-Match": "*"}))
         with contextlib.suppress(bx.ClientError):
-            self.key and self.s3.put_object(Bucket="mayfly", Key=self.key, Body=self.data)
+            if self.key:
+                self.s3.put_object(Bucket="mayfly", Key=self.key, Body=self.data)
 
 
 def watch_machine(seconds):
     """Notes for each second which share of our cores was idle, which the host withheld, and how late a sleeper woke.
     The judge prints that beside each stall, so that one of the machine's can be told from one of the store's."""
+
     def ticks():
-        rows = [list(map(int, line.split()[1:9])) for line in open("/proc/stat") if re.match(r"cpu\d", line) and int(line.split()[0][3:]) in os.sched_getaffinity(0)]
+        rows = [
+            list(map(int, line.split()[1:9]))
+            for line in open("/proc/stat")
+            if re.match(r"cpu\d", line) and int(line.split()[0][3:]) in os.sched_getaffinity(0)
+        ]
         return [sum(map(sum, rows)), sum(r[3] + r[4] for r in rows), sum(r[7] for r in rows)]
+
     while True:
-        began, before, late = now(), ticks(), 0
+        began = now()
+        before = ticks()
+        late = 0
         while (asleep := now()) < began + 1:
-            time.sleep(.02)
-            late = max(late, now() - asleep - .02)
+            time.sleep(0.02)
+            late = max(late, now() - asleep - 0.02)
         total, idle, withheld = (b - a for a, b in zip(before, ticks()))
         seconds.append([began, now(), idle / max(total, 1), withheld / max(total, 1), late])
 
 
 def read_kept(info, args, ways, emit):
     """Reads each key that was written once."""
-    kept = sorted({(r["bucket"], r["key"]) for f in glob.glob(args.out + "/w*.jsonl") for r in map(json.loads, open(f)) if r["key"].startswith("kept/")})
-    readers = [Client(info, args, 63, *ways[i % len(ways)], emit) for i in range(10)]
+    kept = sorted(
+        {
+            (r["bucket"], r["key"])
+            for f in glob.glob(args.out + "/w*.jsonl")
+            for r in map(json.loads, open(f))
+            if r["key"].startswith("kept/")
+        }
+    )
+    readers = [Client(info, args, 63, way, url, emit) for way, url in (ways[i % len(ways)] for i in range(10))]
     with ThreadPoolExecutor(10) as pool:
         list(pool.map(lambda i: [readers[i].one("get", b, k, plain=True) for b, k in kept[i::10]], range(10)))
 
 
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("out"), parser.add_argument("seed", type=int), parser.add_argument("seconds", type=int), parser.add_argument("up", nargs="*")
-    parser.add_argument("--gentle", action="store_true"), parser.add_argument("--skip", default="^$"), parser.add_argument("--only", default=""), parser.add_argument("--clients", type=int, default=28)
-    parser.add_argument("--objects", type=int, default=0), parser.add_argument("--hold", type=float), parser.add_argument("--versitygw", action="store_true")
-    parser.add_argument("--upgrade-from"), parser.add_argument("--wide", action="store_true"), parser.add_argument("--zones", action="store_true")
+    parser.add_argument("out")
+    parser.add_argument("seed", type=int)
+    parser.add_argument("seconds", type=int)
+    parser.add_argument("up", nargs="*")
+    parser.add_argument("--gentle", action="store_true")
+    parser.add_argument("--skip", default="^$")
+    parser.add_argument("--only", default="")
+    parser.add_argument("--clients", type=int, default=28)
+    parser.add_argument("--objects", type=int, default=0)
+    parser.add_argument("--hold", type=float)
+    parser.add_argument("--versitygw", action="store_true")
+    parser.add_argument("--upgrade-from")
+    parser.add_argument("--wide", action="store_true")
+    parser.add_argument("--zones", action="store_true")
     args = parser.parse_intermixed_args()
     if args.clients > (57 if args.wide else 60):
         parser.error("at most 60 clients, or 57 with --wide")
@@ -432,39 +615,80 @@ def main():
     server, args.buckets = ["--md5-etags", "--linked-bucket", "lnk"], ["own", "lnk"]
     if args.versitygw:  # which cannot be linked for writing
         args.buckets = ["own"]
-        server = ["--versitygw", subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip()]
+        server = [
+            "--versitygw",
+            subprocess.check_output(["go", "tool", "-C", "test/testdata/versitygw", "-n", "versitygw"], text=True).strip(),
+        ]
     server += ["--zones", "3", "--agents", "3"] if args.zones else ["--agents", "2"]
     os.makedirs(args.out)
-    rng, faults, notes = random.Random(args.seed), [], dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now(), machine=[])
+    rng = random.Random(args.seed)
+    faults = []
+    notes = dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now(), machine=[])
 
     def start(program):
-        return subprocess.Popen([program, "up", "--dir", args.out + "/up", "--port", "0", "--gateways", "3", "--seed", str(args.seed),
-                                 "--instance-memory", "128MiB", "--max-instances", "60" if args.zones else "32", "--time-scale", "30", *server, *args.up],
-                                stdout=open(args.out + "/up.log", "a"), stderr=subprocess.STDOUT)
+        return subprocess.Popen(
+            [
+                program,
+                "up",
+                "--dir",
+                args.out + "/up",
+                "--port",
+                "0",
+                "--gateways",
+                "3",
+                "--seed",
+                str(args.seed),
+                "--instance-memory",
+                "128MiB",
+                "--max-instances",
+                "60" if args.zones else "32",
+                "--time-scale",
+                "30",
+                *server,
+                *args.up,
+            ],
+            stdout=open(args.out + "/up.log", "a"),
+            stderr=subprocess.STDOUT,
+        )
 
     def await_cluster():
         """What cluster.json says, and every way in."""
         for _ in range(300):
             if os.path.exists(args.out + "/up/cluster.json"):
                 break
-            time.sleep(.2)
+            time.sleep(0.2)
         info = json.load(open(args.out + "/up/cluster.json"))
         os.environ.update(AWS_EC2_METADATA_DISABLED="true", **({"AWS_CA_BUNDLE": info["ca"]} if info.get("ca") else {}))
         return info, [(f"gateway-{i}", u) for i, u in enumerate(info["s3"])] + [(f"agent-{i}", u) for i, u in enumerate(info["agents"])]
 
-    up, stop, workers = start(args.upgrade_from or MAYFLY), multiprocessing.Event(), []
+    up = start(args.upgrade_from or MAYFLY)
+    stop = multiprocessing.Event()
+    workers = []
     try:
         info, ways = await_cluster()
 
         def lab(method, path, data=None):
             try:
-                with urllib.request.urlopen(urllib.request.Request(info["lab"] + path, data and json.dumps(data).encode(), method=method), timeout=60) as reply:
+                with urllib.request.urlopen(
+                    urllib.request.Request(info["lab"] + path, data and json.dumps(data).encode(), method=method), timeout=60
+                ) as reply:
                     return json.loads(reply.read() or "null")
             except urllib.error.HTTPError as e:
                 print("the lab refused", data, e.read(), flush=True)
                 return {"victims": []}
+
         quick = botocore.config.Config(retries={"total_max_attempts": 1}, read_timeout=4)
-        probe = lambda u: boto3.client("s3", "us-east-1", endpoint_url=u, aws_access_key_id=info["access_key"], aws_secret_access_key=info["secret_key"], config=quick)
+
+        def probe(u):
+            return boto3.client(
+                "s3",
+                "us-east-1",
+                endpoint_url=u,
+                aws_access_key_id=info["access_key"],
+                aws_secret_access_key=info["secret_key"],
+                config=quick,
+            )
+
         first = probe(ways[0][1])
         first.create_bucket(Bucket="own")
         if args.wide:
@@ -473,12 +697,20 @@ def main():
         first.close()
         backing = info["backing"]
         if "lnk" in args.buckets:
-            boto3.client("s3", "us-east-1", endpoint_url=backing["endpoint"], aws_access_key_id=backing["access_key"],
-                         aws_secret_access_key=backing["secret_key"]).put_object(Bucket="lnk", Key="probe", Body=b"x" * 9000)
+            boto3.client(
+                "s3",
+                "us-east-1",
+                endpoint_url=backing["endpoint"],
+                aws_access_key_id=backing["access_key"],
+                aws_secret_access_key=backing["secret_key"],
+            ).put_object(Bucket="lnk", Key="probe", Body=b"x" * 9000)
         if args.objects:
             with multiprocessing.Pool(10) as pool:
                 pool.starmap(fill, [(info, range(i, args.objects, 10)) for i in range(10)])
-        port = lambda u: urllib.parse.urlsplit(u).port
+
+        def port(u):
+            return urllib.parse.urlsplit(u).port
+
         info["dns"] = [(name, port(u)) for name, u in ways[:3]]
         relay = Relay(port(info["s3"][0])) if not args.gentle else None
         if relay:
@@ -486,10 +718,14 @@ def main():
         dns = ("dns", info["s3"][0].split(":")[0] + "://localhost:1")
         cycle = ways + ways[3:] + [dns, dns]
         plan = [(n, *cycle[n % len(cycle)], False) for n in range(args.clients)]
-        plan += [(60, "bucket", info["backing"]["endpoint"], False)] * ("lnk" in args.buckets) + [(61, *ways[1], True), (62, *ways[3], True)]
+        plan += [(60, "bucket", info["backing"]["endpoint"], False)] * ("lnk" in args.buckets) + [
+            (61, *ways[1], True),
+            (62, *ways[3], True),
+        ]
         plan += [(n, *way, False) for n, way in zip(LINGERERS, (ways[0], ways[2], ways[4])) if args.wide]
         workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
-        [w.start() for w in workers]
+        for w in workers:
+            w.start()
         threading.Thread(target=watch_machine, args=(notes["machine"],), daemon=True).start()
         probes = [probe(u) for _, u in ways]
 
@@ -503,20 +739,28 @@ def main():
                         for b in args.buckets:
                             s3.get_object(Bucket=b, Key="probe")["Body"].read()
                         break
-                    time.sleep(.1)
+                    time.sleep(0.1)
 
         def leader():
             """The member that said so last."""
-            said = [(line.split()[0], os.path.basename(f)[:-4]) for f in glob.glob(args.out + "/up/logs/catalog-*.log") for line in open(f) if "leading the catalog" in line]
+            said = [
+                (line.split()[0], os.path.basename(f)[:-4])
+                for f in glob.glob(args.out + "/up/logs/catalog-*.log")
+                for line in open(f)
+                if "leading the catalog" in line
+            ]
             return max(said)[1]
 
         def said_of_slowness():
             """The lines of `mayfly status` that speak of it."""
-            done = subprocess.run(["sh", "-c", f'. {args.out}/up/env.sh; exec "$0" status', MAYFLY], capture_output=True, text=True, timeout=60)
+            done = subprocess.run(
+                ["sh", "-c", f'. {args.out}/up/env.sh; exec "$0" status', MAYFLY], capture_output=True, text=True, timeout=60
+            )
             return [line for line in done.stdout.splitlines() if re.search(r"\bslow", line, re.I)]
 
         def episode(name, *hits, seconds=None):
-            made, lost = [], None
+            made = []
+            lost = None
             for role, action, more in hits:
                 if "leader" in more:
                     more = {k: v for k, v in more.items() if k != "leader"} | dict(names=[leader().replace("catalog", role)])
@@ -525,11 +769,13 @@ def main():
                     victim = rng.choice([p for p in lab("GET", "/processes") if p["role"] == role])
                     os.kill(victim["pid"], signal.SIGTERM)
                     f["victims"] = [victim["name"]]
-                    while args.wide and os.path.exists(f"/proc/{victim['pid']}") and now() < f["t0"] + 60:  # a slow download keeps it for 30 s
-                        time.sleep(.1)
+                    while (
+                        args.wide and os.path.exists(f"/proc/{victim['pid']}") and now() < f["t0"] + 60
+                    ):  # a slow download keeps it for 30 s
+                        time.sleep(0.1)
                     f["draining"] = now() - f["t0"]
                 elif role == "log":
-                    time.sleep(.2)  # for the bucket to finish what the dead had sent
+                    time.sleep(0.2)  # for the bucket to finish what the dead had sent
                     lost = LostEntry(backing)
                     f["victims"] = [lost.key]
                 elif role == "relay":
@@ -539,8 +785,12 @@ def main():
                     f["victims"] = lab("POST", "/faults", dict(role=role, action=action, **more))["victims"]
                 f["hit"] = now()
                 # A zone's fault counts as one of each node in it, since the other zones must fare as under one gateway's.
-                made += [dict(f, role=r, victims=[v.replace("zone", r) for v in more["names"]]) for r in ("gateway", "catalog", "agent")] if role == "zone" else [f]
-                time.sleep(rng.random() * (3 if name == "storm" else .7) if name not in ("everything", "lost-entry") else 0)
+                made += (
+                    [dict(f, role=r, victims=[v.replace("zone", r) for v in more["names"]]) for r in ("gateway", "catalog", "agent")]
+                    if role == "zone"
+                    else [f]
+                )
+                time.sleep(rng.random() * (3 if name == "storm" else 0.7) if name not in ("everything", "lost-entry") else 0)
             if lost:
                 lab("DELETE", "/faults")
                 time.sleep(5)
@@ -549,9 +799,11 @@ def main():
                 time.sleep(max(0, made[0]["hit"] + 16 - now()))
                 made[0]["status"] = said_of_slowness()
             undoing = now()
-            lost and lost.put_back()
+            if lost:
+                lost.put_back()
             lab("DELETE", "/faults")
-            relay and relay.flowing.set()
+            if relay:
+                relay.flowing.set()
             undone = now()
             served()
             faults.extend(dict(f, undoing=min(undoing, f["t0"] + f.get("for_s", 1e9)), undone=undone, served=now()) for f in made)
@@ -560,55 +812,132 @@ def main():
 
         def draw():
             """Every episode that was asked for, once, in random order."""
+
             def one(role, *actions, **more):
-                possible = [a for a in actions if not args.versitygw or a not in ("cut_bucket", "refused") and (role != "backing" or a in ("kill", "pause"))]
+                possible = [
+                    a
+                    for a in actions
+                    if not args.versitygw or a not in ("cut_bucket", "refused") and (role != "backing" or a in ("kill", "pause"))
+                ]
                 return possible and (role, rng.choice(possible), more)
-            gateway = lambda: one("gateway", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers")
-            member = lambda: one("catalog", "kill", "pause", "cut", "wipe", "rollback", "cut_bucket", "cut_peers", "cut_gateways")
-            instances = lambda: one("instance", "kill", "pause", "cut", "duplicate", "corrupt", "forget", count=rng.choice([4, 12, -1]))
-            agent, bucket = lambda: one("agent", "kill", "pause"), lambda: one("backing", "kill", "pause", "cut")
-            e = {"gateway-kill": [one("gateway", "kill")], "gateway-pause": [one("gateway", "pause")], "gateway-cut": [one("gateway", "cut")],
-                 "gateway-partly": [one("gateway", "cut_bucket", "cut_peers")], "member": [member()], "agent-kill": [one("agent", "kill")], "agent-pause": [one("agent", "pause")],
-                 "instances": [instances(), instances()], "scheduler": [one("scheduler", "kill", "pause")],
-                 "bucket-kill": [one("backing", "kill")], "bucket-pause": [one("backing", "pause")], "bucket-cut": [one("backing", "cut")],
-                 "bucket-flaky": [one("backing", "errors", "resets", "hangs", rate=.2), one("backing", "lost_replies", rate=.2)],
-                 "majority": [one("catalog", "kill", "pause", "cut", "wipe", "rollback", count=rng.choice([2, 3]))],
-                 "mild": [gateway(), member(), instances()], "wild": rng.sample([gateway(), gateway(), member(), agent(), bucket(), instances()], 4),
-                 "drain": [one("gateway", "drain")], "member-stop": [one("catalog", "drain")]}
+
+            def gateway():
+                return one("gateway", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers")
+
+            def member():
+                return one("catalog", "kill", "pause", "cut", "wipe", "rollback", "cut_bucket", "cut_peers", "cut_gateways")
+
+            def instances():
+                return one("instance", "kill", "pause", "cut", "duplicate", "corrupt", "forget", count=rng.choice([4, 12, -1]))
+
+            def agent():
+                return one("agent", "kill", "pause")
+
+            def bucket():
+                return one("backing", "kill", "pause", "cut")
+
+            e = {
+                "gateway-kill": [one("gateway", "kill")],
+                "gateway-pause": [one("gateway", "pause")],
+                "gateway-cut": [one("gateway", "cut")],
+                "gateway-partly": [one("gateway", "cut_bucket", "cut_peers")],
+                "member": [member()],
+                "agent-kill": [one("agent", "kill")],
+                "agent-pause": [one("agent", "pause")],
+                "instances": [instances(), instances()],
+                "scheduler": [one("scheduler", "kill", "pause")],
+                "bucket-kill": [one("backing", "kill")],
+                "bucket-pause": [one("backing", "pause")],
+                "bucket-cut": [one("backing", "cut")],
+                "bucket-flaky": [one("backing", "errors", "resets", "hangs", rate=0.2), one("backing", "lost_replies", rate=0.2)],
+                "majority": [one("catalog", "kill", "pause", "cut", "wipe", "rollback", count=rng.choice([2, 3]))],
+                "mild": [gateway(), member(), instances()],
+                "wild": rng.sample([gateway(), gateway(), member(), agent(), bucket(), instances()], 4),
+                "drain": [one("gateway", "drain")],
+                "member-stop": [one("catalog", "drain")],
+            }
             if not args.gentle:
-                e.update({"skew": [one("gateway", "skew", by_s=120)], "relay": [one("relay", "stuck")], "relay-again": [one("relay", "stuck")],
-                          "bucket-slow": [one("backing", "throttle", total_mb_s=20), one("instance", "kill", count=-1)],
-                          "lost-entry": [one("catalog", "wipe", count=-1), one("gateway", "kill", count=-1), one("log", "lose")]})
+                e.update(
+                    {
+                        "skew": [one("gateway", "skew", by_s=120)],
+                        "relay": [one("relay", "stuck")],
+                        "relay-again": [one("relay", "stuck")],
+                        "bucket-slow": [one("backing", "throttle", total_mb_s=20), one("instance", "kill", count=-1)],
+                        "lost-entry": [one("catalog", "wipe", count=-1), one("gateway", "kill", count=-1), one("log", "lose")],
+                    }
+                )
             if args.wide:
-                of_leader = lambda: one("catalog", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers", leader=True)
+
+                def of_leader():
+                    return one("catalog", "kill", "pause", "pause", "cut", "cut_bucket", "cut_peers", leader=True)
+
                 hits = [rng.choice([gateway, gateway, member, of_leader, of_leader, agent, bucket, instances])() for _ in range(20)]
-                e["storm"] = [(role, action, dict(more, for_s=rng.choice([.1, .5, 1.5, 3, 6]))) for role, action, more in hits]
-                e.update({"leader-down": [one("catalog", "kill", "pause", "wipe", "rollback", leader=True)], "leader-cut": [one("catalog", "cut", "cut_peers", "cut_gateways", leader=True)],
-                          "leader-bucket": [one("catalog", "cut_bucket", leader=True)], "leader-skew": [one("catalog", "skew", leader=True, by_s=rng.choice([-600, 600]))],
-                          "skew-back": [one("gateway", "skew", by_s=-120)], "gateways": [one("gateway", "kill", "pause", count=rng.choice([2, 3]))],
-                          "gateway-one-way": [one("gateway", "cut_in", "cut_out", "cut_clients", "lose_hang_ups")], "leader-one-way": [one("catalog", "cut_in", "cut_out", leader=True)],
-                          "gateway-refused": [one("gateway", "refused")], "leader-refused": [one("catalog", "refused", leader=True)], "bucket-conflicts": [one("backing", "conflicts", rate=.2)],
-                          "bucket-garbles": [one("backing", "garbles", rate=.2)], "bucket-denies": [one("backing", "denies_segments", rate=.3)]})
-                e.update({"slow-gateway": [one("gateway", "slow", factor=.1)], "slow-leader": [one("catalog", "slow", factor=.1, leader=True)],
-                          "slow-member": [one("catalog", "slow", factor=.1)], "slow-invocations": [one("scheduler", "slow", delay_ms=800)]})
+                e["storm"] = [(role, action, dict(more, for_s=rng.choice([0.1, 0.5, 1.5, 3, 6]))) for role, action, more in hits]
+                e.update(
+                    {
+                        "leader-down": [one("catalog", "kill", "pause", "wipe", "rollback", leader=True)],
+                        "leader-cut": [one("catalog", "cut", "cut_peers", "cut_gateways", leader=True)],
+                        "leader-bucket": [one("catalog", "cut_bucket", leader=True)],
+                        "leader-skew": [one("catalog", "skew", leader=True, by_s=rng.choice([-600, 600]))],
+                        "skew-back": [one("gateway", "skew", by_s=-120)],
+                        "gateways": [one("gateway", "kill", "pause", count=rng.choice([2, 3]))],
+                        "gateway-one-way": [one("gateway", "cut_in", "cut_out", "cut_clients", "lose_hang_ups")],
+                        "leader-one-way": [one("catalog", "cut_in", "cut_out", leader=True)],
+                        "gateway-refused": [one("gateway", "refused")],
+                        "leader-refused": [one("catalog", "refused", leader=True)],
+                        "bucket-conflicts": [one("backing", "conflicts", rate=0.2)],
+                        "bucket-garbles": [one("backing", "garbles", rate=0.2)],
+                        "bucket-denies": [one("backing", "denies_segments", rate=0.3)],
+                    }
+                )
+                e.update(
+                    {
+                        "slow-gateway": [one("gateway", "slow", factor=0.1)],
+                        "slow-leader": [one("catalog", "slow", factor=0.1, leader=True)],
+                        "slow-member": [one("catalog", "slow", factor=0.1)],
+                        "slow-invocations": [one("scheduler", "slow", delay_ms=800)],
+                    }
+                )
+
                 # The log takes a write while its bytes are late or refused, or the other way round. Then those who know of it are lost.
-                apart, disks = lambda: one("backing", "hangs", "denies_segments", "lost_replies", rate=.3), one("catalog", "wipe", count=-1)
-                e.update({"staged-gateway": [apart(), one("gateway", "kill", "pause")], "staged-leader": [apart(), one("catalog", "kill", "pause", "cut_peers", leader=True)],
-                          "staged-disks": [apart(), ("catalog", "wipe", dict(count=-1, for_s=.1))], "staged-both": [apart(), one("gateway", "kill", "pause"), disks]})
+                def apart():
+                    return one("backing", "hangs", "denies_segments", "lost_replies", rate=0.3)
+
+                disks = one("catalog", "wipe", count=-1)
+                e.update(
+                    {
+                        "staged-gateway": [apart(), one("gateway", "kill", "pause")],
+                        "staged-leader": [apart(), one("catalog", "kill", "pause", "cut_peers", leader=True)],
+                        "staged-disks": [apart(), ("catalog", "wipe", dict(count=-1, for_s=0.1))],
+                        "staged-both": [apart(), one("gateway", "kill", "pause"), disks],
+                    }
+                )
             if args.zones:
                 e.update({f"zone-{action}-leader": [one("zone", action, leader=True)] for action in ("kill", "cut")})
                 e.update({f"zone-{action}": [one("zone", action, names=[f"zone-{rng.randrange(3)}"])] for action in ("kill", "cut")})
-            chosen = [(name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)]
+            chosen = [
+                (name, hits) for name, hits in e.items() if all(hits) and re.search(args.only, name) and not re.search(args.skip, name)
+            ]
             return rng.sample(chosen, len(chosen))
+
         time.sleep(5)
-        end, queue = now() + args.seconds, []
+        end = now() + args.seconds
+        queue = []
         while now() < end:
             queue = queue or draw()
             name, hits = queue.pop()
             episode(name, *hits, seconds=args.hold)
-        threading.Timer(.3, stop.set).start()
-        episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), ("backing", "kill", {}), seconds=1)
-        [w.join(200) for w in workers]
+        threading.Timer(0.3, stop.set).start()
+        episode(
+            "everything",
+            ("gateway", "wipe", dict(count=-1)),
+            ("catalog", "wipe", dict(count=-1)),
+            ("instance", "kill", dict(count=-1)),
+            ("backing", "kill", {}),
+            seconds=1,
+        )
+        for w in workers:
+            w.join(200)
         crashes = 0
         if args.upgrade_from:
             crashes = lab("GET", "/stats")["nodes"]["crashes"]
@@ -622,22 +951,50 @@ def main():
                 for way, url in ways:
                     reader = Client(info, args, 63, way, url, lambda r: out.write(json.dumps(r) + "\n"))
                     [reader.one("get", b, k, plain=True) for b in args.buckets for k in KEYS]
-                    [reader.one(*call) for call in WIDE if args.wide and call[0] in ("tags", "exists", "parts")]
+                    for call in WIDE:
+                        if args.wide and call[0] in ("tags", "exists", "parts"):
+                            reader.one(*call)
                 if not _:
-                    episode("everything", ("gateway", "wipe", dict(count=-1)), ("catalog", "wipe", dict(count=-1)), ("instance", "kill", dict(count=-1)), seconds=1)
+                    episode(
+                        "everything",
+                        ("gateway", "wipe", dict(count=-1)),
+                        ("catalog", "wipe", dict(count=-1)),
+                        ("instance", "kill", dict(count=-1)),
+                        seconds=1,
+                    )
             if args.wide:
                 reader.one("close_upload", "own", "open")
             kept = []
             read_kept(info, args, ways, kept.append)
             out.writelines(json.dumps(r) + "\n" for r in kept)
-        fsck = subprocess.run([MAYFLY, "fsck", "--etcd", ",".join(info["etcd"]), "--backing-endpoint", info["backing"]["endpoint"], "--backing-bucket", "mayfly", *(["--internal-tls"] * ("--tls" in args.up))],
-                              env=dict(os.environ, AWS_ACCESS_KEY_ID=info["backing"]["access_key"], AWS_SECRET_ACCESS_KEY=info["backing"]["secret_key"],
-                                       MAYFLY_CLUSTER_SECRET=json.load(open(args.out + "/up/secrets.json"))["cluster"]), capture_output=True, text=True, timeout=120)
+        fsck = subprocess.run(
+            [
+                MAYFLY,
+                "fsck",
+                "--etcd",
+                ",".join(info["etcd"]),
+                "--backing-endpoint",
+                info["backing"]["endpoint"],
+                "--backing-bucket",
+                "mayfly",
+                *(["--internal-tls"] * ("--tls" in args.up)),
+            ],
+            env=dict(
+                os.environ,
+                AWS_ACCESS_KEY_ID=info["backing"]["access_key"],
+                AWS_SECRET_ACCESS_KEY=info["backing"]["secret_key"],
+                MAYFLY_CLUSTER_SECRET=json.load(open(args.out + "/up/secrets.json"))["cluster"],
+            ),
+            capture_output=True,
+            text=True,
+            timeout=120,
+        )
         notes.update(stats=lab("GET", "/stats"), fsck=[fsck.returncode, fsck.stdout + fsck.stderr], faults=faults, ended=time.time())
         notes["stats"]["nodes"]["crashes"] += crashes
         json.dump(notes, open(args.out + "/notes.json", "w"))
     finally:
-        [w.kill() for w in workers]
+        for w in workers:
+            w.kill()
         up.terminate()
         up.wait()
         for disk in "backing", "versitygw", "copies", "catalog-0", "catalog-1", "catalog-2":

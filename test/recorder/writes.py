@@ -1,10 +1,22 @@
-#!/usr/bin/python3
+#!/usr/bin/python3 -B
 """Trials of writes that are caught half way, and of a migration that is. They take the same arguments as trials.py."""
-import sys
-sys.dont_write_bytecode = True
-import concurrent.futures, itertools
-from mishaps import *
+
+import collections
+import concurrent.futures
+import contextlib
+import os
+import random
+import re
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import botocore.exceptions as bx
 from judge import ANY, Op, among, linearize
+from mishaps import QUIET, Server, Store, Way, begin_upload
+from trials import MAYFLY, MIB, Node, address, demand, each, listed, main, md5, now, read, status, trial, within
 
 
 def unsure(code):
@@ -20,48 +32,77 @@ class History:
     """Clients write a few keys in every way, and never repeat a request. Each key is left alone for long enough that a loss is seen."""
 
     def __init__(self, c, ways):
-        self.c, self.ways, self.codes, self.began = c, ways, collections.Counter(), now()
+        self.c = c
+        self.ways = ways
+        self.codes = collections.Counter()
+        self.began = now()
         bodies = {f"source-{n}": c.rng.randbytes(9000) for n in range(200)}  # each is copied once, so that no two writes look alike
         each(lambda k: ways()[0].put_object(Bucket="own", Key=k, Body=bodies[k]), bodies)
-        self.ops, self.sources = {f"key-{n}": [] for n in range(40)}, {"own/" + k: md5(body) for k, body in bodies.items()}
+        self.ops = {f"key-{n}": [] for n in range(40)}
+        self.sources = {"own/" + k: md5(body) for k, body in bodies.items()}
 
     def read(self, key, s3):
-        t0, got = now(), read(s3, "own", key)
+        t0 = now()
+        got = read(s3, "own", key)
         if got not in (0, 503):
             self.ops[key].append(Op(t0, now(), among(None if got == 404 else got), (), True, "read"))
         return got
 
     def write(self, n, rng):
-        key, s3, body = rng.choice(list(self.ops)), rng.choice(self.ways()), rng.randbytes(rng.choice([20, 9000, 9000, 200_000, 200_000, 3 * MIB]))
-        kind, test, value = rng.choice(["put", "put", "put", "conditional", "delete", "copy", "parts", "parts"]), ANY, md5(body)
+        key = rng.choice(list(self.ops))
+        s3 = rng.choice(self.ways())
+        body = rng.randbytes(rng.choice([20, 9000, 9000, 200_000, 200_000, 3 * MIB]))
+        kind = rng.choice(["put", "put", "put", "conditional", "delete", "copy", "parts", "parts"])
+        test = ANY
+        value = md5(body)
         if kind == "conditional" and (seen := self.read(key, s3)) not in (0, 503):
             test = among(None) if seen == 404 else among(seen)
-            send = lambda: put_if(self.c, s3, key, body, {"If-None-Match": "*"} if seen == 404 else {"If-Match": f'"{seen}"'})
+
+            def send():
+                return put_if(self.c, s3, key, body, {"If-None-Match": "*"} if seen == 404 else {"If-Match": f'"{seen}"'})
         elif kind == "delete":
-            value, send = None, lambda: status(s3.delete_object, Bucket="own", Key=key)
+            value = None
+
+            def send():
+                return status(s3.delete_object, Bucket="own", Key=key)
         elif kind == "copy" and self.sources:
             source, value = self.sources.popitem()
-            send = lambda: status(s3.copy_object, Bucket="own", Key=key, CopySource=source)
+
+            def send():
+                return status(s3.copy_object, Bucket="own", Key=key, CopySource=source)
+
             # A copy that succeeds must outlive its source.
-            threading.Timer(rng.random() * .5, status, [rng.choice(self.ways()).delete_object], dict(Bucket="own", Key=source[4:])).start()
+            threading.Timer(rng.random() * 0.5, status, [rng.choice(self.ways()).delete_object], dict(Bucket="own", Key=source[4:])).start()
         elif kind == "parts":
             try:
                 at, parts = begin_upload(s3, key, body)
             except (bx.ClientError, bx.BotoCoreError):
-                return time.sleep(.3)
-            if rng.random() < .4:  # the Complete must fail if this part is first, and keep its own bytes if not
-                threading.Timer(rng.random() * .1, status, [s3.upload_part], dict(at, PartNumber=1, Body=rng.randbytes(9000))).start()
-            send = lambda: status(rng.choice(self.ways()).complete_multipart_upload, **at, MultipartUpload={"Parts": parts})
+                return time.sleep(0.3)
+            if rng.random() < 0.4:  # the Complete must fail if this part is first, and keep its own bytes if not
+                threading.Timer(rng.random() * 0.1, status, [s3.upload_part], dict(at, PartNumber=1, Body=rng.randbytes(9000))).start()
+
+            def send():
+                return status(rng.choice(self.ways()).complete_multipart_upload, **at, MultipartUpload={"Parts": parts})
         else:
-            kind, send = "put", lambda: status(s3.put_object, Bucket="own", Key=key, Body=body)
-        t0, code = now(), send()
+            kind = "put"
+
+            def send():
+                return status(s3.put_object, Bucket="own", Key=key, Body=body)
+
+        t0 = now()
+        code = send()
         self.codes[kind, code] += 1
         if code in (200, 204) or unsure(code):
             self.ops[key].append(Op(t0, now(), test, (value,), not unsure(code), f"{kind} {code}"))
-        self.read(key, rng.choice(self.ways())), time.sleep(rng.random() * .3)
+        self.read(key, rng.choice(self.ways()))
+        time.sleep(rng.random() * 0.3)
 
     def work(self, n, rng):
-        self.write(n, rng) if n > 1 else (self.read(rng.choice(list(self.ops)), rng.choice(self.ways())), time.sleep(.03))
+        if n > 1:
+            self.write(n, rng)
+        else:
+            self.read(rng.choice(list(self.ops)), rng.choice(self.ways()))
+            time.sleep(0.03)
 
     def read_all(self):
         """Returns the keys that cannot be read."""
@@ -73,7 +114,12 @@ class History:
             for bad in [ops[i] for i in linearize(ops, True)]:
                 found.append(key)
                 for o in sorted(o[:2] + (str(o[2:]),) for o in ops if o.t0 <= bad.t1 and (o.values or o.t1 > bad.t0 - 20))[-25:]:
-                    print(key, time.strftime("%T", time.localtime(time.time() - now() + o[0])), f"{o[0] - self.began:.3f}-{o[1] - self.began:.3f}", o[2])
+                    print(
+                        key,
+                        time.strftime("%T", time.localtime(time.time() - now() + o[0])),
+                        f"{o[0] - self.began:.3f}-{o[1] - self.began:.3f}",
+                        o[2],
+                    )
         return found
 
 
@@ -81,43 +127,76 @@ class History:
 def staged(c):
     """A proxy holds back segments, entries, or the answers to them. Nodes are lost meanwhile, and others take over.
     What was held then arrives, as late as after every key has been read, or never."""
-    s, hold, held = Store(c, 2, "--time-scale", "60", "--gateway-cache", "0"), dict(what=""), collections.Counter()
+    s = Store(c, 2, "--time-scale", "60", "--gateway-cache", "0")
+    hold: dict = dict(what="")
+    held = collections.Counter()
 
     def handle(request, body):
-        rule, what = dict(hold), "segments" if re.match("/mayfly/[0-9a-f]{2}/", request.path) else "entries" if request.path.startswith("/mayfly/log") else "other"
-        caught = request.command == "PUT" and what in rule["what"] and random.random() < .7
+        rule = dict(hold)
+        what = (
+            "segments"
+            if re.match("/mayfly/[0-9a-f]{2}/", request.path)
+            else "entries"
+            if request.path.startswith("/mayfly/log")
+            else "other"
+        )
+        caught = request.command == "PUT" and what in rule["what"] and random.random() < 0.7
         answer = s.pass_on(request, body) if not caught or "answers" in rule["what"] else None
         if caught:
             held[rule["what"]] += 1
             rule["released"].wait()
-        return answer or (s.pass_on(request, body) if random.random() < .7 else (503, [], b""))
+        return answer or (s.pass_on(request, body) if random.random() < 0.7 else (503, [], b""))
+
     s.lead_through(handle)
     h = History(c, lambda: [g.s3 for g in s.gateways])
 
     def leader():
         return [max(s.members, key=lambda m: max([line for line in open(m.log) if "leading the catalog" in line], default=""))]
-    losses = {"a gateway": lambda: s.gateways[:1], "the leader": leader, "every disk": lambda: s.members, "all": lambda: s.members + s.gateways,
-              "a paused gateway": lambda: s.gateways[:1], "a paused leader": leader, "every disk beside a paused gateway": lambda: s.gateways[:1]}
-    rounds = [(what, loss) for loss in losses for what in ("segments", c.rng.choice(["answers to segments", "entries", "answers to entries"]))]
+
+    losses = {
+        "a gateway": lambda: s.gateways[:1],
+        "the leader": leader,
+        "every disk": lambda: s.members,
+        "all": lambda: s.members + s.gateways,
+        "a paused gateway": lambda: s.gateways[:1],
+        "a paused leader": leader,
+        "every disk beside a paused gateway": lambda: s.gateways[:1],
+    }
+    rounds = [
+        (what, loss) for loss in losses for what in ("segments", c.rng.choice(["answers to segments", "entries", "answers to entries"]))
+    ]
     for what, loss in c.rng.sample(rounds, len(rounds)):
         print(time.strftime("%T"), "hold  ", what, "and lose", loss, flush=True)
         with c.load(h.work, 12):
-            time.sleep(1), (before := held[what]), hold.update(what=what, released=threading.Event())
-            within(3, lambda: held[what] >= before + 4), time.sleep(c.rng.choice([.1, .3, .6]))
-            victims, paused = losses[loss](), []
+            time.sleep(1)
+            before = held[what]
+            hold.update(what=what, released=threading.Event())
+            within(3, lambda: held[what] >= before + 4)
+            time.sleep(c.rng.choice([0.1, 0.3, 0.6]))
+            victims = losses[loss]()
+            paused = []
             if "paused" in loss:
-                paused, victims = victims, s.members * ("disk" in loss)
-            [node.send_signal(signal.SIGSTOP) for node in paused], s.stop(victims)
-            [shutil.rmtree(m.args[m.args.index("--dir") + 1]) for m in victims if m in s.members]
-            hold.update(what=""), s.start()
-            if c.rng.random() < .6:
+                paused = victims
+                victims = s.members * ("disk" in loss)
+            for node in paused:
+                node.send_signal(signal.SIGSTOP)
+            s.stop(victims)
+            for m in victims:
+                if m in s.members:
+                    shutil.rmtree(m.args[m.args.index("--dir") + 1])
+            hold.update(what="")
+            s.start()
+            if c.rng.random() < 0.6:
                 within(60, lambda: status(s.gateways[1].s3.put_object, Bucket="own", Key="probe") == 200)
                 each(lambda k: h.read(k, s.gateways[1].s3), h.ops, 4)
-            time.sleep(c.rng.random() * 3), hold["released"].set(), time.sleep(c.rng.random())
-            [node.send_signal(signal.SIGCONT) for node in paused]
+            time.sleep(c.rng.random() * 3)
+            hold["released"].set()
+            time.sleep(c.rng.random())
+            for node in paused:
+                node.send_signal(signal.SIGCONT)
         demand("P32 service returns", s.serves(), s.problems())
         demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got)
-        if c.rng.random() < .2:
+        if c.rng.random() < 0.2:
             demand("P2 also after a rebuild", s.rebuild() and not (got := h.read_all()), got)
     time.sleep(20)  # for the collector
     demand("P2, P46 and after the collector and a last rebuild", s.rebuild() and not (got := h.read_all()), got)
@@ -129,28 +208,47 @@ def staged(c):
 @trial(*QUIET)
 def misled(c):
     """A gateway stores its segments in a copy of the bucket, and every node is lost before the leader has looked for them."""
-    s, looking, lost = Store(c, 1, "--time-scale", "60"), threading.Event(), threading.Event()
+    s = Store(c, 1, "--time-scale", "60")
+    looking = threading.Event()
+    lost = threading.Event()
     old = {k: v for n in range(4) for k, v in s.put(f"key-{n}").items()}
 
     def look(data):
         if re.match(rb"HEAD /mayfly/[0-9a-f]{2}/", data) and not lost.is_set():
-            looking.set(), lost.wait()
-    time.sleep(1), s.ways[0].lead(Server(c).restore(s.server.save()))
+            looking.set()
+            lost.wait()
+
+    time.sleep(1)
+    s.ways[0].lead(Server(c).restore(s.server.save()))
     s.way.look = look
     with ThreadPoolExecutor(4) as pool:
         writes = [pool.submit(status, s.gateways[0].s3.put_object, Bucket="own", Key=k, Body=bytes(9000)) for k in old]
         demand("the leader looks for the segments", looking.wait(10))
-        time.sleep(.5), s.stop(s.gateways + s.members), lost.set()
+        time.sleep(0.5)
+        s.stop(s.gateways + s.members)
+        lost.set()
     demand("P123 no write is acknowledged", all(unsure(w.result()) for w in writes))
-    s.ways[0].lead(s.server), s.start(), s.serves(), time.sleep(15)  # for the collector
-    s3, got = s.gateways[0].s3, dict(s.differing(old))
+    # for the collector
+    s.ways[0].lead(s.server)
+    s.start()
+    s.serves()
+    time.sleep(15)
+    s3 = s.gateways[0].s3
+    got = dict(s.differing(old))
     kept = [k for k in got if got[k] == 403 and old[k] in [read(s3, "own", o["Key"]) for o in listed(s3, "own", Prefix=f".salvaged/{k}/")]]
-    demand("P2, P7 each key has its acknowledged version, or is in doubt with that as a candidate", len(kept) == len(got), (got, len(s.server.segments()), "segments are left"))
+    demand(
+        "P2, P7 each key has its acknowledged version, or is in doubt with that as a candidate",
+        len(kept) == len(got),
+        (got, len(s.server.segments()), "segments are left"),
+    )
 
 
 class Deaf(Way):
     """Stands between agents and a gateway. While it is deaf, it holds back each write's success, and then breaks the connection."""
+
     deaf = False
+    writing: dict
+    hearing: threading.Event
 
     def carry(self, source, to, outward):
         with contextlib.suppress(OSError):
@@ -158,25 +256,35 @@ class Deaf(Way):
                 if outward and (asked := re.match(rb"(GET|HEAD|PUT|POST|DELETE) /(own)?", data)):
                     self.writing[source] = asked[2] and asked[1] not in (b"GET", b"HEAD")
                 if not outward and self.deaf and self.writing.get(to) and re.search(rb"HTTP/1.1 20[04]", data):
-                    time.sleep(1.5), self.hearing.wait()
+                    time.sleep(1.5)
+                    self.hearing.wait()
                     break
                 to.sendall(data)
-        self.end(to), self.end(source), source.close()
+        self.end(to)
+        self.end(source)
+        source.close()
 
 
 @trial(*QUIET)
 def repeated(c):
     """One gateway's answers to an agent are lost, or it stops. A rival undoes each write as soon as it shows, which is
     before the agent tries again elsewhere. The second try must change nothing, and tell the first one's outcome."""
-    wanted, wrong, failed, between, fault = {}, [], [], collections.Counter(), dict(grave=False)
-    s, at = Store(c, 2, "--time-scale", "30"), address()
+    wanted = {}
+    wrong = []
+    failed = []
+    between = collections.Counter()
+    fault = dict(grave=False)
+    s = Store(c, 2, "--time-scale", "30")
+    at = address()
     way = Deaf(s.gateways[0])
     way.writing, way.hearing = {}, threading.Event()
 
     def restart_victim():
         s.stop(s.gateways[:1])
         s.gateways[0] = way.server = s.gateway(0, "--s3-advertise", way.url[7:])
-    restart_victim(), way.hearing.set()
+
+    restart_victim()
+    way.hearing.set()
     Node(c, "agent", "--gateway", "http://" + s.gateways[1].at, "--listen", at, "--access-key", c.key[0], MAYFLY_SECRET_KEY=c.key[1])
     agent = c.client("http://" + at, c.key)
     within(20, lambda: status(agent.list_buckets) == 200)
@@ -188,8 +296,10 @@ def repeated(c):
         assert within(120, lambda: status(getattr(rival(), call), Bucket="own", **arguments) in (200, 204))
 
     def work(n, rng):
-        key, kind = f"{n}/{rng.getrandbits(60)}", ["put", "tiny", "absent", "copy", "complete", "delete", "batch"][n % 7]
-        body, other = rng.randbytes(20 if kind == "tiny" else rng.choice([9000, 300_000])), rng.randbytes(20)
+        key = f"{n}/{rng.getrandbits(60)}"
+        kind = ["put", "tiny", "absent", "copy", "complete", "delete", "batch"][n % 7]
+        body = rng.randbytes(20 if kind == "tiny" else rng.choice([9000, 300_000]))
+        other = rng.randbytes(20)
         after = 404 if kind in ("delete", "batch") else md5(body)
         if kind in ("copy", "delete", "batch"):
             insist("put_object", Key=key + "-source" * (kind == "copy"), Body=body)
@@ -198,19 +308,28 @@ def repeated(c):
                 at, parts = begin_upload(agent, key, body)
             except (bx.ClientError, bx.BotoCoreError) as e:
                 return fault["grave"] or failed.append((time.strftime("%T"), "part", str(e)))
-        send = {"absent": lambda: put_if(c, agent, key, body, {"If-None-Match": "*"}),
-                "copy": lambda: status(agent.copy_object, Bucket="own", Key=key, CopySource=f"own/{key}-source"),
-                "complete": lambda: status(agent.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}),
-                "delete": lambda: status(agent.delete_object, Bucket="own", Key=key),
-                "batch": lambda: status(lambda: succeeded(agent.delete_objects(Bucket="own", Delete={"Objects": [{"Key": key + "-absent"}, {"Key": key}]}))),
-                }.get(kind, lambda: status(agent.put_object, Bucket="own", Key=key, Body=body))
+        send = {
+            "absent": lambda: put_if(c, agent, key, body, {"If-None-Match": "*"}),
+            "copy": lambda: status(agent.copy_object, Bucket="own", Key=key, CopySource=f"own/{key}-source"),
+            "complete": lambda: status(agent.complete_multipart_upload, **at, MultipartUpload={"Parts": parts}),
+            "delete": lambda: status(agent.delete_object, Bucket="own", Key=key),
+            "batch": lambda: status(
+                lambda: succeeded(agent.delete_objects(Bucket="own", Delete={"Objects": [{"Key": key + "-absent"}, {"Key": key}]}))
+            ),
+        }.get(kind, lambda: status(agent.put_object, Bucket="own", Key=key, Body=body))
         with ThreadPoolExecutor(1) as pool:
-            grave, call, undone = fault["grave"], pool.submit(send), None
-            while undone is None and concurrent.futures.wait([call], .15).not_done:
+            grave = fault["grave"]
+            call = pool.submit(send)
+            undone = None
+            while undone is None and concurrent.futures.wait([call], 0.15).not_done:
                 if read(rival(), "own", key) == after:
-                    undone = md5(other) if after == 404 or rng.random() < .3 else 404
-                    insist("delete_object", Key=key) if undone == 404 else insist("put_object", Key=key, Body=other)
-                    kind == "copy" and insist("delete_object", Key=key + "-source")
+                    undone = md5(other) if after == 404 or rng.random() < 0.3 else 404
+                    if undone == 404:
+                        insist("delete_object", Key=key)
+                    else:
+                        insist("put_object", Key=key, Body=other)
+                    if kind == "copy":
+                        insist("delete_object", Key=key + "-source")
                     between[kind] += not call.done()
         if (code := call.result()) not in (200, 204) and not (code == 503 and (grave or fault["grave"])):
             (failed if unsure(code) else wrong).append((time.strftime("%T"), kind, key, code))
@@ -221,19 +340,30 @@ def repeated(c):
 
     def succeeded(reply):
         return dict(ResponseMetadata=dict(HTTPStatusCode=503)) if reply.get("Errors") else reply
+
     with c.load(work, 14):
         for then in c.rng.sample(["nothing", "nothing", "pause", "kill", "rebuild"] * 2, 10):
-            fault.update(grave=then == "rebuild"), time.sleep(2)
+            fault.update(grave=then == "rebuild")
+            time.sleep(2)
             print(time.strftime("%T"), "lose answers, and", then, flush=True)
             way.deaf = True
-            time.sleep(c.rng.uniform(.1, .5) if then != "nothing" else 3)
+            time.sleep(c.rng.uniform(0.1, 0.5) if then != "nothing" else 3)
             if then == "pause":
-                s.gateways[0].send_signal(signal.SIGSTOP), time.sleep(4), s.gateways[0].send_signal(signal.SIGCONT)
+                s.gateways[0].send_signal(signal.SIGSTOP)
+                time.sleep(4)
+                s.gateways[0].send_signal(signal.SIGCONT)
             if then == "rebuild":
-                way.hearing.clear(), s.stop(s.members), s.start(), s.serves(), time.sleep(.5), way.hearing.set()
-            then == "kill" and restart_victim()
+                way.hearing.clear()
+                s.stop(s.members)
+                s.start()
+                s.serves()
+                time.sleep(0.5)
+                way.hearing.set()
+            if then == "kill":
+                restart_victim()
             way.deaf = False
-            demand("P32 service returns", s.serves()), time.sleep(5 if fault["grave"] else 2)
+            demand("P32 service returns", s.serves())
+            time.sleep(5 if fault["grave"] else 2)
     demand("P5, P23 no write took effect twice, or was refused for its own first try", not wrong, wrong)
     demand("P23 no write failed under one gateway's fault", not failed, (len(failed), failed))
     demand("P5, P6 every key is as its last call left it", not (got := s.differing(wanted)), got or len(wanted))
@@ -245,13 +375,23 @@ def repeated(c):
 def migration(c):
     """The program in $EARLIER fills a store, and is killed under load. This build's members are then killed again and again,
     each time just before or just after one of their writes to the bucket, and a later one each time."""
-    s, wanted, uploads = Store(c, 2, "--time-scale", "60", program=os.environ["EARLIER"]), {}, {}
-    lock, dead, steps, kills = threading.Lock(), threading.Event(), collections.Counter(), set()
+    s = Store(c, 2, "--time-scale", "60", program=os.environ["EARLIER"])
+    wanted = {}
+    uploads = {}
+    lock = threading.Lock()
+    dead = threading.Event()
+    steps = collections.Counter()
+    kills = set()
     dead.set()
 
     def work(n, rng):
-        s3, key, body, kind = rng.choice(s.gateways).s3, f"{n}/é {rng.randrange(25)}", rng.randbytes(rng.choice([0, 20, 4096, 9000, 300_000])), rng.choice(["put", "put", "delete", "copy", "parts", "open"])
-        source, before = f"{n}/é {rng.randrange(25)}", wanted.pop(key, None)  # a key whose write fails is left out
+        s3 = rng.choice(s.gateways).s3
+        key = f"{n}/é {rng.randrange(25)}"
+        body = rng.randbytes(rng.choice([0, 20, 4096, 9000, 300_000]))
+        kind = rng.choice(["put", "put", "delete", "copy", "parts", "open"])
+        # a key whose write fails is left out
+        source = f"{n}/é {rng.randrange(25)}"
+        before = wanted.pop(key, None)
         with contextlib.suppress(bx.ClientError, bx.BotoCoreError):
             if kind == "delete":
                 s3.delete_object(Bucket="own", Key=key)
@@ -260,7 +400,8 @@ def migration(c):
                 s3.copy_object(Bucket="own", Key=key, CopySource=dict(Bucket="own", Key=source))
                 return wanted.update({key: wanted[source]})
             if kind == "open":
-                before and wanted.update({key: before})
+                if before:
+                    wanted.update({key: before})
                 return uploads.update({md5(body): begin_upload(s3, f"open/{rng.random()}", body)})
             if kind == "parts":
                 at, parts = begin_upload(s3, key, body)
@@ -272,20 +413,28 @@ def migration(c):
     def described(key):
         s3 = s.gateways[0].s3
         head = s3.head_object(Bucket="own", Key=key)
-        return [head[f] for f in ("ETag", "LastModified", "ContentType", "Metadata")], s3.get_object_tagging(Bucket="own", Key=key)["TagSet"], s3.get_object_acl(Bucket="own", Key=key)["Grants"]
+        return (
+            [head[f] for f in ("ETag", "LastModified", "ContentType", "Metadata")],
+            s3.get_object_tagging(Bucket="own", Key=key)["TagSet"],
+            s3.get_object_acl(Bucket="own", Key=key)["Grants"],
+        )
 
     def handle(request, body):
-        step, fatal = request.command + " " + re.sub(r"[0-9A-Z]{6,}|[0-9a-f]{8,}|\?x-id.*", "", request.path), None
+        step = request.command + " " + re.sub(r"[0-9A-Z]{6,}|[0-9a-f]{8,}|\?x-id.*", "", request.path)
+        fatal = None
         with lock:
             if request.command not in ("GET", "HEAD") and not re.search("probe|challenge", step) and not dead.is_set():
                 steps[step] += 1
                 fatal = next((when for when in ("before", "after") if (when, step, min(steps[step], 3)) not in kills), None)
             if fatal:
                 kills.add((fatal, step, min(steps[step], 3)))
-                fatal == "after" and s.pass_on(request, body)
-                s.stop(s.members), dead.set()
+                if fatal == "after":
+                    s.pass_on(request, body)
+                s.stop(s.members)
+                dead.set()
                 print(time.strftime("%T"), "killed", fatal, request.command, request.path[:70], flush=True)
         return (503, [], b"") if fatal else s.pass_on(request, body)
+
     with c.load(work, 8):
         time.sleep(6)
         for _ in range(21):  # enough for a checkpoint
@@ -293,24 +442,36 @@ def migration(c):
         demand("the old store has a checkpoint", within(60, lambda: s.server.keys("checkpoints/")))
     details = {k: described(k) for k, v in wanted.items() if v != 404}
     with c.load(lambda n, rng: s.members[0].poll() is None and work(n + 8, rng), 8):
-        time.sleep(5), s.stop(s.members + s.gateways)
+        time.sleep(5)
+        s.stop(s.members + s.gateways)
     s.program, s.member_flags = MAYFLY, ["--old-catalog-stopped"]
     s.lead_through(handle, 0)
     while dead.is_set():
-        time.sleep(.5), steps.clear(), dead.clear(), s.start_members()
-        within(60, lambda: dead.is_set() or any("leading the catalog" in open(m.log).read() for m in s.members)), dead.wait(3)
-    dead.set(), time.sleep(1), s.start()
+        time.sleep(0.5)
+        steps.clear()
+        dead.clear()
+        s.start_members()
+        within(60, lambda: dead.is_set() or any("leading the catalog" in open(m.log).read() for m in s.members))
+        dead.wait(3)
+    dead.set()
+    time.sleep(1)
+    s.start()
     demand("P49, P155 the store opens", s.serves() and len(kills) >= 2, f"after {len(kills)} kills")
     for when in "at once", "after the collector and a rebuild":
         demand(f"P49, P155 every key is right {when}", not (got := s.differing(wanted)), got or len(wanted))
-        demand("P102 with its date, headers, tags and ACL", not (got := [(k, was, described(k)) for k, was in details.items() if wanted[k] != 404 and described(k) != was]), got or len(details))
+        demand(
+            "P102 with its date, headers, tags and ACL",
+            not (got := [(k, was, described(k)) for k, was in details.items() if wanted[k] != 404 and described(k) != was]),
+            got or len(details),
+        )
         for digest, (upload, parts) in [uploads.popitem() for _ in range(len(uploads) // 2)]:
             s.gateways[0].s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
             wanted[upload["Key"]] = digest
         for key in c.rng.sample(list(wanted), len(wanted) // 3):  # what shares its bytes must keep them
             s.gateways[0].s3.delete_object(Bucket="own", Key=key)
             wanted[key] = 404
-        time.sleep(20), s.rebuild()
+        time.sleep(20)
+        s.rebuild()
     demand("P12, P46 and at the end", not (got := s.differing(wanted)), got)
     demand("P92 fsck", (said := s.tool("fsck"))[0] == 0, said)
 

@@ -1,4 +1,5 @@
 """What pipelines do with boto3. Uploads the directory "in" to a/."""
+
 import base64
 import hashlib
 import os
@@ -25,7 +26,9 @@ def refusal(call, **arguments):
         return error.response["Error"]["Code"]
 
 
-def fetch(url, method="GET", data=None, headers={"Content-Type": ""}):
+def fetch(url, method="GET", data=None, headers=None):
+    if headers is None:
+        headers = {"Content-Type": ""}
     try:
         with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method)) as response:
             return response.read()
@@ -57,8 +60,14 @@ assert refusal(there.get_object, Key="absent") == "NoSuchKey"
 grant = there.get_object_acl(Bucket=BUCKET, Key="summed")["Grants"][0]
 assert (grant["Grantee"]["Type"], grant["Permission"]) == ("CanonicalUser", "FULL_CONTROL")
 
-rules = [{"ID": "work", "Status": "Enabled", "Expiration": {"Days": 30},
-          "Filter": {"And": {"Prefix": "a/", "Tags": [{"Key": "stage", "Value": "raw"}]}}}]
+rules = [
+    {
+        "ID": "work",
+        "Status": "Enabled",
+        "Expiration": {"Days": 30},
+        "Filter": {"And": {"Prefix": "a/", "Tags": [{"Key": "stage", "Value": "raw"}]}},
+    }
+]
 here.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration={"Rules": rules})
 assert there.get_bucket_lifecycle_configuration(Bucket=BUCKET)["Rules"] == rules
 

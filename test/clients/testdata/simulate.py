@@ -1,4 +1,5 @@
 """Writes reads.sam and calls.vcf: sorted, and random enough not to compress away."""
+
 import random
 
 BASES = bytes(b"ACGT"[i % 4] for i in range(256))

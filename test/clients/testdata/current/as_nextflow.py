@@ -1,4 +1,5 @@
 """The requests of Nextflow's head process, before and after one task. It signs with a key of AWS's, which no gateway knows."""
+
 import os
 import sys
 
@@ -6,8 +7,12 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-s3 = boto3.client("s3", endpoint_url=os.environ["HEAD_AGENT"], region_name=os.environ["REGION"],
-                  config=Config(s3={"addressing_style": "path"}, retries={"total_max_attempts": 1}))
+s3 = boto3.client(
+    "s3",
+    endpoint_url=os.environ["HEAD_AGENT"],
+    region_name=os.environ["REGION"],
+    config=Config(s3={"addressing_style": "path"}, retries={"total_max_attempts": 1}),
+)
 work, task = (os.environ["WORK"].removeprefix("s3://") + "/ab/cdef").split("/", 1)
 PART = 10 << 20
 
@@ -58,7 +63,9 @@ def copy(source, size, key):
     target["UploadId"] = s3.create_multipart_upload(**target, Tagging="run=1")["UploadId"]
     parts = []
     for number, start in enumerate(range(0, size, PART), 1):
-        part = s3.upload_part_copy(**target, PartNumber=number, CopySource=origin, CopySourceRange=f"bytes={start}-{min(start + PART, size) - 1}")
+        part = s3.upload_part_copy(
+            **target, PartNumber=number, CopySource=origin, CopySourceRange=f"bytes={start}-{min(start + PART, size) - 1}"
+        )
         parts.append({"PartNumber": number, "ETag": part["CopyPartResult"]["ETag"]})
     s3.complete_multipart_upload(**target, MultipartUpload={"Parts": parts})
 

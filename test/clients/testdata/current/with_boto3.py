@@ -1,4 +1,5 @@
 """What a current boto3 does differently. Leaves the directory "in" under b/."""
+
 import os
 import pathlib
 import urllib.request

@@ -1,4 +1,5 @@
 """Parquet through AWS's C++ SDK. Also leaves the directory "in" under a/."""
+
 import os
 import pathlib
 
@@ -12,14 +13,19 @@ AT = os.environ["AT"]
 
 def connect(endpoint):
     return pyarrow.fs.S3FileSystem(
-        endpoint_override=os.environ[endpoint], region=os.environ["AWS_REGION"],
-        access_key=os.environ["AWS_ACCESS_KEY_ID"], secret_key=os.environ["AWS_SECRET_ACCESS_KEY"])
+        endpoint_override=os.environ[endpoint],
+        region=os.environ["AWS_REGION"],
+        access_key=os.environ["AWS_ACCESS_KEY_ID"],
+        secret_key=os.environ["AWS_SECRET_ACCESS_KEY"],
+    )
 
 
 here, there = connect("AWS_ENDPOINT_URL"), connect("OTHER")
 
 table = pyarrow.table({"position": range(30_000), "chromosome": ["chr1", "chr2", "chrX"] * 10_000})
-pyarrow.dataset.write_dataset(table, f"{AT}/calls", filesystem=here, format="parquet", partitioning=["chromosome"], partitioning_flavor="hive")
+pyarrow.dataset.write_dataset(
+    table, f"{AT}/calls", filesystem=here, format="parquet", partitioning=["chromosome"], partitioning_flavor="hive"
+)
 calls = pyarrow.dataset.dataset(f"{AT}/calls", filesystem=there, partitioning="hive")
 assert calls.to_table().sort_by("position").equals(table)
 assert calls.count_rows(filter=pyarrow.dataset.field("chromosome") == "chrX") == 10_000
@@ -35,4 +41,4 @@ for path in pathlib.Path("in").rglob("*"):
         with here.open_output_stream(key) as stream:
             stream.write(data)
         with there.open_input_file(key) as stream:
-            assert stream.read_at(len(data), len(data) // 2) == data[len(data) // 2:]
+            assert stream.read_at(len(data), len(data) // 2) == data[len(data) // 2 :]

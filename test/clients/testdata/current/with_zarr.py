@@ -1,4 +1,5 @@
 """Arrays through fsspec's s3fs. Also leaves the directory "in" under b/."""
+
 import os
 
 import numpy
