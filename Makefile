@@ -76,15 +76,16 @@ clusters:
 before-e2e:
 	+$(SIDE_BY_SIDE) lint clients installation stack s3server
 
-tools: ## install Helm and the real S3 clients that the tests drive, where missing
+tools: ## install the linters, Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
 	.ci/current-clients >/dev/null
-	.ci/current-clients deploy/helm/tools.txt >/dev/null
+	.ci/current-clients deploy/helm/tools.txt .ci/linters.txt >/dev/null
 
-lint:
+lint: deploy/aws/node_modules
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	nice go vet ./...
 	nice go tool staticcheck ./...
+	nice .ci/lint-scripts
 
 # go test, which also lists its skips, and fails on one that is not expected.
 TEST = go run ./test/skips

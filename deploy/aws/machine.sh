@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs as root on each of the stack's machines. `boot` installs and starts the node, once.
 # `watch` then runs beside a gateway. The variables in capitals come from the stack.
+# shellcheck disable=SC1091,SC2153 # their file exists only on the machines
 set -euo pipefail
 . /etc/mayfly/variables
 

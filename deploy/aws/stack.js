@@ -73,7 +73,7 @@ export class MayflyStack extends Stack {
   // Each member is a group of one machine, which takes over the member's network interface. So its
   // address never changes, and two processes can never have its name at once.
   addCatalog(role) {
-    const members = this.network.catalogSubnets.map((subnet, i) => ({ name: 'abc'[i], subnet, address: tenthAddress(subnet) }));
+    const members = this.network.catalogSubnets.map((subnet, i) => ({ name: 'abc'[i], subnet, address: tenthAddress(subnet), group: null }));
     const peers = members.map((member) => `${member.name}=${member.address}:2380`).join(',');
     let previous = this.network.vpc;
     for (const member of members) {
@@ -152,7 +152,7 @@ export class MayflyStack extends Stack {
     group.node.addDependency(members.at(-1).group);
     group.cfnOptions.creationPolicy = { resourceSignal: { count: least, timeout: 'PT20M' } };
     // Without this, every update would shrink the group to its least size.
-    group.cfnOptions.updatePolicy.autoScalingScheduledAction = { ignoreUnmodifiedGroupSizeProperties: true };
+    group.cfnOptions.updatePolicy = { ...group.cfnOptions.updatePolicy, autoScalingScheduledAction: { ignoreUnmodifiedGroupSizeProperties: true } };
 
     this.output('Endpoint', `https://${dnsName}:9000`);
     this.output('UsersSecret', users.secretArn);

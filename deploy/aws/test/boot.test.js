@@ -124,7 +124,7 @@ test("the template's machines form a cluster, keep DNS, take new users, and drai
 
   await eventually(() => s3('second', 'cp s3://work/bootstrap copy'));
   await shell('cmp bootstrap copy');
-  const shipped = JSON.parse(readFileSync(`${gateways[2].root}/etc/mayfly/logs.json`)).logs.logs_collected.files.collect_list;
+  const shipped = JSON.parse(readFileSync(`${gateways[2].root}/etc/mayfly/logs.json`, 'utf8')).logs.logs_collected.files.collect_list;
   const accessLog = shipped.find((file) => file.log_group_name === 'accesslog').file_path;
   await eventually(() => assert.match(readFileSync(accessLog, 'utf8'), /"access_key":"second"/));
   assert.deepEqual(cloud.refused, []);

@@ -29,7 +29,8 @@ export class Cloud {
     return server;
   }
 
-  route(machine, { url, headers }, body) {
+  route(machine, request, body) {
+    const { url, headers } = request;
     const form = new URLSearchParams(body);
     const done = (name) => `<${name}Response><${name}Result/></${name}Response>`;
     switch (headers.authorization?.match(/\/(\w+)\/aws4_request/)[1]) {

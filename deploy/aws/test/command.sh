@@ -4,6 +4,7 @@
 set -eu
 
 # start runs a unit's command line with the unit's environment and folders, as systemd would.
+# shellcheck disable=SC2046 # a unit's values are lists of words
 start() {
 	local unit=$ROOT/etc/systemd/system/$1.service
 	value() { sed -n "s|^$1=|${2:-}|p" "$unit"; }

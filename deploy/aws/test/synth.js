@@ -6,7 +6,7 @@ import { Template } from 'aws-cdk-lib/assertions';
 import { MayflyStack } from '../stack.js';
 
 // The context also has CDK check each template against CloudFormation's schemas.
-const { context } = JSON.parse(readFileSync(new URL('../cdk.json', import.meta.url)));
+const { context } = JSON.parse(readFileSync(new URL('../cdk.json', import.meta.url), 'utf8'));
 
 export const tlsSecret = 'arn:aws:secretsmanager:us-east-1:123456789012:secret:certificate-AbCdEf';
 

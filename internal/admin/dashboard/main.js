@@ -12,10 +12,10 @@ const tones = { critical: "bad", warning: "wary", notice: "wary" };
 
 // The gateways decide what is a problem, and send the gravest first.
 function verdict(problems) {
-  if (!problems.length) return ["good", "Healthy"];
+  if (!problems.length) return { tone: "good", text: "Healthy" };
   const grave = problems.filter(p => p.severity !== "notice").length;
-  if (!grave) return ["wary", "Recovering; no requests failing"];
-  return [tones[problems[0].severity], grave === 1 ? "1 problem" : `${grave} problems`];
+  if (!grave) return { tone: "wary", text: "Recovering; no requests failing" };
+  return { tone: tones[problems[0].severity], text: grave === 1 ? "1 problem" : `${grave} problems` };
 }
 
 function showProblems(problems) {
@@ -32,8 +32,8 @@ function showCatalog({ members, silent_members, fullness }) {
   byId("catalog-summary").textContent = `${members - silent_members} of ${members} members answer · ${Math.round(100 * fullness)} % full`;
 }
 
-function showVerdict([className, textContent]) {
-  Object.assign(byId("verdict"), { className, textContent });
+function showVerdict({ tone, text }) {
+  Object.assign(byId("verdict"), { className: tone, textContent: text });
 }
 
 function showGateways(gateways) {
@@ -56,7 +56,7 @@ async function poll() {
     showFleet(status.fleet, performance.now());
     showGateways(status.gateways);
   } catch (error) {
-    showVerdict(["bad", `No news from this gateway: ${error.message}`]);
+    showVerdict({ tone: "bad", text: `No news from this gateway: ${error.message}` });
   }
   setTimeout(poll, 1000);
 }
