@@ -4,6 +4,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import glob
 import os
 import random
 import re
@@ -369,6 +370,40 @@ def repeated(c):
     demand("P5, P6 every key is as its last call left it", not (got := s.differing(wanted)), got or len(wanted))
     demand("P104 and after a rebuild", s.rebuild() and not (got := s.differing(wanted)), got)
     demand("every kind was undone before it was answered", len(+between) == 7, dict(between))
+
+
+@trial("--md5-etags", "--time-scale", "30", "--max-instances", "0", "--agent-flag=--log-level=debug")
+def outpaced(c):
+    """One gateway is slow until agents take their writes from it. The bucket halts again and again meanwhile,
+    so that first tries are still on their way to the log when they are repeated, and rivals race both."""
+    h = History(c, lambda: c.ways[3:] * 3 + c.ways[:1])
+
+    def repeats():
+        return sum(open(f).read().count("repeating a write") for f in glob.glob(c.dir + "/logs/agent-*"))
+
+    def shunned(n):
+        return b"slower" in c.http("GET", c.info["metrics"][n].replace("metrics", "readyz"))[1]
+
+    def halt_bucket(n, rng):
+        c.fault("backing", "pause", for_s=rng.choice([0.05, 0.4]))
+        time.sleep(0.8)
+
+    for victim in [1, 2] * 3:
+        with c.load(h.work, 32):
+            time.sleep(1)
+            c.fault("gateway", "slow", names=[f"gateway-{victim}"], factor=c.rng.choice([0.03, 0.1]))
+            with c.load(halt_bucket, 1):
+                demand("P153 the gateway finds that it is slow", within(10, lambda: shunned(victim)))
+                time.sleep(1.5)
+            c.undo()
+        demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got or repeats())
+        within(60, lambda: not shunned(victim))
+    demand("P153 no write failed", not [kind for kind, code in h.codes if unsure(code)], dict(h.codes))
+    c.destroy()
+    demand("P2, P46 every key is read after the collector and a rebuild", not (got := h.read_all()), got)
+    demand("P3, P9, P23 one order explains every answer, with each write in it once", not (got := h.wrong()), got or h.codes.total())
+    demand("P92 fsck", (said := c.tool("fsck"))[0] == 0, said)
+    demand("writes were repeated", repeats() >= 40, repeats())
 
 
 @trial(*QUIET)
