@@ -11,7 +11,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server clients installation e2e clean
+.PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server clients installation e2e clean
 .PHONY: quick-unit quick-e2e stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
@@ -136,6 +136,10 @@ e2e: build s3server ## real clusters under faults, one for each five cores
 
 large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -timeout 30m -v ./test -run TestCatalogFaultTimes -catalog-objects 100000
+
+soak: MINUTES = 12
+soak: build ## check two million operations under faults, with every kind of client (15 minutes on 32 cores, and an hour on 10)
+	lab/check/soak $(BIN)/mayfly results/soak $(MINUTES)
 
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
 	go test -count 1 -tags planted -timeout 90m -v ./test/planted
