@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -9,17 +8,23 @@ import (
 	"slices"
 
 	"github.com/alecthomas/kong"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mayfly/internal/base/strictjson"
 )
 
 // configFile maps flag names to values. Unlike kong's own loader it rejects a
-// misspelt name, and yields to the environment.
-type configFile map[string]any
+// misspelt or repeated name, and yields to the environment.
+type configFile map[string]jsontext.Value
 
 func loadConfig(r io.Reader) (kong.Resolver, error) {
 	var file configFile
-	decoder := json.NewDecoder(r)
-	decoder.UseNumber()
-	if err := decoder.Decode(&file); err != nil {
+	text, err := io.ReadAll(r)
+	if err == nil {
+		err = json.Unmarshal(strictjson.UTF8(text), &file)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("config file: %w", err)
 	}
 	return file, nil
@@ -40,12 +45,14 @@ func (f configFile) Validate(app *kong.Application) error {
 	return err
 }
 
-func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, err error) {
+	text, given := f[flag.Name]
+	if !given || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
-	if number, ok := f[flag.Name].(json.Number); ok {
-		return number.String(), nil
+	if text.Kind() == '0' { // a float64 would round a long number
+		return string(text), nil
 	}
-	return f[flag.Name], nil
+	err = json.Unmarshal(text, &value)
+	return value, err
 }

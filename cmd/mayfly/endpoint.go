@@ -15,6 +15,9 @@ type endpointFlags struct {
 }
 
 func (f endpointFlags) s3Client(ctx context.Context) (*s3.Client, error) {
+	if !strings.Contains(f.Endpoint, "://") {
+		return nil, fmt.Errorf("--endpoint %q is not of the form https://HOST:PORT or http://HOST:PORT", f.Endpoint)
+	}
 	found, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"))
 	if err != nil {
 		return nil, err

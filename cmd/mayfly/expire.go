@@ -79,10 +79,13 @@ func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.print(out, preview, func(w io.Writer) { c.printPreview(w, preview) })
+	return c.print(out, preview, func(w io.Writer) { c.printPreview(w, target.Prefix, preview) })
 }
 
-func (c *expireCommand) printPreview(w io.Writer, p expiry.Preview) {
+func (c *expireCommand) printPreview(w io.Writer, prefix string, p expiry.Preview) {
+	if p.Now.Objects+p.Later.Objects == 0 {
+		fmt.Fprintf(w, "No key begins with %q so far. A prefix has no wildcards.\n", prefix)
+	}
 	fmt.Fprintf(w, "To be deleted at once\t%d objects, %v\n", p.Now.Objects, size(p.Now.Bytes))
 	for _, key := range p.Keys {
 		fmt.Fprintf(w, "\t%q\n", key)

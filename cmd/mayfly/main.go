@@ -76,7 +76,11 @@ func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 		defer queue.Flush(lastLinesWait)
 		stderr = queue
 	}
-	return report(stderr, command.Run(cli.logger(stderr)))
+	err = command.Run(cli.logger(stderr))
+	if err != nil && ctx.Err() != nil && !isNode {
+		err = fmt.Errorf("%s was interrupted: %w", command.Selected().Name, err)
+	}
+	return report(stderr, err)
 }
 
 // lastLinesWait is how long a node that ends waits for its log to be read.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -36,6 +37,9 @@ Examples:
 }
 
 func (c *warmCommand) Run(ctx context.Context, out io.Writer) error {
+	if c.Pin < 0 {
+		return errors.New("--pin cannot be negative: leave it out to end a pin")
+	}
 	r, err := c.do(ctx, out, residency.Request{Action: residency.Warm, Pin: c.Pin})
 	if err == nil && r.BytesInMemory < r.Bytes {
 		return fmt.Errorf("%v did not stay in memory: it may not fit under --max-instances", size(r.Bytes-r.BytesInMemory))

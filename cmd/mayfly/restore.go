@@ -8,6 +8,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/export"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -47,16 +48,28 @@ func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	bucket := backing.WithRetry(bare)
-	store, err := identity.InBucket(ctx, bucket, identity.At(c.Bucket))
+	served, err := c.describe(ctx, bucket)
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if !c.AcceptLoss {
-		return errors.New("nothing was changed: pass --accept-loss to have the members serve " + store.String() + " as it is")
+		return errors.New("nothing was changed: pass --accept-loss to have the members serve " + served)
 	}
 	if err := identity.RecordRestore(ctx, bucket); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "The members will serve %v as it is. Restart any gateway that ran before the restore.\n", store)
+	_, err = fmt.Fprintf(out, "The members will serve %s. Restart any gateway that ran before the restore.\n", served)
 	return err
+}
+
+// describe says what members would serve. A backup has no id, so that alone would not tell it from an empty bucket.
+func (c *restoreCommand) describe(ctx context.Context, bucket backing.Bucket) (string, error) {
+	store, err := identity.InBucket(ctx, bucket, identity.At(c.Bucket))
+	if err == nil && store.ID == "" {
+		err = export.CheckHasHistory(ctx, bucket)
+	}
+	if errors.Is(err, export.ErrNoStore) {
+		return fmt.Sprintf("a new, empty store, since bucket %q holds neither a store nor a backup", store.Bucket), nil
+	}
+	return fmt.Sprintf("the backup or store in %v, as it is", store), err
 }

@@ -65,10 +65,8 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 			return err
 		}
 	}
-	for _, log := range c.Logs {
-		if err := report.Add(log, c.From.Time, c.To.Time); err != nil {
-			return fmt.Errorf("%s: %w", log.Name(), err)
-		}
+	if err := c.addLogs(report); err != nil {
+		return err
 	}
 	report.Finish()
 	return c.print(out, report, func(w io.Writer) {
@@ -82,6 +80,25 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 			fmt.Fprintf(w, "Warning: these sums are too low. The logs lack %d lines, and %d are damaged.\n", report.LostLines, report.DamagedLines)
 		}
 	})
+}
+
+// addLogs counts a file once, even if two patterns have named it.
+func (c *usageCommand) addLogs(report *audit.Report) error {
+	var added []os.FileInfo
+	for _, log := range c.Logs {
+		file, err := log.Stat()
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(added, func(other os.FileInfo) bool { return os.SameFile(file, other) }) {
+			continue
+		}
+		added = append(added, file)
+		if err := report.Add(log, c.From.Time, c.To.Time); err != nil {
+			return fmt.Errorf("%s: %w", log.Name(), err)
+		}
+	}
+	return nil
 }
 
 func (c *usageCommand) printRows(w io.Writer, report *audit.Report) {

@@ -80,6 +80,9 @@ func (c Client) Residency(ctx context.Context, r residency.Request, progress fun
 }
 
 func (c Client) send(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	if !strings.Contains(c.AdminURL, "://") {
+		return nil, fmt.Errorf("--admin-url %q is not of the form https://HOST:PORT or http://HOST:PORT", c.AdminURL)
+	}
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.AdminURL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

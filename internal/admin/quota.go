@@ -38,18 +38,34 @@ func (c Config) setQuota(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	// A misspelt name would limit nobody. The quota of a user who is gone can still be removed.
-	if change.User != "" && change.Quota != (catalog.Quota{}) && !c.HasUser(change.User) {
-		http.Error(w, fmt.Sprintf("the users file has no user %q", change.User), http.StatusNotFound)
-		return
+	if err = c.checkUser(r.Context(), change); err == nil {
+		c.Logger.Info("operator request", "action", "quota", "change", string(text), "from", r.RemoteAddr)
+		err = c.Quotas.SetQuota(r.Context(), change)
 	}
-	c.Logger.Info("operator request", "action", "quota", "change", string(text), "from", r.RemoteAddr)
-	switch err := c.Quotas.SetQuota(r.Context(), change); {
+	switch {
+	case errors.Is(err, errNoUser):
+		http.Error(w, err.Error(), http.StatusNotFound)
 	case errors.Is(err, object.ErrNoSuchBucket), errors.Is(err, object.ErrTooLarge):
 		http.Error(w, fmt.Sprintf("the store has no bucket %q of its own", change.Bucket), http.StatusNotFound)
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
+}
+
+var errNoUser = errors.New("the users file has no user")
+
+// checkUser refuses a misspelt name, which would change nobody's quota. That of a user who is gone can still be removed.
+func (c Config) checkUser(ctx context.Context, change catalog.SetQuota) error {
+	if change.User == "" || c.HasUser(change.User) {
+		return nil
+	}
+	if change.Quota == (catalog.Quota{}) {
+		accounts, err := c.Quotas.Accounts(ctx)
+		if err != nil || slices.ContainsFunc(accounts, func(a catalog.Account) bool { return a.Holder == change.Holder }) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w %q", errNoUser, change.User)
 }
 
 func readQuota(body io.Reader) (change catalog.SetQuota, text []byte, err error) {

@@ -37,6 +37,9 @@ func (f Flags) OpenAs(ctx context.Context, dial dialFunc, profile string) (Bucke
 	if f.BackingOwner != "" && !accountID.MatchString(f.BackingOwner) {
 		return nil, fmt.Errorf("--backing-owner %q is not an AWS account id, which has 12 digits", f.BackingOwner)
 	}
+	if strings.Contains(f.BackingBucket, "/") && !strings.HasPrefix(f.BackingBucket, "arn:") { // an access point's ARN has a slash
+		return nil, fmt.Errorf("--backing-bucket %q: give the bucket's name alone, without s3:// or a folder", f.BackingBucket)
+	}
 	if strings.HasSuffix(f.BackingBucket, "--x-s3") || strings.HasSuffix(f.BackingBucket, "--xa-s3") { // the latter is an access point of one
 		return nil, fmt.Errorf("%s is a directory bucket, which cannot list keys in order as the commit log needs: use a general purpose bucket", f.BackingBucket)
 	}

@@ -29,14 +29,18 @@ func check(ctx context.Context, bare backing.Bucket) error {
 		return err
 	}
 	if !epochs.Exist() {
-		if err := checkHasHistory(ctx, bucket); err != nil {
+		if err := CheckHasHistory(ctx, bucket); err != nil {
 			return err
 		}
 	}
 	return identity.CheckServers(ctx, bucket, epochs.Last.Store)
 }
 
-func checkHasHistory(ctx context.Context, bucket backing.Bucket) error {
+// ErrNoStore means that members would start a new store in a bucket.
+var ErrNoStore = errors.New("the bucket holds neither a store nor a backup")
+
+// CheckHasHistory fails unless a bucket that has no store's id holds a log or a finished backup.
+func CheckHasHistory(ctx context.Context, bucket backing.Bucket) error {
 	if err := identity.CheckVacant(ctx, bucket); err != nil {
 		return err
 	}
@@ -45,7 +49,7 @@ func checkHasHistory(ctx context.Context, bucket backing.Bucket) error {
 			return err
 		}
 	}
-	return errors.New("the bucket holds neither a store nor a backup")
+	return ErrNoStore
 }
 
 // Buckets visits the store's buckets, by name. Here and below, store is a bucket as Flags.Open returned it.

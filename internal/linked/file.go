@@ -85,6 +85,8 @@ func (l Link) check() error {
 	switch {
 	case l.Bucket == "":
 		return errors.New("it names no bucket")
+	case strings.Contains(l.Bucket, "/"):
+		return errors.New("give the bucket's name alone, without s3:// or a folder")
 	case (l.AccessKey == "") != (l.SecretKey == ""), l.AccessKey != "" && l.Profile != "":
 		return errors.New("give an access_key and a secret_key, or a profile, or none of them")
 	case l.Anonymous && (l.AccessKey != "" || l.Profile != "" || len(l.Users) > 0):

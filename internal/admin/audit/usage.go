@@ -9,11 +9,15 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/object"
@@ -138,20 +142,26 @@ func NewReport() *Report {
 	return &Report{Users: map[string]Usage{}, Buckets: map[string]Usage{}, Prefixes: map[string]Usage{}, storage: map[holder]*storage{}}
 }
 
+const gzipMagic = "\x1f\x8b"
+
 // Add sums one log's lines that are dated from or later, and before to. A zero time is no bound.
 func (r *Report) Add(log io.Reader, from, to time.Time) error {
-	lines := bufio.NewScanner(log)
+	lines := bufio.NewScanner(transform.NewReader(log, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxWaiting)
+	var count, damaged int64
 	for lines.Scan() {
+		count++
 		var line struct {
 			Entry
 			charges
 			Lost int64 `json:"lost_lines"`
 		}
-		err := json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), []byte("\uFEFF")), &line)
+		err := json.Unmarshal(lines.Bytes(), &line)
 		switch {
+		case count == 1 && bytes.HasPrefix(lines.Bytes(), []byte(gzipMagic)):
+			return errors.New("it is compressed: pipe it through zcat, and give - as the file")
 		case err != nil || line.Operation == "" && line.Lost == 0 && line.Spent == nil && line.Seconds == 0:
-			r.DamagedLines++
+			damaged++
 		case line.Time.Before(from):
 		case line.Lost > 0: // a gap is noted when it ends, so a later one may reach back into the period
 			r.LostLines += line.Lost
@@ -166,6 +176,10 @@ func (r *Report) Add(log io.Reader, from, to time.Time) error {
 				Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars(), work: line.work()})
 		}
 	}
+	if damaged == count && count > 1 { // a gateway that is killed may leave one torn line, and no other
+		return errors.New("it is not an access log")
+	}
+	r.DamagedLines += damaged
 	return lines.Err()
 }
 

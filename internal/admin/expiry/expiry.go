@@ -43,6 +43,7 @@ type Preview struct {
 
 // Preview lists the target, and names at most so many keys. It goes by the store's clock.
 func (t Target) Preview(ctx context.Context, hours, keys int, progress func(objects int64)) (p Preview, _ error) {
+	p.Keys = []string{} // in JSON a list, and never null
 	// Unless keys are encoded, one with a control character would spoil the XML.
 	pages := s3.NewListObjectsV2Paginator(t.Client, &s3.ListObjectsV2Input{Bucket: &t.Bucket, Prefix: &t.Prefix, EncodingType: types.EncodingTypeUrl})
 	for pages.HasMorePages() {
