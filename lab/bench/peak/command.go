@@ -75,7 +75,7 @@ type Command struct {
 	Out      string `default:"results" type:"path" help:"Folder for the records. The bare bucket is played only if its records for this traffic are not there yet."`
 	Scratch  string `placeholder:"DIR" help:"Where the bucket's bytes are kept during the run (default: the system's folder for temporary files)."`
 	Logs     string `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and the gateways' last metrics in this folder."`
-	Slowest  int    `placeholder:"N" help:"List the N slowest reads of each size class. Through agents, also have the nodes log what they waited for."`
+	Slowest  int    `placeholder:"N" help:"List the N slowest reads of each size class. Also have the nodes log what they waited for."`
 	NoBucket bool   `help:"Do not play the bare bucket. Gains are then known only if its records are there."`
 	Inside   bool   `hidden:"" help:"The command has already entered namespaces of its own."`
 }

@@ -59,6 +59,14 @@ func (r *result) explain(logs string, start time.Time) error {
 			atGateways[l.Request] = l
 		}
 	}
+	if r.Setup.WayIn != throughAgents {
+		for i, record := range r.Records {
+			if last, logged := atGateways[record.Request]; logged {
+				r.Records[i].Causes = causesWithoutAgent(record, last)
+			}
+		}
+		return nil
+	}
 	for machine := range r.Traffic.Machines {
 		lines, err := readSlowLines(filepath.Join(logs, machineName(machine)+".log"))
 		if err != nil {
@@ -98,6 +106,13 @@ func causesOf(read traffic.Record, blocks []slowLine, start time.Time) map[strin
 	for _, b := range blocks {
 		b.addTo(causes, float64(read.Wait)/float64(all))
 	}
+	return causes
+}
+
+// causesWithoutAgent divides a read's wait by its last request. Its earlier requests count as the client's time.
+func causesWithoutAgent(read traffic.Record, last slowLine) map[string]time.Duration {
+	causes := map[string]time.Duration{"client": read.Wait - last.Duration}
+	last.addTo(causes, 1)
 	return causes
 }
 

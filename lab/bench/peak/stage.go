@@ -122,7 +122,7 @@ func (s stage) keepLogs(dir string, setup Setup) error {
 	return os.CopyFS(to, os.DirFS(filepath.Join(dir, "logs")))
 }
 
-func (s stage) explains(setup Setup) bool { return s.Slowest > 0 && setup.WayIn == throughAgents }
+func (s stage) explains(setup Setup) bool { return s.Slowest > 0 && setup.WayIn != bareBucket }
 
 // scaled returns this run's share of something that the full peak has so many of.
 func (s stage) scaled(atPeak float64) int { return int(math.Round(atPeak * s.Share)) }
