@@ -78,7 +78,7 @@ type Agent struct {
 	crowd       crowd
 	relays      *relay.Server // nil if the operator has turned them off
 	solitude    solitude
-	ownBuckets  ownBuckets
+	buckets     bucketKinds
 	parts       partsUnderWay
 	cores       turns.Line // in which large writes to clients take turns
 	renewals    *semaphore.Weighted
@@ -127,7 +127,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), outlet: newOutlet(c.NetworkGbit), series: newAllSeries(), ownBuckets: newOwnBuckets(),
+		inlet: newInlet(c.NetworkGbit), outlet: newOutlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},

@@ -19,6 +19,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 )
 
@@ -31,8 +32,8 @@ const (
 	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.
 	// If no gateway can write, the client then has its 503 within 10 s.
 	repeatWithin = 9500 * time.Millisecond
-	// mostOwnBuckets is more than one machine has uploads under way.
-	mostOwnBuckets = 1024
+	// mostBuckets is more than one machine has uploads under way.
+	mostBuckets = 1024
 )
 
 // mayRepeat reports whether a write that has failed at a gateway is safe and worth sending to another.
@@ -56,17 +57,26 @@ func (u *upload) repeatHeader() string {
 	return fmt.Sprint(time.Since(u.began).Milliseconds(), " ", u.id)
 }
 
-// ownBuckets remembers the buckets for which a gateway has told a write's id, and which therefore are not linked.
-// A linked write cannot be repeated, so to take it from a gateway that is only slow would turn a success into a 503.
-type ownBuckets struct{ known *lru.Cache[uint64, struct{}] }
+// bucketKinds remembers which buckets are linked, as far as the answers to earlier writes have shown.
+type bucketKinds struct{ linked *lru.Cache[uint64, bool] }
 
-func newOwnBuckets() ownBuckets {
-	known, _ := lru.New[uint64, struct{}](mostOwnBuckets) // fails only for a size of 0
-	return ownBuckets{known}
+func newBucketKinds() bucketKinds {
+	linked, _ := lru.New[uint64, bool](mostBuckets) // fails only for a size of 0
+	return bucketKinds{linked}
 }
 
-func (b ownBuckets) add(r *http.Request)      { b.known.Add(hashOfBucket(r), struct{}{}) }
-func (b ownBuckets) has(r *http.Request) bool { return b.known.Contains(hashOfBucket(r)) }
+func (b bucketKinds) learn(u *upload, answer *http.Response) {
+	if linked := answer.Header.Get(protocol.LinkedHeader) != ""; linked || u.id != "" {
+		b.linked.Add(hashOfBucket(u.r), linked)
+	}
+}
+
+// leaves reports whether to take a write from a gateway that may yet finish it. A linked write cannot be repeated, so
+// that would turn a late success into a 503. If the bucket is unknown, that is risked only for a gateway that may be dead.
+func (b bucketKinds) leaves(r *http.Request, view route.View, address string) bool {
+	linked, known := b.linked.Peek(hashOfBucket(r))
+	return !linked && (view.Leaves(address) || known && view.Outpaces(address))
+}
 
 // hashOfBucket covers both the host and the start of the path, since only a gateway knows which of them names the bucket.
 func hashOfBucket(r *http.Request) uint64 {

@@ -294,6 +294,32 @@ func TestASlowGatewayIsLeftToFinishALinkedWrite(t *testing.T) {
 	}
 }
 
+// A gateway that runs for a tenth of the time is often a second late with a probe, before it is known to be slow.
+func TestAGatewayThatFaltersIsLeftToFinishALinkedWrite(t *testing.T) {
+	s := newSite(t, options{gateways: 2, linked: true})
+	s.tier.linked.put(1)
+	s.do("DELETE /refs/k", nil)
+	var tries atomic.Int64
+	began := time.Now()
+	for _, g := range s.gateways {
+		g.relayed.Store(func(data []byte) {
+			if !bytes.HasPrefix(data, []byte("DELETE /refs/k")) {
+				return
+			}
+			if try := tries.Add(1); try == 1 {
+				g.outOfTouch.Store(true)
+				time.Sleep(4 * route.Tick)
+			} else if waited := time.Since(began); waited < 4*route.Tick {
+				t.Errorf("it was sent again after %v", waited)
+			}
+		})
+	}
+	s.do("DELETE /refs/k", nil)
+	if tries.Load() == 0 {
+		t.Error("no gateway had it")
+	}
+}
+
 // The other gateway only declines to repeat it, and is not the one to look at.
 func TestTheRefusalOfALinkedWriteNamesTheGatewayThatFailed(t *testing.T) {
 	s := newSite(t, options{gateways: 2, linked: true})

@@ -48,9 +48,6 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 			return
 		}
 		answered := a.tryWrite(u, c, request)
-		if u.id != "" {
-			a.ownBuckets.add(r)
-		}
 		if answered {
 			return
 		}
@@ -74,8 +71,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
 			return u.overdue()
 		}
-		leaves := view.Leaves(c.address) || view.Outpaces(c.address) && a.ownBuckets.has(u.r)
-		return leaves && !u.unrepeatable.Load() && !u.overdue()
+		return a.buckets.leaves(u.r, view, c.address) && !u.unrepeatable.Load() && !u.overdue()
 	})
 
 	earlier := u.id
@@ -88,6 +84,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		a.failWrite(u, c.address, explain(ctx, c.address, err))
 		return true
 	}
+	a.buckets.learn(u, response)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		a.monitor.await(c.address)
 		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 is followed by one at most.

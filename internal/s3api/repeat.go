@@ -26,6 +26,9 @@ func (c *call) repeated() (held time.Duration, ids []string) {
 // recallEarlierTry finds out whether an earlier try of a repeated write has taken effect. Call it before anything else
 // about the change is judged.
 func (c *call) recallEarlierTry() error {
+	if c.link != nil && c.header(protocol.AskHeader) != "" {
+		c.set(protocol.LinkedHeader, "1")
+	}
 	if c.link != nil && c.header(protocol.RepeatHeader) != "" {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
 	}

@@ -127,6 +127,8 @@ const (
 	UnmadeHeader = HeaderPrefix + "Unmade"
 	// ElsewhereHeader comes with a write's 503, if another gateway might succeed.
 	ElsewhereHeader = HeaderPrefix + "Elsewhere"
+	// LinkedHeader says that a write was to a linked bucket, where none can be repeated.
+	LinkedHeader = HeaderPrefix + "Linked"
 	// ProofHeader holds the Proof of a status.
 	ProofHeader = HeaderPrefix + "Proof"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
