@@ -24,6 +24,7 @@ import (
 // The ways in.
 const (
 	throughAgents = "agents"
+	throughDNS    = "dns"
 	bareBucket    = "bucket"
 )
 
@@ -40,7 +41,7 @@ const linkedBucket = "linked"
 // Agents get half of what they read from each other. See journal/overload.md.
 func (s Setup) sentAtThePeak() float64 {
 	read := float64(traffic.ReadRate)
-	if s.WayIn != "dns" {
+	if s.WayIn != throughDNS {
 		read /= 2
 	}
 	toHomes := 1 - 1/float64(s.Gateways)

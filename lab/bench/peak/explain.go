@@ -59,7 +59,7 @@ func (r *result) explain(logs string, start time.Time) error {
 			atGateways[l.Request] = l
 		}
 	}
-	if r.Setup.WayIn != throughAgents {
+	if r.Setup.WayIn == throughDNS {
 		for i, record := range r.Records {
 			if last, logged := atGateways[record.Request]; logged {
 				r.Records[i].Causes = causesWithoutAgent(record, last)
