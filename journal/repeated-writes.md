@@ -28,7 +28,7 @@ and the first try could still take effect afterwards. The model has that as a pl
 
 ## What still gets 503
 
-A body over 64 MiB or without room, a linked bucket, and a caller whose key or rights have ended between the tries, who may not be told the result. [A copy whose answer has begun](bugs/long-copy-is-not-repeated.md) is not repeated, which is a bug.
+A body over 64 MiB or without room, a linked bucket, and a caller whose key or rights have ended between the tries, who may not be told the result. [A copy whose answer has begun](bugs/long-copy-is-not-repeated.md) was not repeated at first.
 [Other cases have been mended](bugs/repeat-needs-what-is-gone.md).
 
 A receipt lasts for 2,048 entries. At S3's speed that is over 20 s, and no repeat is sent more than 9.5 s after its body's end.

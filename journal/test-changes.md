@@ -1891,5 +1891,8 @@ Second reading: pending.
 The scripts in `test/recorder` were rewritten by a program that works on their syntax trees, and then formatted by `ruff`. `a(), b()` became two statements, and so did an assignment of
 unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
 of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
+## Two expected failures of the agent are plain tests
+
+`TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds` has the same limit. `TestALongCopyOutlastsItsGateway` now also pauses the gateway, parses the answer, and reads the copy.
 
 Second reading: pending.

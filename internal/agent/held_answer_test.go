@@ -2,12 +2,10 @@ package agent_test
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 )
 
@@ -25,9 +23,7 @@ func TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds(t *testing.T) {
 	}
 	began := time.Now()
 	s.do("PUT /bkt/k", []byte("x"))
-	var err error
 	if time.Since(began) >= limit {
-		err = errors.New("the agent waited for as long as the proxy did")
+		t.Error("the agent waited for as long as the proxy did")
 	}
-	knownissue.Allow(t, "bugs/agent-waits-for-a-held-answer.md", err) // on a busy machine a late probe ends the wait
 }

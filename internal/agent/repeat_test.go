@@ -3,8 +3,10 @@ package agent_test
 import (
 	"bytes"
 	"crypto/md5"
+	"encoding/xml"
 	"fmt"
 	"io"
+	"net/http"
 	"regexp"
 	"slices"
 	"sync"
@@ -13,7 +15,6 @@ import (
 	"time"
 
 	"mayfly/internal/agent/route"
-	"mayfly/internal/base/knownissue"
 )
 
 // loseAnswers kills the first gateways that are about to tell a write's success, one for each function, and first calls that.
@@ -236,20 +237,55 @@ func TestARefusalOfARepeatWhoseFirstTryTookEffectBecomes503(t *testing.T) {
 	s.do("HEAD /bkt/k", nil).is(200)
 }
 
-func TestALongCopyOutlastsItsGateway(t *testing.T) {
-	s := newSite(t, options{gateways: 2, stallLimit: 3 * time.Second})
-	s.do("PUT /bkt/source", random(10_000)).is(200)
-	home := s.homeOf("/bkt/copy")
+// beginLongCopy returns once the client has been sent a 200. The copy goes on when s.tier.hold is unlocked.
+func (s *site) beginLongCopy(data []byte, headers ...string) *http.Response {
+	s.do("PUT /bkt/source", data).is(200)
 	s.tier.hold.Lock()
-	response := s.open("PUT /bkt/copy", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
-	defer response.Body.Close()
-	home.kill()
-	s.tier.hold.Unlock()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && !bytes.Contains(body, []byte("<CopyObjectResult")) {
-		t.Fatalf("the answer ends as if it were whole: %q", body)
+	return s.open("PUT /bkt/copy", append(headers, "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")...)
+}
+
+// isDocument checks that the body is one XML document with that root.
+func (a answer) isDocument(root string) answer {
+	a.t.Helper()
+	var document struct{ XMLName xml.Name }
+	err := xml.Unmarshal(a.body, &document)
+	if err != nil || document.XMLName.Local != root || bytes.LastIndex(a.body, []byte("<?xml")) != 0 {
+		a.t.Errorf("%q is not one document of %s: %v", a.body, root, err)
 	}
-	knownissue.Expect(t, "bugs/long-copy-is-not-repeated.md", err)
+	return a
+}
+
+func TestALongCopyOutlastsItsGateway(t *testing.T) {
+	for name, fail := range map[string]func(*gateway){"killed": (*gateway).kill, "paused": (*gateway).pause} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2, stallLimit: 3 * time.Second})
+			data := random(10_000)
+			home := s.homeOf("/bkt/copy")
+			response := s.beginLongCopy(data, "Expect: 100-continue")
+			fail(home)
+			s.tier.hold.Unlock()
+			s.finish(response).is(200).isDocument("CopyObjectResult")
+			s.do("GET /bkt/copy", nil).is(200).holds(data)
+		})
+	}
+}
+
+func TestARepeatedLongCopyDoesNotReviveAKeyThatWasDeletedAfterTheFirstTry(t *testing.T) {
+	s := newSite(t, options{gateways: 2, stallLimit: 3 * time.Second})
+	data := random(10_000)
+	response := s.beginLongCopy(data)
+	s.loseAnswers(func(direct *site) { direct.do("DELETE /bkt/copy", nil).is(204) })
+	s.tier.hold.Unlock()
+	s.finish(response).is(200).isDocument("CopyObjectResult").mentions(fmt.Sprintf("%x", md5.Sum(data)))
+	s.do("GET /bkt/copy", nil).is(404)
+}
+
+func TestALongCopyThatNoGatewayCanFinishEndsWithAnError(t *testing.T) {
+	s := newSite(t, options{gateways: 1, stallLimit: 3 * time.Second})
+	response := s.beginLongCopy(random(10_000))
+	s.gateways[0].kill()
+	s.tier.hold.Unlock()
+	s.finish(response).is(200).isDocument("Error").mentions("<LastModified>Thu, 01 Jan 1970")
 }
 
 func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {

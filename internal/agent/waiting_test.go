@@ -58,7 +58,7 @@ func TestWritersOfOneKeyAllSucceed(t *testing.T) {
 	}
 }
 
-// A long copy is answered 200 before it is committed, so the question comes in the body.
+// A long copy is answered 200 before it is committed, so its client is asked by a space in the body.
 func TestALongCopyIsAskedAboutInItsAnswer(t *testing.T) {
 	s := newSite(t, options{gateways: 1, stallLimit: 3 * time.Second})
 	data := random(10_000)

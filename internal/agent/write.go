@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,9 +39,10 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.outlet = a.outlet
 	defer u.kept.release()
 	defer u.discardRest()
+	defer u.conclude()
 	u.lag = cmp.Or(u.client().lag, "0")
 	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
-	request = request.with(protocol.AskHeader, "1").with(protocol.LagHeader, u.lag)
+	request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1").with(protocol.LagHeader, u.lag)
 	for ; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
 		c, err := a.connect(r, u.failed)
 		if err != nil {
@@ -71,13 +73,16 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
 			return u.overdue()
 		}
-		return a.buckets.leaves(u.r, view, c.address) && !u.unrepeatable.Load() && !u.overdue()
+		return a.buckets.leaves(u.r, view, c.address) && !u.unrepeatable.Load() && !u.overdue() && !u.long.Load()
 	})
 
 	earlier := u.id
 	response, err := u.exchange(c, request, a.buffers)
 	if err != nil {
 		c.close()
+		if u.r.Header.Get("X-Amz-Copy-Source") != "" && !errors.Is(err, os.ErrDeadlineExceeded) {
+			u.arrived.Store(nil) // the next gateway has to move all the bytes again, however long that takes
+		}
 		if u.mayRepeat(c.address, a.monitor.view()) {
 			return false
 		}
@@ -110,7 +115,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 
 func (u *upload) relay(c *conn, response *http.Response) {
 	u.unrepeatable.Store(true)
-	u.arrived.Store(nil)                                                    // an answer that has begun, as that of a long copy, has no deadline
+	u.arrived.Store(nil)                                                    // an answer that has begun has no deadline
 	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
 	u.prepareAnswer()
 	copyHeaders(u.w, response)
@@ -122,7 +127,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 		u.w.Header().Set(hostHeader, blamed)
 	}
 	u.w.WriteHeader(response.StatusCode)
-	if relayBody(u.w, u.withoutQuestions(c, response)) != nil {
+	if relayBody(u.w, promptBody{c, response.Body}) != nil {
 		c.close()
 		panic(http.ErrAbortHandler) // net/http's way to break the connection
 	}
@@ -188,6 +193,9 @@ type upload struct {
 	continued bool   // the client has been sent 100 Continue
 	lag       string // of the client, before this write
 
+	begun *begunAnswer // nil unless the client has been sent a 200 ahead of the outcome
+	long  atomic.Bool  // a gateway has worked on it for so long that one late probe is no reason to start again
+
 	// These are for repeats.
 	tries        int
 	failed       string // the gateway of the last try
@@ -227,6 +235,7 @@ func ignoreBody(w http.ResponseWriter, r *http.Request, answer func()) {
 // while the body is still being sent, if it is a refusal.
 func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response, error) {
 	u.sending = nil
+	c.limitSilence()
 	if err := c.writeRequest(r); err != nil {
 		return nil, err
 	}
@@ -235,12 +244,10 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 		if err != nil || response.StatusCode != http.StatusContinue {
 			return response, err
 		}
-		if !u.continued {
-			u.w.WriteHeader(http.StatusContinue)
-		}
-		u.continued = true
+		u.sendContinue()
 	}
 	if u.r.ContentLength != 0 {
+		c.allowSilence() // the client may take any time over its body
 		u.sending = make(chan struct{})
 		go u.send(c, r.chunked, buffers)
 	}
@@ -252,6 +259,13 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 		<-u.sending // the gateway has had it all, or is about to discard the rest
 	}
 	return response, err
+}
+
+func (u *upload) sendContinue() {
+	if !u.continued {
+		u.w.WriteHeader(http.StatusContinue)
+	}
+	u.continued = true
 }
 
 func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
@@ -267,6 +281,7 @@ func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 		u.sendErr = u.copyBody(gateway, buffer)
 	}
 	cutShort := u.clientErr != nil
+	c.limitSilence()
 	close(u.sending)
 	if cutShort {
 		c.close() // so the gateway commits nothing

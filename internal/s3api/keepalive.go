@@ -1,17 +1,19 @@
 package s3api
 
 import (
-	"bytes"
 	"encoding/xml"
 	"io"
 	"net/http"
 	"sync"
 	"time"
+
+	"mayfly/internal/agent/protocol"
 )
 
 // keepAlive covers a long copy, in which the client has nothing to send or to
 // receive. As S3 does, it answers 200 once the copy has taken a third of the stall
 // limit, and then sends spaces. The result, or the error, follows in the body.
+// An agent does that for its client itself, so that it can repeat the copy on another gateway.
 //
 // Until stop has returned, nothing but sendQuestion may touch the answer.
 func (c *call) keepAlive() (stop func()) {
@@ -39,6 +41,10 @@ func (c *call) keepAlive() (stop func()) {
 func (c *call) showLife() {
 	c.interim.Lock()
 	defer c.interim.Unlock()
+	if c.header(protocol.WorkingHeader) != "" {
+		c.sendInterim(protocol.StatusWorking, c.w.Header().Clone())
+		return
+	}
 	filler := " "
 	if !c.keptAlive {
 		c.set("Content-Type", "application/xml")
@@ -54,15 +60,7 @@ func (c *call) showLife() {
 // conclude ends an answer that was kept alive. It is reported with the status
 // that it would have had, so that a late failure counts as one.
 func (c *call) conclude(status int, document []byte) {
-	if bytes.HasPrefix(document, []byte("<?xml")) {
-		_, document, _ = bytes.Cut(document, []byte("?>"))
-	}
-	if status != http.StatusOK {
-		// Some clients read any document after a 200 as the result. That must fail, or a move deletes its source.
-		// minio-go cannot read a date in this form. botocore can, and must: it looks for the error only afterwards.
-		document = bytes.Replace(document, []byte("</Error>"), []byte("<LastModified>Thu, 01 Jan 1970 00:00:00 GMT</LastModified></Error>"), 1)
-	}
-	n, _ := c.w.Write(document)
+	n, _ := c.w.Write(protocol.LateDocument(status, document))
 	c.served.Status = status
 	c.served.BytesOut += int64(n)
 }

@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/xml"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
@@ -75,4 +77,32 @@ func TestALongCopyShowsLifeAndEndsWithItsOutcome(t *testing.T) {
 			t.Errorf("%s: %v", k.line, err)
 		}
 	}
+}
+
+// Such an agent, as of 45033b0, may run on through an upgrade.
+func TestAnAgentThatLetsTheAnswerBeginIsAskedInItsBody(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	held := heldTier{s.tier.Tier, make(chan error, 1)}
+	s.tier.Tier = held
+	c := s.gateway(func(config *s3api.Config) { config.StallLimit = 6 * time.Second })
+	c.do("PUT /bkt", "").is("200")
+	held.outcome <- nil
+	c.do("PUT /bkt/source", strings.Repeat("a", object.MaxInline+1)).is("200")
+
+	agent := c.dial()
+	defer agent.Close()
+	must(t, c.request("PUT /bkt/copy", "", "x-amz-copy-source: bkt/source", "x-amz-checksum-algorithm: SHA1", protocol.AskHeader+": 1").Write(agent))
+	response, err := http.ReadResponse(bufio.NewReader(agent), nil)
+	must(t, err)
+	held.outcome <- nil
+	body := bufio.NewReader(response.Body)
+	_, err = body.ReadString(protocol.Waiting)
+	must(t, err)
+	c.do("HEAD /bkt/copy", "").is("404")
+	for ; err == nil; _, err = body.ReadString(protocol.Waiting) {
+		_, err := agent.Write([]byte{protocol.Waiting})
+		must(t, err)
+	}
+	c.do("HEAD /bkt/copy", "").is("200")
 }

@@ -39,6 +39,10 @@ const (
 // the bytes. Its body is their hashes. HTTP calls it Non-Authoritative Information.
 const StatusReferred = 203
 
+// StatusWorking is the interim answer by which a gateway shows, again and again, that a long write goes on.
+// HTTP calls it Early Hints.
+const StatusWorking = 103
+
 // ChallengeParameter is a random text that the agent has never sent before.
 const ChallengeParameter = "challenge"
 
@@ -86,6 +90,8 @@ const (
 	// answer that has begun. The agent says yes by sending that byte after the request's
 	// body, and never does so once it has given up. A gateway may ask several times.
 	AskHeader = HeaderPrefix + "Ask"
+	// WorkingHeader forbids the gateway to begin an answer before it knows the outcome. It sends StatusWorking instead.
+	WorkingHeader = HeaderPrefix + "Working"
 	// RepeatHeader marks a write that another gateway has had. It holds how many milliseconds ago the agent
 	// got it, and then, after a space, the last WriteHeader that the agent was sent for it, if any.
 	RepeatHeader = HeaderPrefix + "Repeat"

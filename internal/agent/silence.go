@@ -1,0 +1,30 @@
+package agent
+
+// This file bounds the wait for a write's answer. Probes use other connections, and TCP finds only a dead one,
+// so neither notices a proxy that holds an answer back.
+
+import (
+	"io"
+	"time"
+)
+
+// silenceLimit is just under the 30 s for which no request may hang. A gateway gives up, or shows life, sooner.
+const silenceLimit = 29 * time.Second
+
+// limitSilence fails the reading of an answer unless the gateway sends something in time.
+func (c *conn) limitSilence() {
+	_ = c.SetReadDeadline(time.Now().Add(silenceLimit)) // a dead connection fails the read
+}
+
+func (c *conn) allowSilence() { _ = c.SetReadDeadline(time.Time{}) } // likewise
+
+// promptBody is an answer's body, each read of which has the limit.
+type promptBody struct {
+	conn *conn
+	body io.Reader
+}
+
+func (b promptBody) Read(p []byte) (int, error) {
+	b.conn.limitSilence()
+	return b.body.Read(p)
+}
