@@ -1892,7 +1892,9 @@ The scripts in `test/recorder` were rewritten by a program that works on their s
 unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
 of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
 ## Two expected failures of the agent are plain tests
+## Three expected failures are plain tests
 
 `TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds` has the same limit. `TestALongCopyOutlastsItsGateway` now also pauses the gateway, parses the answer, and reads the copy.
+`TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored` demands the same after one refused segment, where it had ten, and also the return.
 
 Second reading: pending.

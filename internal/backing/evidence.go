@@ -39,6 +39,9 @@ type Evidence struct {
 	// A policy, a proxy or a bad link may stop one kind of request alone, so these are also counted apart.
 	Writes, LogReads, Segments Tally
 	Entries, Copies            Tally // writes to LogFolder and CopiesFolder
+	// LargeRejections counts the rejected segments that were larger than ProbeSegment's. RejectedSize is that of the last.
+	LargeRejections uint64
+	RejectedSize    int64
 	// CreateThrottled is when the bucket last refused a Create for its rate limit.
 	CreateThrottled time.Time
 }
@@ -166,7 +169,14 @@ func (l *ledger) write(ctx context.Context, key string, request func() error) er
 
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	return w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, required, body...) })
+	err := w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, required, body...) })
+	if errors.Is(err, ErrRejected) && isSegment(key) && totalSize(body) > mockSegmentSize {
+		w.update(func(e *Evidence) {
+			e.LargeRejections++
+			e.RejectedSize = totalSize(body)
+		})
+	}
+	return err
 }
 
 // Create implements Bucket.

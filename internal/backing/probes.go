@@ -11,6 +11,8 @@ const (
 	// mockSegmentKey lies in a segments' folder, but no real segment has it. mockSegmentSize is larger than any packet.
 	mockSegmentKey  = "00/-probe"
 	mockSegmentSize = 16 << 10
+	// largestMockSegment bounds the memory that another gateway can ask for. A segment has about 5 MiB.
+	largestMockSegment = 16 << 20
 	// Probes read in the log's folder, since a gateway that cannot read there can acknowledge no write.
 	absentKey = LogFolder + "-absent"
 )
@@ -41,8 +43,11 @@ func ProbeBoth(ctx context.Context, b Bucket) error {
 
 // ProbeSegment returns nil if the bucket takes something like a segment. A policy, or a
 // path that drops large packets, may stop those and let the other probes through.
-func ProbeSegment(ctx context.Context, b Bucket) error {
-	err := b.Put(ctx, mockSegmentKey, AnyEncryption, make([]byte, mockSegmentSize))
+func ProbeSegment(ctx context.Context, b Bucket) error { return ProbeSize(ctx, b, mockSegmentSize) }
+
+// ProbeSize is ProbeSegment with a body of that size, which a proxy's limit may stop.
+func ProbeSize(ctx context.Context, b Bucket, size int64) error {
+	err := b.Put(ctx, mockSegmentKey, AnyEncryption, make([]byte, min(max(size, mockSegmentSize), largestMockSegment)))
 	if err == nil {
 		_ = b.Delete(ctx, mockSegmentKey) // whoever finds it ignores it
 	}

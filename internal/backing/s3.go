@@ -281,7 +281,7 @@ func Classify(verb, key string, err error) error {
 		err = ErrPastEnd
 	case refusesKey(err):
 		err = fmt.Errorf("%w: %d %s: %w", ErrRejected, status, code, object.ErrKeyRefused)
-	case slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented}, status):
+	case slices.Contains([]int{http.StatusForbidden, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusNotImplemented}, status):
 		err = fmt.Errorf("%w: %d %s", ErrRejected, status, code)
 	}
 	return fmt.Errorf("%s %s: %w", verb, key, err)

@@ -40,7 +40,8 @@ const (
 )
 
 type probeRequest struct {
-	Segment bool // the asking gateway can store no segment, so the other must try that too
+	Segment bool  // the asking gateway can store no segment, so the other must try that too
+	Size    int64 // of that segment, if smaller ones can be stored
 }
 
 // bucketWatch watches one gateway's way to the bucket.
@@ -59,6 +60,10 @@ type bucketWatch struct {
 	loss                       atomic.Pointer[bucketLoss]
 	// onlySegments means that the current check has found nothing else wrong. It is for othersCan.
 	onlySegments bool
+	// largeRejected counts the checks in a row before which a large segment, or a probe of its size, was rejected.
+	largeRejected int
+	// failedSize is that size, if the current check has found that only large segments fail. It is for othersCan too.
+	failedSize int64
 	// failedForPeer is when this gateway could not store the segment that another asked for. It is nil after a success.
 	failedForPeer atomic.Pointer[time.Time]
 }
@@ -88,6 +93,10 @@ func (r *bucketWatch) check(ctx context.Context) {
 	if r.onlySegments {
 		err = r.probeSegments(ctx)
 	}
+	r.failedSize = 0
+	if err == nil {
+		err = r.probeLargeSegments(ctx)
+	}
 	if err != nil {
 		loss = &bucketLoss{cause: err, alone: r.othersCan(ctx), since: time.Now()}
 		if before := r.loss.Load(); before != nil {
@@ -114,6 +123,10 @@ func (r *bucketWatch) probe(ctx context.Context) error {
 	r.writes.note(earlier.Writes, now.Writes)
 	r.logReads.note(earlier.LogReads, now.LogReads)
 	r.segments.note(earlier.Segments, now.Segments)
+	r.largeRejected++
+	if now.LargeRejections == earlier.LargeRejections {
+		r.largeRejected = 0
+	}
 	err := r.strayServer(ctx)
 	if err != nil {
 		return err
@@ -155,11 +168,27 @@ func (r *bucketWatch) probeSegments(ctx context.Context) error {
 	return err
 }
 
+// probeLargeSegments finds a limit on the size of bodies. Only a rejection counts, and leads to the next probe.
+// Silence may mean that the bucket has fallen behind, and large probes would then keep it from catching up.
+func (r *bucketWatch) probeLargeSegments(ctx context.Context) error {
+	if r.largeRejected == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	err := backing.ProbeSize(ctx, r.bucket, r.seen.RejectedSize)
+	if !errors.Is(err, backing.ErrRejected) || r.largeRejected < vanishAfter {
+		return nil
+	}
+	r.failedSize = r.seen.RejectedSize
+	return fmt.Errorf("a body of %d bytes is refused, though small ones are stored: %w", r.failedSize, err)
+}
+
 // probeSegmentForPeer takes its full time even if the peer stops waiting, or a failure would mean nothing.
-func (r *bucketWatch) probeSegmentForPeer(ctx context.Context) error {
+func (r *bucketWatch) probeSegmentForPeer(ctx context.Context, size int64) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reachTimeout)
 	defer cancel()
-	err := backing.ProbeSegment(ctx, r.bucket)
+	err := backing.ProbeSize(ctx, r.bucket, size)
 	if err != nil {
 		r.failedForPeer.Store(new(time.Now()))
 	} else {
@@ -189,7 +218,7 @@ func (g *gateway) watchBucket(ctx context.Context) error {
 func (g *gateway) probeForPeer(ctx context.Context, asked *probeRequest) (*struct{}, error) {
 	err := errors.Join(g.strayServer(ctx), backing.ProbeBoth(ctx, g.bucket))
 	if err == nil && asked.Segment {
-		err = g.bucketWatch.probeSegmentForPeer(ctx)
+		err = g.bucketWatch.probeSegmentForPeer(ctx, asked.Size)
 	}
 	return &struct{}{}, err
 }
@@ -208,7 +237,7 @@ func (g *gateway) strayServer(ctx context.Context) error {
 func (g *gateway) othersReachBucket(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	for range askEach(ctx, g, g.peers(), askProbe, probeRequest{Segment: g.bucketWatch.onlySegments}) {
+	for range askEach(ctx, g, g.peers(), askProbe, probeRequest{Segment: g.bucketWatch.onlySegments, Size: g.bucketWatch.failedSize}) {
 		return true
 	}
 	return g.roster.Registered() && othersKeepBucket(g.bucketWatch.loss.Load(), g.config.Name, g.roster.Members())

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/object"
@@ -271,7 +269,7 @@ func TestAGatewayTellsOfASegmentThatItCouldNotStoreForAPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReach(nil, true)
 		r.bucket = slowSegments{backingtest.New()}
-		_ = r.probeSegmentForPeer(t.Context())
+		_ = r.probeSegmentForPeer(t.Context(), 0)
 		time.Sleep(noticeTime - time.Second)
 		if !r.inDoubt() {
 			t.Error("the failure is forgotten before the peer asks again")
@@ -281,31 +279,62 @@ func TestAGatewayTellsOfASegmentThatItCouldNotStoreForAPeer(t *testing.T) {
 			t.Error("the failure is remembered though nobody asks")
 		}
 
-		_ = r.probeSegmentForPeer(t.Context())
+		_ = r.probeSegmentForPeer(t.Context(), 0)
 		r.bucket = backingtest.New()
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
-		if err := r.probeSegmentForPeer(gone); err != nil || r.inDoubt() {
+		if err := r.probeSegmentForPeer(gone, 0); err != nil || r.inDoubt() {
 			t.Errorf("segments are stored again, and the peer has stopped waiting: %v", err)
 		}
 	})
 }
 
-// The probe is smaller than what such a proxy lets through.
+// The usual probe is smaller than what such a proxy lets through.
 func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
+	limit := 1 << 20
 	watched := backing.WithWatching(&choosy{backingtest.New(), func(_ string, size int) error {
-		return map[bool]error{true: backing.ErrRejected}[size > 1<<20]
+		return map[bool]error{true: backing.ErrRejected}[size > limit]
 	}})
 	r := newReach(nil, true)
 	r.bucket = watched
 	r.evidence = watched.Evidence
-	for range 10 {
-		_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
+	_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
+	for range 10 { // no further write comes to a gateway that is unready
 		r.check(t.Context())
 	}
-	var failure error
 	if r.loss.Load() == nil {
-		failure = errors.New("the gateway stays ready")
+		t.Error("the gateway stays ready")
 	}
-	knownissue.Expect(t, "bugs/gateway-that-stores-only-small-segments-stays.md", failure)
+	if r.probeSegmentForPeer(t.Context(), r.failedSize) == nil {
+		t.Error("another gateway behind the same proxy would say that it can store the segment")
+	}
+	limit = 8 << 20
+	r.check(t.Context())
+	if loss := r.loss.Load(); loss != nil {
+		t.Errorf("the limit is lifted, and still %+v", loss)
+	}
+}
+
+func TestABucketThatIsSilentGetsOneLargeProbeAtMost(t *testing.T) {
+	probes := 0
+	watched := backing.WithWatching(&choosy{backingtest.New(), func(key string, size int) error {
+		switch {
+		case key == "ab/segment":
+			return backing.ErrPlugged
+		case size > 1<<20:
+			probes++
+			return backing.ErrStalled
+		}
+		return nil
+	}})
+	r := newReach(nil, true)
+	r.bucket = watched
+	r.evidence = watched.Evidence
+	_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
+	for range 10 {
+		r.check(t.Context())
+		if loss := r.loss.Load(); loss != nil || probes > 1 {
+			t.Fatalf("after %d large probes: %+v", probes, loss)
+		}
+	}
 }

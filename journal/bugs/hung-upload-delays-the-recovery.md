@@ -10,7 +10,7 @@ If the whole bucket was silent, or its server paused, it took 1 s.
 **What was fixed.** A gateway whose segments get no answer already probes with a small one. Once small segments have hung and one is then stored within 0.5 s, the hedges resume.
 In the tester's case the first write now succeeds after 2.2 and 2.8 s. A bucket of 1 MB/s catches up as before: after 153 s, against 149 s, in one run each.
 
-**What is left.** If only large uploads hang, the gateway sees just what it sees at a swamped bucket: small ones pass, and large ones are silent.
+**What is left.** If only large uploads hang, the gateway sees just what it sees at a swamped bucket: small ones pass, and large ones are silent. So it also stays ready, even if other gateways could store them.
 
 **What was tried.** Undoing the fix for a swamped bucket mends it, but the outage which that ends had no bound, and this one has. A probing hedge every 10 s was weighed, and not built.
 A segment has 4 to 5 MiB, so that would take nearly half of a bucket of 1 MB/s, and `TestASwampedBucketGetsNoHedgesForAWhile` forbids it.
