@@ -1898,3 +1898,11 @@ of `{}` became `None`. No demand, limit, pause, workload or order of random draw
 `TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored` demands the same after one refused segment, where it had ten, and also the return.
 
 Second reading: pending.
+
+## Three expected failures were limits
+
+- `TestAClientWhoseClockIsBehindSucceedsOnNewConnections` wished for what would lose data. `TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock` sends the same, and demands the refusals that it expected.
+- `TestARebuildGetsPastAKeyThatIsTakenButAbsent` is deleted. `TestAKeyThatIsTakenButAbsentIsNamed` already demands the failure that it expected, of the same rebuild.
+- `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` is skipped before Linux 6.15, where it was allowed to fail.
+
+Second reading: pending.

@@ -2,7 +2,6 @@ package s3api_test
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/s3api"
 )
 
@@ -151,18 +149,16 @@ func TestTwoLateWritesOnAConnectionThatWasOnTimeAreBothRefused(t *testing.T) {
 	c.do("GET /bkt/k", "").holds("0s")
 }
 
-func TestAClientWhoseClockIsBehindSucceedsOnNewConnections(t *testing.T) {
+// A proxy that holds every request delivers just these, after their client has given them all up.
+func TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock(t *testing.T) {
 	t.Parallel()
 	_, c := withBucket(t)
 	c.do("PUT /bkt/k", "on time").is("200")
-	failure := errors.New("all three attempts were refused")
-	for attempt := 1; attempt <= 3 && failure != nil; attempt++ {
+	for attempt := 1; attempt <= 3; attempt++ {
 		r := c.signedAt(time.Now().Add(-5*time.Minute), "DELETE /bkt/k", "", "Amz-Sdk-Invocation-Id: one", fmt.Sprint("Amz-Sdk-Request: attempt=", attempt))
-		if c.sendAlone(r).status == http.StatusNoContent {
-			failure = nil
-		}
+		c.sendAlone(r).is("503 ServiceUnavailable")
 	}
-	knownissue.Expect(t, "bugs/slow-clock-behind-a-proxy.md", failure)
+	c.do("GET /bkt/k", "").holds("on time")
 }
 
 // A proxy that speaks HTTP may send what it has held up on one connection.

@@ -1,6 +1,6 @@
 # Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s
 
-**State:** open, on kernels before 6.15. **Found by:** the checker, in [seed 9208](../four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
+**State:** [a limit](../../docs/limits.md#nodes-and-clients) of kernels before 6.15. **Found by:** the checker, in [seed 9208](../four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
 
 **How it showed.** Beside 1,000 slow clients, a reader that had paused waited 5.6 s for its next bytes.
 
@@ -10,6 +10,6 @@
 
 **What a user can do.** Run gateways and agents on Linux 6.15 or later.
 
-**Test.** `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` in `internal/cluster/network` is expected to fail on an older kernel. That was seen by asking for an option that no kernel has.
+**Test.** `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` in `internal/cluster/network` is skipped on an older kernel. That it fails there was seen by asking for an option that no kernel has.
 
 **Cost.** None on an older kernel, where the option does nothing. On a newer one, a reader that has gone silent is sent a packet every second, and is given up after 5 minutes. Not measured.

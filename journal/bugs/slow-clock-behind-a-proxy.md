@@ -1,6 +1,6 @@
 # A client whose clock is behind can be refused a key that another machine has just written
 
-**State:** open. **Found by:** a tester.
+**State:** [a limit](../../docs/limits.md#nodes-and-clients). **Found by:** a tester.
 
 **How it showed.** Behind nginx, a machine whose clock was 60 s behind got 503 through all of boto3's retries, when it deleted what another had just
 written with the same access key. Without nginx, the JavaScript SDK fails at once with a stream, which it never repeats. No answer is wrong, and
@@ -12,7 +12,7 @@ clock by reading the refusal and trying again on the same connection. nginx open
 **Fix.** None. One could take a second attempt with the same lag for proof, on any connection. But a proxy that holds every request for a minute
 delivers exactly that, after its client has given up both attempts and made a later call. That would trade a refusal for lost data.
 
-**Test.** `TestAClientWhoseClockIsBehindSucceedsOnNewConnections` in `internal/s3api`, which is expected to fail.
+**Test.** `TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock` in `internal/s3api` holds the store to the refusal.
 
 **Cost.** None.
 
