@@ -21,6 +21,14 @@ type need struct {
 	mayCache bool
 }
 
+// mayAttempt judges a request by its key alone. It comes first, so that a stranger costs the catalog and the log nothing.
+func (c *call) mayAttempt(r route) bool {
+	if c.user.Name == "" {
+		return c.config.AllowPublicACLs && !r.needs.noBucket
+	}
+	return !(r.changes() && c.user.ReadOnly) && (c.bucketName == "" || c.mayReach(c.bucketName))
+}
+
 // authorizeAndServe settles access and runs the operation.
 //
 // A cached bucket is used only to admit someone who controls it. That rests on
@@ -28,12 +36,6 @@ type need struct {
 // checks the incarnation in the same catalog read as the key. Every refusal, and
 // everything that an ACL decides, comes from a fresh record.
 func (c *call) authorizeAndServe(r route) error {
-	if r.changes() && c.user.ReadOnly || c.bucketName != "" && !c.mayReach(c.bucketName) {
-		return errAccessDenied()
-	}
-	if c.user.Name == "" && (r.needs.noBucket || !c.config.AllowPublicACLs) {
-		return errAccessDenied() // so a stranger costs the catalog nothing
-	}
 	if c.link != nil {
 		return c.serveLinked(r)
 	}

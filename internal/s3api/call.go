@@ -130,6 +130,9 @@ func (c *call) run() error {
 		c.trackLagOfRefused()
 		return routeErr
 	}
+	if !c.mayAttempt(route) {
+		return errAccessDenied()
+	}
 	if route.changes() {
 		if err := c.checkWritable(); err != nil {
 			return err

@@ -3,6 +3,7 @@ package s3api
 // This file serves a write that an agent sends again, after another gateway has failed it. See store/repeat.go.
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/acl"
 )
 
 // mostEarlierTries bounds the commits that one request can ask for. An agent makes fewer tries.
@@ -29,7 +31,13 @@ func (c *call) recallEarlierTry() error {
 	if c.link != nil && c.header(protocol.AskHeader) != "" {
 		c.set(protocol.LinkedHeader, "1")
 	}
-	if c.link != nil && c.header(protocol.RepeatHeader) != "" {
+	isRepeat := c.header(protocol.RepeatHeader) != ""
+	if isRepeat && c.user.Name == "" {
+		if err := c.checkOpenToStrangers(); err != nil {
+			return err
+		}
+	}
+	if isRepeat && c.link != nil {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
 	}
 	_, texts := c.repeated()
@@ -44,6 +52,15 @@ func (c *call) recallEarlierTry() error {
 	err := c.change.Repeat(c.ctx, ids...)
 	if err == nil && c.served.Operation != "DeleteObjects" { // whose other keys may have been deleted
 		c.vouchUnmade()
+	}
+	return err
+}
+
+// checkOpenToStrangers fails unless anybody may write to the bucket. A recall adds to the log, which only a writer may do.
+func (c *call) checkOpenToStrangers() error {
+	b, err := c.store.Bucket(c.ctx, c.bucketName)
+	if errors.Is(err, object.ErrNoSuchBucket) || err == nil && !c.may(b, b.ACL, acl.Write) {
+		return errAccessDenied()
 	}
 	return err
 }

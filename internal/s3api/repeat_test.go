@@ -2,10 +2,13 @@ package s3api_test
 
 import (
 	"bufio"
+	"errors"
 	"net/http"
 	"testing"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/s3api"
 )
 
 // The keys stand for one whose role is changed between the tries, or on one gateway before the other.
@@ -39,4 +42,41 @@ func TestARepeatedBatchKnowsItsKeysThoughItsRightsHaveChanged(t *testing.T) {
 	other := wide.assume(allowing(`"s3:DeleteObject"`, `"arn:aws:s3:::bkt/a"`))
 	other.do("POST /bkt?delete", batch, protocol.RepeatHeader+": 0 "+id).is("200").says("Key: a b", "Code: ") // AccessDenied would say that b was kept
 	wide.do("GET /bkt/b", "").holds("new")
+}
+
+func TestOnlyWhoMayWriteHasAnEarlierTryRecalled(t *testing.T) {
+	t.Parallel()
+	s, closed := withBucket(t)
+	open := s.gateway(func(c *s3api.Config) { c.AllowPublicACLs = true })
+	open.do("PUT /pub", "", "X-Amz-Acl: public-read-write").is("200")
+	entries := func() int {
+		page, err := s.bucket.List(t.Context(), "log/", "")
+		must(t, err)
+		return len(page.Entries)
+	}
+	id := catalog.CommandID{Seen: 1}
+	repeat := func(c client, line string) answer {
+		id = id.Plus(1)
+		return c.do(line, "", protocol.RepeatHeader+": 0 "+id.String())
+	}
+
+	before := entries()
+	for _, c := range []client{closed.as(""), open.as(""), closed.as("ada-reads")} {
+		repeat(c, "PUT /bkt/k").is("403 AccessDenied").has(protocol.UnmadeHeader + ": ")
+		repeat(c, "PUT /absent/k").is("403 AccessDenied")
+	}
+	repeat(closed.as(""), "PUT /pub/k").is("403 AccessDenied")
+	if added := entries() - before; added > 0 {
+		t.Errorf("callers who may not write have added %d objects to the log", added)
+	}
+	repeat(open.as(""), "PUT /pub/k").is("200").has(protocol.UnmadeHeader + ": 1")
+}
+
+func TestAStrangerIsNotToldWhyWritesAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newSite(t).gateway(func(c *s3api.Config) {
+		c.AllowWrite = func() error { return errors.New("the bucket has the rule tidy-up") }
+	})
+	c.do("PUT /bkt", "").is("503 ServiceUnavailable")
+	c.as("").do("PUT /bkt", "").is("403 AccessDenied")
 }

@@ -322,6 +322,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A starting gateway acknowledged writes to a further server that had come up empty](starting-gateway-writes-to-an-empty-server.md)
 - [On a starved cluster, the loss of the leader can stall a write for just over 3 s](starved-election-stalls-too-long.md)
 - [`mayfly stat`, `warm` and `evict` hung on a paused gateway](stat-hangs-on-a-paused-gateway.md)
+- [A caller with no key could add entries to the log](stranger-adds-to-the-log.md)
 - [A stranger's refused CreateBuckets failed the owner's changes to that bucket](stranger-blocks-a-bucket.md)
 - [A stranger could learn which roles exist](stranger-learns-the-roles.md)
 - [Strangers took a gateway past its memory limit through STS](strangers-at-sts.md)
