@@ -1877,32 +1877,40 @@ It now wipes all members again and again for 45 s, under more writers. The bug a
 `many-parts-exhaust-a-gateway` and `-an-agent` emptied segments to spare the disk, and a Complete now compares their sizes. With holes of the right size instead, and nothing else changed, both hold.
 
 Second reading: as strict. The bug and its rule are the same, and only the plan that provokes it has changed.
-Second reading: pending.
 
 ## The planted "segment that is sent without a checksum" edits the line that segments reach
 
 Since segments are put with a condition, the line that it edited serves only other keys, so it planted nothing. It now takes the checksum from the conditional PUT. Its flags and its rule are unchanged.
 The two tests in `backing/encryption_test.go` pass the required encryption as an argument, and assert the same.
 
-Second reading: pending.
+Second reading: stricter, since the old edit planted nothing. The checker catches the new one.
 
 ## The recorder's Python, written out
 
 The scripts in `test/recorder` were rewritten by a program that works on their syntax trees, and then formatted by `ruff`. `a(), b()` became two statements, and so did an assignment of
 unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
 of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
-## Two expected failures of the agent are plain tests
+
+Second reading: as strict. A comparison of the two syntax trees finds the same demands, and the same constants, names and operators but for those edits.
+
 ## Three expected failures are plain tests
 
 `TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds` has the same limit. `TestALongCopyOutlastsItsGateway` now also pauses the gateway, parses the answer, and reads the copy.
 `TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored` demands the same after one refused segment, where it had ten, and also the return.
 
-Second reading: pending.
+Second reading: all three are stricter. The first leaves only one second of slack on the real clock.
 
 ## Three expected failures were limits
 
 - `TestAClientWhoseClockIsBehindSucceedsOnNewConnections` wished for what would lose data. `TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock` sends the same, and demands the refusals that it expected.
 - `TestARebuildGetsPastAKeyThatIsTakenButAbsent` is deleted. `TestAKeyThatIsTakenButAbsentIsNamed` already demands the failure that it expected, of the same rebuild.
 - `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` is skipped before Linux 6.15, where it was allowed to fail.
+
+Second reading: as strict. The first two now demand what was only expected. The third could not fail on an older kernel before either.
+
+## `TestAReadOutlivesItsGatewayAndItsKey` strikes the gateway that sends
+
+It failed once on starved cores. The key's home had been silent for 1.5 s, so the agent had probably sent the GET to the other gateway, and the fault then struck one with nothing to resume.
+For a download in one piece, the victim is now the gateway through which the body passes. The assertions are unchanged.
 
 Second reading: pending.

@@ -1,10 +1,13 @@
 package agent_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,7 +72,10 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 					s := newSite(t, options{gateways: 2, tls: tls, memory: littleMemory})
 					data := s.putLong("/bkt/k", long)
 					home := s.homeOf("/bkt/k")
-					response := s.open("GET /bkt/k", header)
+					response, sender := s.openAndFindSender("GET /bkt/k", header)
+					if shape == "in one piece" {
+						home = sender // on a starved machine the agent may have passed over the home
+					}
 					s.do("PUT /bkt/k", random(100_000)).is(200)
 					s.do("DELETE /bkt/k", nil).is(204)
 					fault(home)
@@ -82,6 +88,22 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 			})
 		}
 	}
+}
+
+// openAndFindSender begins a long download, and returns the gateway that has sent the most of it.
+func (s *site) openAndFindSender(request, header string) (response *http.Response, sender *gateway) {
+	passed := map[*gateway]*atomic.Int64{}
+	for _, g := range s.gateways {
+		count := new(atomic.Int64)
+		passed[g] = count
+		g.relayed.Store(func(data []byte) { count.Add(int64(len(data))) })
+	}
+	response = s.open(request, header)
+	s.eventually("a gateway sends the body", func() bool {
+		sender = slices.MaxFunc(s.gateways, func(a, b *gateway) int { return cmp.Compare(passed[a].Load(), passed[b].Load()) })
+		return passed[sender].Load() > 128<<10
+	})
+	return response, sender
 }
 
 // A gateway whose link is full sends the head of its answer at once, and the body in its turn.
