@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 )
@@ -171,7 +172,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	}
 	server, err := s3api.New(s3api.Config{
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
-		Users:  []s3api.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
+		Users:  []users.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
 		Agents: agents, Linked: links, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
 	})
 	must(s.t, err)

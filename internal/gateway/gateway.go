@@ -44,6 +44,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )
@@ -212,7 +213,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 			DollarsPerHour: c.Tuning.FunctionBudget, Gateways: func() int { return len(g.roster.Members()) }, InstanceMemory: int64(c.Functions.InstanceMemory),
 		},
 	})
-	fleet.Weight = func(t stripe.Tenant) float64 { return g.s3.Weight(t) } // g.s3 is made later, but before any shard is claimed
+	fleet.Weight = func(t stripe.Tenant) float64 { return g.s3.Users().Weight(t) } // g.s3 is made later, but before any shard is claimed
 	g.keeper = directory.New(directory.Config{
 		Fleet: fleet, Etcd: g.etcd, Roster: g.roster, Server: g.peerServer, Client: g.peerClient, Hub: g.hub, Bucket: g.bucket, Logger: g.logger,
 	})
@@ -248,7 +249,7 @@ func (g *gateway) buildStore() {
 // buildFront makes what clients and operators talk to.
 func (g *gateway) buildFront() error {
 	c := g.config.Clients
-	users, err := s3api.LoadUsers(c.UsersFile)
+	accounts, err := users.Load(c.UsersFile)
 	if err != nil {
 		return err
 	}
@@ -267,7 +268,7 @@ func (g *gateway) buildFront() error {
 		Store: g.store, Directory: g.keeper, Hub: g.hub, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
 	})
 	g.s3, err = s3api.New(s3api.Config{
-		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: users, Region: g.config.Bucket.Region, Domains: c.Domain,
+		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: accounts, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
 		AllowWrite: g.lifecycle.AllowWrite, Admits: g.tier.Admits, Sheds: g.tier.Sheds, KMS: g.kms,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},

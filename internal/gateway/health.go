@@ -43,7 +43,7 @@ func (g *gateway) ready() error {
 		return errors.New("waiting for the backing bucket's first answer")
 	case loss != nil && loss.alone:
 		return fmt.Errorf("this gateway cannot use the backing bucket, although another can: %w", loss.cause)
-	case g.s3.UsersUnknown():
+	case g.s3.Users().Keyring().Unknown():
 		return errors.New("the users file has been unreadable for minutes, so no key is accepted")
 	case len(g.roster.Members()) == 0:
 		return errors.New("joining the cluster")
@@ -137,7 +137,7 @@ func (g *gateway) observations() health.Observations {
 	if err := g.lifecycle.Err(); err != nil {
 		o.LifecycleRule = err.Error()
 	}
-	if err := g.s3.UsersError(); err != nil {
+	if err := g.s3.Users().Err(); err != nil {
 		o.UsersError = err.Error()
 	}
 	if loss := g.bucketWatch.loss.Load(); loss != nil {

@@ -84,7 +84,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
-	parts.Go(func() error { return g.s3.WatchUsers(ctx, g.config.Clients.UsersFile) })
+	parts.Go(func() error { return g.s3.Users().Watch(ctx, g.config.Clients.UsersFile) })
 	parts.Go(func() error { return g.tier.WatchLoad(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
@@ -126,7 +126,7 @@ func (g *gateway) adminConfig() admin.Config {
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: allMemory{g.keeper, g}}, Logger: g.logger,
 		Ready: g.readyAndQuick, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
-		Quotas: g.store, HasUser: g.s3.HasUser,
+		Quotas: g.store, HasUser: g.s3.Users().HasAccount,
 	}
 }
 

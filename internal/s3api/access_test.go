@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/users"
 )
 
 const denied = "403 AccessDenied"
@@ -174,7 +175,7 @@ func TestUsersFile(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "users.json")
 		must(t, os.WriteFile(path, []byte(text), 0o600))
-		if _, err := s3api.LoadUsers(path); (err == nil) != valid || err != nil && strings.Contains(err.Error(), "hunter2") {
+		if _, err := users.Load(path); (err == nil) != valid || err != nil && strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%s: %v", text, err)
 		}
 	}

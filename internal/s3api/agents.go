@@ -129,7 +129,8 @@ func (c *call) ticketHolder() string {
 	if strings.HasPrefix(holder, sessionHolder) {
 		return holder
 	}
-	return c.keys.users[holder].AccessKey
+	user, _ := c.keys.User(holder)
+	return user.AccessKey
 }
 
 // offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
@@ -256,7 +257,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey
 	}
-	if err != nil || !c.keys.honours(t) {
+	if err != nil || !c.honours(t) {
 		return t, errAccessDenied()
 	}
 	c.chargeTo(t.Origin.User) // and not to the agent's own key

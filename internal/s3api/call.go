@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 )
 
@@ -51,7 +52,7 @@ type call struct {
 
 	identity auth.Identity
 	caller
-	keys       *keyring       // as it was when the request began
+	keys       *users.Keyring // as it was when the request began
 	bucket     object.Bucket  // set once access is settled
 	links      linked.Buckets // as they were when the request came
 	link       *linked.Bucket // nil unless the bucket is a linked one
@@ -77,7 +78,7 @@ type call struct {
 }
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
-	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.keyring.Load()}
+	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.users.Keyring()}
 	c.body = incoming{body: r.Body, control: http.NewResponseController(w), stall: s.config.StallLimit}
 	if conn, ok := r.Context().Value(connKey{}).(clientConn); ok {
 		c.body.socket = conn.socket()

@@ -12,15 +12,16 @@ import (
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/session"
+	"mayfly/internal/s3api/users"
 )
 
 // caller is who signed a request. Its user is zero if nobody did.
 type caller struct {
 	// user is the entry in the users file. For an expiring key, it is the entry that the key
 	// was issued from, so all of a user's keys share one turn at admission.
-	user User
+	user users.User
 	// grantor must stay in the keyring for the caller's rights to last.
-	grantor fingerprint
+	grantor users.Fingerprint
 	// secret is that of the key that signed, and not of the one that it was issued from.
 	secret  string
 	session *session.Session // nil unless the key is an expiring one
@@ -30,7 +31,7 @@ type caller struct {
 // authenticate checks the request's signature, and finds its caller. For a call to STS it is
 // given the SHA-256 of the body.
 func (c *call) authenticate(stsPayload string) (err error) {
-	claimed := caller{grantor: User{}.fingerprint()}
+	claimed := caller{grantor: users.User{}.Fingerprint()}
 	verifier := auth.Verifier{Region: c.config.Region, STSPayload: stsPayload, Secret: func(accessKey, token string) (_ string, err error) {
 		claimed, err = c.findCaller(accessKey, token)
 		if err == nil { // an unknown key is not recorded: it may be a misplaced secret
@@ -60,14 +61,14 @@ func (c *call) authenticate(stsPayload string) (err error) {
 
 // chargeTo has the rest of the request wait its turns as that account's.
 func (c *call) chargeTo(account string) {
-	user := fair.User{Name: account, Weight: c.keys.weights[account]}
+	user := fair.User{Name: account, Weight: c.keys.Weight(account)}
 	c.ctx = fair.WithUser(c.ctx, user)
 	if conn, ok := c.r.Context().Value(connKey{}).(clientConn); ok {
 		nonblock.Charge(conn.socket(), user)
 	}
 }
 
-func (c *call) recordSession(s *session.Session, from User) {
+func (c *call) recordSession(s *session.Session, from users.User) {
 	c.served.User = from.Name
 	c.served.IssuedFrom = from.AccessKey
 	c.served.Session = s.Role + "/" + s.Name
@@ -75,15 +76,15 @@ func (c *call) recordSession(s *session.Session, from User) {
 }
 
 func (c *call) findCaller(accessKey, token string) (caller, error) {
-	if c.keys.unknown {
+	if c.keys.Unknown() {
 		return caller{}, errUnavailable()
 	}
 	if token == "" || c.config.Sessions.Secret == "" {
-		user, known := c.keys.users[accessKey]
+		user, known := c.keys.User(accessKey)
 		if !known {
 			return caller{}, s3err.GetInvalidAccessKeyIdErr(accessKey)
 		}
-		return caller{user: user, grantor: user.fingerprint(), secret: user.SecretKey}, nil
+		return caller{user: user, grantor: user.Fingerprint(), secret: user.SecretKey}, nil
 	}
 	s, err := c.config.Sessions.Open(token, accessKey)
 	if err != nil {
@@ -93,13 +94,13 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 	if !c.start.Before(s.Expires) {
 		return caller{}, apiError(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
-	from, stands := c.keys.find(s.Grantor, true)
+	from, stands := c.keys.Find(s.Grantor, true)
 	if !stands {
 		return caller{}, s3err.GetInvalidAccessKeyIdErr(accessKey)
 	}
-	found := caller{user: from.user, grantor: s.Grantor, secret: s.SecretKey, session: s}
-	if from.policy != nil {
-		found.scope = scope{from.policy}
+	found := caller{user: from.User, grantor: s.Grantor, secret: s.SecretKey, session: s}
+	if from.Policy != nil {
+		found.scope = scope{from.Policy}
 	}
 	return found, nil
 }

@@ -100,7 +100,7 @@ func (c *call) vetACL(list acl.List, owner string) (string, error) {
 		return "", apiError(http.StatusForbidden, "AccessDenied", "Public ACLs are blocked: the gateway runs without --allow-public-acls.")
 	}
 	for _, g := range list {
-		if g.Account != "" && g.Account != owner && !c.keys.hasAccount(g.Account) {
+		if g.Account != "" && g.Account != owner && !c.keys.HasAccount(g.Account) {
 			return "", errInvalidArgument("CanonicalUser/ID", g.Account, "Invalid id")
 		}
 	}

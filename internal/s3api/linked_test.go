@@ -25,6 +25,7 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )
@@ -82,7 +83,7 @@ func newLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig {
 
 func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig {
 	rig := &linkRig{locks: &memoryLocks{}, direct: newSite(t).gateway(func(c *s3api.Config) {
-		c.Users = append(c.Users, s3api.User{Name: "ada", AccessKey: "link", SecretKey: "link-secret"})
+		c.Users = append(c.Users, users.User{Name: "ada", AccessKey: "link", SecretKey: "link-secret"})
 	})}
 	rig.direct.do("PUT /refs", "").is("200")
 	target, err := url.Parse(rig.direct.url)
@@ -126,8 +127,8 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 	s.tier.Tier = linkedTier{s.tier.Tier, rig.links}
 	rig.client = s.gateway(func(c *s3api.Config) {
 		c.Linked = rig.links
-		c.Users = append(c.Users, s3api.User{Name: "eve", AccessKey: "eve", SecretKey: "eve-secret"},
-			s3api.User{Name: "eve", AccessKey: "eve-lists", SecretKey: "eve-lists-secret", Buckets: []string{"refs"}})
+		c.Users = append(c.Users, users.User{Name: "eve", AccessKey: "eve", SecretKey: "eve-secret"},
+			users.User{Name: "eve", AccessKey: "eve-lists", SecretKey: "eve-lists-secret", Buckets: []string{"refs"}})
 	})
 	rig.do("PUT /bkt", "").is("200")
 	return rig

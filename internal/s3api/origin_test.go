@@ -12,6 +12,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/users"
 )
 
 // signedAt is request, by a clock that shows the given time.
@@ -86,7 +87,7 @@ func TestAWriteIsRefusedAfterOneThatWasSignedClearlyLater(t *testing.T) {
 
 func TestDatesRefuseNothingElse(t *testing.T) {
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Users = append(config.Users, s3api.User{Name: "ada", AccessKey: "ada-too", SecretKey: "ada-too-secret"})
+		config.Users = append(config.Users, users.User{Name: "ada", AccessKey: "ada-too", SecretKey: "ada-too-secret"})
 	})
 	before := time.Now().Add(-time.Minute)
 	c.sendAlone(c.signedAt(before.Add(time.Second), "PUT /bkt/k", "")).is("200")

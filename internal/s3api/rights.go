@@ -6,33 +6,14 @@ package s3api
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/s3api/users"
 )
 
 var errRightsEnded = errors.New("its key has expired, or has lost rights that it had")
-
-// reliance is what the users file must go on saying for an access to a bucket to stay allowed.
-type reliance struct {
-	grantor fingerprint
-	issued  bool // the key was an expiring one
-	account string
-	listed  bool // the key had a list of buckets, and so reached them whoever owns them
-	bucket  string
-}
-
-// upholds returns the grantor as it is now, and whether it still gives what was relied on.
-func (k *keyring) upholds(r reliance) (grantor, bool) {
-	if r.grantor == (User{}).fingerprint() { // an anonymous request rests on ACLs alone
-		return grantor{}, true
-	}
-	g, stands := k.find(r.grantor, r.issued)
-	reaches := slices.Contains(g.user.Buckets, r.bucket) || g.user.Buckets == nil && !r.listed
-	return g, stands && reaches && g.user.Name == r.account
-}
 
 // checkRights reports whether a change is still allowed. It errs towards refusing, since the
 // client gets 503, and its next try is judged afresh.
@@ -45,10 +26,12 @@ func (c *call) checkRights() error {
 		source, _, _ := parseCopySource(c.header(copySourceHeader)) // it has been read once
 		buckets = append(buckets, source)
 	}
-	then := c.keys.grantors[c.grantor]
+	then := c.keys.Grantor(c.grantor)
 	for _, bucket := range buckets {
-		now, upheld := c.keyring.Load().upholds(reliance{c.grantor, c.session != nil, c.user.Name, c.user.Buckets != nil, bucket})
-		if !upheld || now.user.ReadOnly || !bytes.Equal(now.role.Policy, then.role.Policy) {
+		now, upheld := c.users.Keyring().Upholds(users.Reliance{
+			Grantor: c.grantor, Issued: c.session != nil, Account: c.user.Name, Listed: c.user.Buckets != nil, Bucket: bucket,
+		})
+		if !upheld || now.User.ReadOnly || !bytes.Equal(now.Role.Policy, then.Role.Policy) {
 			return errRightsEnded
 		}
 	}
@@ -69,7 +52,9 @@ func (c *call) checkGuest() error {
 }
 
 // honours reports whether the key that signed a ticket's GET could still sign it, but for having expired.
-func (k *keyring) honours(t ticket.Ticket) bool {
-	g, upheld := k.upholds(reliance{t.Grantor, t.Origin.IssuedFrom != "", t.Origin.User, t.Listed, t.Origin.Bucket})
-	return upheld && (g.policy == nil || g.policy.Allows(policy.Request{Action: "GetObject", Path: t.Origin.Bucket + "/" + t.Origin.Key}))
+func (c *call) honours(t ticket.Ticket) bool {
+	g, upheld := c.keys.Upholds(users.Reliance{
+		Grantor: t.Grantor, Issued: t.Origin.IssuedFrom != "", Account: t.Origin.User, Listed: t.Listed, Bucket: t.Origin.Bucket,
+	})
+	return upheld && (g.Policy == nil || g.Policy.Allows(policy.Request{Action: "GetObject", Path: t.Origin.Bucket + "/" + t.Origin.Key}))
 }

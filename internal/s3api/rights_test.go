@@ -127,7 +127,7 @@ func TestAHungReadOfTheUsersFileIsReportedAndLeftBehind(t *testing.T) {
 	defer silent.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	go func() { _ = ada.server.WatchUsers(ctx, path) }()
+	go func() { _ = ada.server.Users().Watch(ctx, path) }()
 	await := func(what string, holds func() bool) {
 		for end := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(end) {
@@ -135,7 +135,7 @@ func TestAHungReadOfTheUsersFileIsReportedAndLeftBehind(t *testing.T) {
 			}
 		}
 	}
-	await("nothing is reported", func() bool { return ada.server.UsersError() != nil })
+	await("nothing is reported", func() bool { return ada.server.Users().Err() != nil })
 	must(t, os.WriteFile(path+".new", []byte("["+bobEntry+"]"), 0o600))
 	must(t, os.Rename(path+".new", path))
 	await("nothing is revoked", func() bool { return ada.do("GET /", "").status == http.StatusForbidden })

@@ -45,6 +45,7 @@ import (
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/s3api/webidentity"
 	"mayfly/internal/store"
 )
@@ -79,7 +80,7 @@ type Config struct {
 	Admits func(ctx context.Context, begun bool) bool
 	// Sheds, if set, is asked before each large transfer. See datapath.Tier.Sheds.
 	Sheds  func(user string, write, begun bool) bool
-	Users  []User
+	Users  []users.User // until Server.Users is given a newer version of their file
 	Region string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
 	// "localhost" always is one.
@@ -146,9 +147,7 @@ func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation
 type Server struct {
 	config            Config
 	store             *store.Store
-	keyring           atomic.Pointer[keyring]
-	usersFile         usersFile
-	usersError        atomic.Pointer[error]
+	users             *users.File
 	routes            []route
 	vocabulary        vocabulary
 	buckets           *lru.Cache[string, object.Bucket] // each as it was last seen
@@ -175,20 +174,17 @@ type Server struct {
 
 // New checks the configuration and returns a server that is not yet serving.
 func New(config Config) (*Server, error) {
-	if len(config.Users) == 0 {
-		return nil, errNoUsers
-	}
 	if config.AllowWrite == nil || config.KMS == nil {
 		return nil, errors.New("s3api: Config.AllowWrite and Config.KMS are required")
 	}
-	keys, err := newKeyring(config.Users)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	usersFile, err := users.NewFile(config.Users, config.Logger)
 	if err != nil {
 		return nil, err
 	}
 	config.Region = cmp.Or(config.Region, defaultRegion)
 	config.StallLimit = cmp.Or(config.StallLimit, defaultStallLimit)
 	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
-	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
 	s := &Server{
@@ -197,6 +193,7 @@ func New(config Config) (*Server, error) {
 		linkedKMS:  kmscheck.New(),
 		config:     config,
 		store:      config.Store,
+		users:      usersFile,
 		routes:     routes(),
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(documentBudget),
@@ -210,12 +207,12 @@ func New(config Config) (*Server, error) {
 		linkedWords: newLinkedWords(),
 		passing:     semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
 	}
-	s.keyring.Store(keys)
-	s.usersFile = usersFile{sound: config.Users, lastRead: time.Now()}
-	s.usersError.Store(new(error))
 	s.webRefusals.Interval = time.Second
 	return s, nil
 }
+
+// Users returns the keys that the server accepts.
+func (s *Server) Users() *users.File { return s.users }
 
 // Serve answers requests on l until ctx ends. It then closes l, lets running
 // requests finish for up to 30 s, and returns nil.

@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -91,7 +92,7 @@ func newSite(t testing.TB) *site {
 
 // gateway starts a server, and returns a client of it that signs as "ada".
 func (s *site) gateway(adjust ...func(*s3api.Config)) client {
-	config := s3api.Config{Store: s.store, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil }, Logger: slog.New(slog.DiscardHandler), Users: []s3api.User{
+	config := s3api.Config{Store: s.store, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil }, Logger: slog.New(slog.DiscardHandler), Users: []users.User{
 		{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"},
 		{Name: "ada", AccessKey: "ada-reads", SecretKey: "ada-reads-secret", ReadOnly: true},
 		{Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"},

@@ -24,6 +24,7 @@ import (
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/session"
+	"mayfly/internal/s3api/users"
 	"mayfly/internal/s3api/webidentity"
 )
 
@@ -129,11 +130,11 @@ func (c *call) assumeRole(form url.Values) (any, error) {
 		return nil, err
 	}
 	if c.user.Roles == nil {
-		return c.issue(form, c.keys.grantors[c.grantor], session.Session{Role: name})
+		return c.issue(form, c.keys.Grantor(c.grantor), session.Session{Role: name})
 	}
 	// Otherwise a misspelt role would silently have all of the key's rights.
-	from := c.keys.roles[name]
-	if from.user.AccessKey != c.user.AccessKey {
+	from := c.keys.Role(name)
+	if from.User.AccessKey != c.user.AccessKey {
 		return nil, errSTSDenied("The key has no role of that name.")
 	}
 	return c.issue(form, from, session.Session{Role: name})
@@ -144,26 +145,26 @@ func (c *call) assumeRoleWithWebIdentity(form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	from := c.keys.roles[name]
+	from := c.keys.Role(name)
 	token := strings.TrimSpace(form.Get("WebIdentityToken")) // SDKs send a file's last line break too
 	// The token is judged first, and whatever role it asks for, so that a stranger learns of none.
-	trusting := c.keys.roleTrusting(token, from.role)
+	trusting := c.keys.RoleTrusting(token, from.Role)
 	subject, err := c.webSubject(token, trusting)
 	if err != nil {
 		return nil, err
 	}
-	if trusting.Name != name || subject == "" || len(subject) > maxSubjectBytes || !policy.Match(from.role.Subject, subject) {
+	if trusting.Name != name || subject == "" || len(subject) > maxSubjectBytes || !policy.Match(from.Role.Subject, subject) {
 		return nil, errSTSDenied("Not authorized to perform sts:AssumeRoleWithWebIdentity")
 	}
 	out, err := c.issue(form, from, session.Session{Role: name, Subject: subject})
 	out.Subject = subject
-	out.Audience = from.role.Audience
-	out.Provider = from.role.Issuer
+	out.Audience = from.Role.Audience
+	out.Provider = from.Role.Issuer
 	return out, err
 }
 
 // webSubject verifies a token against the issuer and the audience of a role, which may be zero.
-func (c *call) webSubject(token string, trusting Role) (subject string, err error) {
+func (c *call) webSubject(token string, trusting users.Role) (subject string, err error) {
 	if trusting.Issuer == "" {
 		err = errors.New("no role trusts its issuer and its audience")
 	} else {
@@ -187,29 +188,24 @@ func (c *call) webSubject(token string, trusting Role) (subject string, err erro
 func roleName(form url.Values) (string, error) {
 	arn := form.Get("RoleArn")
 	name := arn[strings.LastIndexAny(arn, ":/")+1:]
-	if !validIAMName(name) {
+	if !users.ValidIAMName(name) {
 		return "", errValidation("RoleArn must be like arn:aws:iam::" + stsAccount + ":role/NAME.")
 	}
 	return name, nil
 }
 
-func validIAMName(name string) bool {
-	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_+=,.@-"
-	return name != "" && len(name) <= 64 && strings.Trim(name, allowed) == ""
-}
-
 // issue completes a session with what the form asks for, and makes its key.
-func (c *call) issue(form url.Values, from grantor, s session.Session) (out issued, err error) {
-	s.Grantor = from.fingerprint
+func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (out issued, err error) {
+	s.Grantor = from.Fingerprint
 	s.Name = cmp.Or(form.Get("RoleSessionName"), "unnamed") // MinIO's SDKs may leave it out
-	if !validIAMName(s.Name) {
+	if !users.ValidIAMName(s.Name) {
 		return out, errValidation("RoleSessionName must have up to 64 letters, digits or characters of _+=,.@-")
 	}
 	seconds, err := strconv.ParseInt(cmp.Or(form.Get("DurationSeconds"), strconv.Itoa(int(defaultSession.Seconds()))), 10, 32)
 	if err != nil || seconds < 1 || seconds > int64(longestSession.Seconds()) {
 		return out, errValidation("DurationSeconds must be from 1 to 43200.")
 	}
-	seconds = min(seconds, cmp.Or(from.role.MaxSeconds, seconds))
+	seconds = min(seconds, cmp.Or(from.Role.MaxSeconds, seconds))
 	s.Expires = time.Now().Add(time.Duration(seconds) * time.Second)
 	if form.Has("Policy") {
 		s.Policy = form.Get("Policy")
@@ -220,7 +216,7 @@ func (c *call) issue(form url.Values, from grantor, s session.Session) (out issu
 			return out, errMalformedPolicy(err.Error())
 		}
 	}
-	c.recordSession(&s, from.user)
+	c.recordSession(&s, from.User)
 	out.AssumedRoleUser.Arn, out.AssumedRoleUser.ID = assumedRole(&s)
 	out.Credentials, err = c.config.Sessions.Issue(s)
 	c.served.IssuedKey = out.Credentials.AccessKeyID

@@ -21,7 +21,7 @@ func (c client) reload(text string) {
 	must(c.t, os.WriteFile(path, []byte(text), 0o600))
 	ended, end := context.WithCancel(c.t.Context())
 	end()
-	must(c.t, c.server.WatchUsers(ended, path))
+	must(c.t, c.server.Users().Watch(ended, path))
 }
 
 func adaWithRole(fields string) string {
@@ -30,8 +30,8 @@ func adaWithRole(fields string) string {
 
 // settle has a gateway read a users file, and read the same again when it no longer passes for half written.
 func (c client) settle(text string) {
-	c.server.FollowUsers([]byte(text), nil, time.Now())
-	c.server.FollowUsers([]byte(text), nil, time.Now().Add(5*time.Second))
+	c.server.Users().Update([]byte(text), nil, time.Now())
+	c.server.Users().Update([]byte(text), nil, time.Now().Add(5*time.Second))
 }
 
 func TestAUsersFileThatIsBeingWrittenChangesNothing(t *testing.T) {
@@ -40,13 +40,13 @@ func TestAUsersFileThatIsBeingWrittenChangesNothing(t *testing.T) {
 	for end := range len(whole) {
 		ada.reload(whole[:end])
 		ada.as("bob").do("GET /", "").is("200")
-		if ada.server.UsersError() == nil {
+		if ada.server.Users().Err() == nil {
 			t.Errorf("%s is not reported", whole[:end])
 		}
 		ada.reload(whole)
 	}
 	ada.reload(`[]`)
-	must(t, ada.server.UsersError())
+	must(t, ada.server.Users().Err())
 	ada.do("GET /", "").is("403 InvalidAccessKeyId")
 }
 
@@ -72,7 +72,7 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 		ada.do("PUT /bkt/k", "").is("200")
 		ada.as("bob").do("GET /", "").is("403 InvalidAccessKeyId")
 		ada.as("eve").do("GET /", "").is("403 InvalidAccessKeyId")
-		if ada.server.UsersError() == nil {
+		if ada.server.Users().Err() == nil {
 			t.Errorf("%s is not reported", text)
 		}
 	}
@@ -116,12 +116,12 @@ func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {
 	text := `[{` + adaFields + `}]`
 	ada.reload(text)
 	for _, after := range []time.Duration{0, 4 * time.Minute} {
-		ada.server.FollowUsers(nil, os.ErrPermission, time.Now().Add(after))
+		ada.server.Users().Update(nil, os.ErrPermission, time.Now().Add(after))
 		ada.do("GET /", "").is("200")
 	}
-	ada.server.FollowUsers(nil, os.ErrPermission, time.Now().Add(5*time.Minute))
+	ada.server.Users().Update(nil, os.ErrPermission, time.Now().Add(5*time.Minute))
 	ada.do("GET /", "").is("503 ServiceUnavailable")
-	if !ada.server.UsersUnknown() {
+	if !ada.server.Users().Keyring().Unknown() {
 		t.Error("the gateway would stay ready")
 	}
 	ada.reload(text)
@@ -133,7 +133,7 @@ func TestAUsersFileSavedOnWindowsReadsTheSame(t *testing.T) {
 	text := "[{" + adaFields + "}]\r\n"
 	for _, saved := range []string{"\ufeff" + text, "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00"} {
 		ada.reload(saved)
-		must(t, ada.server.UsersError())
+		must(t, ada.server.Users().Err())
 		ada.do("GET /", "").is("200")
 	}
 }

@@ -204,8 +204,8 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"an expiry that is ignored", bug{"internal/s3api/caller.go",
 			"if !c.start.Before(s.Expires) {", "if false {"},
 			expiringRun, validate.RuleKeysRefused},
-		{"a revoked key that goes on working", bug{"internal/s3api/users.go",
-			"s.keyring.Store(keys)\n\ts.usersFile.sound", "for f, g := range s.keyring.Load().grantors { keys.grantors[f] = g }; s.keyring.Store(keys)\n\ts.usersFile.sound"},
+		{"a revoked key that goes on working", bug{"internal/s3api/users/file.go",
+			"f.keyring.Store(keys)\n\tf.valid", "for id, g := range f.keyring.Load().grantors { keys.grantors[id] = g }; f.keyring.Store(keys)\n\tf.valid"},
 			expiringRun, validate.RuleKeysRefused},
 		{"an expiring key that only its own gateway knows", bug{"internal/s3api/session/session.go",
 			`func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret,`, `var own = rand.Text()

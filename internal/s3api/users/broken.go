@@ -1,4 +1,4 @@
-package s3api
+package users
 
 // A users file with a mistake in it grants nothing new, since an entry that looks whole may have lost a limit to that
 // mistake. But it must still revoke: the edit that broke it may well have been the removal of a key. So while the file

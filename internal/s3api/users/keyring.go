@@ -1,4 +1,4 @@
-package s3api
+package users
 
 import (
 	"cmp"
@@ -13,51 +13,92 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// keyring is one version of the users file, checked and indexed. It never changes.
+// Keyring is one version of the users file, checked and indexed. It never changes.
 //
 // Expiring keys and tickets are stored nowhere, so they cannot be revoked one by one. Each
 // carries the fingerprint of its grantor instead, and is honoured only while the keyring has that.
-type keyring struct {
+type Keyring struct {
 	users    map[string]User          // by access key
 	weights  map[string]float64       // of every account, by name
 	tenants  map[stripe.Tenant]string // the accounts' names
-	roles    map[string]grantor       // by name
-	grantors map[fingerprint]grantor
+	roles    map[string]Grantor       // by name
+	grantors map[Fingerprint]Grantor
 	// unknown marks an empty keyring that stands for a file which cannot be read.
 	unknown bool
 }
 
-// grantor is a key, or one of a key's roles.
-type grantor struct {
-	fingerprint fingerprint
-	user        User
-	role        Role           // zero for the key itself
-	policy      *policy.Policy // the role's
+// Grantor is a key, or one of a key's roles.
+type Grantor struct {
+	Fingerprint Fingerprint
+	User        User
+	Role        Role           // zero for the key itself
+	Policy      *policy.Policy // the role's
 }
 
-// fingerprint names an access key together with its secret, so it changes when either does.
-type fingerprint = [sha256.Size]byte
+// Fingerprint names an access key together with its secret, so it changes when either does.
+type Fingerprint = [sha256.Size]byte
 
-func (u User) fingerprint() fingerprint {
+// Fingerprint returns the key's fingerprint.
+func (u User) Fingerprint() Fingerprint {
 	return sha256.Sum256([]byte(u.AccessKey + ":" + u.SecretKey))
 }
 
 // fingerprint also changes with whom the role trusts. It leaves out the policy, whose
 // changes apply to the keys that have been issued already.
-func (r Role) fingerprint(of User) fingerprint {
+func (r Role) fingerprint(of User) Fingerprint {
 	return sha256.Sum256(fmt.Appendf(nil, "role %q", []string{of.AccessKey, of.SecretKey, r.Name, r.Issuer, r.Audience, r.Subject}))
 }
 
-// find returns a grantor, if it still stands. Once a key has a list of roles, the expiring keys
+// Unknown reports whether the keyring is empty because the file could not be read.
+func (k *Keyring) Unknown() bool { return k.unknown }
+
+// User returns the entry that has an access key.
+func (k *Keyring) User(accessKey string) (User, bool) {
+	u, found := k.users[accessKey]
+	return u, found
+}
+
+// Role returns the role of that name, or the zero Grantor.
+func (k *Keyring) Role(name string) Grantor { return k.roles[name] }
+
+// Grantor returns the key or role that has a fingerprint, or the zero Grantor.
+func (k *Keyring) Grantor(f Fingerprint) Grantor { return k.grantors[f] }
+
+// Weight returns an account's weight, or 0 if there is no such account.
+func (k *Keyring) Weight(account string) float64 { return k.weights[account] }
+
+// HasAccount reports whether some key belongs to an account.
+func (k *Keyring) HasAccount(name string) bool { return k.Weight(name) > 0 }
+
+// Find returns a grantor, unless it has been revoked. Once a key has a list of roles, the expiring keys
 // that it issued outside them end, since it could not issue them now.
-func (k *keyring) find(f fingerprint, issued bool) (grantor, bool) {
+func (k *Keyring) Find(f Fingerprint, issued bool) (Grantor, bool) {
 	g, stands := k.grantors[f]
-	outsideRoles := issued && g.role.Name == "" && g.user.Roles != nil
+	outsideRoles := issued && g.Role.Name == "" && g.User.Roles != nil
 	return g, stands && !outsideRoles
 }
 
-// roleTrusting returns a role that trusts the issuer and an audience that a token names: the wanted one, if it does.
-func (k *keyring) roleTrusting(token string, wanted Role) Role {
+// Reliance is what the users file must go on saying for an access to a bucket to stay allowed.
+type Reliance struct {
+	Grantor Fingerprint
+	Issued  bool // the key was an expiring one
+	Account string
+	Listed  bool // the key had a list of buckets, and so reached them whoever owns them
+	Bucket  string
+}
+
+// Upholds returns the grantor as it is now, and whether it still gives what was relied on.
+func (k *Keyring) Upholds(r Reliance) (Grantor, bool) {
+	if r.Grantor == (User{}).Fingerprint() { // an anonymous request rests on ACLs alone
+		return Grantor{}, true
+	}
+	g, stands := k.Find(r.Grantor, r.Issued)
+	reaches := slices.Contains(g.User.Buckets, r.Bucket) || g.User.Buckets == nil && !r.Listed
+	return g, stands && reaches && g.User.Name == r.Account
+}
+
+// RoleTrusting returns a role that trusts the issuer and an audience that a token names: the wanted one, if it does.
+func (k *Keyring) RoleTrusting(token string, wanted Role) Role {
 	issuer, audiences := webidentity.Claims(token)
 	trusts := func(r Role) bool {
 		named := r.Issuer == issuer || r.Issuer == "https://"+issuer // Google leaves out the scheme
@@ -67,15 +108,15 @@ func (k *keyring) roleTrusting(token string, wanted Role) Role {
 		return wanted
 	}
 	for _, g := range k.roles {
-		if trusts(g.role) {
-			return g.role
+		if trusts(g.Role) {
+			return g.Role
 		}
 	}
 	return Role{}
 }
 
-func newKeyring(users []User) (*keyring, error) {
-	k := &keyring{users: map[string]User{}, weights: map[string]float64{}, tenants: map[stripe.Tenant]string{}, roles: map[string]grantor{}, grantors: map[fingerprint]grantor{}}
+func newKeyring(users []User) (*Keyring, error) {
+	k := &Keyring{users: map[string]User{}, weights: map[string]float64{}, tenants: map[stripe.Tenant]string{}, roles: map[string]Grantor{}, grantors: map[Fingerprint]Grantor{}}
 	for i, u := range users {
 		_, taken := k.users[u.AccessKey]
 		switch {
@@ -92,7 +133,7 @@ func newKeyring(users []User) (*keyring, error) {
 		if err := k.addWeight(u); err != nil {
 			return nil, fmt.Errorf("user %q: %w", u.Name, err)
 		}
-		k.grantors[u.fingerprint()] = grantor{fingerprint: u.fingerprint(), user: u}
+		k.grantors[u.Fingerprint()] = Grantor{Fingerprint: u.Fingerprint(), User: u}
 		for _, r := range u.Roles {
 			if err := k.addRole(u, r); err != nil {
 				return nil, fmt.Errorf("user %q, role %q: %w", u.Name, r.Name, err)
@@ -106,9 +147,7 @@ func newKeyring(users []User) (*keyring, error) {
 	return k, nil
 }
 
-func (k *keyring) hasAccount(name string) bool { return k.weights[name] > 0 }
-
-func (k *keyring) addWeight(u User) error {
+func (k *Keyring) addWeight(u User) error {
 	const least, most = 0.01, 1000
 	if u.Weight == nil {
 		return nil
@@ -123,25 +162,25 @@ func (k *keyring) addWeight(u User) error {
 	return nil
 }
 
-func (k *keyring) addRole(u User, r Role) (err error) {
+func (k *Keyring) addRole(u User, r Role) (err error) {
 	_, taken := k.roles[r.Name]
 	forWeb := r.Issuer != "" || r.Audience != "" || r.Subject != ""
 	switch {
-	case taken || !validIAMName(r.Name):
+	case taken || !ValidIAMName(r.Name):
 		return errors.New("a role needs a name of its own, of up to 64 letters, digits or characters of _+=,.@-")
 	case r.MaxSeconds < 0:
 		return errors.New("max_seconds must not be negative")
 	case forWeb && (r.Audience == "" || r.Subject == "" || !webidentity.SafeURL(r.Issuer)):
 		return errors.New("a web identity needs an audience, a subject, and an issuer that is an https URL or on loopback")
 	}
-	g := grantor{fingerprint: r.fingerprint(u), user: u, role: r}
+	g := Grantor{Fingerprint: r.fingerprint(u), User: u, Role: r}
 	if r.Policy != nil {
-		g.policy, err = policy.Parse(string(r.Policy))
+		g.Policy, err = policy.Parse(string(r.Policy))
 		if err != nil {
 			return err
 		}
 	}
 	k.roles[r.Name] = g
-	k.grantors[g.fingerprint] = g
+	k.grantors[g.Fingerprint] = g
 	return nil
 }
