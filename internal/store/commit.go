@@ -24,7 +24,7 @@ var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnava
 // commit is one client's change on its way through the log. It may take several tries, but each op takes effect once.
 type commit struct {
 	*Write
-	bytes commitlog.Footing
+	bytes commitlog.BytesCheck
 
 	// These are set for the first try. Later ones change only the fence's Wanted, so that salvage sees one version.
 	first catalog.CommandID

@@ -21,7 +21,7 @@ func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bo
 	if err := w.checkDate(ctx, op); err != nil {
 		return catalog.Result{}, err
 	}
-	c := &commit{Write: w, bytes: w.store.log.RestingOn(look)}
+	c := &commit{Write: w, bytes: w.store.log.NewBytesCheck(look)}
 	if anyBytes {
 		c.stage(ctx, object.Encryption{}, func() (catalog.Op, error) { return op, nil })
 	}

@@ -38,7 +38,7 @@ func (w *Write) RecordLinked(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
-	results, err := w.store.log.CommitFenced(ctx, &catalog.Fence{Wanted: position, Origin: w.currentOrigin()}, commitlog.Footing{}, commands)
+	results, err := w.store.log.CommitFenced(ctx, &catalog.Fence{Wanted: position, Origin: w.currentOrigin()}, commitlog.BytesCheck{}, commands)
 	for _, result := range results {
 		err = cmp.Or(err, result.Err())
 	}

@@ -41,7 +41,7 @@ func (w *Write) recall(ctx context.Context, count int) (made []bool, _ error) {
 		for i := range commands {
 			commands[i].First = id.Plus(i)
 		}
-		judged, err := w.store.log.CommitFenced(ctx, &catalog.Fence{Began: position, Wanted: position}, commitlog.Footing{}, commands)
+		judged, err := w.store.log.CommitFenced(ctx, &catalog.Fence{Began: position, Wanted: position}, commitlog.BytesCheck{}, commands)
 		if err != nil {
 			return nil, err
 		}

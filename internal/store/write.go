@@ -96,7 +96,7 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 		part.Blob = s.tier.AtHome(part.Blob)
 	}
 	blobs := catalog.BlobsOf(part)
-	c := &commit{Write: w, bytes: s.log.RestingOn(func(ctx context.Context) error { return s.checkBody(ctx, blobs) })}
+	c := &commit{Write: w, bytes: s.log.NewBytesCheck(func(ctx context.Context) error { return s.checkBody(ctx, blobs) })}
 	part, err := c.receive(ctx, part, body, opOf)
 	if err != nil {
 		c.withdraw()

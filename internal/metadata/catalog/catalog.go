@@ -10,7 +10,7 @@
 //   - a write that its client gave up does nothing once a later one has been judged (fence.go);
 //   - every read is linearizable, and fails with object.ErrUnavailable unless
 //     the head, read in the same transaction, says that the catalog is whole;
-//   - no read succeeds once a rebuild is seen to lack an entry that was applied (memory.go).
+//   - no read succeeds once a rebuild is seen to lack an entry that was applied (rollback.go).
 //
 // docs/design/format.md describes the records.
 package catalog

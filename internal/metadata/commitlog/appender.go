@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/continuity"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -39,7 +40,7 @@ type appender struct {
 	logger    *slog.Logger
 	latencies backing.Latencies // of its entries
 	marker    *marker
-	latest    atomic.Pointer[catalogLife] // set before the marker hears of its entries
+	latest    atomic.Pointer[incarnation] // set before the marker hears of its entries
 	queue
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
@@ -47,7 +48,7 @@ type appender struct {
 
 	// These are for the direct way: see confirm.go.
 	direct    bool
-	trail     trail
+	gaps      continuity.Checker
 	inherited atomic.Uint64 // the last entry that another appender may have applied
 	lastOwn   uint64        // the last that a streak of this one has applied
 
@@ -58,8 +59,8 @@ type appender struct {
 	released   []stripe.Blob // since the last reply
 }
 
-// catalogLife tells one rebuilt catalog from the others, and which of two is the later.
-type catalogLife struct {
+// incarnation tells one rebuilt catalog from the others, and which of two is the later.
+type incarnation struct {
 	epoch   uint64
 	opening catalog.Opening
 }
@@ -68,7 +69,7 @@ func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *s
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, history.MaxDepth),
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		trail:  trail{bucket: bucket, readsBoth: true},
+		gaps:   continuity.Checker{Bucket: bucket, ReadsBoth: true},
 		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }
@@ -140,7 +141,7 @@ func (a *appender) checkFollows(ctx context.Context, offer Offer) (catalog.Outco
 func (a *appender) noteHead(head catalog.Head) {
 	for noted := !head.Ready; !noted; {
 		known := a.latest.Load()
-		noted = known != nil && known.epoch > head.Epoch || a.latest.CompareAndSwap(known, &catalogLife{head.Epoch, head.Opening})
+		noted = known != nil && known.epoch > head.Epoch || a.latest.CompareAndSwap(known, &incarnation{head.Epoch, head.Opening})
 	}
 	a.marker.note(history.MarkAt(head.Position))
 }
@@ -177,13 +178,13 @@ func (a *appender) dropOutdatedJudge(ctx context.Context) {
 }
 
 // drain returns once the log is applied to its end, even if nobody waits any more.
-// If surprised is set, it first looks for entries that the catalog lacks.
-func (a *appender) drain(ctx context.Context, surprised bool) {
+// If catchUp is set, it first looks for entries that the catalog lacks.
+func (a *appender) drain(ctx context.Context, catchUp bool) {
 	backoff := firstBackoff
 	depth := a.depth
-	for ; ctx.Err() == nil; surprised = true {
+	for ; ctx.Err() == nil; catchUp = true {
 		p := pipeline{depth: depth}
-		err := a.streak(ctx, &p, surprised)
+		err := a.streak(ctx, &p, catchUp)
 		a.abandon(&p)
 		if err != nil {
 			a.judge = nil
@@ -218,8 +219,8 @@ type flight struct {
 	launched time.Time
 	sealed   chan struct{} // never closed if the judge fails
 	entry    catalog.Entry // valid once sealed is closed
-	landed   chan struct{}
-	requests []request // valid once landed is closed, as is err
+	finished chan struct{} // closed once the entry is stored, or has failed
+	requests []request     // valid once finished is closed, as is err
 	err      error
 }
 
@@ -229,15 +230,16 @@ type pipeline struct {
 	flights []*flight // consecutive, from head.Number+1
 	// resolved must be published before any further flight, which may change the same records again.
 	resolved []*resolver
-	// landing is the last entry that was passed to land. Its callers may ask to resolve an intent in it before the
+	// publishing is the last entry that was passed to publish. Its callers may ask to resolve an intent in it before the
 	// streak has heard that it is applied.
-	landing uint64
-	depth   int
-	won     bool // some entry of the streak has been applied
+	publishing uint64
+	judging    <-chan struct{} // nil unless the last flight is being judged
+	depth      int
+	won        bool // some entry of the streak has been applied
 }
 
-// newJudge reads the catalog's head. If surprised is set, it first applies the entries that the catalog lacks.
-func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge, error) {
+// newJudge reads the catalog's head. If catchUp is set, it first applies the entries that the catalog lacks.
+func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, error) {
 	snapshot, err := a.catalog.Snapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -247,7 +249,7 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 	if head.Number != a.lastOwn {
 		a.inherited.Store(head.Number)
 	}
-	if surprised {
+	if catchUp {
 		if head, err = a.catchUp(ctx, head); err != nil {
 			return nil, err
 		}
@@ -256,83 +258,94 @@ func (a *appender) newJudge(ctx context.Context, surprised bool) (*catalog.Judge
 }
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.
-func (a *appender) streak(ctx context.Context, p *pipeline, surprised bool) (err error) {
+func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err error) {
 	if a.judge == nil { // a judge that is kept notices by itself if the head has moved
-		if a.judge, err = a.newJudge(ctx, surprised); err != nil {
+		if a.judge, err = a.newJudge(ctx, catchUp); err != nil {
 			return err
 		}
 	}
 	p.head = a.judge.Head()
 	a.pace.spacing = 0
-	var judging <-chan struct{} // nil unless the last flight is being judged
-	var applying <-chan landing // nil unless the leading flights are being applied
+	var applying <-chan publication // nil unless the leading flights are being applied
 	for {
-		if judging == nil || closed(judging) { // also if the select has not seen it closed, or the streak could end with a resolver waiting
-			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.landing))...)
+		// The judge may be free before the select has seen that. Without this check, the streak could end with a resolver waiting.
+		if p.judging == nil || closed(p.judging) {
+			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.publishing))...)
 		}
 		if applying == nil && len(p.resolved) > 0 {
-			applying = a.land(ctx, p)
+			applying = a.publish(ctx, p)
 		}
-		var entryDue <-chan time.Time // nil unless an entry is wanted, and waits only for its time
-		if len(p.flights) == 0 || judging == nil && len(p.flights) < p.depth {
-			forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
-			need := a.need()
-			if forIntents {
-				need = max(need, patient)
-			}
-			switch wait := a.pace.wait(time.Now(), need, len(p.flights) > 0); {
-			case need == noNeed:
-			case wait > 0:
-				entryDue = time.After(wait)
-			default:
-				if requests := a.take(history.MaxCommands, maxBatchBytes); forIntents || len(requests) > 0 {
-					judging = a.launch(ctx, p, requests)
-				}
-			}
-		}
+		entryDue := a.launchIfDue(ctx, p)
 		if len(p.flights) == 0 && applying == nil && entryDue == nil {
 			a.judge.Rest()
 			return nil
 		}
-		var landed <-chan struct{}
+		var finished <-chan struct{}
 		if applying == nil && len(p.flights) > 0 {
-			landed = p.flights[0].landed
+			finished = p.flights[0].finished
 		}
 		select {
 		case <-a.wake:
 		case <-entryDue:
-		case <-judging:
-			judging = nil
-		case <-landed:
+		case <-p.judging:
+			p.judging = nil
+		case <-finished:
 			if err := p.flights[0].err; err != nil {
 				return err
 			}
-			applying = a.land(ctx, p)
+			applying = a.publish(ctx, p)
 		case done := <-applying:
 			applying = nil
 			if done.err != nil {
 				return done.err
 			}
-			if done.head == p.head {
-				continue // it published only resolutions
+			if done.head != p.head { // otherwise it published only resolutions
+				a.advance(p, done.head)
 			}
-			a.pace.spacing = time.Since(p.flights[0].launched) / time.Duration(a.depth)
-			p.flights = p.flights[done.head.Number-p.head.Number:]
-			p.head = done.head
-			a.lastOwn = done.head.Number
-			p.depth = a.depth
-			p.won = true
 		}
 	}
 }
 
+// launchIfDue starts the next entry, if one is needed and the pipeline has room. If only the pace holds that
+// entry back, it returns a channel that fires when the entry is due. Otherwise it returns nil.
+func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Time {
+	if len(p.flights) > 0 && (p.judging != nil || len(p.flights) >= p.depth) {
+		return nil
+	}
+	forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
+	need := a.need()
+	if forIntents {
+		need = max(need, patient)
+	}
+	switch wait := a.pace.wait(time.Now(), need, len(p.flights) > 0); {
+	case need == noNeed:
+		return nil
+	case wait > 0:
+		return time.After(wait)
+	}
+	if requests := a.take(history.MaxCommands, maxBatchBytes); forIntents || len(requests) > 0 {
+		p.judging = a.launch(ctx, p, requests)
+	}
+	return nil
+}
+
+// advance drops the flights that have been applied up to head.
+func (a *appender) advance(p *pipeline, head catalog.Head) {
+	a.pace.spacing = time.Since(p.flights[0].launched) / time.Duration(a.depth)
+	a.lastOwn = head.Number
+	p.flights = p.flights[head.Number-p.head.Number:]
+	p.head = head
+	p.depth = a.depth
+	p.won = true
+}
+
 // launch returns a channel that is closed once the judge is free for the next entry.
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) <-chan struct{} {
-	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), landed: make(chan struct{})}
+	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), finished: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	a.pace.note(f.launched)
 	go func() {
-		defer close(f.landed)
+		defer close(f.finished)
 		var data []byte
 		if f.entry, data, f.err = a.judge.Decide(ctx, commandsIn(requests)); f.err != nil {
 			return
@@ -347,35 +360,37 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	return f.sealed
 }
 
-// arrived returns the leading flights that the bucket holds.
-func (p *pipeline) arrived() []*flight {
+// stored returns the leading flights that the bucket holds.
+func (p *pipeline) stored() []*flight {
 	n := 0
-	for n < len(p.flights) && closed(p.flights[n].landed) && p.flights[n].err == nil {
+	for n < len(p.flights) && closed(p.flights[n].finished) && p.flights[n].err == nil {
 		n++
 	}
 	return p.flights[:n]
 }
 
-type landing struct {
+// publication is the result of publish.
+type publication struct {
 	head catalog.Head
 	err  error
 }
 
-// land publishes the resolutions and then the flights that have arrived, and answers their callers, while the streak goes on launching.
-func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
+// publish applies the resolutions and then the flights that the bucket holds, and answers their callers. It works in
+// the background, while the streak goes on launching.
+func (a *appender) publish(ctx context.Context, p *pipeline) <-chan publication {
 	from := p.head
-	flights := p.arrived()
-	p.landing = from.Number + uint64(len(flights))
+	flights := p.stored()
+	p.publishing = from.Number + uint64(len(flights))
 	resolved := p.resolved
 	p.resolved = nil
 	entries := make([]catalog.Entry, len(flights))
-	done := make(chan landing, 1)
+	done := make(chan publication, 1)
 	for i, f := range flights {
 		entries[i] = f.entry
 	}
 	go func() {
 		if err := a.publishResolutions(ctx, from, resolved); err != nil {
-			done <- landing{from, err}
+			done <- publication{from, err}
 			return
 		}
 		// Creating an entry's object does not yet commit it, since truncation may have freed that number. In that case
@@ -386,7 +401,7 @@ func (a *appender) land(ctx context.Context, p *pipeline) <-chan landing {
 			f.noteEntry(applied)
 			f.requests = settle(f.requests, applied.Results)
 		}
-		done <- landing{applied.Head, err}
+		done <- publication{applied.Head, err}
 	}()
 	return done
 }
@@ -401,12 +416,12 @@ func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catal
 	return applied, err
 }
 
-// abandon lets a streak's entries land, so that the next does not race them, and requeues their requests.
+// abandon waits for a streak's flights, so that the next does not race them, and requeues their requests.
 func (a *appender) abandon(p *pipeline) {
 	answer(p.resolved, false)
 	var requests []request
 	for _, f := range p.flights {
-		<-f.landed
+		<-f.finished
 		requests = append(requests, f.requests...)
 	}
 	a.putBack(requests)

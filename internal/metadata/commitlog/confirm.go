@@ -1,7 +1,7 @@
 package commitlog
 
 // Before a client hears that its commit has taken effect, some node must know that its entry is in the right
-// bucket, with no gap before it (unbroken.go). There are two ways to know, and package identity says which a node may take.
+// bucket, with no gap before it (package continuity). There are two ways to know, and package identity says which a node may take.
 //
 // The witnessed way takes a second trip. The leader's address for the bucket can come to lead to a copy, which has the
 // store's id and takes its entries, and the leader cannot tell. So the gateway reads the entry by its own address, and
@@ -27,12 +27,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/continuity"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 )
-
-// entriesPerSearch are read at once.
-const entriesPerSearch = 32
 
 var errNotInBucket = errors.New("this gateway does not find the entry, so either it or the catalog's leader is led to a copy of the bucket")
 
@@ -53,11 +51,11 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 			last = max(last, c.Fence.Wanted) // a new leader may not have read the head yet
 		}
 	}
-	a.trail.adopt(offer.Searched) // or a new leader would have to list the whole log
+	a.gaps.Adopt(offer.Searched) // or a new leader would have to list the whole log
 	searching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	searched := make(chan error, 1)
-	go func() { searched <- a.trail.checkUnbrokenTo(searching, last) }()
+	go func() { searched <- a.gaps.CheckNew(searching, last) }()
 
 	outcome, err := a.submit(ctx, offer.Commands)
 	// This appender has stored or read every entry after the last that it inherited.
@@ -65,7 +63,7 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 	if err != nil || !ownEntries {
 		return outcome, err
 	}
-	defer time.AfterFunc(lateStep, cancel).Stop()
+	defer time.AfterFunc(continuity.LateAfter, cancel).Stop()
 	if <-searched == nil {
 		outcome.Direct = true
 		outcome.Searched = last
@@ -89,13 +87,22 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 	}
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.Go(func() error { return l.find(ctx, sought, numbers) })
-	searches.Go(func() error { return l.trail.checkUnbrokenTo(ctx, slices.Max(numbers)) })
+	searches.Go(func() error { return l.gaps.CheckNew(ctx, slices.Max(numbers)) })
 	return searches.Wait()
+}
+
+// CheckUnbroken fails if the bucket lacks any entry that the catalog has applied since the checkpoint.
+func (l *Log) CheckUnbroken(ctx context.Context) error {
+	head, err := l.cfg.Catalog.Head(ctx)
+	if err != nil {
+		return err
+	}
+	return l.gaps.CheckAll(ctx, head.Number)
 }
 
 // find returns nil if the entries of those numbers hold all the commands that are sought.
 func (l *Log) find(ctx context.Context, sought map[catalog.CommandID]uint64, numbers []uint64) error {
-	for some := range slices.Chunk(numbers, entriesPerSearch) {
+	for some := range slices.Chunk(numbers, continuity.MaxReads) {
 		found, err := l.verdictsIn(ctx, some)
 		if err != nil {
 			return err
@@ -124,7 +131,7 @@ func (l *Log) verdictsIn(ctx context.Context, numbers []uint64) ([]catalog.Verdi
 	var reads errgroup.Group
 	for i, number := range numbers {
 		reads.Go(func() error {
-			e, err := l.trail.entryOrCopy(ctx, number)
+			e, err := l.gaps.ReadEntry(ctx, number)
 			if e != nil {
 				found[i] = e.Verdicts
 			}

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -30,7 +29,7 @@ type Offer struct {
 	// Seen is how far the sender had seen the log applied. An appender whose catalog lacks that refuses them too.
 	Seen catalog.Sighting
 	// Looked, if set, identifies the catalog that was live before the sender stored or found the commands' bytes. See
-	// RestingOn.
+	// NewBytesCheck.
 	Looked catalog.Opening
 	// Direct asks the appender to vouch for the commands, if it can (confirm.go). The sender knows of no gap up to entry Searched.
 	Direct   bool
@@ -44,24 +43,6 @@ func (o Offer) lookedBefore(now catalog.Opening) bool {
 	return o.Looked != catalog.Opening{} && o.Looked != now
 }
 
-// Footing lets a commit notice that the catalog was rebuilt after its bytes were stored, and look for them again. The
-// zero value is for a commit that names no bytes.
-type Footing struct {
-	opening   catalog.Opening
-	lookAgain func(context.Context) error
-}
-
-// RestingOn returns the Footing of commits that name bytes in the bucket. Call it before those are stored or looked for.
-//
-// A restore of the bucket can take those bytes away. If no entry was written after the restored snapshot, the log shows
-// no sign of that. So a catalog that was rebuilt after this call accepts the commands only once lookAgain has returned
-// nil. lookAgain must not return an object.Refusal, which would promise that nothing changed: the old catalog may have
-// logged an earlier try.
-func (l *Log) RestingOn(lookAgain func(context.Context) error) Footing {
-	unknown := catalog.Opening{Nonce: 1} // matches no catalog; the zero value would match all
-	return Footing{cmp.Or(l.cfg.Catalog.LastOpening(), unknown), lookAgain}
-}
-
 // Members is how a gateway reaches the catalog's members.
 type Members interface {
 	// Submit calls Host.Submit on a member that works.
@@ -70,8 +51,8 @@ type Members interface {
 }
 
 // deliver sends commands until an appender answers or ctx ends.
-func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.Outcome, error) {
-	offer.Looked = rest.opening
+func (l *Log) deliver(ctx context.Context, offer Offer, bytes BytesCheck) (catalog.Outcome, error) {
+	offer.Looked = bytes.opening
 	for pause := firstBackoff; ; pause = min(2*pause, maxResendPause) {
 		before := l.cfg.Catalog.Furthest()
 		outcome, err := l.cfg.Members.Submit(ctx, offer)
@@ -83,7 +64,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer, rest Footing) (catalog.O
 			return outcome, nil
 		}
 		if err == nil && outcome.Rebuilt {
-			if err := rest.lookAgain(ctx); err != nil {
+			if err := bytes.recheck(ctx); err != nil {
 				return catalog.Outcome{}, unconfirmed(err)
 			}
 			offer.Looked = outcome.Opening

@@ -121,7 +121,7 @@ func TestNoCommitIsVouchedForBeyondAnEntryThatItsLeaderInheritsMeanwhile(t *test
 		_, err = w.catalog.Apply(t.Context(), head, []catalog.Entry{astray})
 		must(t, err)
 
-		_, err = w.CommitFenced(t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.Footing{}, []catalog.Command{{Op: catalog.Collected{}}})
+		_, err = w.CommitFenced(t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.BytesCheck{}, []catalog.Command{{Op: catalog.Collected{}}})
 		if !errors.Is(err, object.ErrUnavailable) {
 			t.Errorf("got %v", err)
 		}

@@ -28,9 +28,9 @@ type Staged struct {
 
 // Stage logs a client's command as an intent. It returns nil and no error if the leader declines to.
 // After an error there may be an intent all the same. In either case the command may still be committed plainly.
-func (l *Log) Stage(ctx context.Context, fence catalog.Fence, bytes Footing, draft catalog.Command) (*Staged, error) {
+func (l *Log) Stage(ctx context.Context, fence catalog.Fence, bytes BytesCheck, draft catalog.Command) (*Staged, error) {
 	draft.Stage = true
-	bytes.lookAgain = func(context.Context) error { return errBytesOnTheirWay }
+	bytes.recheck = func(context.Context) error { return errBytesOnTheirWay }
 	commands, outcome, err := l.send(ctx, &fence, bytes, []catalog.Command{draft})
 	if errors.Is(err, errBytesOnTheirWay) {
 		return nil, nil
@@ -60,7 +60,7 @@ func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved
 	}
 	ctx, cancel := l.withCommitLimit(ctx)
 	defer cancel()
-	outcome, err := l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Resolve: s.command.ID}, Footing{})
+	outcome, err := l.deliver(ctx, Offer{Store: l.cfg.Catalog.Store(), Resolve: s.command.ID}, BytesCheck{})
 	return outcome.Resolved, err
 }
 

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/continuity"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -69,8 +70,8 @@ type Config struct {
 type Log struct {
 	cfg         Config
 	spareMarker *marker
-	trail       trail
-	looks       *looks
+	gaps        continuity.Checker
+	searches    *backing.Searches
 
 	unwitnessed atomic.Bool // the leader did not find the bytes of the last staged write
 
@@ -89,15 +90,15 @@ func New(cfg Config) *Log {
 		cfg:         cfg,
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
 		background:  make(chan catalog.Op, maxBackground),
-		trail:       trail{bucket: cfg.Unguarded},
-		looks:       newLooks(),
+		gaps:        continuity.Checker{Bucket: cfg.Unguarded},
+		searches:    backing.NewSearches(cfg.Bucket),
 	}
 }
 
 // Run sends background commits and writes spare marks until ctx ends.
 func (l *Log) Run(ctx context.Context) error {
 	var duties sync.WaitGroup
-	duties.Go(func() { l.retrace(ctx) })
+	duties.Go(func() { l.gaps.Run(ctx) })
 	duties.Go(func() { l.serveBackground(ctx) })
 	duties.Go(func() { l.spareMarker.run(ctx) })
 	duties.Wait()
@@ -120,11 +121,11 @@ func (l *Log) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result
 	for i, op := range ops {
 		commands[i].Op = op
 	}
-	return l.CommitFenced(ctx, nil, Footing{}, commands)
+	return l.CommitFenced(ctx, nil, BytesCheck{}, commands)
 }
 
 // CommitFenced is CommitAll for the commands of a client, which the fence may refuse. It gives ids to those that have none.
-func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Result, error) {
+func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes BytesCheck, drafts []catalog.Command) ([]catalog.Result, error) {
 	commands, outcome, err := l.send(ctx, fence, bytes, drafts)
 	if err == nil && fence != nil && !outcome.Direct {
 		err = l.confirmFor(ctx, commands, outcome)
@@ -136,7 +137,7 @@ func (l *Log) CommitFenced(ctx context.Context, fence *catalog.Fence, bytes Foot
 }
 
 // send returns the commands as they were sent, and the appender's answer.
-func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes Footing, drafts []catalog.Command) ([]catalog.Command, catalog.Outcome, error) {
+func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes BytesCheck, drafts []catalog.Command) ([]catalog.Command, catalog.Outcome, error) {
 	delivering, cancel := l.withCommitLimit(ctx)
 	defer cancel()
 	seen := l.cfg.Catalog.Furthest() // read first, since the next read could advance it in a catalog that was restored
@@ -144,11 +145,11 @@ func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes Footing, dra
 	if err != nil {
 		return nil, catalog.Outcome{}, err
 	}
-	searched, whole := l.trail.end()
+	searched, whole := l.gaps.Verified()
 	direct := fence != nil && l.cfg.Direct && whole
 	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands}, bytes)
 	if outcome.Direct {
-		l.trail.adopt(outcome.Searched)
+		l.gaps.Adopt(outcome.Searched)
 	}
 	return commands, outcome, err
 }

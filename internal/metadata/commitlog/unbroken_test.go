@@ -46,7 +46,7 @@ func newGateway(t *testing.T, direct bool) witnessing {
 func (w witnessing) commitForAClient() error {
 	head, err := w.catalog.Head(w.t.Context())
 	must(w.t, err)
-	_, err = w.CommitFenced(w.t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.Footing{}, []catalog.Command{{Op: catalog.Collected{}}})
+	_, err = w.CommitFenced(w.t.Context(), &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.BytesCheck{}, []catalog.Command{{Op: catalog.Collected{}}})
 	return err
 }
 
@@ -233,7 +233,7 @@ func TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence(t *testing.T) {
 		head, err := w.catalog.Head(ctx)
 		must(t, err)
 		put := catalog.Put{Bucket: b.BucketRef, Version: object.Version{Key: "k", Size: 1, Inline: []byte("x"), Digest: object.Digest{ETag: "x"}}}
-		_, err = w.CommitFenced(ctx, &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.Footing{}, []catalog.Command{{Op: put}})
+		_, err = w.CommitFenced(ctx, &catalog.Fence{Began: head.Number, Wanted: head.Number}, commitlog.BytesCheck{}, []catalog.Command{{Op: put}})
 		must(t, err)
 
 		salvaged := acceptLoss(t, w.bucket, expectRefusal(t, w.bucket, entryKey(2)), entryKey(2))

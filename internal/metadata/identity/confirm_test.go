@@ -90,7 +90,7 @@ func (w *writer) store(t *testing.T) error {
 
 // commit is a client's.
 func (w *writer) commit(t *testing.T) error {
-	_, err := w.log.CommitFenced(t.Context(), &catalog.Fence{}, commitlog.Footing{}, []catalog.Command{{Op: catalog.Collected{}}})
+	_, err := w.log.CommitFenced(t.Context(), &catalog.Fence{}, commitlog.BytesCheck{}, []catalog.Command{{Op: catalog.Collected{}}})
 	return err
 }
 

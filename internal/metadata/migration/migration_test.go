@@ -372,7 +372,7 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 				for _, v := range f.want.Versions { // today's judge reads the records
 					fence := &catalog.Fence{Began: last + leap, Wanted: last + leap, Origin: catalog.Origin{Signed: 1}}
 					deletion := []catalog.Command{{Op: catalog.Delete{Bucket: f.want.Buckets[0].BucketRef, Key: v.Key}}}
-					results, err := log.CommitFenced(ctx, fence, commitlog.Footing{}, deletion)
+					results, err := log.CommitFenced(ctx, fence, commitlog.BytesCheck{}, deletion)
 					must(t, err)
 					must(t, results[0].Err())
 				}
