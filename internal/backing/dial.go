@@ -29,7 +29,7 @@ type datedConn struct {
 func (c *datedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && !c.closed.Load() {
-		c.breaks.last.Store(new(time.Now().Add(time.Nanosecond))) // later than any look so far, however coarse the clock
+		c.breaks.last.Store(new(time.Now().Add(time.Nanosecond))) // later than any check so far, however coarse the clock
 	}
 	return n, err
 }
@@ -66,7 +66,7 @@ func (t *transport) dating(dial dialFunc) dialFunc {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any look so far, however coarse the clock
+		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any check so far, however coarse the clock
 		return &datedConn{Conn: conn, dialled: t.lastDialled, unbrokenSince: t.breaks.unbrokenSince(), breaks: t.breaks}, nil
 	}
 }

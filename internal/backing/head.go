@@ -24,7 +24,7 @@ type refusal struct {
 }
 
 // Head tries until ctx ends, and then fails with ErrThrottled if the rate limit was in its way.
-// Only the answer that the key is missing waits for a look, so ask only for a key that no other store can have.
+// Only the answer that the key is missing waits for a check, so ask only for a key that no other store can have.
 func (g guarded) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	var answer headAnswer
 	err := sendInTurn(ctx, g.heads, "", func() (err error) {
@@ -36,11 +36,11 @@ func (g guarded) Head(ctx context.Context, key string, required object.Encryptio
 	})
 	switch {
 	case errors.Is(err, ErrRejected):
-		g.lookout.refused.Store(&refusal{key, time.Now()})
+		g.checker.refused.Store(&refusal{key, time.Now()})
 	case err == nil:
 		g.heads.leaveServed("", true)
 		if answer.err != nil {
-			return 0, g.vouch(ctx, time.Now(), answer.err)
+			return 0, g.afterCheck(ctx, time.Now(), answer.err)
 		}
 	case ctx.Err() != nil && g.heads.throttledLately():
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
@@ -58,7 +58,7 @@ func AnswersFor(ctx context.Context, server Bucket, key string) error {
 	if !ok {
 		return errors.ErrUnsupported
 	}
-	if last := g.lookout.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
+	if last := g.checker.refused.Load(); last != nil && time.Since(last.at) < refusalKept {
 		key = last.key
 	}
 	_, err := g.insistOnHead(ctx, key, AnyEncryption)

@@ -227,7 +227,7 @@ func (g *gateway) strayServer(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout/2)
 	defer cancel()
 	for i, server := range backing.Servers(g.way.Bucket)[1:] {
-		if err := backing.LookAgain(ctx, server); errors.Is(err, backing.ErrNotOurs) {
+		if err := backing.CheckAgain(ctx, server); errors.Is(err, backing.ErrNotOurs) {
 			return fmt.Errorf("server %d of --backing-endpoint: %w", i+2, err)
 		}
 	}

@@ -159,7 +159,7 @@ func (w *Way) Label(ctx context.Context) error {
 	w.labelled.Store(true)
 	for _, server := range servers[1:] {
 		// A server without its label is refused from here on. The others can still be used.
-		if err := backing.LookAgain(ctx, server); err != nil && !errors.Is(err, backing.ErrNotOurs) {
+		if err := backing.CheckAgain(ctx, server); err != nil && !errors.Is(err, backing.ErrNotOurs) {
 			return err
 		}
 	}

@@ -216,7 +216,7 @@ func TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing(t *testing.T) {
 			second.SetHook(nil) // the fault ends just as the node turns to a listing
 			return backingtest.None
 		})
-		must(t, backing.LookAgain(t.Context(), server))
+		must(t, backing.CheckAgain(t.Context(), server))
 		time.Sleep(time.Minute) // for the other looks that began during the fault, which may list too
 
 		second.SetHook(func(c backingtest.Call) backingtest.Fault {
@@ -225,6 +225,6 @@ func TestAPassingFaultDoesNotTurnEveryLookAtALabelIntoAListing(t *testing.T) {
 			}
 			return backingtest.None
 		})
-		must(t, backing.LookAgain(t.Context(), server))
+		must(t, backing.CheckAgain(t.Context(), server))
 	})
 }
