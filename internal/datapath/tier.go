@@ -103,7 +103,7 @@ type Tier struct {
 	leftToRecovery atomic.Int64
 	bypassed       atomic.Int64
 
-	served, fromMemory, fromPeers, written    atomic.Int64
+	served, fromMemory, fromPeers             atomic.Int64
 	decoded, corrupt, late, restored, refused atomic.Int64
 }
 
@@ -116,7 +116,6 @@ type Stats struct {
 	PeerBytes      int64 // taken from other gateways
 	BypassedBytes  int64 // fetched here because another gateway's link was full
 	BucketBytes    int64 // fetched from the bucket
-	WrittenBytes   int64 // made durable
 	Decoded        int64 // pieces that needed parity
 	Corrupt        int64 // replies that failed their checksum
 	Late           int64 // fetches that raced the bucket against slow instances
@@ -162,7 +161,7 @@ func New(cfg Config) *Tier {
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
-	t.young.size(cfg.CacheSize, memory)
+	t.young.setLimits(cfg.CacheSize, memory)
 	t.young.timer = time.AfterFunc(time.Hour, t.sendDueBatch)
 	t.young.timer.Stop()
 	loadMethod.Handle(cfg.Peers.Server, t.startLoad)
@@ -189,7 +188,7 @@ func (t *Tier) Stats() Stats {
 	used, cached := t.pieces.usage()
 	stats := Stats{
 		Streams: t.openStreams(), SlowStreams: t.slowStreams.Load(), ServedBytes: t.served.Load(), MemoryBytes: t.fromMemory.Load(),
-		PeerBytes: t.fromPeers.Load(), WrittenBytes: t.written.Load(), Decoded: t.decoded.Load(),
+		PeerBytes: t.fromPeers.Load(), Decoded: t.decoded.Load(),
 		Corrupt: t.corrupt.Load(), Late: t.late.Load(), Restored: t.restored.Load(),
 		RefusedWrites: t.refused.Load(), ReadBuffers: used, CachedBytes: cached, Backlog: t.uploads.Stats(),
 		Spool: t.cfg.Spool.Stats(), TailBytes: t.pieces.tailBytes(),

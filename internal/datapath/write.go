@@ -48,7 +48,6 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 
 	err := w.makeDurable()
 	if err == nil {
-		t.written.Add(blob.Size)
 		return nil
 	}
 	if errors.Is(err, admission.ErrFull) || errors.Is(err, backing.ErrThrottled) || errors.Is(err, spool.ErrFailed) {

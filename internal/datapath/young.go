@@ -59,8 +59,8 @@ type youngGeneration struct {
 	draining     bool // nothing waits for a batch any more
 }
 
-// size sets the limits, given the cache and the rest of the gateway's memory.
-func (g *youngGeneration) size(cache, memory int64) {
+// setLimits sets the limits, given the cache and the rest of the gateway's memory.
+func (g *youngGeneration) setLimits(cache, memory int64) {
 	g.uncachedLimit = memory / 8
 	g.limit = g.uncachedLimit
 	if cache/2 >= g.limit {

@@ -36,7 +36,7 @@ type Hashes struct {
 	mu       sync.Mutex
 	sums     []byte
 	tee      *Tee // the one that is making them, if any
-	finished time.Time
+	finished bool
 	broken   bool
 	// unwanted means that nobody has asked for them. They are then given up at the first byte.
 	unwanted bool
@@ -47,10 +47,10 @@ func newHashes(length int64, cores *turns.Line) *Hashes {
 	return &Hashes{length: length, cores: cores, changed: make(chan struct{})}
 }
 
-func (s *Hashes) state() (finished time.Time, broken bool) {
+func (s *Hashes) isBroken() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.finished, s.broken
+	return s.broken
 }
 
 // want reports false if it comes too late.
@@ -90,7 +90,7 @@ func (s *Hashes) awaitFirst(ctx context.Context, limit time.Duration) {
 func (s *Hashes) takeOver() *Tee {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tee != nil || s.broken || !s.finished.IsZero() {
+	if s.tee != nil || s.broken || s.finished {
 		return nil
 	}
 	s.tee = &Tee{hashes: s, hasher: blake3.New(hashSize, nil), hashed: int64(len(s.sums)) / hashSize * Frame}
@@ -197,7 +197,7 @@ func (t *Tee) publish(cells [][]byte) {
 	t.whileInUse(func(s *Hashes) {
 		s.sums = append(s.sums, sums...)
 		if t.hashed == s.length {
-			s.finished = time.Now()
+			s.finished = true
 		}
 	})
 }

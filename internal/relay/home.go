@@ -176,7 +176,7 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 	if rec.hashes == nil {
 		return Source{}, nil
 	}
-	if _, broken := rec.hashes.state(); broken {
+	if rec.hashes.isBroken() {
 		return Source{}, nil
 	}
 	if earlier := rec.find(r); earlier != nil && earlier.parent != nil && earlier.parent.Address == r.Failed.Address {
@@ -276,7 +276,7 @@ func (h *Home) Send(r Request) *Tee {
 	rec.sent++
 	rec.wantHashes()
 	if rec.hashes != nil {
-		if _, broken := rec.hashes.state(); !broken {
+		if !rec.hashes.isBroken() {
 			rec.add(r, nil)
 			return nil
 		}

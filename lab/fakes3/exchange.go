@@ -57,6 +57,7 @@ type exchange struct {
 	answered bool
 }
 
+// ServeHTTP answers one S3 request.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{Server: s, w: w, r: r, query: r.URL.Query()}
 	w.Header().Set("Server", "AmazonS3") // a link is wary of any other

@@ -167,17 +167,6 @@ func (k *Keeper) Snapshot() []pool.Snapshot {
 	return all
 }
 
-// Owners returns the name of each shard's owner, or "" where none is known.
-func (k *Keeper) Owners() []string {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	owners := make([]string, len(k.shards))
-	for i := range owners {
-		owners[i] = k.table.Claim(i).Owner
-	}
-	return owners
-}
-
 func (k *Keeper) owned() (owned []*shard) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()

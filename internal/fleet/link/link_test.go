@@ -104,7 +104,7 @@ func TestManyGatewaysWakeOneInstanceWithoutLosingAWakeUp(t *testing.T) {
 		hub, _ := r.platform.NewHub()
 		hubs = append(hubs, hub)
 	}
-	r.must(r.hub.Probe(t.Context(), r.inst))
+	r.must(r.hub.Drop(t.Context(), r.inst, nil))
 	var wg sync.WaitGroup
 	for _, hub := range hubs {
 		wg.Go(func() {
@@ -128,7 +128,7 @@ func TestADeadInstanceIsGone(t *testing.T) {
 	if hungUp := <-r.hub.HungUp(); hungUp != r.inst {
 		t.Fatalf("hung up: %v", hungUp)
 	}
-	r.want(r.hub.Probe(t.Context(), r.inst), link.ErrGone)
+	r.want(r.hub.Drop(t.Context(), r.inst, nil), link.ErrGone)
 }
 
 func TestACutInstanceIsSilentAndComesBack(t *testing.T) {
@@ -136,7 +136,7 @@ func TestACutInstanceIsSilentAndComesBack(t *testing.T) {
 	r.platform.Copies(7)[0].Mute.Store(true)
 	r.want(r.read(r.hub, r.inst), link.ErrSilent)
 	r.platform.Copies(7)[0].Mute.Store(false)
-	r.must(r.hub.Probe(t.Context(), r.inst))
+	r.must(r.hub.Drop(t.Context(), r.inst, nil))
 	r.must(r.read(r.hub, r.inst))
 }
 

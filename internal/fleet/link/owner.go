@@ -88,11 +88,8 @@ func (h *Hub) takeTurn(ctx context.Context, w wire.Wake) (wire.Woke, error) {
 	}
 }
 
-// Probe checks that the instance is alive, reachable and at the caller's
-// generation. It also keeps it warm.
-func (h *Hub) Probe(ctx context.Context, inst wire.Instance) error { return h.Drop(ctx, inst, nil) }
-
-// Drop is Probe, and discards chunks.
+// Drop has the instance discard chunks. Even with no ids, it checks that the instance is alive, reachable and at the
+// caller's generation, and keeps it warm.
 func (h *Hub) Drop(ctx context.Context, inst wire.Instance, ids []stripe.ChunkID) error {
 	for len(ids) > maxDrop {
 		if err := h.Drop(ctx, inst, ids[:maxDrop]); err != nil {

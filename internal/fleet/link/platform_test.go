@@ -45,7 +45,7 @@ func TestAnInstanceThatDiedWithoutClosingItsSocketIsGone(t *testing.T) {
 	r := newRig(t)
 	r.platform.Copies(7)[0].Forget(r.address)
 	r.platform.Kill(7)
-	r.want(r.hub.Probe(t.Context(), r.inst), link.ErrGone)
+	r.want(r.hub.Drop(t.Context(), r.inst, nil), link.ErrGone)
 	if r.hub.Duplicated(r.inst) {
 		t.Error("its successor is reported as a duplicate")
 	}
@@ -105,7 +105,7 @@ func TestAFunctionThatWasCalledTooRecentlyIsWaitedFor(t *testing.T) {
 	r.platform.LimitCalls()
 	for r.hub.Stats().Limited < 5 {
 		r.must(r.read(r.hub, r.inst))
-		r.must(r.hub.Probe(t.Context(), r.inst))
+		r.must(r.hub.Drop(t.Context(), r.inst, nil))
 	}
 	r.adopt(r.hub, 2)
 }

@@ -26,7 +26,6 @@ type Counters struct {
 type Snapshot struct {
 	Shard     int
 	Slots     int
-	Width     int // young instances wanted
 	Starting  int // adoptions under way
 	Instances []InstanceState
 
@@ -58,7 +57,7 @@ func (p *Pool) Snapshot(now time.Duration) Snapshot {
 	p.now = now
 	b := &p.backlog
 	s := Snapshot{
-		Shard: p.cfg.Shard, Slots: p.cfg.Slots, Width: p.width(), PinnedBytes: p.pinned,
+		Shard: p.cfg.Shard, Slots: p.cfg.Slots, PinnedBytes: p.pinned,
 		Backlog:      b.queued + len(b.deferred) + b.fills + b.restores,
 		PlatformDown: p.platform.failures > 0, Counters: p.counters,
 	}
@@ -117,7 +116,6 @@ type StripeState struct {
 	Holders []fleet.Holder // every stored copy
 	// Columns counts the distinct columns stored, and Full those at full redundancy.
 	Columns, Full int
-	Idle          time.Duration // since its last use
 	PinnedFor     time.Duration
 }
 
@@ -129,7 +127,6 @@ func (p *Pool) Stat(now time.Duration, s stripe.Stripe) StripeState {
 		return state
 	}
 	state.Columns = min(e.stored(), state.Full)
-	state.Idle = now - e.lastUse
 	if e.queue == pins {
 		state.PinnedFor = max(0, e.pinnedUntil-now)
 	}

@@ -88,6 +88,7 @@ func (f *Fence) undoes(sc scope) []string {
 }
 
 // A subject is named by its record's key, or else by one of these.
+
 func aclOf(bucket string) string              { return bucketKey(bucket) + "/acl" }
 func deletesIn(bucket string) string          { return versionKey(bucket, "") } // no key is empty
 func anyPartOf(upload string) string          { return partKeys + upload }

@@ -18,6 +18,7 @@ const (
 	minHedgeDelay   = 10 * time.Millisecond
 	MaxHedgeDelay   = 250 * time.Millisecond
 
+	// RequestLimit bounds one request with all its tries.
 	RequestLimit = 5 * time.Second
 )
 
@@ -43,6 +44,7 @@ func Insist[T any](ctx context.Context, delay time.Duration, request func(contex
 // Insistent is a bucket whose listings are hedged, for those on which every request waits.
 type Insistent struct{ backing.Bucket }
 
+// List implements backing.Bucket.
 func (b Insistent) List(ctx context.Context, prefix, after string) (backing.Page, error) {
 	return Insist(ctx, MaxHedgeDelay, func(ctx context.Context) (backing.Page, error) { return b.Bucket.List(ctx, prefix, after) })
 }

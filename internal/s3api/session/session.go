@@ -74,6 +74,6 @@ func (s Sealer) Open(token, accessKey string) (*Session, error) {
 	return &session, nil
 }
 
-// Change the label when Session gains a limit, so that a gateway that would ignore the
+// key seals tokens. Change its label when Session gains a limit, so that a gateway that would ignore the
 // limit refuses the token.
 func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly session v1"} }

@@ -110,5 +110,5 @@ func (s Sealer) Open(text, holder string, now time.Time) (Ticket, error) {
 	return c.Ticket, nil
 }
 
-// Change the label if the layout of a ticket or of a blob changes.
+// key seals tickets. Change its label if the layout of a ticket or of a blob changes.
 func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret, Label: "mayfly ticket v11"} }

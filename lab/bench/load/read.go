@@ -36,7 +36,7 @@ type Request struct {
 	ID    string
 	Range string
 
-	Sent, FirstByte, LastByte time.Time
+	Sent, FirstByte time.Time
 }
 
 // Trace says how a read went.
@@ -150,7 +150,6 @@ func (r *reading) fetch(ctx context.Context, byteRange string, offset, length in
 func (r *reading) noteEnd(request Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	request.LastByte = time.Now()
 	r.trace.Last = request
 	if r.trace.FirstByte.IsZero() || request.FirstByte.Before(r.trace.FirstByte) {
 		r.trace.FirstByte = request.FirstByte

@@ -134,9 +134,6 @@ func (f *Family) AwaitEmpty(limit time.Duration) error {
 	return nil
 }
 
-// Exited is closed once the process has ended.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
-
 // Ending says how the process ended, once it has.
 func (p *Process) Ending() string {
 	<-p.exited

@@ -222,6 +222,7 @@ func (d *Disk) NewDraft(size int64) (*Draft, error) {
 	return draft, nil
 }
 
+// Write implements io.Writer.
 func (d *Draft) Write(p []byte) (int, error) {
 	d.piece.Size += int64(len(p))
 	if d.file == nil {

@@ -40,8 +40,6 @@ type Platform struct {
 type Copy struct {
 	// Corrupt flips a bit in each large write. Mute drops all writes.
 	Corrupt, Mute atomic.Bool
-	// Sent counts the bytes written.
-	Sent atomic.Int64
 	// BeforeChunk, if set, runs while chunk bytes are on their way out.
 	BeforeChunk atomic.Pointer[func()]
 
@@ -237,6 +235,5 @@ func (c *faultyConn) Write(b []byte) (int, error) {
 		b = append([]byte(nil), b...)
 		b[len(b)/2] ^= 4
 	}
-	c.owner.Sent.Add(int64(len(b)))
 	return c.Conn.Write(b)
 }

@@ -27,7 +27,6 @@ type Platform struct {
 	// Now is the platform's clock, which only Reclaim reads.
 	Now time.Duration
 
-	Invocations int
 	// Overflows counts the chunks that a copy had to discard by itself, to make room.
 	Overflows int
 
@@ -96,7 +95,6 @@ func (p *Platform) Find(in wire.Instance) *Copy {
 
 // land is where an invocation goes: to any warm copy, or to a new one.
 func (p *Platform) land(slot wire.Slot) *Copy {
-	p.Invocations++
 	if len(p.slots[slot]) == 0 {
 		p.Start(slot)
 	}
