@@ -51,5 +51,5 @@ func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into 
 	if err != nil {
 		return err
 	}
-	return rebuild.RecoverAloud(ctx, logger, into, bucket, epoch, notes...)
+	return rebuild.Recover(ctx, logger, into, bucket, epoch, notes...)
 }

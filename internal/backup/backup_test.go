@@ -112,7 +112,7 @@ func open(t *testing.T, bucket *backingtest.Fake) (*site, error) {
 		return nil, err
 	}
 	must(t, StopBackups(ctx, bucket))
-	must(t, rebuild.Recover(ctx, c, bucket, record.Epoch))
+	must(t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, bucket, record.Epoch))
 	g := storetest.NewGateway(store.Config{Catalog: c, CommitLog: storetest.StartLog(t, c, bucket).Log, Tier: storetest.Tier{Bucket: bucket}})
 	s := &site{g, t, bucket, c, state{}}
 	must(t, c.Versions(ctx, "b", "", func(v object.Version) error {

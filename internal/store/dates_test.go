@@ -89,7 +89,7 @@ func holdBucket(s *scene, until time.Time) {
 func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]error) {
 	t.Helper()
 	rebuilt := catalog.New(memkv.New())
-	must(t, rebuild.Recover(t.Context(), rebuilt, s.Backing, 2))
+	must(t, rebuild.Recover(t.Context(), quiet, rebuilt, s.Backing, 2))
 	opposite := map[error]error{nil: object.ErrPreconditionFailed, object.ErrPreconditionFailed: nil, object.ErrDateUncertain: object.ErrDateUncertain}
 	for _, c := range []*catalog.Catalog{s.Catalog, rebuilt} {
 		found, err := c.Lookup(t.Context(), s.full, key)

@@ -67,7 +67,7 @@ func TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
 		f.want(err, nil)
 		defer kv.Close()
 		rebuilt := &countingWrites{Scratch: kv}
-		f.want(rebuild.Recover(f.t.Context(), catalog.New(rebuilt), f.Backing, 2), nil)
+		f.want(rebuild.Recover(f.t.Context(), quiet, catalog.New(rebuilt), f.Backing, 2), nil)
 		if rebuilt.records > 10_000 {
 			f.t.Errorf("the rebuild of an empty store has stored %d records", rebuilt.records)
 		}

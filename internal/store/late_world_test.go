@@ -139,7 +139,7 @@ func lateRun(t *testing.T, seed uint64, outcome map[string]int) []porcupine.Oper
 	w := &lateWorld{random: rand.New(rand.NewPCG(seed, 1)), outcome: outcome}
 	kv, bucket := memkv.New(), backingtest.New()
 	c := catalog.New(kv)
-	must(t, rebuild.Recover(ctx, c, bucket, 1))
+	must(t, rebuild.Recover(ctx, quiet, c, bucket, 1))
 	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}})
 	w.host.Admit(c.Store())
 	log := storetest.NewLog(commitlog.Config{Catalog: c, Bucket: bucket, Members: w}, upkeep.Config{CheckpointEvery: 20})
@@ -194,7 +194,7 @@ func lateRun(t *testing.T, seed uint64, outcome map[string]int) []porcupine.Oper
 	running.Wait()
 
 	again := memkv.New()
-	must(t, rebuild.Recover(t.Context(), catalog.New(again), bucket, 2))
+	must(t, rebuild.Recover(t.Context(), quiet, catalog.New(again), bucket, 2))
 	if !reflect.DeepEqual(lateRecords(t, kv), lateRecords(t, again)) {
 		t.Error("a rebuild gives other records")
 	}

@@ -55,7 +55,7 @@ func (m *restarting) rebuild(f fixture) {
 	m.stop()
 	m.kv.Store(memkv.New())
 	c := catalog.New(m.kv.Load())
-	f.want(rebuild.Recover(f.t.Context(), c, f.Backing, 1), nil)
+	f.want(rebuild.Recover(f.t.Context(), quiet, c, f.Backing, 1), nil)
 	m.host.Admit(c.Store())
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var leading sync.WaitGroup

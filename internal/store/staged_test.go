@@ -40,7 +40,7 @@ func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
 func (f fixture) rebuiltFrom(bucket backing.Bucket) (fixture, string) {
 	var report strings.Builder
 	c := catalog.New(memkv.New())
-	f.want(rebuild.RecoverAloud(f.t.Context(), slog.New(slog.NewTextHandler(&report, nil)), c, bucket, 2), nil)
+	f.want(rebuild.Recover(f.t.Context(), slog.New(slog.NewTextHandler(&report, nil)), c, bucket, 2), nil)
 	f.Rig = &storetest.Rig{Gateway: storetest.NewGateway(store.Config{Catalog: c, Tier: storetest.Tier{Bucket: bucket}}), Catalog: c}
 	return f, report.String()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"reflect"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ import (
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 type fixture struct {
 	*storetest.Rig
@@ -382,7 +385,7 @@ func TestARebuildJudgesACommandAsTheLiveCatalogDid(t *testing.T) {
 		f.write("k", large(1))
 		verdict := f.Delete(ctx, f.b, "k", object.Condition{ModifiedAt: time.Time{}.Add(time.Microsecond)})
 		rebuilt := catalog.New(memkv.New())
-		f.want(rebuild.Recover(ctx, rebuilt, f.Backing, 2), nil)
+		f.want(rebuild.Recover(ctx, quiet, rebuilt, f.Backing, 2), nil)
 		found, err := rebuilt.Lookup(ctx, f.b, "k")
 		if f.want(err, nil); (found.Version == nil) != (verdict == nil) {
 			f.t.Fatalf("the delete answered %v, and after a rebuild the key holds %v", verdict, found.Version)

@@ -38,7 +38,7 @@ func rebuildWithHalfWritten(t *testing.T, key string) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		r := storetest.New(t)
 		grow(t, r, 5)
-		err = rebuild.Recover(t.Context(), catalog.New(memkv.New()), halfWritten{without(t, r), key}, 1)
+		err = rebuild.Recover(t.Context(), quiet, catalog.New(memkv.New()), halfWritten{without(t, r), key}, 1)
 	})
 	return err
 }

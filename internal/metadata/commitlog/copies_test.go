@@ -99,7 +99,7 @@ func TestTheLeaderRepairsDamageByItself(t *testing.T) {
 func TestANewLeaderClosesTheGapsInItsPredecessorsEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, c, bucket := t.Context(), catalog.New(memkv.New()), backingtest.New()
-		must(t, rebuild.Recover(ctx, c, bucket, 1))
+		must(t, rebuild.Recover(ctx, quiet, c, bucket, 1))
 		head, err := c.Head(ctx)
 		must(t, err)
 		judge := c.NewJudge(head)
@@ -146,7 +146,7 @@ func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
 				}
 
 				twin := catalog.New(memkv.New())
-				must(t, rebuild.Recover(t.Context(), twin, old.Backing, openEpoch(t, old.Backing)))
+				must(t, rebuild.Recover(t.Context(), quiet, twin, old.Backing, openEpoch(t, old.Backing)))
 				log := storetest.StartLog(t, twin, old.Backing)
 				for batch := range slices.Chunk(slices.Repeat([]catalog.Op{catalog.Collected{}}, written), 1000) {
 					_, err := log.CommitAll(t.Context(), batch)
@@ -181,7 +181,7 @@ func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 				data, err := r.Backing.Get(t.Context(), key)
 				must(t, errors.Join(err, bucket.Put(t.Context(), key, backing.AnyEncryption, data)))
 			}
-			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
+			must(t, rebuild.Recover(t.Context(), quiet, stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
 		}
 

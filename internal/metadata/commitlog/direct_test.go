@@ -63,7 +63,7 @@ func (c counted) List(ctx context.Context, prefix, after string) (backing.Page, 
 // newDirect returns a direct gateway with a direct leader, and what that gateway asks of the bucket.
 func newDirect(t *testing.T) (witnessing, *elections, counted) {
 	bucket, c := backingtest.New(), catalog.New(memkv.New())
-	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), quiet, c, bucket, 1))
 	members := &elections{t: t, catalog: c, resign: func() {}}
 	members.elect(bucket, true)
 	asked := count(bucket)

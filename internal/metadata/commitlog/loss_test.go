@@ -47,7 +47,7 @@ func copyWhere(t *testing.T, r *storetest.Rig, kept func(key string) bool) *back
 func rebuilt(t *testing.T, bucket *backingtest.Fake) *catalog.Catalog {
 	t.Helper()
 	c := catalog.New(memkv.New())
-	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), quiet, c, bucket, 1))
 	return c
 }
 
@@ -55,7 +55,7 @@ func rebuilt(t *testing.T, bucket *backingtest.Fake) *catalog.Catalog {
 func expectRefusal(t *testing.T, bucket *backingtest.Fake, naming string) *catalog.Catalog {
 	t.Helper()
 	c := catalog.New(memkv.New())
-	err := rebuild.Recover(t.Context(), c, bucket, 1)
+	err := rebuild.Recover(t.Context(), quiet, c, bucket, 1)
 	if !errors.Is(err, rebuild.ErrIncomplete) || !strings.Contains(err.Error(), naming) {
 		t.Fatalf("without %s, the rebuild gave: %v", naming, err)
 	}
@@ -91,7 +91,7 @@ func TestARebuildRefusesToGoOnWithoutAnyOneEntry(t *testing.T) {
 			data, err := r.Backing.Get(t.Context(), key)
 			must(t, err)
 			must(t, bucket.Put(t.Context(), key, backing.AnyEncryption, data))
-			must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
+			must(t, rebuild.Recover(t.Context(), quiet, stuck, bucket, 1))
 			same(t, r.Catalog, stuck)
 			if obstacle, _ := stuck.Obstacle(t.Context()); obstacle != "" {
 				t.Errorf("gateways are still told %q", obstacle)
@@ -236,7 +236,7 @@ func acceptLoss(t *testing.T, bucket *backingtest.Fake, stuck *catalog.Catalog, 
 	}
 	expectRefusal(t, bucket, naming)
 	must(t, salvaged.Accept(t.Context(), func() error { return nil }))
-	must(t, rebuild.Recover(t.Context(), stuck, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), quiet, stuck, bucket, 1))
 	snapshot, err := stuck.Snapshot(t.Context())
 	must(t, err)
 	return snapshot
@@ -298,13 +298,13 @@ func TestACatalogAnswersOnlyItsOwnStore(t *testing.T) {
 	ours, theirs := catalog.New(kv), catalog.New(kv)
 	ours.Expect(10)
 	theirs.Expect(20)
-	must(t, rebuild.Recover(t.Context(), ours, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), quiet, ours, bucket, 1))
 	_, err := ours.Snapshot(t.Context())
 	must(t, err)
 	if _, err := theirs.Snapshot(t.Context()); !errors.Is(err, catalog.ErrOtherStore) {
 		t.Errorf("another store's read: %v", err)
 	}
-	if err := rebuild.Recover(t.Context(), theirs, bucket, 2); !errors.Is(err, catalog.ErrOtherStore) {
+	if err := rebuild.Recover(t.Context(), quiet, theirs, bucket, 2); !errors.Is(err, catalog.ErrOtherStore) {
 		t.Errorf("another store's rebuild: %v", err)
 	}
 }

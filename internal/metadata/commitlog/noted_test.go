@@ -30,7 +30,7 @@ func reachEveryNotedEntry(t *testing.T) {
 	} {
 		bucket, c := without(t, r), catalog.New(memkv.New())
 		before := bucket.Keys()
-		err := rebuild.Recover(t.Context(), c, bucket, 2, exact, test.note, old)
+		err := rebuild.Recover(t.Context(), quiet, c, bucket, 2, exact, test.note, old)
 		obstacle, _ := c.Obstacle(t.Context())
 		if !errors.Is(err, test.want) || rebuild.IsLacksNoted(obstacle) != (err != nil) {
 			t.Errorf("with a note of %s, the rebuild gives %v, and gateways are told %q", name, err, obstacle)

@@ -56,7 +56,7 @@ func TestAGatewayNeverServesAnEarlierStateThanItHasSeen(t *testing.T) {
 			rebuildFrom := func(bucket *backingtest.Fake) *catalog.Catalog {
 				members.KV = memkv.New()
 				c := catalog.New(members.KV)
-				must(t, rebuild.Recover(t.Context(), c, bucket, 1))
+				must(t, rebuild.Recover(t.Context(), quiet, c, bucket, 1))
 				return c
 			}
 			log := storetest.StartLog(t, rebuildFrom(earlier), earlier)
@@ -332,7 +332,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 		}
 		members.KV = memkv.New()
 		c := catalog.New(members.KV)
-		must(t, rebuild.Recover(ctx, c, bucket, 1))
+		must(t, rebuild.Recover(ctx, quiet, c, bucket, 1))
 		host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone})
 		host.Admit(0)
 		go host.Lead(ctx, c)

@@ -3,6 +3,7 @@ package commitlog_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"reflect"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -71,7 +74,7 @@ func TestCheckpointsBoundTheBucketAndRebuildTheCatalog(t *testing.T) {
 		r, old := storetest.New(t), catalog.New(memkv.New())
 		for epoch, n := range []int{10, 10, 20_000, 10, 20_000, 10} {
 			grow(t, r, n)
-			must(t, rebuild.Recover(t.Context(), old, r.Backing, uint64(epoch+1)))
+			must(t, rebuild.Recover(t.Context(), quiet, old, r.Backing, uint64(epoch+1)))
 			same(t, r.Catalog, old)
 		}
 		if entries, manifests := under(r, "log/"), under(r, "checkpoints/"); len(entries) > 10 || len(manifests) != 2 { // one and its copy
@@ -80,7 +83,7 @@ func TestCheckpointsBoundTheBucketAndRebuildTheCatalog(t *testing.T) {
 		if parts := under(r, "checkpoint-parts/"); len(parts) < 4 || parts[0][:50] != parts[len(parts)-1][:50] {
 			t.Fatalf("the bucket keeps these parts: %v", parts)
 		}
-		if rebuild.Recover(t.Context(), old, r.Backing, 1) == nil {
+		if rebuild.Recover(t.Context(), quiet, old, r.Backing, 1) == nil {
 			t.Fatal("the catalog went back to an earlier epoch")
 		}
 	})
@@ -99,7 +102,7 @@ func TestARebuildResumesAfterAnyFailureAndAnswersNothingBefore(t *testing.T) {
 				}
 				return backingtest.None
 			})
-			if rebuild.Recover(t.Context(), c, r.Backing, 1) == nil {
+			if rebuild.Recover(t.Context(), quiet, c, r.Backing, 1) == nil {
 				break
 			}
 			if _, err := c.Bucket(t.Context(), "b"); !errors.Is(err, object.ErrUnavailable) {
@@ -125,7 +128,7 @@ func TestDamageStopsARebuild(t *testing.T) {
 				for _, key := range copies {
 					must(t, r.Backing.Put(t.Context(), key, backing.AnyEncryption, bad))
 				}
-				if rebuild.Recover(t.Context(), catalog.New(memkv.New()), r.Backing, 1) == nil {
+				if rebuild.Recover(t.Context(), quiet, catalog.New(memkv.New()), r.Backing, 1) == nil {
 					t.Errorf("a flipped bit in %s went unnoticed", key)
 				}
 			}
@@ -135,9 +138,9 @@ func TestDamageStopsARebuild(t *testing.T) {
 		}
 		c := catalog.New(memkv.New())
 		c.Expect(7)
-		must(t, rebuild.Recover(t.Context(), c, r.Backing, 1))
+		must(t, rebuild.Recover(t.Context(), quiet, c, r.Backing, 1))
 		c.Expect(8)
-		if rebuild.Recover(t.Context(), c, backingtest.New(), 2) == nil {
+		if rebuild.Recover(t.Context(), quiet, c, backingtest.New(), 2) == nil {
 			t.Error("a catalog was taken for that of another bucket")
 		}
 	})

@@ -18,7 +18,7 @@ func TestAMemberWritesNothingForAnotherStore(t *testing.T) {
 	const ours, theirs = 7, 8
 	bucket, c := backingtest.New(), catalog.New(memkv.New())
 	c.Expect(ours)
-	if err := rebuild.Recover(t.Context(), c, bucket, 1); err != nil {
+	if err := rebuild.Recover(t.Context(), quiet, c, bucket, 1); err != nil {
 		t.Fatal(err)
 	}
 	others := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}

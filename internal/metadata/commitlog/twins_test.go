@@ -60,7 +60,7 @@ func TestARebuildWaitsForAnUnreadableObjectThatItCannotDoWithout(t *testing.T) {
 			failToRead(without(t, r), entryKey(2), copyKey(2)),
 			failToRead(onlyACopy, copyKey(2)),
 		} {
-			if err := rebuild.Recover(t.Context(), catalog.New(memkv.New()), bucket, 1); err == nil || errors.Is(err, rebuild.ErrIncomplete) {
+			if err := rebuild.Recover(t.Context(), quiet, catalog.New(memkv.New()), bucket, 1); err == nil || errors.Is(err, rebuild.ErrIncomplete) {
 				t.Errorf("the rebuild gives %v", err)
 			}
 		}

@@ -33,7 +33,7 @@ func newWitnessing(t *testing.T) witnessing { return newGateway(t, false) }
 
 func newGateway(t *testing.T, direct bool) witnessing {
 	bucket, c := backingtest.New(), catalog.New(memkv.New())
-	must(t, rebuild.Recover(t.Context(), c, bucket, 1))
+	must(t, rebuild.Recover(t.Context(), quiet, c, bucket, 1))
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Direct: direct, Others: alone})
 	host.Admit(c.Store())
 	var leading sync.WaitGroup
@@ -295,7 +295,7 @@ func TestARebuildJustAfterTheReturnFromACopyNeedsNoOperator(t *testing.T) {
 		t.Fatal("a write is acknowledged beyond the gap")
 	}
 
-	failure := rebuild.Recover(t.Context(), catalog.New(memkv.New()), w.bucket, 1)
+	failure := rebuild.Recover(t.Context(), quiet, catalog.New(memkv.New()), w.bucket, 1)
 	if !errors.Is(failure, rebuild.ErrIncomplete) {
 		must(t, failure)
 	}

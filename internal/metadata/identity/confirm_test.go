@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,7 @@ func newWriterWith(t *testing.T, d direct) *writer {
 	disk := newStore(t)
 	must(t, disk.Delete(t.Context(), "log/1"))
 	c := catalog.New(memkv.New())
-	must(t, rebuild.Recover(t.Context(), c, disk, 1))
+	must(t, rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), c, disk, 1))
 	w := &writer{direct: d, catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
 	w.gateway = startNode(t, addressOf(w.gatewayProxy))
 	w.leader = startNode(t, addressOf(w.leaderProxy))

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"os"
 	"reflect"
 	"slices"
@@ -122,7 +123,7 @@ func (f fixture) entries(back ...uint64) (keys []string) {
 func (f fixture) expectWhole() {
 	t, ctx, c := f.t, f.t.Context(), catalog.New(memkv.New())
 	t.Helper()
-	must(t, rebuild.Recover(ctx, c, f, 2))
+	must(t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, f, 2))
 	s, err := c.Snapshot(ctx)
 	must(t, err)
 	var got contents
@@ -360,7 +361,7 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 			must(t, f.migrate())
 			synctest.Test(t, func(t *testing.T) {
 				ctx, c := t.Context(), catalog.New(memkv.New())
-				must(t, rebuild.Recover(ctx, c, f, 2))
+				must(t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, f, 2))
 				log := storetest.StartLog(t, c, f)
 				must(t, log.Repair(ctx)) // which truncates
 				last := f.want.Position.Number

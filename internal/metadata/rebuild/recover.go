@@ -41,12 +41,9 @@ var ErrIncomplete = checkpoint.ErrIncomplete
 //
 // After ErrIncomplete the catalog stays unready, until the missing objects are
 // put back or the operator accepts the loss (package salvage). So it is if the log lacks a noted entry.
-func Recover(ctx context.Context, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
-	return RecoverAloud(ctx, slog.New(slog.DiscardHandler), c, bucket, epoch, notes...)
-}
-
-// RecoverAloud is Recover, and logs each write that it finds under way without its bytes (intents.go).
-func RecoverAloud(ctx context.Context, logger *slog.Logger, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
+//
+// It logs each write that it finds under way without its bytes (intents.go).
+func Recover(ctx context.Context, logger *slog.Logger, c *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes ...Noted) error {
 	if epoch == 0 {
 		return errors.New("catalog epochs count from 1")
 	}

@@ -3,6 +3,7 @@ package salvage_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -286,7 +287,7 @@ func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	must(h.t, salvaged.GiveBuckets(ctx, toHeir))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
 	c := catalog.New(memkv.New())
-	must(h.t, rebuild.Recover(ctx, c, bucket, 1))
+	must(h.t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, bucket, 1))
 	return report, c
 }
 

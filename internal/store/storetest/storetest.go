@@ -8,6 +8,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -84,7 +85,7 @@ func NewIn(t testing.TB, direct bool) *Rig {
 	t.Helper()
 	r := &Rig{KV: memkv.New(), Backing: backingtest.New()}
 	r.Catalog = catalog.New(r.KV)
-	if err := rebuild.Recover(t.Context(), r.Catalog, r.Backing, 1); err != nil {
+	if err := rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
 	log, leader := startLog(t, r.Catalog, r.Backing, direct)

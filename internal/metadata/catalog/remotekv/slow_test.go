@@ -2,6 +2,7 @@ package remotekv_test
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,7 +53,7 @@ func TestAnEntryIsAppliedThoughItsScanIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, b := emptiedBucket(t)
 		must(t, r.DeleteBucket(t.Context(), b))
-		must(t, rebuild.Recover(t.Context(), catalog.New(slowScans{memkv.New()}), r.Backing, 1))
+		must(t, rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), catalog.New(slowScans{memkv.New()}), r.Backing, 1))
 	})
 }
 

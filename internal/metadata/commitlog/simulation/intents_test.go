@@ -53,7 +53,7 @@ func TestIntentIsResolvedByACatalogThatHasBeenReplaced(t *testing.T) {
 		segment := s.hold("gateway-1", "bucket put", 0)
 		s.begin(1, request{put, 0, 2})
 		time.Sleep(time.Second)
-		if err := rebuild.Recover(s.ctx, catalog.New(memkv.New()), s.bucket, 2); err != nil {
+		if err := rebuild.Recover(s.ctx, quiet, catalog.New(memkv.New()), s.bucket, 2); err != nil {
 			t.Error(err)
 		}
 		segment.open(none)

@@ -87,7 +87,7 @@ func raceCheckpoints(t *testing.T, olderHasTables bool, steps ...string) error {
 	ctx, bucket := t.Context(), backingtest.New()
 	members := tablestest.New(t, bucket, 2)
 	live := catalog.New(members[0])
-	if err := rebuild.Recover(ctx, live, bucket, 1); err != nil {
+	if err := rebuild.Recover(ctx, quiet, live, bucket, 1); err != nil {
 		return err
 	}
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}})

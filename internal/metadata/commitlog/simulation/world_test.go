@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -23,6 +24,8 @@ import (
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 const gateways = 3
 
@@ -98,7 +101,7 @@ func newWorld(seed uint64, tuning settings) *world {
 	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	w.heal()
-	if err := rebuild.Recover(w.ctx, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
+	if err := rebuild.Recover(w.ctx, quiet, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
 		panic(err)
 	}
 	w.startCouncil()
@@ -198,7 +201,7 @@ func (w *world) replaceCatalog() {
 func (w *world) startRebuilder(name string, kv *memkv.KV, epoch uint64) {
 	p := w.newProcess(name, func() { w.startRebuilder(name, kv, epoch) })
 	w.start(func() {
-		for p.ctx.Err() == nil && rebuild.Recover(p.ctx, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
+		for p.ctx.Err() == nil && rebuild.Recover(p.ctx, quiet, catalog.New(remoteKV{p, kv}), remoteBucket{w.bucket, p}, epoch) != nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -141,7 +142,7 @@ func TestAVersionOfFormatFourLosesTheTimeAtItsEnd(t *testing.T) {
 // A gateway died with two parts announced. The bucket has the first, so that may have been acknowledged.
 func TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes(t *testing.T) {
 	ctx, s, bucket, ref := t.Context(), open(t), backingtest.New(), object.BucketRef{Name: "b"}
-	must(t, rebuild.Recover(ctx, catalog.New(memkv.New()), bucket, 1))
+	must(t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), catalog.New(memkv.New()), bucket, 1))
 	content := stripe.NewContentID()
 	u := object.Upload{Key: "k", ID: object.NewUploadID(time.Now(), content)}
 	must(t, s.perform(Command{Op: CreateBucket{object.Bucket{BucketRef: ref}}}))
@@ -159,7 +160,7 @@ func TestAnAnnouncedPartIsKeptIfTheBucketHasItsBytes(t *testing.T) {
 	must(t, history.WriteCheckpoint(ctx, bucket, at, s.Records))
 
 	rebuilt := catalog.New(memkv.New())
-	must(t, rebuild.Recover(ctx, rebuilt, bucket, 2))
+	must(t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), rebuilt, bucket, 2))
 	_, snapshot, err := rebuilt.Upload(ctx, ref, "k", u.ID)
 	must(t, err)
 	if got, err := snapshot.Parts(ctx, u, 0, 10); err != nil || !reflect.DeepEqual(got, parts[:1]) || snapshot.Head.Parts != 1 {
