@@ -91,24 +91,17 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			return c.rehearseMigration(ctx, backing.WithRetry(way.Bucket), logger)
 		},
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, records catalog.KV, epoch uint64) error {
-			store, err := identity.InCatalog(ctx, etcd)
-			if err != nil {
-				return err
-			}
-			notes, err := m.Notes(ctx)
-			if err != nil {
-				return err
-			}
-			var noted []rebuild.Noted
-			for _, n := range notes {
-				noted = append(noted, rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
-			}
-			return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), backing.WithRetry(bucket), epoch, noted))
+			return c.rebuildAsMember(ctx, logger, m, etcd, records, backing.WithRetry(bucket), epoch)
 		},
 	})
 	if err != nil {
 		return err
 	}
+	return c.serve(ctx, exit, nw, m, logger)
+}
+
+// serve opens the member's ports, and runs it until ctx ends.
+func (c *catalogCommand) serve(ctx context.Context, exit context.CancelCauseFunc, nw *network.Network, m *etcdnode.Member, logger *slog.Logger) error {
 	if c.HealthListen != "" {
 		probes, err := network.Listen(c.HealthListen)
 		if err != nil {
@@ -126,6 +119,25 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	return m.Serve(ctx, peers, clients)
+}
+
+// rebuildAsMember fills records from the bucket, whose log must hold every entry that the members have noted.
+func (c *catalogCommand) rebuildAsMember(
+	ctx context.Context, logger *slog.Logger, m *etcdnode.Member, etcd *clientv3.Client, records catalog.KV, bucket backing.Bucket, epoch uint64,
+) error {
+	store, err := identity.InCatalog(ctx, etcd)
+	if err != nil {
+		return err
+	}
+	notes, err := m.Notes(ctx)
+	if err != nil {
+		return err
+	}
+	var noted []rebuild.Noted
+	for _, n := range notes {
+		noted = append(noted, rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
+	}
+	return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), bucket, epoch, noted))
 }
 
 // appender connects the commit log's part of this process to the member.

@@ -85,7 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") })
 	open.HandleFunc("GET /readyz", c.readiness)
 	open.Handle("GET /metrics", inTurns(promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{})))
-	open.Handle("/", c.guard(welcoming(c.guarded(network.IsLoopback(address)))))
+	open.Handle("/", c.guard(limitLoggedIn(c.guarded(network.IsLoopback(address)))))
 	server := &http.Server{Handler: asStranger(open), IdleTimeout: time.Minute}
 	return network.ServeWith(ctx, server, c.Logger, func() error { return connlimit.Serve(server, listener, maxConnections) })
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxWelcome is how many requests may have a login at once. Those last long, and must leave room for probes.
-	maxWelcome     = 1024
-	maxConnections = maxWelcome + 256
+	// maxLoggedIn is how many requests may have a login at once. Those last long, and must leave room for probes.
+	maxLoggedIn    = 1024
+	maxConnections = maxLoggedIn + 256
 	strangerLimit  = 10 * time.Second
 	maxGatherings  = 2
 )
@@ -29,9 +29,9 @@ func asStranger(next http.Handler) http.Handler {
 	})
 }
 
-// welcoming is for requests that have shown a login.
-func welcoming(next http.Handler) http.Handler {
-	places := make(chan struct{}, maxWelcome)
+// limitLoggedIn is for requests that have shown a login.
+func limitLoggedIn(next http.Handler) http.Handler {
+	places := make(chan struct{}, maxLoggedIn)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case places <- struct{}{}:

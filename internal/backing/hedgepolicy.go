@@ -87,7 +87,7 @@ func (p *hedgePolicy) begin(size int64) time.Duration {
 	history := p.historyOf(size)
 	p.mu.Unlock()
 
-	return history.HedgeDelay(Patience{Factor: 1.2, Least: leastHedgeDelay, Most: math.MaxInt64, Unknown: firstHedgeDelay})
+	return history.HedgeDelay(HedgeTiming{Factor: 1.2, Least: leastHedgeDelay, Most: math.MaxInt64, Unknown: firstHedgeDelay})
 }
 
 // end notes how one copy of a request ended. A bucket that asks us to slow down gets no hedges.

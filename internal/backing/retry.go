@@ -236,15 +236,15 @@ func (l *Latencies) Usual() (usual time.Duration, known bool) {
 	return latest[count-1-slowestIgnored*count/samples], count >= fewestSamples
 }
 
-// Patience says when a request of one kind is late.
-type Patience struct {
+// HedgeTiming says when a request of one kind is late.
+type HedgeTiming struct {
 	Factor      float64 // of the usual time
 	Least, Most time.Duration
 	Unknown     time.Duration // while there is no usual time yet
 }
 
 // HedgeDelay is how long to wait for a request before sending a second copy.
-func (l *Latencies) HedgeDelay(p Patience) time.Duration {
+func (l *Latencies) HedgeDelay(p HedgeTiming) time.Duration {
 	usual, known := l.Usual()
 	if !known {
 		return p.Unknown

@@ -386,5 +386,5 @@ func (f *fetcher) distrustParity(i int) {
 			f.lose(column, nil)
 		}
 	}
-	f.race.Spoilt(i)
+	f.race.ParityDiscarded(i)
 }

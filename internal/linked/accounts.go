@@ -7,14 +7,16 @@ import "io"
 
 // WithoutAccounts overwrites the text of a document's ID and DisplayName elements with stars, which keeps its length.
 // A key cannot pass for such an element, since its "<" is escaped.
-func WithoutAccounts(document io.ReadCloser) io.ReadCloser { return &masking{ReadCloser: document} }
+func WithoutAccounts(document io.ReadCloser) io.ReadCloser {
+	return &accountMasker{ReadCloser: document}
+}
 
-type masking struct {
+type accountMasker struct {
 	io.ReadCloser
 	tag []byte // how the text since the last "<" begins
 }
 
-func (m *masking) Read(p []byte) (int, error) {
+func (m *accountMasker) Read(p []byte) (int, error) {
 	n, err := m.ReadCloser.Read(p)
 	for i, char := range p[:n] {
 		switch {

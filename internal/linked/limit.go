@@ -35,14 +35,14 @@ func (l *limit) start(ctx context.Context, spent time.Duration, end context.Canc
 	context.AfterFunc(ctx, func() { l.timer.Stop() })
 }
 
-// excusing gives back the time between two reads of a body, in which the bucket has taken the first.
-type excusing struct {
+// limitExtender gives back the time between two reads of a body, in which the bucket has taken the first.
+type limitExtender struct {
 	io.Reader
 	limit *limit
 	last  time.Time
 }
 
-func (e *excusing) Read(p []byte) (int, error) {
+func (e *limitExtender) Read(p []byte) (int, error) {
 	if at := e.limit.at.Load(); at != nil && !e.last.IsZero() {
 		later := at.Add(time.Since(e.last))
 		e.limit.at.Store(&later)

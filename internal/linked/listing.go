@@ -121,7 +121,7 @@ func splice(answer *http.Response, page *spool.Buffer, entries []openEntry) {
 	var offset int64
 	length := page.Len()
 	for _, e := range entries {
-		pieces = append(pieces, io.LimitReader(page, e.offset-offset), skipping{page, e.length}, bytes.NewReader(e.Text))
+		pieces = append(pieces, io.LimitReader(page, e.offset-offset), discardingReader{page, e.length}, bytes.NewReader(e.Text))
 		offset = e.offset + e.length
 		length += int64(len(e.Text)) - e.length
 	}
@@ -129,13 +129,13 @@ func splice(answer *http.Response, page *spool.Buffer, entries []openEntry) {
 	answer.Body = pageBody{io.MultiReader(append(pieces, page)...), page}
 }
 
-// skipping is empty, but reading it drops bytes from another reader.
-type skipping struct {
+// discardingReader is empty, but reading it drops bytes from another reader.
+type discardingReader struct {
 	from   io.Reader
 	length int64
 }
 
-func (s skipping) Read([]byte) (int, error) {
+func (s discardingReader) Read([]byte) (int, error) {
 	_, err := io.CopyN(io.Discard, s.from, s.length)
 	return 0, cmp.Or(err, io.EOF)
 }

@@ -276,7 +276,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	r.expires = true
 	r.forChange = true
 	body := c.body
-	body.Reader = &excusing{Reader: c.kept, limit: c.limit}
+	body.Reader = &limitExtender{Reader: c.kept, limit: c.limit}
 	body.Vouch = sync.OnceValues(func() (string, error) {
 		trailer, err := c.enter()
 		if err != nil {

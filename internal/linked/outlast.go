@@ -106,7 +106,7 @@ func (s *Set) takeWhole(length int64, open func() (Stream, error)) (Stream, erro
 	t.JobSize = length
 	from, err := open()
 	if err == nil {
-		_, err = from.WriteTo(hasty{t.Buffer, time.Now().Add(takeTime)})
+		_, err = from.WriteTo(deadlineWriter{t.Buffer, time.Now().Add(takeTime)})
 		from.Close()
 	}
 	if err == nil {
@@ -130,15 +130,15 @@ func (t takenStream) Close() error {
 	return nil
 }
 
-// hasty takes no bytes after its deadline.
-type hasty struct {
+// deadlineWriter takes no bytes after its deadline.
+type deadlineWriter struct {
 	to       *spool.Buffer
 	deadline time.Time
 }
 
-func (h hasty) Write(p []byte) (int, error) { return buffer.WriteOne(h, p) }
+func (h deadlineWriter) Write(p []byte) (int, error) { return buffer.WriteOne(h, p) }
 
-func (h hasty) WriteBuffers(buffers *net.Buffers) (int64, error) {
+func (h deadlineWriter) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	if time.Now().After(h.deadline) {
 		return 0, errTooSlowToTake
 	}

@@ -22,11 +22,11 @@ func asPath(key string) string { return path.Clean("./" + strings.ReplaceAll(key
 // leavesBucket reports whether a key, taken as a path, names something other than one of the bucket's objects.
 func leavesBucket(key string) bool {
 	first, _, _ := strings.Cut(asPath(key), "/")
-	return key != "" && (first == "." || first == ".." || first == serverFolder) || climbsUnclearly(key)
+	return key != "" && (first == "." || first == ".." || first == serverFolder) || hasAmbiguousDotDot(key)
 }
 
-// climbsUnclearly reports whether a key has a ".." that leads elsewhere on a server to which a backslash is no slash.
-func climbsUnclearly(key string) bool {
+// hasAmbiguousDotDot reports whether a key has a ".." that leads elsewhere on a server to which a backslash is no slash.
+func hasAmbiguousDotDot(key string) bool {
 	return strings.Contains(key, `\`) && slices.Contains(strings.Split(strings.ReplaceAll(key, `\`, "/"), "/"), "..")
 }
 

@@ -194,7 +194,7 @@ func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange
 func (b *Bucket) newChange(ctx context.Context, abandoned func() bool) *exchange {
 	x := &exchange{Bucket: b, stall: changeStall, abandoned: abandoned}
 	x.ctx, x.end = context.WithCancelCause(ctx)
-	x.watchdog = time.AfterFunc(changeStall, x.outwait)
+	x.watchdog = time.AfterFunc(changeStall, x.waitWhileBucketAnswers)
 	x.watchdog.Stop() // until there is something to send
 	return x
 }
@@ -204,9 +204,9 @@ func (x *exchange) giveUp() {
 	x.end(errStalled)
 }
 
-// outwait deals with a change that shows no progress. Sockets hold megabytes of a body, so a slow
+// waitWhileBucketAnswers deals with a change that shows no progress. Sockets hold megabytes of a body, so a slow
 // bucket may be taking it all the while. To give up then would waste what the bucket has taken.
-func (x *exchange) outwait() {
+func (x *exchange) waitWhileBucketAnswers() {
 	deadline := time.Now().Add(slowStall - changeStall)
 	for seen := x.progress.Load(); x.progress.Load() == seen && x.ctx.Err() == nil; sleep.For(x.ctx, changeStall) {
 		if time.Now().After(deadline) {

@@ -38,16 +38,16 @@ const (
 	recordLife = 1500 * time.Millisecond
 	// briefLife is how long an agent that may keep nothing probably still has a block.
 	briefLife = 50 * time.Millisecond
-	// shunFor is how long nobody is sent to an agent that has failed another.
-	shunFor = 30 * time.Second
-	// mostSent is how many readers of a block get it from the home before even shunned agents are tried.
-	// So many are shunned only if all were busy for a moment, and a try then costs less than the home's queue.
+	// excludeFor is how long nobody is sent to an agent that has failed another.
+	excludeFor = 30 * time.Second
+	// mostSent is how many readers of a block get it from the home before even excluded agents are tried.
+	// So many are excluded only if all were busy for a moment, and a try then costs less than the home's queue.
 	mostSent = 16
 
 	// These bound the home's memory. Beyond them, it sends the bytes itself.
 	mostRecords = 16 << 10
 	mostSources = 1 << 10
-	mostShunned = 16 << 10
+	maxExcluded = 16 << 10
 	longestRun  = 64 << 20
 )
 
@@ -56,9 +56,9 @@ type Home struct {
 	agentsKeep bool
 	cores      *turns.Line
 
-	mu      sync.Mutex
-	records map[Block]*record
-	shunned *lru.Cache[shun, time.Time] // until when
+	mu       sync.Mutex
+	records  map[Block]*record
+	excluded *lru.Cache[exclusionKey, time.Time] // until when
 }
 
 // Block names a run of stored bytes, as the agents of one account read it.
@@ -70,8 +70,8 @@ type Block struct {
 	Length  int64
 }
 
-// shun is for one account, so that nobody can keep another user's agents from relaying.
-type shun struct {
+// exclusionKey is for one account, so that nobody can keep another user's agents from relaying.
+type exclusionKey struct {
 	account string
 	address netip.AddrPort
 }
@@ -122,8 +122,8 @@ func (r Request) source() Source {
 
 // NewHome returns an empty home. agentsKeep says whether agents keep blocks after their last reader.
 func NewHome(agentsKeep bool, cores *turns.Line) *Home {
-	shunned, _ := lru.New[shun, time.Time](mostShunned) // fails only for a size of 0
-	return &Home{agentsKeep: agentsKeep, cores: cores, records: map[Block]*record{}, shunned: shunned}
+	excluded, _ := lru.New[exclusionKey, time.Time](maxExcluded) // fails only for a size of 0
+	return &Home{agentsKeep: agentsKeep, cores: cores, records: map[Block]*record{}, excluded: excluded}
 }
 
 // Refer returns an agent that has the block, and the hashes to check it by. If
@@ -166,7 +166,7 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 	defer h.mu.Unlock()
 	now := time.Now()
 	if r.Failed.Blame {
-		h.shunned.Add(shun{r.Account, r.Failed.Address}, now.Add(shunFor))
+		h.excluded.Add(exclusionKey{r.Account, r.Failed.Address}, now.Add(excludeFor))
 	}
 	rec := h.records[r.Block]
 	if rec == nil || r.Offer.Direct {
@@ -195,7 +195,7 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
 			continue
 		}
-		if until, _ := h.shunned.Peek(shun{r.Account, s.Address}); !now.Before(until) || rec.sent >= mostSent {
+		if until, _ := h.excluded.Peek(exclusionKey{r.Account, s.Address}); !now.Before(until) || rec.sent >= mostSent {
 			best = s
 		}
 	}

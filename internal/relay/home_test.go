@@ -313,7 +313,7 @@ func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 			if from, _ := h.Refer(context.Background(), agent(2)); from != agent(want).source() {
 				t.Errorf("sent to %v, not to agent %d", from, want)
 			}
-			time.Sleep(shunFor)
+			time.Sleep(excludeFor)
 		}
 	})
 }

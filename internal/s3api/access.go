@@ -63,15 +63,15 @@ func (c *call) authorizeAndServe(r route) error {
 	if !r.needs.ofObject && !c.controls(c.bucket) {
 		c.guestNeeds = r.needs.permission
 	}
-	if r.changes() && c.comparesETags() && c.isBlindGuest() {
+	if r.changes() && c.comparesETags() && c.isGuestWithoutListing() {
 		return errAccessDenied()
 	}
 	return r.serve(c)
 }
 
-// isBlindGuest reports whether the caller is admitted only by the bucket's ACL, and may not list. It then must not
+// isGuestWithoutListing reports whether the caller is admitted only by the bucket's ACL, and may not list. It then must not
 // learn ETags from conditions.
-func (c *call) isBlindGuest() bool {
+func (c *call) isGuestWithoutListing() bool {
 	return c.guestNeeds != "" && !c.may(c.bucket, c.bucket.ACL, acl.Read)
 }
 

@@ -135,17 +135,30 @@ func (c *call) run() error {
 		return errAccessDenied()
 	}
 	if route.changes() {
-		if err := c.checkWritable(); err != nil {
-			return err
-		}
-		c.change = c.newWrite(writer{c})
-		if err := c.recallEarlierTry(); err != nil {
-			return err
-		}
-		if err := c.shedWrite(); err != nil && !c.tookEffectEarlier() {
+		if err := c.beginChange(); err != nil {
 			return err
 		}
 	}
+	return c.serveRoute(route)
+}
+
+// beginChange sets c.change, unless writes are being refused or shed.
+func (c *call) beginChange() error {
+	if err := c.checkWritable(); err != nil {
+		return err
+	}
+	c.change = c.newWrite(writer{c})
+	if err := c.recallEarlierTry(); err != nil {
+		return err
+	}
+	if err := c.shedWrite(); err != nil && !c.tookEffectEarlier() {
+		return err
+	}
+	return nil
+}
+
+// serveRoute runs the request's operation.
+func (c *call) serveRoute(route route) error {
 	err := c.serveInScope(route)
 	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {

@@ -46,11 +46,11 @@ func (c *call) deleteObject() error {
 type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Object  []doomedObject
+	Object  []objectToDelete
 	Others  []element `xml:",any"`
 }
 
-type doomedObject struct {
+type objectToDelete struct {
 	Key                          string
 	VersionID                    string `xml:"VersionId"`
 	ETag, LastModifiedTime, Size *string
@@ -64,7 +64,7 @@ type deleteOutcome struct {
 	Message   string `xml:",omitempty"`
 }
 
-func (o doomedObject) deletion() (object.Deletion, error) {
+func (o objectToDelete) deletion() (object.Deletion, error) {
 	var given [3]string
 	for i, condition := range []*string{o.ETag, o.LastModifiedTime, o.Size} {
 		if condition == nil {
@@ -142,13 +142,13 @@ func (c *call) auditBatch(status, size int) {
 }
 
 // deleteEach returns one error, or nil, for each object.
-func (c *call) deleteEach(objects []doomedObject) ([]error, error) {
+func (c *call) deleteEach(objects []objectToDelete) ([]error, error) {
 	if c.scope.isDear(objects) { // to wait would hold the budget for documents, which others need
-		alone := c.dearBatch.TryLock()
+		alone := c.expensiveBatch.TryLock()
 		if !alone {
 			return nil, object.ErrBusy
 		}
-		defer c.dearBatch.Unlock()
+		defer c.expensiveBatch.Unlock()
 	}
 	deletions := make([]object.Deletion, len(objects))
 	for i, o := range objects {

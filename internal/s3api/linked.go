@@ -30,20 +30,20 @@ const (
 	relayStep      = 32 << 10
 )
 
-// linkedWords are the headers that cross between a client and a linked bucket.
-type linkedWords struct {
+// linkedHeaders are the headers that cross between a client and a linked bucket.
+type linkedHeaders struct {
 	sent     names // to the bucket
 	judged   names // features that the store lacks, and that it is for the bucket to grant or refuse
 	returned names // from it
 	reported names // those of them that a read from memory repeats, beyond an object's attributes
 }
 
-func newLinkedWords() linkedWords {
+func newLinkedHeaders() linkedHeaders {
 	const (
 		content  = "cache-control content-disposition content-encoding content-language content-type expires x-amz-meta-* x-amz-website-redirect-location"
 		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-archive-status x-amz-expiration x-amz-tagging-count x-amz-request-charged"
 	)
-	return linkedWords{
+	return linkedHeaders{
 		sent: namesIn(content, "x-amz-server-side-encryption* x-amz-storage-class x-amz-tagging x-amz-checksum-* content-md5",
 			"range if-match if-none-match if-modified-since if-unmodified-since x-amz-if-match-* x-amz-mp-object-size",
 			"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker x-amz-request-payer"),
@@ -147,7 +147,7 @@ func (c *call) linkedRequest(r route) (linked.Request, error) {
 				request.Header.Set(name, encodings)
 			}
 		case lower == "x-amz-acl" && values[0] == "private": // as it would be anyway
-		case lower == "x-amz-acl" && values[0] == "bucket-owner-full-control", c.linkedWords.sent.has(lower):
+		case lower == "x-amz-acl" && values[0] == "bucket-owner-full-control", c.linkedHeaders.sent.has(lower):
 			request.Header[name] = slices.Clone(values)
 		case lower == "x-amz-acl", strings.HasPrefix(lower, "x-amz-grant-"):
 			return request, apiError(http.StatusForbidden, "AccessDenied", "Access to a linked bucket cannot be granted through Mayfly.")
@@ -211,7 +211,7 @@ func (c *call) passRead(r route) error {
 func (c *call) relay(answer *http.Response) error {
 	defer answer.Body.Close()
 	c.releaseDocuments()
-	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
 	c.begin(answer.StatusCode)
 	buffer := make([]byte, relayStep)
 	for {

@@ -90,7 +90,7 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 		return err
 	}
 	defer answer.Body.Close()
-	c.returnHeaders(answer.Header, c.linkedWords.reported)
+	c.returnHeaders(answer.Header, c.linkedHeaders.reported)
 	sum := object.Checksum{Algorithm: string(algorithm), Value: answer.Header.Get(algorithm.Header())}
 	return c.replyXML(root, copyResult{LastModified: timestamp(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
 }
@@ -155,7 +155,7 @@ func (c *call) beginLinkedUpload() error {
 			return err
 		}
 	}
-	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
 	return c.send(answer.StatusCode, document)
 }
 

@@ -200,37 +200,17 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	v.Headers = storedHeaders(found.Header)
 	v.Metadata, _ = metadataOf(found.Header)
 	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for checkKMS
-	if !c.isCopy() {
-		c.returnHeaders(found.Header, c.linkedWords.reported)
-	}
-	if found.Remembered() { // the bucket has not just reported its encryption
-		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
-			return strings.HasPrefix(http.CanonicalHeaderKey(name), object.EncryptionHeader)
-		})
-	}
+	c.reportLinkedHeaders(found)
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
-		v.Tags, err = link.Tags(c.ctx, key)
-		if _, refused := errors.AsType[linked.Refusal](err); err == nil || refused {
-			err = cmp.Or(link.CheckUnchanged(c.ctx, found), err) // or the answer may be about a later version, or a delete marker
-		}
+		v.Tags, err = tagsOfVersion(c.ctx, link, key, found)
 		if err != nil {
 			return nil, err
 		}
 	}
 	reading := c.linkedReading(link, found, v)
 	if found.Young {
-		reading.Source = func(ctx context.Context, offset, length int64, _ store.Intent) (io.ReadCloser, error) {
-			body, err := link.ReadAtOnce(ctx, found, offset, length)
-			if err != nil || !copiesTags {
-				return body, err
-			}
-			if err := link.CheckUntagged(ctx, found); err != nil {
-				body.Close()
-				return nil, err
-			}
-			return body, nil
-		}
+		readDirectly(reading, link, found, copiesTags)
 	} else if c.r.Method == http.MethodGet && !link.Immutable(key) {
 		if !c.agentSecures() {
 			c.r.Header.Del(protocol.BlockHeader)
@@ -239,6 +219,41 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		outlastOverwrite(reading, link, found.Origin)
 	}
 	return reading, nil
+}
+
+func (c *call) reportLinkedHeaders(found *linked.Object) {
+	if !c.isCopy() {
+		c.returnHeaders(found.Header, c.linkedHeaders.reported)
+	}
+	if found.Remembered() { // the bucket has not just reported its encryption
+		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
+			return strings.HasPrefix(http.CanonicalHeaderKey(name), object.EncryptionHeader)
+		})
+	}
+}
+
+// tagsOfVersion returns a key's tags, and fails unless they are those of the version that was found.
+func tagsOfVersion(ctx context.Context, link *linked.Bucket, key string, found *linked.Object) (map[string]string, error) {
+	tags, err := link.Tags(ctx, key)
+	if _, refused := errors.AsType[linked.Refusal](err); err == nil || refused {
+		err = cmp.Or(link.CheckUnchanged(ctx, found), err) // or the answer may be about a later version, or a delete marker
+	}
+	return tags, err
+}
+
+// readDirectly has a reading take its bytes from the linked bucket, and not through the data path.
+func readDirectly(reading *store.Reading, link *linked.Bucket, found *linked.Object, copiesTags bool) {
+	reading.Source = func(ctx context.Context, offset, length int64, _ store.Intent) (io.ReadCloser, error) {
+		body, err := link.ReadAtOnce(ctx, found, offset, length)
+		if err != nil || !copiesTags {
+			return body, err
+		}
+		if err := link.CheckUntagged(ctx, found); err != nil {
+			body.Close()
+			return nil, err
+		}
+		return body, nil
+	}
 }
 
 func (c *call) linkedReading(link *linked.Bucket, found *linked.Object, v object.Version) *store.Reading {

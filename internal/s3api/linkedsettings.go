@@ -54,6 +54,6 @@ func (c *call) passACL(r route) error {
 		return err
 	}
 	document = bytes.Replace(document, []byte("<AccessControlList/>"), []byte(list+"</AccessControlList>"), 1)
-	c.returnHeaders(answer.Header, c.linkedWords.reported)
+	c.returnHeaders(answer.Header, c.linkedHeaders.reported)
 	return c.send(answer.StatusCode, bytes.Replace(document, []byte(list), grant.Bytes(), 1))
 }

@@ -146,7 +146,7 @@ func (c *call) completeLinked(parts []byte) error {
 	}
 	c.forgetSource()
 	document, _ := io.ReadAll(answer.Body) // it is in memory
-	c.returnHeaders(answer.Header, c.linkedWords.returned)
+	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
 	return c.send(answer.StatusCode, bytes.TrimSpace(document))
 }
 

@@ -138,11 +138,11 @@ func (c *call) sharesByHeader() bool {
 	return !slices.Contains([]string{"", "private", "bucket-owner-full-control"}, c.header("X-Amz-Acl"))
 }
 
-// dearBatch is the cost of judging, in a policy's steps, above which only one DeleteObjects is served at a time.
-const dearBatch = 2 << 20
+// expensiveBatch is the cost of judging, in a policy's steps, above which only one DeleteObjects is served at a time.
+const expensiveBatch = 2 << 20
 
 // isDear reports whether a batch takes long to judge. Its sender chooses both the policy and the keys.
-func (s scope) isDear(objects []doomedObject) bool {
+func (s scope) isDear(objects []objectToDelete) bool {
 	var cost, bytes int
 	for _, p := range s {
 		cost += p.Cost()
@@ -150,16 +150,16 @@ func (s scope) isDear(objects []doomedObject) bool {
 	for _, o := range objects {
 		bytes += len(o.Key)
 	}
-	return cost*bytes > dearBatch
+	return cost*bytes > expensiveBatch
 }
 
 // scopeOfDeletion judges one of the objects of a DeleteObjects.
-func (c *call) scopeOfDeletion(o doomedObject) error {
+func (c *call) scopeOfDeletion(o objectToDelete) error {
 	actions := []string{"DeleteObject"}
 	if o.ETag != nil {
 		actions = append(actions, "GetObject")
 	}
-	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) || o.ETag != nil && c.isBlindGuest() {
+	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) || o.ETag != nil && c.isGuestWithoutListing() {
 		return errAccessDenied()
 	}
 	return nil

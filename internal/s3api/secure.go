@@ -41,14 +41,14 @@ func (l secureListener) Accept() (net.Conn, error) {
 type secureConn struct {
 	*bulktls.Conn
 	clientState
-	logger   *slog.Logger
-	failures *rate.Sometimes
-	greeting sync.Once
+	logger        *slog.Logger
+	failures      *rate.Sometimes
+	handshakeOnce sync.Once
 }
 
 // Read begins with the handshake, which so falls under net/http's deadline for a request's headers.
 func (c *secureConn) Read(p []byte) (int, error) {
-	c.greeting.Do(c.greet)
+	c.handshakeOnce.Do(c.handshake)
 	return c.read(c.Conn, p)
 }
 
@@ -58,8 +58,8 @@ func (c *secureConn) Write(p []byte) (int, error) { return c.headStart.WriteRest
 
 func (c *secureConn) socket() net.Conn { return c.NetConn().(clientConn).socket() }
 
-// greet keeps no error, because crypto/tls returns it again from every read and write.
-func (c *secureConn) greet() {
+// handshake keeps no error, because crypto/tls returns it again from every read and write.
+func (c *secureConn) handshake() {
 	err := c.Handshake()
 	if err == nil {
 		return

@@ -155,7 +155,7 @@ type Server struct {
 	replies           *semaphore.Weighted               // and of large answers
 	listings          *listingTurns
 	scans             sharedScans
-	dearBatch         sync.Mutex // only one at a time is served
+	expensiveBatch    sync.Mutex // only one at a time is served
 	hashing           payload.Headroom
 	hashPlaces        payload.Headroom
 	md5s              md5lanes.Pool
@@ -165,8 +165,8 @@ type Server struct {
 	encryption        atomic.Pointer[seenEncryption]
 	ownKMS, linkedKMS *kmscheck.Checker
 
-	linkedWords linkedWords
-	passing     *semaphore.Weighted // requests being passed on to linked buckets
+	linkedHeaders linkedHeaders
+	passing       *semaphore.Weighted // requests being passed on to linked buckets
 
 	webIdentities webidentity.Verifier
 	webRefusals   rate.Sometimes // strangers cause them, so only some are logged
@@ -204,8 +204,8 @@ func New(config Config) (*Server, error) {
 		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
 
-		linkedWords: newLinkedWords(),
-		passing:     semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
+		linkedHeaders: newLinkedHeaders(),
+		passing:       semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
 	}
 	s.webRefusals.Interval = time.Second
 	return s, nil

@@ -44,7 +44,7 @@ func (c *call) refuseUnknown(r route) error {
 }
 
 func (c *call) checkHeader(r route, name string, values []string) error {
-	if c.link != nil && r.changes() && len(values) == 1 && c.linkedWords.judged.has(name) {
+	if c.link != nil && r.changes() && len(values) == 1 && c.linkedHeaders.judged.has(name) {
 		return nil
 	}
 	words := &c.vocabulary

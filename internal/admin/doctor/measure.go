@@ -140,7 +140,7 @@ func measureCalls(ctx context.Context, hub *link.Hub, slot wire.Slot) *health.Ca
 		later     int // calls taken since then
 	)
 	for limit.Burst < mostCalls && (!limit.Limited || time.Since(refusedAt) < limitedFor) {
-		switch err := hub.Knock(ctx, slot); {
+		switch err := hub.InvokeEmpty(ctx, slot); {
 		case err == nil && limit.Limited:
 			later++
 		case err == nil:

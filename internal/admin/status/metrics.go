@@ -80,7 +80,7 @@ func (problemCollector) Describe(chan<- *prometheus.Desc) {}
 func (problems problemCollector) Collect(out chan<- prometheus.Metric) {
 	found := problems()
 	for _, kind := range health.Watched() {
-		emitter{out: out}.with("problem", string(kind)).gauge("problem", "1 while this gateway finds the problem. `mayfly status` says what to do.", truth(health.Has(found, kind)))
+		emitter{out: out}.with("problem", string(kind)).gauge("problem", "1 while this gateway finds the problem. `mayfly status` says what to do.", oneIf(health.Has(found, kind)))
 	}
 }
 
@@ -92,13 +92,13 @@ func (vitalsCollector) Describe(chan<- *prometheus.Desc) {} // its series come a
 func (vitals vitalsCollector) Collect(out chan<- prometheus.Metric) {
 	v := vitals()
 	e := emitter{out: out}
-	e.gauge("ready", "1 while this gateway should get requests.", truth(v.Ready))
+	e.gauge("ready", "1 while this gateway should get requests.", oneIf(v.Ready))
 	e.gauge("catalog_fullness", "How full the catalog is. At 1 new objects are refused.", v.Observed.Catalog.Fullness)
 	e.utilisation(v.InUse)
 	e.tier(v.Tier)
 	e.links(v.Links)
 	e.garbage(v.Garbage)
-	e.gauge("history_at_risk", "1 while the bucket has lost an object of the log or a checkpoint, and that is not repaired.", truth(v.History.AtRisk))
+	e.gauge("history_at_risk", "1 while the bucket has lost an object of the log or a checkpoint, and that is not repaired.", oneIf(v.History.AtRisk))
 	e.counter("history_repairs_total", "Checkpoints written because the bucket had lost such an object.", float64(v.History.Repairs))
 	e.counter("instance_awake_seconds_total", "Time that the invocations ran. Times the size of an instance, it estimates the bill.", v.Links.Awake.Seconds())
 	for _, shard := range v.Shards {
@@ -168,7 +168,7 @@ func (e emitter) shard(s pool.Snapshot) {
 	e.gauge("memory_pinned_bytes", "Chunks pinned by `mayfly warm`.", float64(s.PinnedBytes))
 	e.gauge("degraded_stripes", "Hot stripes below full redundancy.", float64(s.Degraded))
 	e.gauge("recovery_backlog", "Stripes and chunks waiting to be rebuilt.", float64(s.Backlog))
-	e.gauge("platform_down", "1 while Invoke is failing.", truth(s.PlatformDown))
+	e.gauge("platform_down", "1 while Invoke is failing.", oneIf(s.PlatformDown))
 	c := s.Counters
 	for event, n := range map[string]int64{"adopted": c.Adopted, "lost": c.Lost, "corrupt": c.Corrupt, "promoted": c.Promoted, "released": c.Released} {
 		e.with("event", event).counter("instance_events_total", "What happened to instances.", float64(n))
@@ -204,7 +204,7 @@ func (e emitter) emit(kind prometheus.ValueType, name, help string, value float6
 	e.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("mayfly_"+name, help, nil, e.labels), kind, value)
 }
 
-func truth(b bool) float64 {
+func oneIf(b bool) float64 {
 	if b {
 		return 1
 	}

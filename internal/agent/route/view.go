@@ -40,9 +40,9 @@ type Gateway struct {
 	lost      bool // it has been silent for so long that waiting is pointless
 }
 
-// unfitness puts a gateway that has been failing for seconds behind one that is merely
+// effectiveHealth puts a gateway that has been failing for seconds behind one that is merely
 // busy, and so was late with a probe. So it does one in another zone that is not known to be ready.
-func (g Gateway) unfitness() Health {
+func (g Gateway) effectiveHealth() Health {
 	if g.failing || g.Foreign && g.Health != Ready {
 		return g.Health + Silent
 	}
@@ -117,7 +117,7 @@ func (v View) Rank(key Key) View {
 		})
 		ranked = append(ranked, ring...)
 	}
-	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.unfitness(), b.unfitness()) })
+	slices.SortStableFunc(ranked, func(a, b Gateway) int { return cmp.Compare(a.effectiveHealth(), b.effectiveHealth()) })
 	return ranked
 }
 

@@ -93,11 +93,11 @@ func (r *Roster) Members() []Gateway {
 func (r *Roster) First() bool {
 	self := r.Self()
 	return !slices.ContainsFunc(r.Members(), func(m Gateway) bool {
-		return m.Name != self.Name && cmp.Or(self.Format-m.Format, m.handicap()-self.handicap(), cmp.Compare(m.Name, self.Name)) < 0
+		return m.Name != self.Name && cmp.Or(self.Format-m.Format, m.penalty()-self.penalty(), cmp.Compare(m.Name, self.Name)) < 0
 	})
 }
 
-func (g Gateway) handicap() int {
+func (g Gateway) penalty() int {
 	switch {
 	case g.NoBucket:
 		return 2

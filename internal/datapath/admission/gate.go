@@ -228,7 +228,7 @@ type Pass struct {
 	// Guarded by the gate.
 	held, unbegun int64     // memory that it is charged for, and that again if its job has not begun
 	slow          bool      // it has been overdue
-	pardoned      bool      // it has no demerits, whatever it was
+	boosted       bool      // it has no penalty, whatever it was
 	received      bool      // its sender is not waited for any more
 	since         time.Time // when it first joined a line
 	waitedLong    bool      // for longWait, or more
@@ -293,7 +293,7 @@ func (p *Pass) Leave() {
 	p.overdue.Stop()
 	p.writer.gate.update(func(q *queue) {
 		q.markReceived(p)
-		q.endPardon(p)
+		q.endBoost(p)
 		q.hold(p, 0, false)
 	})
 }

@@ -150,10 +150,10 @@ type queue struct {
 	unbegun     int64         // the part of room.used that work holds which has had no turn
 	running     map[*job]bool // those that have begun and have reserved more turns
 
-	overdueBytes  int64          // the size of all stripes that are overdue and still arriving
-	evictable     map[*Pass]bool // those of them that hold memory, and have not been evicted
-	pardonedBytes int64
-	diskHasRoom   bool
+	overdueBytes int64          // the size of all stripes that are overdue and still arriving
+	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
+	boostedBytes int64
+	diskHasRoom  bool
 }
 
 func newQueue(memory int64) *queue {
@@ -170,7 +170,7 @@ func (q *queue) limit(now time.Time) int64 {
 
 // grant returns the passes whose wait is over.
 func (q *queue) grant(now time.Time) []*Pass {
-	q.pardon(now)
+	q.boostStarved(now)
 	// A turn makes a job one that has begun, which may get its other parts memory.
 	return slices.Concat(q.grantRoom(now), q.grantTurns(now), q.grantRoom(now))
 }
@@ -299,7 +299,7 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 // uploaded ends a turn.
 func (q *queue) uploaded(now time.Time, p *Pass, taken bool) {
 	q.turns.use(p, -p.size)
-	q.endPardon(p)
+	q.endBoost(p)
 	q.limiter.end(now, upload{p.began, p.size}, taken)
 	p.writer.job.finishedOne = true
 }

@@ -20,8 +20,8 @@ package admission
 // disk's cache, and waits only behind stripes that have arrived in full.
 //
 // Those can be many seconds' worth too: a crowd may all finish at once, or each send one whole
-// stripe and stop in the next. So such stripes go to the back of both lines; see demerits.
-// A few at a time are pardoned, so that prompt writers cannot keep them there for ever.
+// stripe and stop in the next. So such stripes go to the back of both lines; see penalty.
+// A few at a time are boosted, so that prompt writers cannot keep them there for ever.
 //
 // See journal/slow-clients.md.
 
@@ -70,14 +70,14 @@ func (q *queue) crowded(now time.Time) bool {
 	return q.overdueBytes >= q.memory/4 && !q.backedUp(now)
 }
 
-// conditions is what a pass's demerits depend on.
+// conditions is what a pass's penalty depends on.
 type conditions struct{ backedUp, crowded, diskHasRoom bool }
 
 func (q *queue) conditions(now time.Time) conditions {
 	return conditions{backedUp: q.backedUp(now), crowded: q.crowded(now), diskHasRoom: q.diskHasRoom}
 }
 
-// demerits counts the reasons to serve a pass after others:
+// penalty counts the reasons to serve a pass after others:
 //
 //  1. It was overdue.
 //  2. There is a crowd of slow senders, and this may be one of them. Either it is the first of several
@@ -86,8 +86,8 @@ func (q *queue) conditions(now time.Time) conditions {
 //
 // When the bucket is slow neither counts, since the usual order is what turns its bandwidth
 // into whole objects.
-func (p *Pass) demerits(c conditions) (count int) {
-	if p.pardoned {
+func (p *Pass) penalty(c conditions) (count int) {
+	if p.boosted {
 		return 0
 	}
 	if p.slow && !c.backedUp {
@@ -101,12 +101,12 @@ func (p *Pass) demerits(c conditions) (count int) {
 	return count
 }
 
-// pardon lifts the demerits of the oldest stripes that have arrived and have waited long, until
+// boostStarved lifts the penalty of the oldest stripes that have arrived and have waited long, until
 // those have a quarter of the limit.
-func (q *queue) pardon(now time.Time) {
+func (q *queue) boostStarved(now time.Time) {
 	c := q.conditions(now)
-	passedOver := func(p *Pass) bool { return p.received && p.waitedLong && p.demerits(c) > 0 }
-	for q.pardonedBytes < q.limit(now)/4 {
+	passedOver := func(p *Pass) bool { return p.received && p.waitedLong && p.penalty(c) > 0 }
+	for q.boostedBytes < q.limit(now)/4 {
 		var oldest *Pass
 		for _, l := range []*line{&q.room, &q.turns} {
 			for _, p := range l.waiting {
@@ -118,33 +118,33 @@ func (q *queue) pardon(now time.Time) {
 		if oldest == nil {
 			return
 		}
-		oldest.pardoned = true
-		q.pardonedBytes += oldest.size
+		oldest.boosted = true
+		q.boostedBytes += oldest.size
 	}
 }
 
-// endPardon makes room for the next. It may be called for any pass, and again.
-func (q *queue) endPardon(p *Pass) {
-	if p.pardoned {
-		p.pardoned = false
-		q.pardonedBytes -= p.size
+// endBoost makes room for the next. It may be called for any pass, and again.
+func (q *queue) endBoost(p *Pass) {
+	if p.boosted {
+		p.boosted = false
+		q.boostedBytes -= p.size
 	}
 }
 
 // choose returns the eligible pass that is next in a line, or nil.
 //
 // The usual order is work that has begun, and then the oldest. While the bucket keeps up, those
-// that have waited long come before both. Passes with demerits come
+// that have waited long come before both. Passes with a penalty come
 // after all others, and among them the newest is first: it is the least likely to belong
 // to the crowd.
 func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass {
 	keepingUp := q.limiter.keepingUp(now)
 	c := q.conditions(now)
 	order := func(a, b *Pass) int {
-		aDemerits, bDemerits := a.demerits(c), b.demerits(c)
+		aPenalty, bPenalty := a.penalty(c), b.penalty(c)
 		switch {
-		case aDemerits > 0 || bDemerits > 0:
-			return cmp.Or(cmp.Compare(aDemerits, bDemerits), cmp.Compare(b.writer.job.number, a.writer.job.number))
+		case aPenalty > 0 || bPenalty > 0:
+			return cmp.Or(cmp.Compare(aPenalty, bPenalty), cmp.Compare(b.writer.job.number, a.writer.job.number))
 		case !keepingUp || !a.waitedLong && !b.waitedLong:
 			return a.writer.job.compare(b.writer.job)
 		case a.waitedLong && b.waitedLong:
@@ -155,7 +155,7 @@ func (q *queue) choose(now time.Time, l *line, eligible func(*Pass) bool) *Pass 
 		return 1
 	}
 	p := l.next(eligible, order)
-	if p == nil || p.demerits(c) == 0 {
+	if p == nil || p.penalty(c) == 0 {
 		return p
 	}
 	// A crowd's small stripes must not keep slipping past a larger one that does not fit

@@ -267,8 +267,8 @@ func (r *Race) Assembled(piece int) {
 	r.pieces[piece].done = true
 }
 
-// Spoilt reports that a piece's parity was wrong, and has been thrown away.
-func (r *Race) Spoilt(piece int) {
+// ParityDiscarded reports that a piece's parity was wrong, and has been thrown away.
+func (r *Race) ParityDiscarded(piece int) {
 	p := &r.pieces[piece]
 	p.assembling = false
 	p.have = p.have & (1<<r.need - 1)

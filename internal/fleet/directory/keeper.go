@@ -69,19 +69,19 @@ const maxRestores = 12
 
 // Keeper is one gateway's part in running the pool. It is a fleet.Directory.
 type Keeper struct {
-	cfg      Config
-	name     string
-	zone     int
-	start    time.Time
-	ledger   ledger
-	calls    calls
-	detector *failureDetector
-	outboxes []outbox
-	nudge    chan struct{}
-	reshare  chan struct{}
-	sharings atomic.Pointer[[]ownership.Sharing]
-	offers   chan offer
-	restores chan struct{} // a semaphore
+	cfg          Config
+	name         string
+	zone         int
+	start        time.Time
+	shardRecords shardRecords
+	calls        calls
+	detector     *failureDetector
+	outboxes     []outbox
+	nudge        chan struct{}
+	reshare      chan struct{}
+	sharings     atomic.Pointer[[]ownership.Sharing]
+	offers       chan offer
+	restores     chan struct{} // a semaphore
 
 	// ctx lasts from New to the end of Run. Everything in tasks ends with it.
 	ctx      context.Context
@@ -102,7 +102,7 @@ func New(cfg Config) *Keeper {
 	name := cfg.Roster.Self().Name
 	zone := max(0, slices.Index(cfg.Fleet.Zones, cfg.Roster.Self().Zone))
 	k := &Keeper{
-		cfg: cfg, name: name, zone: zone, start: time.Now(), ledger: ledger{cfg.Etcd},
+		cfg: cfg, name: name, zone: zone, start: time.Now(), shardRecords: shardRecords{cfg.Etcd},
 		outboxes: make([]outbox, n), reshare: make(chan struct{}, 1),
 		nudge: make(chan struct{}, 1), offers: make(chan offer), restores: make(chan struct{}, maxRestores),
 		table: ownership.NewTable(name, n, cfg.Fleet.ShardsOf(zone)), shards: make([]*shard, n), former: make([]*shard, n),
@@ -130,7 +130,7 @@ func (k *Keeper) Run(ctx context.Context, restorer Restorer) error {
 // its directories, or once there is no one to take them. Drain the roster first.
 func (k *Keeper) Drain(ctx context.Context) error {
 	k.replan()
-	for k.hasHeirs() && k.needed() {
+	for k.hasSuccessors() && k.needed() {
 		if !sleep.For(ctx, 20*time.Millisecond) {
 			return ctx.Err()
 		}
@@ -138,7 +138,7 @@ func (k *Keeper) Drain(ctx context.Context) error {
 	return nil
 }
 
-func (k *Keeper) hasHeirs() bool {
+func (k *Keeper) hasSuccessors() bool {
 	for _, g := range k.roster(k.zone) {
 		if g.Name != k.name && !g.Draining && !g.Dead {
 			return true

@@ -28,9 +28,9 @@ const (
 
 var errClaimLost = errors.New("the shard's claim has changed")
 
-// ledger is the keepers' records in the catalog. Every write is conditional on the
+// shardRecords is the keepers' records in the catalog. Every write is conditional on the
 // shard's claim. None of it is in the bucket: it is all rebuilt by running.
-type ledger struct{ etcd *etcdclient.Client }
+type shardRecords struct{ etcd *etcdclient.Client }
 
 type claimRecord struct {
 	Owner   string `json:"owner"`
@@ -38,7 +38,7 @@ type claimRecord struct {
 }
 
 // read returns all claims, and the number of shards that are recovering.
-func (l ledger) read(ctx context.Context) (r ownership.Reading, recovering int, err error) {
+func (l shardRecords) read(ctx context.Context) (r ownership.Reading, recovering int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	reply, err := l.etcd.Txn(ctx).Then(
@@ -65,7 +65,7 @@ func (l ledger) read(ctx context.Context) (r ownership.Reading, recovering int, 
 }
 
 // take replaces the expected claim, and returns what the last owner saved.
-func (l ledger) take(ctx context.Context, shard int, expect ownership.Claim, self claimRecord) (c ownership.Claim, handoff pool.Handoff, err error) {
+func (l shardRecords) take(ctx context.Context, shard int, expect ownership.Claim, self claimRecord) (c ownership.Claim, handoff pool.Handoff, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	record, _ := json.Marshal(self)
@@ -94,7 +94,7 @@ func (l ledger) take(ctx context.Context, shard int, expect ownership.Claim, sel
 }
 
 // save records a shard's state, and returns the number of shards that are recovering.
-func (l ledger) save(ctx context.Context, shard int, c ownership.Claim, handoff pool.Handoff, recovering bool) (int, error) {
+func (l shardRecords) save(ctx context.Context, shard int, c ownership.Claim, handoff pool.Handoff, recovering bool) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	record, _ := json.Marshal(handoff)
@@ -114,7 +114,7 @@ func (l ledger) save(ctx context.Context, shard int, c ownership.Claim, handoff 
 	return int(reply.Responses[2].GetResponseRange().Count), nil
 }
 
-func (l ledger) savePins(ctx context.Context, shard int, c ownership.Claim, record []byte) error {
+func (l shardRecords) savePins(ctx context.Context, shard int, c ownership.Claim, record []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	reply, err := l.etcd.Txn(ctx).If(claimIs(shard, c)...).Then(clientv3.OpPut(key(pinsPrefix, shard), string(record))).Commit()

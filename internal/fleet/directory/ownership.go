@@ -89,7 +89,7 @@ func prompt(c chan<- struct{}) {
 // poll reads the claims, and reports whether the catalog answered.
 func (k *Keeper) poll() bool {
 	asked := time.Now()
-	reading, recovering, err := k.ledger.read(k.ctx)
+	reading, recovering, err := k.shardRecords.read(k.ctx)
 	if err != nil {
 		k.cfg.Logger.Debug("shard claims not read", "error", err)
 		recovering = len(k.shards)
@@ -106,7 +106,7 @@ func (k *Keeper) poll() bool {
 
 // take claims a shard and starts its pool on the instances of the last owner.
 func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) error {
-	claim, handoff, err := k.ledger.take(k.ctx, index, expect, claimRecord{Owner: k.name, Address: k.cfg.Roster.Self().Peer})
+	claim, handoff, err := k.shardRecords.take(k.ctx, index, expect, claimRecord{Owner: k.name, Address: k.cfg.Roster.Self().Peer})
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (s *shard) recordPins() {
 		if version == saved {
 			continue
 		}
-		if err := s.k.ledger.savePins(s.ctx, s.index, s.claim, record); err == nil {
+		if err := s.k.shardRecords.savePins(s.ctx, s.index, s.claim, record); err == nil {
 			saved = version
 			s.mu.Lock()
 			s.recordedPins = ends

@@ -125,7 +125,7 @@ func (s *shard) record() {
 		if !deposed && recovering == flagged && reflect.DeepEqual(saved, &handoff) {
 			continue
 		}
-		sharers, err := s.k.ledger.save(s.ctx, s.index, s.claim, handoff, recovering)
+		sharers, err := s.k.shardRecords.save(s.ctx, s.index, s.claim, handoff, recovering)
 		if err != nil {
 			saved = nil
 			if errors.Is(err, errClaimLost) {

@@ -95,7 +95,7 @@ func (m *memory) find(id stripe.ChunkID) *entry {
 func (m *memory) release(e *entry) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.unuse(e)
+	m.unref(e)
 }
 
 func (m *memory) drop(ids []stripe.ChunkID) {
@@ -137,11 +137,11 @@ func (m *memory) remove(id stripe.ChunkID) {
 	if e := m.chunks[id]; e != nil {
 		delete(m.chunks, id)
 		m.byUse.Remove(e.place)
-		m.unuse(e)
+		m.unref(e)
 	}
 }
 
-func (m *memory) unuse(e *entry) {
+func (m *memory) unref(e *entry) {
 	e.users--
 	if e.users > 0 {
 		return

@@ -45,8 +45,8 @@ const (
 	cappedFor = 10 * time.Second
 )
 
-// purse is what is left of a Budget.
-type purse struct {
+// budgetBalance is what is left of a Budget.
+type budgetBalance struct {
 	mu       sync.Mutex
 	spent    float64 // dollars short of the greatest savings, as of at
 	at       time.Time
@@ -57,7 +57,7 @@ func (b Budget) perSecond() float64 {
 	return b.DollarsPerHour / time.Hour.Seconds() / float64(max(1, b.Gateways()))
 }
 
-func (p *purse) earn(perSecond float64) {
+func (p *budgetBalance) earn(perSecond float64) {
 	now := time.Now()
 	p.spent = max(0, p.spent-now.Sub(p.at).Seconds()*perSecond)
 	p.at = now
@@ -65,7 +65,7 @@ func (p *purse) earn(perSecond float64) {
 
 // pay takes an invocation that ran for so long.
 func (h *Hub) pay(ran time.Duration) {
-	b, p := h.cfg.Budget, &h.purse
+	b, p := h.cfg.Budget, &h.budgetBalance
 	if b.DollarsPerHour == 0 {
 		return
 	}
@@ -78,7 +78,7 @@ func (h *Hub) pay(ran time.Duration) {
 
 // Affords reports whether the budget has room for more of some work now.
 func (h *Hub) Affords(work Work) bool {
-	b, p := h.cfg.Budget, &h.purse
+	b, p := h.cfg.Budget, &h.budgetBalance
 	if b.DollarsPerHour == 0 {
 		return true
 	}
@@ -95,7 +95,7 @@ func (h *Hub) Affords(work Work) bool {
 
 // AtBudget reports whether the budget has lately kept reads or new data from the instances.
 func (h *Hub) AtBudget() bool {
-	h.purse.mu.Lock()
-	defer h.purse.mu.Unlock()
-	return time.Since(h.purse.cappedAt) < cappedFor
+	h.budgetBalance.mu.Lock()
+	defer h.budgetBalance.mu.Unlock()
+	return time.Since(h.budgetBalance.cappedAt) < cappedFor
 }

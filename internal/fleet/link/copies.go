@@ -28,9 +28,9 @@ const missesPerCopy = 12
 // errOtherCopy means that an invocation missed the instance, which may still be alive.
 var errOtherCopy = errors.New("another copy took the invocation")
 
-// landings is the record of where one instance's invocations have landed. It spans the
+// invocationHistory is the record of where one instance's invocations have landed. It spans the
 // visits of many readers, because each of them leaves as soon as parity will do.
-type landings struct {
+type invocationHistory struct {
 	misses     int         // in a row
 	others     []wire.Boot // the copies that took them
 	duplicated bool        // the instance has answered after another copy did
@@ -40,7 +40,7 @@ type landings struct {
 }
 
 // onOther returns errOtherCopy, or ErrGone once the instance must be taken for dead.
-func (l *landings) onOther(other wire.Boot, hungUp bool) error {
+func (l *invocationHistory) onOther(other wire.Boot, hungUp bool) error {
 	l.misses++
 	if !slices.Contains(l.others, other) {
 		l.others = append(l.others, other)
@@ -49,13 +49,13 @@ func (l *landings) onOther(other wire.Boot, hungUp bool) error {
 		return errOtherCopy
 	}
 	// The probe that follows a reader's report must gather evidence of its own.
-	*l = landings{duplicated: l.duplicated}
+	*l = invocationHistory{duplicated: l.duplicated}
 	return ErrGone
 }
 
 // onOurs notes a sign of life from the instance itself, and returns how many new duplicates that proves.
-func (l *landings) onOurs() (duplicates int64) {
+func (l *invocationHistory) onOurs() (duplicates int64) {
 	duplicates = l.uncounted
-	*l = landings{duplicated: l.duplicated || l.misses > 0}
+	*l = invocationHistory{duplicated: l.duplicated || l.misses > 0}
 	return duplicates
 }

@@ -79,13 +79,13 @@ type Config struct {
 
 // Hub is one gateway's links to all instances.
 type Hub struct {
-	cfg     Config
-	buffers buffer.Pool
-	hungUp  chan wire.Instance
-	trouble troubleRecord
-	delays  delayRecord
-	purse   purse
-	bill    bill.Tally
+	cfg           Config
+	buffers       buffer.Pool
+	hungUp        chan wire.Instance
+	trouble       troubleRecord
+	delays        delayRecord
+	budgetBalance budgetBalance
+	bill          bill.Tally
 
 	mu      sync.RWMutex
 	remotes map[wire.Slot]*remote

@@ -20,12 +20,12 @@ func (h *Hub) TimeWake(ctx context.Context, inst wire.Instance) (*Session, time.
 	r := s.remote
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	neverRefused := s.shift.retry == refusedRetry && !s.shift.limited
-	invoked := s.shift.invokeAt // by then the instance had not said that it was awake
-	if !r.invoking || !neverRefused || s.shift.users > 1 || invoked.Before(began) {
+	neverRefused := s.period.retry == refusedRetry && !s.period.limited
+	invoked := s.period.invokeAt // by then the instance had not said that it was awake
+	if !r.invoking || !neverRefused || s.period.users > 1 || invoked.Before(began) {
 		return s, 0, nil
 	}
-	return s, max(0, s.shift.started.Sub(invoked)), nil
+	return s, max(0, s.period.started.Sub(invoked)), nil
 }
 
 // Socket names the connection that the session uses, or is "" if there is none.
@@ -38,8 +38,8 @@ func (s *Session) Socket() string {
 	return s.remote.socket.conn.RemoteAddr().String()
 }
 
-// Knock invokes a slot's function once, and asks nothing of it. Its errors are those of an Invoker.
-func (h *Hub) Knock(ctx context.Context, slot wire.Slot) error {
+// InvokeEmpty invokes a slot's function once, and asks nothing of it. Its errors are those of an Invoker.
+func (h *Hub) InvokeEmpty(ctx context.Context, slot wire.Slot) error {
 	_, err := h.invoke(ctx, wire.Wake{Instance: wire.Instance{Slot: slot}}) // no copy has boot id 0
 	return err
 }

@@ -55,7 +55,7 @@ func (h *Hub) Duplicated(inst wire.Instance) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.landings.duplicated
+	return r.history.duplicated
 }
 
 // Dismiss makes the copy that answers exit, unless its generation is newer. The platform

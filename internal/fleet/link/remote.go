@@ -26,14 +26,14 @@ const (
 //
 // A remote is in one of these states:
 //
-//  1. Unwanted. There is no shift.
-//  2. Waking. A shift has begun, and its hold is unconfirmed. The waker says when to invoke.
+//  1. Unwanted. There is no wake period.
+//  2. Waking. A wake period has begun, and its hold is unconfirmed. The waker says when to invoke.
 //  3. Awake. The hold is confirmed. When the last user leaves, a release lets the instance sleep.
 //  4. Failed. For failureTTL, new users get the same error at once. Only a probe tries again.
 //  5. Retired. Another copy has the slot, and this one is never used again.
 //
-// For example, read A wants a sleeping instance, so a shift begins with a hold and an invocation.
-// Read B comes 2 ms later, and joins the same shift. The instance wakes and confirms, and both reads
+// For example, read A wants a sleeping instance, so a wake period begins with a hold and an invocation.
+// Read B comes 2 ms later, and joins the same wake period. The instance wakes and confirms, and both reads
 // make their calls. A leaves, and then B, which sends the release. One invocation has served both.
 type remote struct {
 	hub  *Hub
@@ -45,10 +45,10 @@ type remote struct {
 	socket     *socket         // nil while there is none
 	retired    bool            // another copy has the slot
 	hungUp     bool            // the instance closed the last one
-	shift      *shift          // nil while nobody wants the instance
+	period     *wakePeriod     // nil while nobody wants the instance
 	hold       uint32          // the number of the latest hold
 	invoking   bool
-	landings   landings
+	history    invocationHistory
 	introduce  bool // the next invocation lists the shard's homes
 	onlyHome   bool // the last such list had this gateway alone, so no other wakes the instance
 	failure    error
@@ -56,8 +56,8 @@ type remote struct {
 	timer      *time.Timer
 }
 
-// shift is one unbroken stretch of wanting an instance awake.
-type shift struct {
+// wakePeriod is one unbroken stretch of wanting an instance awake.
+type wakePeriod struct {
 	waker
 	users   int
 	visit   bool          // see Hub.Visit
@@ -101,9 +101,9 @@ func (r *remote) update(change func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change()
-	for r.shift != nil {
+	for r.period != nil {
 		now := time.Now()
-		switch action, at := r.shift.next(now, r.invoking, r.socket != nil && len(r.socket.calls) > 0); action {
+		switch action, at := r.period.next(now, r.invoking, r.socket != nil && len(r.socket.calls) > 0); action {
 		case wait:
 			r.timer.Reset(at.Sub(now))
 			return
@@ -131,8 +131,8 @@ const (
 	visiting
 )
 
-// join adds a user to the shift, and starts one if need be.
-func (r *remote) join(why purpose) (s *shift, err error) {
+// join adds a user to the wake period, and starts one if need be.
+func (r *remote) join(why purpose) (s *wakePeriod, err error) {
 	r.update(func() {
 		now := time.Now()
 		if r.retired {
@@ -144,11 +144,11 @@ func (r *remote) join(why purpose) (s *shift, err error) {
 			return
 		}
 		r.introduce = r.introduce || why == probing
-		if r.shift == nil {
-			r.shift = &shift{waker: newWaker(now, r.putOff(why)), ready: make(chan struct{})}
+		if r.period == nil {
+			r.period = &wakePeriod{waker: newWaker(now, r.putOff(why)), ready: make(chan struct{})}
 			r.sendHold()
 		}
-		s = r.shift
+		s = r.period
 		s.users++
 		s.visit = s.visit || why == visiting
 	})
@@ -163,18 +163,18 @@ func (r *remote) putOff(why purpose) time.Duration {
 	return 0
 }
 
-func (r *remote) leave(s *shift) {
+func (r *remote) leave(s *wakePeriod) {
 	r.update(func() {
 		s.users--
-		if s.users == 0 && r.shift == s {
-			r.endShift(nil)
+		if s.users == 0 && r.period == s {
+			r.endPeriod(nil)
 		}
 	})
 }
 
-func (r *remote) endShift(err error) {
-	s := r.shift
-	r.shift = nil
+func (r *remote) endPeriod(err error) {
+	s := r.period
+	r.period = nil
 	s.err = err
 	if s.started.IsZero() {
 		close(s.ready)
@@ -185,8 +185,8 @@ func (r *remote) endShift(err error) {
 func (r *remote) fail(err error) {
 	r.failure = err
 	r.failedAt = time.Now()
-	if r.shift != nil {
-		r.endShift(err)
+	if r.period != nil {
+		r.endPeriod(err)
 	}
 	// After a partition a fresh socket works at once, where the old one would
 	// sit out its retransmission backoff.
@@ -212,7 +212,7 @@ func (r *remote) signal(kind wire.Kind) {
 
 // confirmed handles the instance's answer to a hold.
 func (r *remote) confirmed(hold uint32) {
-	s := r.shift
+	s := r.period
 	if s == nil || hold != r.hold {
 		return
 	}
@@ -227,7 +227,7 @@ func (r *remote) confirmed(hold uint32) {
 
 // provedAlive notes that this copy has answered.
 func (r *remote) provedAlive() {
-	if duplicates := r.landings.onOurs(); duplicates > 0 {
+	if duplicates := r.history.onOurs(); duplicates > 0 {
 		r.hub.fenced.Add(duplicates)
 	}
 }
@@ -236,13 +236,13 @@ func (r *remote) payload() wire.Wake {
 	w := wire.Wake{
 		Instance: wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation},
 		Caller:   r.hub.cfg.Advertise, Hold: r.hold, Redial: r.socket == nil,
-		Limited: r.shift.limited, Waited: time.Since(r.shift.heard),
+		Limited: r.period.limited, Waited: time.Since(r.period.heard),
 	}
 	if w.Redial || r.introduce {
 		w.Secret = r.hub.secret(w.Instance)
 		w.CA = r.hub.cfg.CA
 		w.Gateways = r.hub.cfg.Gateways(r.slot)
-		if r.shift.visit {
+		if r.period.visit {
 			w.Gateways = r.hub.cfg.ZoneGateways()
 		}
 		r.onlyHome = len(w.Gateways) == 1 && w.Gateways[0] == w.Caller
@@ -255,7 +255,7 @@ func (r *remote) payload() wire.Wake {
 func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
 	switch {
 	case errors.Is(err, ErrExited):
-		return r.landings.onOther(0, r.hungUp) // there is no telling which copy it was
+		return r.history.onOther(0, r.hungUp) // there is no telling which copy it was
 	case err != nil:
 		return err
 	case woke.Boot == r.boot:
@@ -266,12 +266,12 @@ func (r *remote) judge(w wire.Wake, woke wire.Woke, err error) error {
 		return ErrSuperseded
 	}
 	if woke.FirstMiss {
-		r.landings.uncounted++
+		r.history.uncounted++
 	}
-	return r.landings.onOther(woke.Boot, r.hungUp)
+	return r.history.onOther(woke.Boot, r.hungUp)
 }
 
-// invoke runs one invocation, which may outlast the shift that asked for it.
+// invoke runs one invocation, which may outlast the wake period that asked for it.
 func (r *remote) invoke(w wire.Wake) {
 	ctx, cancel := context.WithTimeout(context.Background(), invokeTimeout)
 	defer cancel()
@@ -279,13 +279,13 @@ func (r *remote) invoke(w wire.Wake) {
 	r.update(func() {
 		r.invoking = false
 		outcome := r.judge(w, woke, failure)
-		if r.shift == nil {
+		if r.period == nil {
 			if errors.Is(outcome, ErrGone) {
 				r.fail(outcome) // the next reader learns of it at once, and reports it
 			}
 			return
 		}
-		again, err := r.shift.returned(time.Now(), outcome)
+		again, err := r.period.returned(time.Now(), outcome)
 		if err != nil {
 			r.fail(err)
 		} else if again {

@@ -14,7 +14,7 @@ const stuckPut = 250 * time.Millisecond
 // Session keeps an instance awake, and billed, until it is closed.
 type Session struct {
 	remote *remote
-	shift  *shift
+	period *wakePeriod
 }
 
 // Wake returns once the instance is awake and listening. If its function was called too
@@ -57,11 +57,11 @@ func (h *Hub) wake(ctx context.Context, inst wire.Instance, why purpose) (*Sessi
 		r.leave(s)
 		return nil, err
 	}
-	return &Session{remote: r, shift: s}, nil
+	return &Session{remote: r, period: s}, nil
 }
 
 // Close lets the instance sleep. Calls still under way may never be answered.
-func (s *Session) Close() { s.remote.leave(s.shift) }
+func (s *Session) Close() { s.remote.leave(s.period) }
 
 // Get asks for a range of a chunk, and returns at once. The bytes, in a slice from
 // the hub's Buffers, are the instance's word only: verify them.
@@ -105,7 +105,7 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sock := r.socket
-	if sock == nil || r.shift != s.shift {
+	if sock == nil || r.period != s.period {
 		go c.done(nil, ErrSilent)
 		return
 	}
@@ -113,7 +113,7 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 		h.Generation = r.generation
 	}
 	if len(sock.calls) == 0 {
-		s.shift.heard = time.Now() // quiet counts from the first call
+		s.period.heard = time.Now() // quiet counts from the first call
 	}
 	sock.lastCall++
 	h.Call = sock.lastCall

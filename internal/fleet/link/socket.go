@@ -53,7 +53,7 @@ func (r *remote) serve(conn net.Conn) {
 		r.socket = s
 		r.hungUp = false
 		r.failure = nil
-		if r.shift != nil {
+		if r.period != nil {
 			r.sendHold()
 		} else {
 			r.sendRelease()
@@ -70,8 +70,8 @@ func (r *remote) serve(conn net.Conn) {
 		s.close(ErrSilent)
 		r.socket = nil
 		r.hungUp = true
-		if r.shift != nil {
-			r.shift.confirmed = false
+		if r.period != nil {
+			r.period.confirmed = false
 		}
 		select {
 		case r.hub.hungUp <- wire.Instance{Slot: r.slot, Boot: r.boot, Generation: r.generation}:
@@ -132,8 +132,8 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 }
 
 func (r *remote) heard() {
-	if r.shift != nil {
-		r.shift.heard = time.Now()
+	if r.period != nil {
+		r.period.heard = time.Now()
 	}
 }
 

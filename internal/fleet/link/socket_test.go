@@ -25,11 +25,11 @@ func TestARequestWaitsBehindOneChunkAtMost(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		session := &Session{remote: r, shift: &shift{}}
+		session := &Session{remote: r, period: &wakePeriod{}}
 		r.mu.Lock()
-		r.shift = session.shift
+		r.period = session.period
 		r.mu.Unlock()
-		defer r.update(func() { r.shift = nil })
+		defer r.update(func() { r.period = nil })
 		for range cap(puts) {
 			session.send(wire.Header{Kind: wire.KindPut, Body: 1}, nil, &call{body: [][]byte{{0}}, written: make(chan struct{}), done: func([]byte, error) {}})
 		}

@@ -86,8 +86,8 @@ type Table struct {
 	shards []record
 	zone   []int // the shards that this gateway may own
 
-	roster []Gateway // as it was when heirs was worked out
-	heirs  []Gateway // for each of zone
+	roster     []Gateway // as it was when successors was worked out
+	successors []Gateway // for each of zone
 }
 
 type record struct {
@@ -99,7 +99,7 @@ type record struct {
 
 // NewTable returns the table of the gateway named self. Of all the shards, zone lists those of its own zone.
 func NewTable(self string, shards int, zone []int) *Table {
-	return &Table{self: self, shards: make([]record, shards), zone: zone, heirs: make([]Gateway, len(zone))}
+	return &Table{self: self, shards: make([]record, shards), zone: zone, successors: make([]Gateway, len(zone))}
 }
 
 // Claim returns the latest claim known. It outlives the catalog, so that the last
@@ -143,7 +143,7 @@ func (t *Table) Yielded(shard int) { t.shards[shard].running = Claim{} }
 
 // Plan returns the moves that are due, given the gateways of this one's zone.
 //
-// While the roster lists a dead gateway, the others may work out different heirs, and two could
+// While the roster lists a dead gateway, the others may work out different successors, and two could
 // pass a shard back and forth. So only a gateway that is draining makes offers meanwhile.
 func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 	var moves []Move
@@ -152,11 +152,11 @@ func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 	mayOffer := draining || len(alive) == len(roster)
 	if !slices.Equal(roster, t.roster) {
 		t.roster = slices.Clone(roster)
-		t.heirs = Share(len(t.zone), roster).Owners
+		t.successors = Share(len(t.zone), roster).Owners
 	}
 	for i, shard := range t.zone {
 		r := t.shards[shard]
-		heir := t.heirs[i]
+		successor := t.successors[i]
 		running := r.running != Claim{}
 		take := Move{Verb: Take, Shard: shard, Expect: r.claim}
 		if r.lapsed {
@@ -169,9 +169,9 @@ func (t *Table) Plan(now time.Duration, roster []Gateway) []Move {
 			// The catalog was rebuilt, or this gateway restarted, or the answer to its
 			// own swap was lost. What it may have issued is unknown, so: a new term.
 			moves = append(moves, take)
-		case running && mayOffer && heir.Name != t.self && heir.Name != "":
-			moves = append(moves, Move{Verb: Offer, Shard: shard, To: heir})
-		case !running && heir.Name == t.self && r.vacant(now, alive):
+		case running && mayOffer && successor.Name != t.self && successor.Name != "":
+			moves = append(moves, Move{Verb: Offer, Shard: shard, To: successor})
+		case !running && successor.Name == t.self && r.vacant(now, alive):
 			moves = append(moves, take)
 		}
 	}

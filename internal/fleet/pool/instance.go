@@ -83,7 +83,7 @@ type instance struct {
 // which make room for it.
 func (in *instance) room() int64 { return in.capacity - min(in.capacity/16, 8<<20) - in.used }
 
-func (in *instance) roomy() bool { return in.room() >= in.capacity/5 }
+func (in *instance) hasSpareRoom() bool { return in.room() >= in.capacity/5 }
 
 func (in *instance) usable() bool { return in.health == healthy && !in.inherited && !in.retiring }
 
@@ -120,7 +120,7 @@ func (p *Pool) lookup(id wire.Instance) *instance {
 
 func (p *Pool) inherit(k Known) {
 	id := wire.Instance{Slot: wire.NewSlot(p.cfg.Shard, k.Index), Boot: k.Boot, Generation: p.nextGeneration()}
-	in := &instance{id: id, capacity: believable(k.Capacity), young: true, inherited: true, needsAudit: true}
+	in := &instance{id: id, capacity: clampCapacity(k.Capacity), young: true, inherited: true, needsAudit: true}
 	p.slots[k.Index].instance = in
 	p.check(in)
 }
@@ -158,13 +158,13 @@ func (p *Pool) adopted(a Action, r Result) {
 		p.dismiss(a.Instance.Slot, p.nextGeneration())
 	default:
 		p.counters.Adopted++
-		in := &instance{id: a.Instance, capacity: believable(r.Capacity), young: true, checkedAt: p.now}
+		in := &instance{id: a.Instance, capacity: clampCapacity(r.Capacity), young: true, checkedAt: p.now}
 		in.id.Boot = r.Boot
 		in.nextCheck.until = p.now + p.jitter(p.cfg.ProbeEvery)
 		s.instance = in
 		s.retry = backoff{}
 		p.platform = backoff{}
-		p.takeStock(in, r.Inventory)
+		p.mergeInventory(in, r.Inventory)
 		if len(in.drops) > 0 { // it had been given up, and may be full of what is now elsewhere
 			in.nextCheck.until = p.now
 		}
@@ -172,8 +172,8 @@ func (p *Pool) adopted(a Action, r Result) {
 	}
 }
 
-// believable bounds the capacity that an instance claims by that of the platform's largest function.
-func believable(capacity int64) int64 { return min(max(0, capacity), wire.Capacity(10<<30)) }
+// clampCapacity bounds the capacity that an instance claims by that of the platform's largest function.
+func clampCapacity(capacity int64) int64 { return min(max(0, capacity), wire.Capacity(10<<30)) }
 
 // superseded halts the pool. If its claim turns out to stand, the copy belongs to another store that
 // has used the same function names, or to a later state of this one, before a restore. See Confirm.
@@ -182,8 +182,8 @@ func (p *Pool) superseded(s *slot) {
 	s.retry.fail(p.now, p.cfg.Quarantine, p.cfg.Quarantine)
 }
 
-// takeStock merges an inventory into the directory.
-func (p *Pool) takeStock(in *instance, inventory []stripe.Chunk) {
+// mergeInventory merges an inventory into the directory.
+func (p *Pool) mergeInventory(in *instance, inventory []stripe.Chunk) {
 	s := p.slotOf(in)
 	// An instance may lie, and cannot hold more than a chunk to a block.
 	most := int(in.capacity / wire.BlockSize)
@@ -299,9 +299,9 @@ func (p *Pool) answered(in *instance, a Action, r Result) {
 	in.nextCheck = backoff{until: p.now + p.jitter(p.cfg.ProbeEvery)}
 	if a.Kind == Audit {
 		if !in.inherited {
-			p.strikeMissing(in, r.Inventory, a.started)
+			p.dropMissingCopies(in, r.Inventory, a.started)
 		}
-		p.takeStock(in, r.Inventory)
+		p.mergeInventory(in, r.Inventory)
 	}
 	in.purged(a.Drop)
 	if len(in.purges) > 0 {
@@ -312,8 +312,8 @@ func (p *Pool) answered(in *instance, a Action, r Result) {
 	}
 }
 
-// strikeMissing removes the copies that an inventory should have shown, and did not.
-func (p *Pool) strikeMissing(in *instance, inventory []stripe.Chunk, asked time.Duration) {
+// dropMissingCopies removes the copies that an inventory should have shown, and did not.
+func (p *Pool) dropMissingCopies(in *instance, inventory []stripe.Chunk, asked time.Duration) {
 	held := make(map[stripe.ChunkID]bool, len(inventory))
 	for _, c := range inventory {
 		held[c.ID()] = true

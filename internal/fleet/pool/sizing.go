@@ -63,7 +63,7 @@ func (p *Pool) resize() {
 			if s.instance.young {
 				young++
 			}
-			if s.instance.young && s.instance.roomy() {
+			if s.instance.young && s.instance.hasSpareRoom() {
 				roomy++
 			}
 		case s.busy && s.retry.failures == 0:

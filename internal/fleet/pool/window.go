@@ -122,7 +122,7 @@ func (p *Pool) slide() {
 	// Those with room stay young, and of them the fullest: the others are the
 	// cheapest to let go.
 	rank := func(in *instance) int64 {
-		if in.roomy() {
+		if in.hasSpareRoom() {
 			return in.used
 		}
 		return -1

@@ -21,7 +21,7 @@ func aclPlace(versionKey string, content stripe.ContentID) place {
 }
 
 // aclSlotsOf lists the records that noteACL may read, once the commands' versions are known.
-func (s *state) aclSlotsOf(commands []hearing) (keys []string) {
+func (s *state) aclSlotsOf(commands []preparedCommand) (keys []string) {
 	for _, h := range commands {
 		if record := s.stored[h.regrants]; record != nil {
 			keys = append(keys, aclPlace(h.regrants, contentOf(record)).slot)

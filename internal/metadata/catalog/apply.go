@@ -37,7 +37,7 @@ func (c *Catalog) Apply(ctx context.Context, from Head, entries []Entry) (Applie
 
 // fitBatch counts the leading entries that one batch has room for, and always the first.
 func fitBatch(entries []Entry) int {
-	var size bulk
+	var size batchSize
 	for i, e := range entries {
 		size.writes += len(e.Clears)
 		for _, p := range e.Writes {

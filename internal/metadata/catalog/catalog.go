@@ -208,7 +208,7 @@ func (c *Catalog) Load(ctx context.Context, at Head, records []Pair) error {
 	}
 	for len(records) > 0 {
 		n := 0
-		for size := (bulk{}); n < len(records) && !size.full(); n++ {
+		for size := (batchSize{}); n < len(records) && !size.full(); n++ {
 			size.add(records[n])
 		}
 		if err := c.kv.Write(ctx, Batch{If: at.guard(), Writes: records[:n]}); err != nil {

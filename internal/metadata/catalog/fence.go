@@ -143,7 +143,7 @@ type replacer interface {
 }
 
 // perform applies a command's op, unless it has been overtaken.
-func (s *state) perform(c hearing) error {
+func (s *state) perform(c preparedCommand) error {
 	if c.Fence == nil {
 		return c.Op.apply(s)
 	}
@@ -176,7 +176,7 @@ func (s *state) perform(c hearing) error {
 }
 
 // mayBeLate reports whether perform could find a command superseded or overtaken.
-func (s *state) mayBeLate(c hearing) bool {
+func (s *state) mayBeLate(c preparedCommand) bool {
 	others, found := s.latest(c.checked)
 	return s.isSuperseded(c.Fence.Origin) || s.outlived(c.Fence.Wanted) || found && others.began >= c.Fence.Wanted
 }

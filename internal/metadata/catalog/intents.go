@@ -190,7 +190,7 @@ func (t *intents) metBy(sc scope) *Intent {
 }
 
 // stage opens an intent for a command that would take effect. It declines any other, and then changes nothing.
-func (s *state) stage(h hearing) Result {
+func (s *state) stage(h preparedCommand) Result {
 	declined := Result{Stage: Declined}
 	if h.Fence == nil || len(s.intents.all) >= maxIntents || s.intents.metBy(h.scope) != nil || s.mayBeLate(h) {
 		return declined

@@ -62,7 +62,7 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 	}
 	s.intents = j.intents
 	s.settleIntents()
-	var ahead []hearing // the next commands, which the state has read for
+	var ahead []preparedCommand // the next commands, which the state has read for
 	for len(e.Verdicts) < len(commands) && !s.size.full() && s.err == nil {
 		if len(ahead) == 0 {
 			ahead = nextWindow(commands[len(e.Verdicts):])
@@ -98,8 +98,8 @@ func (j *Judge) sweep(s *state, entry uint64) {
 	}
 }
 
-// hearing is a command that is about to be judged, with all that can be worked out before the state is read.
-type hearing struct {
+// preparedCommand is a command that is about to be judged, with all that can be worked out before the state is read.
+type preparedCommand struct {
 	Command
 	scope
 	receipt string
@@ -109,8 +109,8 @@ type hearing struct {
 	signed []place
 }
 
-func (c Command) hearing() hearing {
-	h := hearing{Command: c, scope: c.Op.scope(), receipt: c.ID.receiptKey()}
+func (c Command) prepare() preparedCommand {
+	h := preparedCommand{Command: c, scope: c.Op.scope(), receipt: c.ID.receiptKey()}
 	if c.Fence != nil {
 		h.checked, h.raised = c.Fence.keys(h.scope)
 		h.signed = c.Fence.Origin.datePlaces(h.makes)
@@ -119,7 +119,7 @@ func (c Command) hearing() hearing {
 }
 
 // keys appends the records that judging the command will read, as far as they are known yet.
-func (h hearing) keys(keys []string) []string {
+func (h preparedCommand) keys(keys []string) []string {
 	keys = append(append(keys, h.receipt), h.reads...)
 	keys = append(append(keys, h.checked...), h.raised...)
 	if h.First != (CommandID{}) {
@@ -136,10 +136,10 @@ func (h hearing) keys(keys []string) []string {
 
 // nextWindow returns the leading commands that name about fetchWindow versions and uploads. A small
 // command can name a large record, so reading for all at once could take gigabytes.
-func nextWindow(commands []Command) (window []hearing) {
+func nextWindow(commands []Command) (window []preparedCommand) {
 	large := map[string]bool{}
 	for len(window) < min(len(commands), object.MaxPage) && len(large) < fetchWindow {
-		h := commands[len(window)].hearing()
+		h := commands[len(window)].prepare()
 		window = append(window, h)
 		for _, key := range h.reads {
 			if strings.HasPrefix(key, versionKeys) || strings.HasPrefix(key, uploadKeys) {
@@ -151,7 +151,7 @@ func nextWindow(commands []Command) (window []hearing) {
 }
 
 // judge applies a command, and returns its result. One that has been judged before only gets its earlier result.
-func (s *state) judge(h hearing) Result {
+func (s *state) judge(h preparedCommand) Result {
 	if s.expired(h.ID) || h.First != (CommandID{}) && s.expired(h.First) {
 		return Result{Expired: true, Entry: s.head.Number + 1}
 	}
@@ -174,7 +174,7 @@ func (s *state) judge(h hearing) Result {
 
 func (s *state) expired(id CommandID) bool { return id.Seen+CommandLife <= s.head.Number }
 
-func (s *state) stageOrPerform(h hearing) Result {
+func (s *state) stageOrPerform(h preparedCommand) Result {
 	if h.Stage {
 		return s.stage(h)
 	}
@@ -188,7 +188,7 @@ func (s *state) stageOrPerform(h hearing) Result {
 }
 
 // success is the result of a command whose op has just been applied.
-func (s *state) success(h hearing) Result {
+func (s *state) success(h preparedCommand) Result {
 	if h.First == (CommandID{}) {
 		return Result{Copied: s.copied, Modified: s.dated}
 	}

@@ -26,16 +26,16 @@ const (
 	mostBytes  = MaxCommand + 2*maxRelease + 16*maxKey
 )
 
-// bulk measures the writes of a batch.
-type bulk struct{ writes, bytes int }
+// batchSize measures the writes of a batch.
+type batchSize struct{ writes, bytes int }
 
-func (b *bulk) add(p Pair) {
+func (b *batchSize) add(p Pair) {
 	b.writes++
 	b.bytes += len(p.Key) + len(p.Value)
 }
 
 // full reports whether one more command might not fit.
-func (b bulk) full() bool {
+func (b batchSize) full() bool {
 	return b.writes > MaxBatchWrites-mostWrites || b.bytes > MaxBatchBytes-mostBytes
 }
 

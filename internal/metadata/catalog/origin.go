@@ -130,7 +130,7 @@ func (s *state) isSuperseded(o Origin) bool {
 
 // noteOrigin records a command's attempt and date. It does so even if the command is refused, since its request was
 // sent all the same.
-func (s *state) noteOrigin(c hearing) {
+func (s *state) noteOrigin(c preparedCommand) {
 	o := c.Fence.Origin
 	if o.Attempt > 1 { // a first attempt supersedes nothing
 		s.raiseRank(o.attemptPlace(), o.Attempt)

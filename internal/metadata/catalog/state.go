@@ -40,7 +40,7 @@ type state struct {
 	head    Head
 	writes  map[string][]byte
 	clears  []Range
-	size    bulk
+	size    batchSize
 	buckets []object.BucketRef
 
 	intents *intents // the judge's
@@ -63,7 +63,7 @@ func (s *state) check(err error) {
 }
 
 // fetchFor reads, in two rounds, nearly all that commands will need and that is not known yet.
-func (s *state) fetchFor(commands []hearing) {
+func (s *state) fetchFor(commands []preparedCommand) {
 	s.forgetIfLarge()
 	var keys, buckets []string
 	var ranges []Range

@@ -47,8 +47,8 @@ func (all losers) holdBack(c catalog.Command) bool {
 	})
 }
 
-// welcome stops waiting for a loser if c is its next try. Losers that began at the same position are interchangeable.
-func (all losers) welcome(c catalog.Command) {
+// noteRetry stops waiting for a loser if c is its next try. Losers that began at the same position are interchangeable.
+func (all losers) noteRetry(c catalog.Command) {
 	if len(all) == 0 {
 		return
 	}

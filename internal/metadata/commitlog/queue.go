@@ -126,7 +126,7 @@ func (q *queue) take(count, size int) []request {
 		case q.losers.holdBack(r.Command):
 			held = append(held, r)
 		default:
-			q.losers.welcome(r.Command)
+			q.losers.noteRetry(r.Command)
 			taken = append(taken, r)
 			q.size -= r.size
 			size -= r.size

@@ -95,7 +95,7 @@ func (s *saver) PollSave(ctx context.Context, request checkpoint.Request) (remot
 	return *progress, nil
 }
 
-func (m *Member) saveForFellow(ctx context.Context, request *saveRequest) (*remotekv.Progress, error) {
+func (m *Member) saveForPeer(ctx context.Context, request *saveRequest) (*remotekv.Progress, error) {
 	s, err := m.serverOf(request.Cluster)
 	if err != nil {
 		return nil, err

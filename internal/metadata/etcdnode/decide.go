@@ -89,25 +89,25 @@ func (d *decider) next(self Status, others []Status, elapsed time.Duration) step
 	switch {
 	case led != nil && led.Epoch == self.Epoch:
 		if self.Led || !self.Voter {
-			d.relax()
+			d.clearTrouble()
 			return step{}
 		}
-		strayedForLong := d.endured(trouble{strayTimeout, self.Epoch}, elapsed)
+		strayedForLong := d.timedOut(trouble{strayTimeout, self.Epoch}, elapsed)
 		if strayedForLong {
 			return step{join: led}
 		}
 		return step{}
 	case record != nil && record.Epoch >= d.served && (led == nil || led.Epoch == record.Epoch):
-		d.relax()
+		d.clearTrouble()
 		return step{adopt: record}
 	case led != nil:
-		d.relax()
+		d.clearTrouble()
 		return step{join: led}
 	case len(all) < quorum(d.size):
-		d.relax()
+		d.clearTrouble()
 		return step{}
 	default:
-		return step{found: d.endured(d.leaderless(all), elapsed)}
+		return step{found: d.timedOut(d.leaderless(all), elapsed)}
 	}
 }
 
@@ -158,8 +158,8 @@ func (d *decider) leaderless(all []Status) trouble {
 	return t
 }
 
-// endured reports whether the same trouble has outlasted its timeout.
-func (d *decider) endured(t trouble, elapsed time.Duration) bool {
+// timedOut reports whether the same trouble has outlasted its timeout.
+func (d *decider) timedOut(t trouble, elapsed time.Duration) bool {
 	if t == d.trouble {
 		d.lasted += elapsed
 	} else {
@@ -169,7 +169,7 @@ func (d *decider) endured(t trouble, elapsed time.Duration) bool {
 	return d.lasted >= t.timeout
 }
 
-func (d *decider) relax() {
+func (d *decider) clearTrouble() {
 	d.trouble = trouble{}
 	d.lasted = 0
 }

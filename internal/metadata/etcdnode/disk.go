@@ -9,7 +9,7 @@ import (
 	"mayfly/internal/base/sleep"
 )
 
-// An etcd whose disk hangs stops voting, but goes on naming the last leader that it knew. Its fellows
+// An etcd whose disk hangs stops voting, but goes on naming the last leader that it knew. Its peers
 // would take that for a live epoch, and try to join it for ever where they should found the next.
 // So such a member gives no status, and they treat it as they do one that is paused.
 

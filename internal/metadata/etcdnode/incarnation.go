@@ -84,7 +84,7 @@ func (l *incarnation) running() *server {
 	return l.server.Load()
 }
 
-func (l *incarnation) standing() (voter, led bool) {
+func (l *incarnation) votingState() (voter, led bool) {
 	s := l.running()
 	if s == nil {
 		return l.record != nil, false
@@ -130,6 +130,18 @@ func (l *incarnation) run(ctx context.Context) error {
 	}
 	l.logger.Info("caught up and voting", "id", s.etcd.MemberID().String())
 
+	l.startVotersDuties(ctx, s, &duties)
+	s.open.Store(true)
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.etcd.StoppingNotify():
+		return errStopped
+	}
+}
+
+// startVotersDuties starts the background work of a member that has caught up.
+func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *sync.WaitGroup) {
 	duties.Go(func() { l.rebuild(ctx, s) })
 	duties.Go(func() { l.watchBucket(ctx, s) })
 	duties.Go(func() {
@@ -146,13 +158,6 @@ func (l *incarnation) run(ctx context.Context) error {
 		duties.Go(func() { l.admit(ctx, s, appender) })
 		duties.Go(func() { l.watchLevel(ctx, s, appender) })
 		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
-	}
-	s.open.Store(true)
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-s.etcd.StoppingNotify():
-		return errStopped
 	}
 }
 

@@ -110,7 +110,7 @@ type Member struct {
 	files       network.Files
 	polls       *http.Client
 	calls       *rpc.Client
-	fellowCalls *rpc.Server
+	peerCalls   *rpc.Server
 	incarnation atomic.Pointer[incarnation] // nil between two incarnations
 	highest     atomic.Uint64
 	store       atomic.Pointer[identity.Store]
@@ -122,7 +122,7 @@ type Member struct {
 	proofs        proofs
 	note          atomic.Pointer[Note]
 	heardNotes    sync.Map                  // the *Note of each other member, by name
-	polled        atomic.Pointer[[]Status]  // the fellows that answered last
+	polled        atomic.Pointer[[]Status]  // the peers that answered last
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 	speed         slowness.Watch
 	slow          atomic.Bool
@@ -159,9 +159,9 @@ func New(cfg Config) (*Member, error) {
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
-	m.fellowCalls = m.newFellowCalls()
-	copyCall.Handle(m.fellowCalls, m.sendTables)
-	saveCall.Handle(m.fellowCalls, m.saveForFellow)
+	m.peerCalls = m.newPeerCalls()
+	copyCall.Handle(m.peerCalls, m.sendTables)
+	saveCall.Handle(m.peerCalls, m.saveForPeer)
 	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}
@@ -217,7 +217,7 @@ func (m *Member) Status() Status {
 	if l := m.incarnation.Load(); l != nil && !l.over() {
 		s.Epoch = l.epoch
 		s.Record = l.record
-		s.Voter, s.Led = l.standing()
+		s.Voter, s.Led = l.votingState()
 		if server := l.running(); server != nil && server.open.Load() {
 			s.Space = server.space.Load()
 		}
@@ -229,7 +229,7 @@ func (m *Member) Status() Status {
 func (m *Member) steer(ctx context.Context) {
 	d := decider{size: len(m.cfg.Members)}
 	for last := time.Now(); ctx.Err() == nil; sleep.For(ctx, pollEvery) {
-		others := m.fellows(ctx)
+		others := m.pollPeers(ctx)
 		m.polled.Store(new(slices.Clone(others)))
 		// Time spent paused is no evidence that anything else is broken.
 		elapsed := min(time.Since(last), pollTimeout+pollEvery)
@@ -247,7 +247,7 @@ func (m *Member) steer(ctx context.Context) {
 
 func (m *Member) found(ctx context.Context, d *decider, others []Status) {
 	// The bucket may be slow, and the trouble over before it answers.
-	needed := func() bool { return d.next(m.Status(), m.fellows(ctx), 0).found }
+	needed := func() bool { return d.next(m.Status(), m.pollPeers(ctx), 0).found }
 	record, err := m.recordEpoch(ctx, append(others, m.Status()), needed)
 	switch {
 	case errors.Is(err, errCalledOff):
@@ -257,7 +257,7 @@ func (m *Member) found(ctx context.Context, d *decider, others []Status) {
 		m.cfg.Logger.Warn("the catalog has no leader, and cannot open a new epoch yet", "error", err)
 		sleep.For(ctx, refusalPause)
 	case needed():
-		d.relax()
+		d.clearTrouble()
 		m.begin(ctx, &incarnation{epoch: record.Epoch, record: record})
 	}
 }
@@ -281,7 +281,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		err = challenge(ctx, m.cfg.Bucket, needed)
 	}
 	if errors.Is(err, errSecondCatalog) {
-		return nil, m.unlessByFellows(ctx, epochs, err)
+		return nil, m.unlessByPeers(ctx, epochs, err)
 	}
 	if err != nil {
 		return nil, err
@@ -310,9 +310,9 @@ func (m *Member) checkUpgrade(ctx context.Context, epochs identity.Epochs) error
 	return ctx.Err()
 }
 
-// unlessByFellows returns answer unless our own fellows may have given it, by opening an epoch
+// unlessByPeers returns answer unless our own peers may have given it, by opening an epoch
 // after the bucket said before. Then the next challenge, if one is needed, will tell.
-func (m *Member) unlessByFellows(ctx context.Context, before identity.Epochs, answer error) error {
+func (m *Member) unlessByPeers(ctx context.Context, before identity.Epochs, answer error) error {
 	now, err := m.readEpochs(ctx)
 	if err != nil {
 		return err

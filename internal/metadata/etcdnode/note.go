@@ -63,7 +63,7 @@ func (n Note) lackedBy(next Note) bool {
 	return n.Store != next.Store || next.Opening.Lacks(catalog.Sighting{Opening: n.Opening, Number: n.Number})
 }
 
-func (n Note) objection(fact string) error {
+func (n Note) rollbackError(fact string) error {
 	return fmt.Errorf("member %s has seen store %s up to entry %d, but %s: put the right bucket back, or see mayfly restore --help",
 		n.Member, n.Store, n.Number, fact)
 }
@@ -119,7 +119,7 @@ func (m *Member) hearNotes(others []Status) {
 	}
 }
 
-// notesInForce returns the notes of this member and its fellows that no restore has voided, the furthest first.
+// notesInForce returns the notes of this member and its peers that no restore has voided, the furthest first.
 func (m *Member) notesInForce(epochs identity.Epochs) (notes []Note) {
 	add := func(n *Note) {
 		if n != nil && !n.voidedBy(epochs.Restores) {
@@ -141,7 +141,7 @@ func (m *Member) checkNotedStore(epochs identity.Epochs) error {
 		if n.Store != epochs.Last.Store {
 			found := m.cfg.Store
 			found.ID = epochs.Last.Store
-			return n.objection(fmt.Sprintf("it is not in %v", found))
+			return n.rollbackError(fmt.Sprintf("it is not in %v", found))
 		}
 	}
 	return nil
@@ -149,7 +149,7 @@ func (m *Member) checkNotedStore(epochs identity.Epochs) error {
 
 // Notes returns what the members have noted of the store's history. Config.Rebuild must reach each of these entries.
 func (m *Member) Notes(ctx context.Context) ([]Note, error) {
-	m.fellows(ctx)
+	m.pollPeers(ctx)
 	epochs, err := m.readEpochs(ctx)
 	if err != nil {
 		return nil, err
@@ -184,7 +184,7 @@ func (l *incarnation) keepNote(ctx context.Context, s *server) {
 		if last := m.note.Load(); last != nil && last.lackedBy(next) && !last.voidedBy(restores) {
 			// The restore that let this catalog open may be younger than our listing.
 			if now, err := m.listRestores(ctx); err == nil && !last.voidedBy(now) {
-				m.fail(last.objection(fmt.Sprintf("the other members serve %v as it was at entry %d", store, head.Opening.Number)))
+				m.fail(last.rollbackError(fmt.Sprintf("the other members serve %v as it was at entry %d", store, head.Opening.Number)))
 			}
 			listed = time.Time{}
 			continue

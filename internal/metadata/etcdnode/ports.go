@@ -71,7 +71,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	}
 	switch strings.TrimPrefix(r.URL.Path, rpc.PathPrefix) {
 	case string(witnessCall), string(leaderCall), string(copyCall), string(saveCall):
-		m.fellowCalls.ServeHTTP(w, r)
+		m.peerCalls.ServeHTTP(w, r)
 		return
 	}
 	if m.cfg.Appender != nil && strings.HasPrefix(r.URL.Path, rpc.PathPrefix) {

@@ -36,7 +36,7 @@ func (m watchedMember) PeerDelays(context.Context) (delays []time.Duration) {
 }
 
 // Saturated is false, since members do not measure their load. One that is late only because it leads hands that on, and
-// so does the next. Then the third has no fellow that is not slow, and keeps the leadership.
+// so does the next. Then the third has no peer that is not slow, and keeps the leadership.
 func (m watchedMember) Saturated() bool { return false }
 
 func (m watchedMember) SetSlow(slow bool) { m.slow.Store(slow) }
@@ -50,10 +50,10 @@ func (l *incarnation) yieldWhileSlow(ctx context.Context, s *server) {
 		if !l.member.slow.Load() || !s.leads() {
 			continue
 		}
-		if heirs := slices.DeleteFunc(slices.Clone(*l.member.polled.Load()), unfit); len(heirs) > 0 {
-			heir := slices.MinFunc(heirs, func(a, b Status) int { return cmp.Compare(a.Delay, b.Delay) })
-			l.logger.Warn("this member is slow, so it hands the leadership on", "to", heir.Name)
-			_ = council{l.member, s}.HandOver(ctx, l.member.cfg.Members[heir.Name]) // or else in the next round
+		if successors := slices.DeleteFunc(slices.Clone(*l.member.polled.Load()), unfit); len(successors) > 0 {
+			successor := slices.MinFunc(successors, func(a, b Status) int { return cmp.Compare(a.Delay, b.Delay) })
+			l.logger.Warn("this member is slow, so it hands the leadership on", "to", successor.Name)
+			_ = council{l.member, s}.HandOver(ctx, l.member.cfg.Members[successor.Name]) // or else in the next round
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (m *Member) checkServers(ctx context.Context, id string) error {
 	return identity.CheckServers(ctx, m.cfg.Servers, id)
 }
 
-// checkServersIfAlone ends a member that waits in vain, because its fellows had the same wrong list and have exited.
+// checkServersIfAlone ends a member that waits in vain, because its peers had the same wrong list and have exited.
 func (m *Member) checkServersIfAlone(ctx context.Context) {
 	for sleep.For(ctx, recordTimeout) && m.highest.Load() == 0 {
 		if len(*m.polled.Load()) > 0 {
@@ -67,28 +67,28 @@ func (m *Member) checkServersIfAlone(ctx context.Context) {
 	}
 }
 
-// fellows returns the status of the other members that serve the same store. It ends
+// pollPeers returns the status of the other members that serve the same store. It ends
 // the process if this member is the one that was given the wrong bucket.
-func (m *Member) fellows(ctx context.Context) []Status {
-	fellows := m.proven(ctx, m.ofSameStore(ctx, m.poll(ctx)))
-	m.hearNotes(fellows)
-	return fellows
+func (m *Member) pollPeers(ctx context.Context) []Status {
+	peers := m.proven(ctx, m.ofSameStore(ctx, m.poll(ctx)))
+	m.hearNotes(peers)
+	return peers
 }
 
 func (m *Member) ofSameStore(ctx context.Context, others []Status) []Status {
-	fellows, rightful := sortOut(m.Status(), others, len(m.cfg.Members))
+	peers, rightful := sortOut(m.Status(), others, len(m.cfg.Members))
 	if rightful == nil {
 		m.noteOtherWords(others)
-		return fellows
+		return peers
 	}
 	// The store may have been founded since we last looked, so only a fresh reading counts.
 	_, err := m.readEpochs(ctx)
 	if err != nil && !errors.Is(err, errSecondCatalog) {
 		return nil
 	}
-	fellows, rightful = sortOut(m.Status(), others, len(m.cfg.Members))
+	peers, rightful = sortOut(m.Status(), others, len(m.cfg.Members))
 	if rightful == nil {
-		return fellows
+		return peers
 	}
 	if err == nil {
 		err = identity.Match(rightful.Store, m.Status().Store)
@@ -112,7 +112,7 @@ func (m *Member) noteOtherWords(others []Status) {
 }
 
 // holdsTheirStore keeps a member that has restarted from opening a new store in an empty
-// bucket, while a fellow remembers the store that was there.
+// bucket, while a peer remembers the store that was there.
 func holdsTheirStore(epochs identity.Epochs, founders []Status) error {
 	for _, s := range founders {
 		if s.Store.ID != "" && s.Store.ID != epochs.Last.Store {
@@ -125,10 +125,10 @@ func holdsTheirStore(epochs identity.Epochs, founders []Status) error {
 // sortOut returns the others that serve the same store as self. It also returns one that serves
 // another store, if self must yield to it. A process that has never been in an epoch yields to
 // one that has. Otherwise the minority yields.
-func sortOut(self Status, others []Status, size int) (fellows []Status, rightful *Status) {
+func sortOut(self Status, others []Status, size int) (peers []Status, rightful *Status) {
 	for i, s := range others {
 		if sameStore(self.Store, s.Store) {
-			fellows = append(fellows, s)
+			peers = append(peers, s)
 			continue
 		}
 		allies := slices.DeleteFunc(slices.Clone(others), func(o Status) bool { return !sameStore(s.Store, o.Store) })
@@ -138,7 +138,7 @@ func sortOut(self Status, others []Status, size int) (fellows []Status, rightful
 			rightful = &others[i]
 		}
 	}
-	return fellows, rightful
+	return peers, rightful
 }
 
 // sameStore goes by the buckets' addresses until both ids are known, so that a member can rejoin without the bucket.

@@ -43,7 +43,7 @@ func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, e
 	return answer, err
 }
 
-func (m *Member) newFellowCalls() *rpc.Server {
+func (m *Member) newPeerCalls() *rpc.Server {
 	server := rpc.NewServer(m.cfg.Secret)
 	testify := func(ctx context.Context, question *[]byte) (*[]byte, error) {
 		answer, err := m.testify(ctx, *question)

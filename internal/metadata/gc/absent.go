@@ -22,9 +22,9 @@ import (
 // absentTimeout is short, since a gateway that misses it loses nothing.
 const absentTimeout = time.Second
 
-// askAbsent asks the registered gateways that are no longer on the roll, and adds their contents to count.
-// It returns the boots of those that are silent, and strikes out the dead.
-func (c *Collector) askAbsent(ctx context.Context, count *headcount) (silent []string, _ error) {
+// askAbsent asks the registered gateways that the census no longer asks, and adds their contents to count.
+// It returns the boots of those that are silent, and deletes the registrations of the dead.
+func (c *Collector) askAbsent(ctx context.Context, count *contentsInUse) (silent []string, _ error) {
 	registered, err := readRegister(ctx, c.cfg.Bucket)
 	if err != nil {
 		return nil, err
@@ -80,8 +80,8 @@ func (c *Collector) askAll(ctx context.Context, gateways []registration) ([]*inU
 	return replies, failures
 }
 
-// reserve is what existed once some gateways had fallen silent.
-type reserve struct {
+// reservation is what existed once some gateways had fallen silent.
+type reservation struct {
 	silent []string // their boots
 	taken  time.Time
 	blobs  *blobFilter
@@ -100,20 +100,20 @@ func (c *Collector) needed(ctx context.Context) (func(stripe.Blob) bool, error) 
 	if err == nil {
 		err = c.reserveFor(ctx, silent)
 	}
-	reserved := c.reserve.blobs
+	reserved := c.reservation.blobs
 	return func(b stripe.Blob) bool {
 		return count.used[b.Content] || reserved != nil && reserved.mayHave(attemptOf(b))
 	}, err
 }
 
-// reserveFor keeps the last reserve only if each of the gateways has been silent ever since that was taken.
+// reserveFor keeps the last reservation only if each of the gateways has been silent ever since that was taken.
 func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
 	if len(silent) == 0 {
-		c.reserve = reserve{}
+		c.reservation = reservation{}
 		return nil
 	}
 	uncovered := func(boot string) bool {
-		return !slices.Contains(c.reserve.silent, boot) || c.census.mayHaveReturned(boot, c.reserve.taken)
+		return !slices.Contains(c.reservation.silent, boot) || c.census.mayHaveReturned(boot, c.reservation.taken)
 	}
 	if !slices.ContainsFunc(silent, uncovered) {
 		return nil
@@ -127,7 +127,7 @@ func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
 	if err != nil {
 		return err
 	}
-	c.reserve = reserve{silent, taken, named.blobFilter}
+	c.reservation = reservation{silent, taken, named.blobFilter}
 	c.cfg.Logger.Warn("a gateway is silent, so only what is written from now on is collected", "entries", registerPrefix, "boots", silent)
 	return nil
 }

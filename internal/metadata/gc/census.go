@@ -36,13 +36,13 @@ type inUseReply struct {
 	Boot     string // of the gateway that answers
 }
 
-// headcount is what some gateways have in use.
-type headcount struct {
+// contentsInUse is what some gateways have in use.
+type contentsInUse struct {
 	used     map[stripe.ContentID]bool
 	answered map[string]bool // by boot
 }
 
-func (h *headcount) add(reply *inUseReply) {
+func (h *contentsInUse) add(reply *inUseReply) {
 	h.answered[reply.Boot] = true
 	for _, content := range reply.Contents {
 		h.used[content] = true
@@ -68,14 +68,14 @@ type census struct {
 	roster Roster
 	peers  *rpc.Client
 
-	mu   sync.Mutex
-	roll roll
+	mu         sync.Mutex
+	candidates candidates
 	// lastListed is when each gateway was last in the roster, by its boot, for longestSilence.
 	lastListed map[string]time.Time
 }
 
 func newCensus(r Roster, peers *rpc.Client) *census {
-	return &census{roster: r, peers: peers, roll: roll{known: map[string]entry{}}, lastListed: map[string]time.Time{}}
+	return &census{roster: r, peers: peers, candidates: candidates{known: map[string]entry{}}, lastListed: map[string]time.Time{}}
 }
 
 // follow runs on every gateway, so that whichever collects next knows who left.
@@ -94,23 +94,23 @@ func (c *census) observe() ([]entry, bool) {
 		c.lastListed[m.Boot] = now
 	}
 	maps.DeleteFunc(c.lastListed, func(_ string, listed time.Time) bool { return now.Sub(listed) > longestSilence })
-	return c.roll.observe(now, members, c.roster.Registered())
+	return c.candidates.observe(now, members, c.roster.Registered())
 }
 
 // take returns the contents in use anywhere, or fails if that cannot be known.
-func (c *census) take(ctx context.Context) (headcount, error) {
+func (c *census) take(ctx context.Context) (contentsInUse, error) {
 	if !sleep.For(ctx, rosterLag) {
-		return headcount{}, ctx.Err()
+		return contentsInUse{}, ctx.Err()
 	}
 	gateways, settled := c.observe()
 	if !settled {
-		return headcount{}, errUnsettled
+		return contentsInUse{}, errUnsettled
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var (
 		asking   sync.WaitGroup
-		count    = headcount{used: map[stripe.ContentID]bool{}, answered: map[string]bool{}}
+		count    = contentsInUse{used: map[stripe.ContentID]bool{}, answered: map[string]bool{}}
 		failures []error
 	)
 	for _, g := range gateways {
@@ -120,7 +120,7 @@ func (c *census) take(ctx context.Context) (headcount, error) {
 			defer c.mu.Unlock()
 			switch {
 			case err == nil:
-				c.roll.answered(time.Now(), g.Name)
+				c.candidates.answered(time.Now(), g.Name)
 				count.add(reply)
 			case g.listed || !errors.Is(err, syscall.ECONNREFUSED): // or else it is plainly dead
 				failures = append(failures, fmt.Errorf("ask %s what it has in use: %w", g.Name, err))
@@ -135,14 +135,14 @@ func (c *census) take(ctx context.Context) (headcount, error) {
 func (c *census) mayHaveReturned(boot string, after time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.roll.blindAt.After(after) || c.lastListed[boot].After(after)
+	return c.candidates.cutOffAt.After(after) || c.lastListed[boot].After(after)
 }
 
-// roll decides whom to ask. It does no I/O and reads no clock.
-type roll struct {
+// candidates decides whom to ask. It does no I/O and reads no clock.
+type candidates struct {
 	known    map[string]entry
 	observed time.Time
-	blindAt  time.Time // when this gateway last could not see the roster
+	cutOffAt time.Time // when this gateway last could not see the roster
 }
 
 type entry struct {
@@ -153,16 +153,16 @@ type entry struct {
 
 // observe takes in the roster. It returns who may be serving, and whether that
 // list can be trusted.
-func (r *roll) observe(now time.Time, members []membership.Gateway, registered bool) (gateways []entry, settled bool) {
+func (r *candidates) observe(now time.Time, members []membership.Gateway, registered bool) (gateways []entry, settled bool) {
 	if !registered || now.Sub(r.observed) > settleTime { // cut off, paused, or new
-		r.blindAt = now
+		r.cutOffAt = now
 	}
 	r.observed = now
 	for name, e := range r.known {
 		e.listed = false
 		r.known[name] = e
-		// Time that this gateway spent blind is no evidence against another.
-		if now.Sub(e.heard) > absenceLimit && now.Sub(r.blindAt) > absenceLimit {
+		// Time in which this gateway could not see the roster is no evidence against another.
+		if now.Sub(e.heard) > absenceLimit && now.Sub(r.cutOffAt) > absenceLimit {
 			delete(r.known, name)
 		}
 	}
@@ -172,10 +172,10 @@ func (r *roll) observe(now time.Time, members []membership.Gateway, registered b
 	for _, e := range r.known {
 		gateways = append(gateways, e)
 	}
-	return gateways, now.Sub(r.blindAt) >= settleTime
+	return gateways, now.Sub(r.cutOffAt) >= settleTime
 }
 
-func (r *roll) answered(now time.Time, name string) {
+func (r *candidates) answered(now time.Time, name string) {
 	if e, ok := r.known[name]; ok {
 		e.heard = now
 		r.known[name] = e

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -101,7 +102,7 @@ type round struct {
 }
 
 // rounds groups the releases that are not in use.
-func rounds(releases []catalog.Release, needed func(stripe.Blob) bool) func(yield func(round) bool) {
+func rounds(releases []catalog.Release, needed func(stripe.Blob) bool) iter.Seq[round] {
 	return func(yield func(round) bool) {
 		var r round
 		for _, release := range releases {

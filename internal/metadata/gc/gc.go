@@ -14,9 +14,8 @@
 // hours: see census and absent.go.
 //
 // All this trusts the catalog. In case that is wrong, a sweep stops when it has fewer objects than the
-// log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and brake.
-// What a writer has
-// given up does not count towards that: see condemnAbandoned.
+// log has made, or an implausible share of the bucket looks unreferenced: see checkCatalog and spareIfImplausible.
+// What a writer has given up does not count towards that: see condemnAbandoned.
 package gc
 
 import (
@@ -113,7 +112,7 @@ type Collector struct {
 	horizon     horizon
 	lastSweep   lastSweep
 	expiries    map[ruleSet]expiry // the last of each large bucket
-	reserve     reserve
+	reservation reservation
 	holes       holes
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
 	awaited     atomic.Pointer[[]string]
@@ -144,7 +143,10 @@ func New(cfg Config) *Collector {
 
 // Stats returns the counters.
 func (c *Collector) Stats() Stats {
-	return Stats{c.released.Load(), c.orphans.Load(), c.expired.Load(), c.aborted.Load(), c.failed.Load(), c.held.Load(), c.holes.count.Load()}
+	return Stats{
+		ReleasedSegments: c.released.Load(), OrphanSegments: c.orphans.Load(), ExpiredObjects: c.expired.Load(), AbortedUploads: c.aborted.Load(),
+		FailedPasses: c.failed.Load(), HeldSegments: c.held.Load(), ObjectsWithoutBytes: c.holes.count.Load(),
+	}
 }
 
 // Run collects until ctx ends.

@@ -167,7 +167,7 @@ func TestAWriterThatWakesJustInTimeKeepsItsBytes(t *testing.T) {
 }
 
 func TestRoll(t *testing.T) {
-	r, now := roll{known: map[string]entry{}}, time.Now()
+	r, now := candidates{known: map[string]entry{}}, time.Now()
 	both := []membership.Gateway{{Name: "a"}, {Name: "b"}}
 	expect := func(after string, d time.Duration, members []membership.Gateway, registered bool, wantAsked int, wantSettled bool) {
 		t.Helper()

@@ -74,7 +74,7 @@ func (c *Collector) saveLeases(ctx context.Context) (tried bool, err error) {
 }
 
 // inherit takes over the leases of the gateways that have neither answered nor are silent, and adds them to count.
-func (c *Collector) inherit(ctx context.Context, count *headcount, silent []string) error {
+func (c *Collector) inherit(ctx context.Context, count *contentsInUse, silent []string) error {
 	var left []string
 	err := backing.Walk(ctx, c.cfg.Bucket, leasePrefix, "", func(e backing.Entry) error {
 		boot := strings.TrimPrefix(e.Key, leasePrefix)

@@ -83,7 +83,7 @@ func newRig(t *testing.T) *rig {
 
 	r.addGateway("serving", r.InUse)
 	r.collector = r.addGateway("collecting", func(context.Context) ([]stripe.ContentID, error) { return nil, nil })
-	r.collector.census.roll.observed = time.Now() // as if it had long been running
+	r.collector.census.candidates.observed = time.Now() // as if it had long been running
 	var following sync.WaitGroup
 	following.Go(func() { r.collector.census.follow(t.Context()) })
 	t.Cleanup(following.Wait)

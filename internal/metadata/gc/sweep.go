@@ -89,7 +89,7 @@ func (c *Collector) sweepMinutes(ctx context.Context, snapshot *catalog.Snapshot
 	if err != nil {
 		return err
 	}
-	if err := c.brake(ctx, found, listed); err != nil {
+	if err := c.spareIfImplausible(ctx, found, listed); err != nil {
 		return err
 	}
 	return c.removeOrphans(ctx, found, minutes)
@@ -137,7 +137,7 @@ func (c *Collector) removeOrphans(ctx context.Context, found suspects, minutes s
 	if err := c.condemn(ctx, found); err != nil {
 		return err
 	}
-	if err := c.acquit(ctx, found, minutes); err != nil {
+	if err := c.spareCommitted(ctx, found, minutes); err != nil {
 		return err
 	}
 	return c.remove(ctx, slices.Concat(slices.Collect(maps.Values(found))...), &c.orphans)
@@ -160,10 +160,10 @@ func (c *Collector) checkCatalog(found suspects, lost int64) error {
 	return errors.New("the catalog has lost references")
 }
 
-// brake spares the suspects if they are too many to believe, and raises or clears the alert.
+// spareIfImplausible spares the suspects if they are too many to believe, and raises or clears the alert.
 // Crashes leave few orphans. So many more likely mean that the catalog has lost references.
 // Those that the log has condemned already are not in doubt: they neither count nor are spared.
-func (c *Collector) brake(ctx context.Context, found suspects, listed int) error {
+func (c *Collector) spareIfImplausible(ctx context.Context, found suspects, listed int) error {
 	doubtful := maps.Clone(found)
 	if len(doubtful) >= alwaysPlausible {
 		snapshot, err := c.cfg.Catalog.Snapshot(ctx)
@@ -246,8 +246,8 @@ func (c *Collector) condemn(ctx context.Context, found suspects) error {
 	return nil
 }
 
-// acquit drops the suspects that were committed before they were condemned.
-func (c *Collector) acquit(ctx context.Context, found suspects, minutes stripe.Minutes) error {
+// spareCommitted drops the suspects that were committed before they were condemned.
+func (c *Collector) spareCommitted(ctx context.Context, found suspects, minutes stripe.Minutes) error {
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ const (
 // hedgeDelay is how long an entry's first try has to itself. It follows the bucket's speed, so
 // that about one entry in twenty is sent twice, which is the hedge's price.
 func hedgeDelay(entries *backing.Latencies) time.Duration {
-	return entries.HedgeDelay(backing.Patience{Factor: 1, Least: minHedgeDelay, Most: MaxHedgeDelay, Unknown: firstHedgeDelay})
+	return entries.HedgeDelay(backing.HedgeTiming{Factor: 1, Least: minHedgeDelay, Most: MaxHedgeDelay, Unknown: firstHedgeDelay})
 }
 
 // ReadHedgeDelay is hedgeDelay for the reads that a commit waits for. It is a quarter longer, so that

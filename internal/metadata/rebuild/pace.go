@@ -31,20 +31,20 @@ func nextBatch(last int, took time.Duration) int {
 	return min(4*last, max(fitting, 4*firstReplayBatch), maxReplayBatch)
 }
 
-// patient is a bucket that holds back a second GET of a key for as long as other GETs are being answered.
-type patient struct {
+// hedgeLimiter is a bucket that holds back a second GET of a key for as long as other GETs are being answered.
+type hedgeLimiter struct {
 	backing.Bucket
 	asked    sync.Map // the keys whose GETs are under way
 	answered atomic.Pointer[time.Time]
 }
 
-func newPatient(bucket backing.Bucket) *patient {
-	p := &patient{Bucket: bucket}
+func newHedgeLimiter(bucket backing.Bucket) *hedgeLimiter {
+	p := &hedgeLimiter{Bucket: bucket}
 	p.answered.Store(new(time.Now()))
 	return p
 }
 
-func (p *patient) Get(ctx context.Context, key string) ([]byte, error) {
+func (p *hedgeLimiter) Get(ctx context.Context, key string) ([]byte, error) {
 	if _, again := p.asked.LoadOrStore(key, true); !again {
 		defer p.asked.Delete(key)
 		defer func() { p.answered.Store(new(time.Now())) }()

@@ -11,7 +11,6 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,6 +144,8 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Mani
 	return err
 }
 
+// replay applies the log's entries after head, in batches whose size follows the bucket's speed, and then opens the
+// catalog. If a new checkpoint overtakes it, it returns nil without opening, and run starts again from that one.
 func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	known, err := r.prepare(ctx)
 	if err != nil {
@@ -158,25 +159,16 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 	for batch := first; ; batch = nextBatch(batch, took) {
 		count := int(min(uint64(batch), r.last-min(r.last, head.Number)))
 		began := time.Now()
-		run, err := history.Fetch(ctx, newPatient(r.bucket), head.Number+1, count, known.Number)
+		run, err := history.Fetch(ctx, newHedgeLimiter(r.bucket), head.Number+1, count, known.Number)
 		took = time.Since(began)
 		if err != nil && !errors.Is(err, ErrIncomplete) {
 			return err
 		}
 		entries := run.Entries
 		ended := len(entries) < count
-		loss := cmp.Or(err, known.Contradicts(head.Position, entries))
-		if loss == nil && ended {
-			loss = history.CheckEnd(ctx, r.bucket, head.Number+uint64(len(entries))+1)
-			if r.isView() && errors.Is(loss, ErrIncomplete) {
-				loss = r.unlessAppended(ctx, head.Number+uint64(len(entries))+1, loss)
-			}
-		}
+		loss := err
 		if loss == nil {
-			loss = checkNoted(r.notes, head.Position, entries, ended)
-		}
-		if loss == nil && !r.trial {
-			loss = r.secure(ctx, run, known, head.Number+uint64(len(entries)), ended)
+			loss = r.checkBatch(ctx, head, known, run, ended)
 		}
 		// If a checkpoint has covered these numbers by now, a missing or empty entry may have
 		// been truncated, and one that is there may be a paused gateway's forgery.
@@ -205,6 +197,27 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 			return r.open(ctx, head)
 		}
 	}
+}
+
+// checkBatch returns nil if the entries that follow head may be applied. ended says that the log seems to end with them.
+func (r recovery) checkBatch(ctx context.Context, head catalog.Head, known history.Mark, run history.Fetched, ended bool) error {
+	last := head.Number + uint64(len(run.Entries))
+	if err := known.Contradicts(head.Position, run.Entries); err != nil {
+		return err
+	}
+	if ended {
+		err := history.CheckEnd(ctx, r.bucket, last+1)
+		if r.isView() && errors.Is(err, ErrIncomplete) {
+			err = r.unlessAppended(ctx, last+1, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := checkNoted(r.notes, head.Position, run.Entries, ended); err != nil || r.trial {
+		return err
+	}
+	return r.secure(ctx, run, known, last, ended)
 }
 
 // unlessAppended returns loss unless the missing entry is there by now. A view is read beside a live

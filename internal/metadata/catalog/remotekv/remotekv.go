@@ -49,11 +49,11 @@ func New(members Members) *KV {
 // timeFor is how much longer a call may take for moving so many bytes.
 func timeFor(size int) time.Duration { return time.Duration(size) * time.Second / slowestBytes }
 
-// way is one of the methods of Members.
-type way func(ctx context.Context, request []byte) ([]byte, error)
+// callFunc is one of the methods of Members.
+type callFunc func(ctx context.Context, request []byte) ([]byte, error)
 
 // call repeats a request until a member answers, by each of the ways in turn. Each try gets extra time.
-func call(ctx context.Context, request message, extra time.Duration, ways ...way) (*fields, error) {
+func call(ctx context.Context, request message, extra time.Duration, ways ...callFunc) (*fields, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*extra)
 	defer cancel()
 	for i := 0; ; i++ {
@@ -141,7 +141,7 @@ func (kv *KV) Sift(ctx context.Context, q catalog.Query, f catalog.Filter) (cata
 
 func (kv *KV) callToScan(ctx context.Context, q catalog.Query, request message) (*fields, error) {
 	// A member that has just copied its tables lacks the earlier revisions, so a scan tries two.
-	ways := []way{kv.members.Records, kv.members.RecordsAside}
+	ways := []callFunc{kv.members.Records, kv.members.RecordsAside}
 	if q.Bulk { // which stays out of the way of lookups
 		slices.Reverse(ways)
 	}

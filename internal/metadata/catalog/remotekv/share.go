@@ -14,17 +14,17 @@ const (
 	// sharedInFlight is how many reads go to the member at once before later ones start to share.
 	sharedInFlight = 2
 	// When those are slow, waiting for one would double a read's time. So a further
-	// trip may leave every extraEvery, up to mostInFlight.
+	// call may leave every extraEvery, up to mostInFlight.
 	extraEvery   = 10 * time.Millisecond
 	mostInFlight = 32
-	// A trip takes so many keys, and so many bytes of them, at most.
+	// A call takes so many keys, and so many bytes of them, at most.
 	tripKeys  = 128
 	tripBytes = 256 << 10
 )
 
-// trip is one call that answers several reads. Most of their keys, the
+// sharedCall is one call that answers several reads. Most of their keys, the
 // head and the bucket, are the same.
-type trip struct {
+type sharedCall struct {
 	keys  []string
 	index map[string]int
 	size  int // of the keys
@@ -36,15 +36,15 @@ type trip struct {
 	err      error
 }
 
-// sharer packs reads into trips. A read only ever joins a trip that has not been
+// sharer packs reads into calls. A read only ever joins a call that has not been
 // sent, so it stays linearizable; and when the member keeps up, none waits.
 type sharer struct {
 	get func(ctx context.Context, keys []string, values [][]byte) (revision int64, err error)
 
 	mu       sync.Mutex
-	waiting  []*trip
+	waiting  []*sharedCall
 	inFlight int
-	lastLeft time.Time
+	lastSent time.Time
 }
 
 func (s *sharer) read(ctx context.Context, keys []string) ([][]byte, int64, error) {
@@ -64,11 +64,11 @@ func (s *sharer) read(ctx context.Context, keys []string) ([][]byte, int64, erro
 	return values, t.revision, nil
 }
 
-func (s *sharer) join(keys []string) *trip {
+func (s *sharer) join(keys []string) *sharedCall {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.waiting); n == 0 || !s.waiting[n-1].admits(keys) {
-		s.waiting = append(s.waiting, &trip{index: map[string]int{}, began: time.Now(), done: make(chan struct{})})
+		s.waiting = append(s.waiting, &sharedCall{index: map[string]int{}, began: time.Now(), done: make(chan struct{})})
 	}
 	t := s.waiting[len(s.waiting)-1]
 	for _, key := range keys {
@@ -78,20 +78,20 @@ func (s *sharer) join(keys []string) *trip {
 			t.size += len(key)
 		}
 	}
-	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastLeft) >= extraEvery {
+	if s.inFlight < sharedInFlight || s.inFlight < mostInFlight && time.Since(s.lastSent) >= extraEvery {
 		s.inFlight++
-		go s.work(s.depart())
+		go s.work(s.takeNext())
 	}
 	return t
 }
 
-// admits turns reads away from an old trip, because its time is running out.
-func (t *trip) admits(keys []string) bool {
+// admits turns reads away from an old call, because its time is running out.
+func (t *sharedCall) admits(keys []string) bool {
 	fits := len(t.keys)+len(keys) <= tripKeys && t.size+length(keys) <= tripBytes
 	return fits && time.Since(t.began) < callTimeout/10
 }
 
-func (s *sharer) work(t *trip) {
+func (s *sharer) work(t *sharedCall) {
 	for ; t != nil; t = s.next() {
 		ctx, cancel := context.WithDeadline(context.Background(), t.began.Add(callTimeout))
 		t.values = make([][]byte, len(t.keys))
@@ -101,19 +101,19 @@ func (s *sharer) work(t *trip) {
 	}
 }
 
-func (s *sharer) next() *trip {
+func (s *sharer) next() *sharedCall {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.waiting) == 0 || s.inFlight > sharedInFlight && time.Since(s.lastLeft) < extraEvery {
+	if len(s.waiting) == 0 || s.inFlight > sharedInFlight && time.Since(s.lastSent) < extraEvery {
 		s.inFlight--
 		return nil
 	}
-	return s.depart()
+	return s.takeNext()
 }
 
-func (s *sharer) depart() *trip {
+func (s *sharer) takeNext() *sharedCall {
 	t := s.waiting[0]
 	s.waiting = s.waiting[1:]
-	s.lastLeft = time.Now()
+	s.lastSent = time.Now()
 	return t
 }

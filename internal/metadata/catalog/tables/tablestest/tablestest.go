@@ -14,11 +14,11 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 )
 
-// Member is a catalog.KV. A write to one member reaches all its fellows.
+// Member is a catalog.KV. A write to one member reaches all its peers.
 type Member struct {
 	Tables  *tables.Tables
 	bucket  backing.Bucket
-	fellows []*Member
+	peers   []*Member
 	writing *sync.RWMutex
 }
 
@@ -61,8 +61,8 @@ func (m *Member) Write(_ context.Context, b catalog.Batch) error {
 	if !bytes.Equal(head, b.If.Value) {
 		return catalog.ErrConflict
 	}
-	for _, fellow := range m.fellows {
-		if err := fellow.Tables.Apply(b, tables.Position{Count: at.Count + 1, Revision: at.Revision + 1}); err != nil {
+	for _, peer := range m.peers {
+		if err := peer.Tables.Apply(b, tables.Position{Count: at.Count + 1, Revision: at.Revision + 1}); err != nil {
 			return err
 		}
 	}
