@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -56,7 +57,7 @@ func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe
 	}
 	g := Grants{Entry: snapshot.Head.Number}
 	if records[0] != nil && contentOf(records[0]) == content {
-		v, err := decode(records[0], skimVersion)
+		v, err := codec.Decode(records[0], skimVersion)
 		if err != nil {
 			return Grants{}, err
 		}
@@ -65,7 +66,7 @@ func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe
 	if records[1] == nil {
 		return g, nil
 	}
-	slot, err := decode(records[1], codeSlot)
+	slot, err := codec.Decode(records[1], codeSlot)
 	if err != nil {
 		return Grants{}, fmt.Errorf("catalog key %q: %w", p.slot, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/stripe"
 )
 
@@ -107,7 +108,7 @@ func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]
 		if value == nil {
 			continue
 		}
-		results[ids[i]], err = decode(value, codeResult)
+		results[ids[i]], err = codec.Decode(value, codeResult)
 		if err != nil {
 			return nil, Head{}, err
 		}

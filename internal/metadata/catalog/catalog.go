@@ -25,6 +25,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -53,7 +54,7 @@ type Position struct {
 	Level   uint64 // see level.go
 }
 
-func (h Head) record() []byte { return encode(h, codeHead) }
+func (h Head) record() []byte { return codec.Encode(h, codeHead) }
 
 func (h Head) guard() Pair {
 	if h == (Head{}) {
@@ -67,7 +68,7 @@ func ParseHead(record []byte) (Head, error) {
 	if record == nil {
 		return Head{}, nil
 	}
-	head, err := decode(record, codeHead)
+	head, err := codec.Decode(record, codeHead)
 	if err != nil {
 		return head, fmt.Errorf("%w: the catalog's members run another version: %w", object.ErrUnavailable, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -19,7 +20,7 @@ const CommandLife = 2048
 // An Op is a request to change the catalog. It is sent to the leader, and never stored.
 type Op interface {
 	// code writes the op, or returns the one that it reads.
-	code(c *coder) Op
+	code(c *codec.Coder) Op
 	scope() scope
 	// apply makes the change, or returns an object.Refusal.
 	apply(s *state) error
@@ -123,20 +124,20 @@ type Command struct {
 }
 
 // Size is the bytes that the command takes on the wire.
-func (c Command) Size() int { return len(encode(c, codeCommand)) }
+func (c Command) Size() int { return len(codec.Encode(c, codeCommand)) }
 
 // AsSent returns the command as the leader will read it, with its times rounded.
 // It refuses one whose outcome might not fit an entry.
 func (c Command) AsSent() (Command, error) {
-	data := encode(c, codeCommand)
+	data := codec.Encode(c, codeCommand)
 	if len(data) > MaxCommand || !c.Op.scope().withinLimits() {
 		return Command{}, object.ErrTooLarge
 	}
-	return decode(data, codeCommand)
+	return codec.Decode(data, codeCommand)
 }
 
 // EncodeCommands returns the bytes that DecodeCommands reads.
-func EncodeCommands(commands []Command) []byte { return seal(encode(commands, codeCommands)) }
+func EncodeCommands(commands []Command) []byte { return seal(codec.Encode(commands, codeCommands)) }
 
 // DecodeCommands is the inverse of EncodeCommands.
 func DecodeCommands(data []byte) ([]Command, error) {
@@ -144,35 +145,35 @@ func DecodeCommands(data []byte) ([]Command, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decode(body, codeCommands)
+	return codec.Decode(body, codeCommands)
 }
 
-func codeCommands(c *coder, commands *[]Command) {
-	c.layout(commandsLayout)
-	list(c, commands, codeCommand)
+func codeCommands(c *codec.Coder, commands *[]Command) {
+	c.Layout(commandsLayout)
+	codec.List(c, commands, codeCommand)
 }
 
-func codeID(c *coder, id *CommandID) {
-	number(c, &id.Seen)
-	c.fixed(id.Nonce[:])
+func codeID(c *codec.Coder, id *CommandID) {
+	codec.Number(c, &id.Seen)
+	c.Fixed(id.Nonce[:])
 }
 
-func codeCommand(c *coder, command *Command) {
+func codeCommand(c *codec.Coder, command *Command) {
 	codeID(c, &command.ID)
-	number(c, &command.DatedAfter)
+	codec.Number(c, &command.DatedAfter)
 	codeID(c, &command.First)
-	c.flag(&command.Stage)
+	c.Flag(&command.Stage)
 	codeEncryption(c, &command.Encryption)
-	optional(c, &command.Fence, codeFence)
+	codec.Optional(c, &command.Fence, codeFence)
 	codeOp(c, &command.Op)
 }
 
-func codeOp(c *coder, op *Op) {
-	if c.reading {
-		*op = opKinds[c.count(0, len(opKinds)-1)].code(c)
+func codeOp(c *codec.Coder, op *Op) {
+	if c.Reading() {
+		*op = opKinds[c.Count(0, len(opKinds)-1)].code(c)
 		return
 	}
-	c.value(uint64(slices.IndexFunc(opKinds[:], func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(*op) })))
+	c.Value(uint64(slices.IndexFunc(opKinds[:], func(kind Op) bool { return reflect.TypeOf(kind) == reflect.TypeOf(*op) })))
 	(*op).code(c)
 }
 

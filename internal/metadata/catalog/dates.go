@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -77,11 +78,11 @@ func deletedName(bucket, key string) [8]byte {
 	return [8]byte(hash[:])
 }
 
-func codeDeletions(c *coder, d *deletions) {
-	c.time(&d.latest)
-	list(c, &d.recent, func(c *coder, d *deletion) {
-		c.fixed(d.name[:])
-		number(c, &d.entry)
+func codeDeletions(c *codec.Coder, d *deletions) {
+	c.Time(&d.latest)
+	codec.List(c, &d.recent, func(c *codec.Coder, d *deletion) {
+		c.Fixed(d.name[:])
+		codec.Number(c, &d.entry)
 	})
 }
 
@@ -123,7 +124,7 @@ func (s *state) noteDeletion(bucket, key string, date time.Time) {
 	}
 	d.recent = append(d.recent, deletion{name: deletedName(bucket, key), entry: s.head.Number + 1})
 	d.recent = d.recent[max(0, len(d.recent)-namesPerSlot):]
-	s.put(deletedKey(bucket, key), encode(d, codeDeletions))
+	s.put(deletedKey(bucket, key), codec.Encode(d, codeDeletions))
 }
 
 // dateReplaced dates a Put that gave way to a later write (fence.go). Its writer may quote that date in a condition, so
@@ -149,10 +150,10 @@ type Redate struct {
 	Modified time.Time
 }
 
-func (o Redate) code(c *coder) Op {
+func (o Redate) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.time(&o.Modified)
+	c.Text(&o.Key)
+	c.Time(&o.Modified)
 	return o
 }
 

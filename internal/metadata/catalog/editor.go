@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -50,7 +51,7 @@ func (e *Editor) Version(ctx context.Context, bucket, key string) (*object.Versi
 func (e *Editor) SetVersion(ctx context.Context, c VersionChange) error {
 	record := Pair{Key: versionKey(c.Bucket, c.Key)}
 	if c.Version != nil {
-		record.Value = encode(*c.Version, codeVersion)
+		record.Value = codec.Encode(*c.Version, codeVersion)
 	}
 	return e.write(ctx, []Pair{record})
 }
@@ -106,11 +107,11 @@ func (e *Editor) recount(ctx context.Context) error {
 	err = WithAccounts(s.Records)(ctx, func(p Pair) error {
 		switch p.Key[:1] {
 		case bucketKeys:
-			b, err := decode(p.Value, skimBucket)
+			b, err := codec.Decode(p.Value, skimBucket)
 			head.Stamp = max(head.Stamp, b.Stamp)
 			return err
 		case versionKeys:
-			v, err := decode(p.Value, skimVersion)
+			v, err := codec.Decode(p.Value, skimVersion)
 			head.Objects++
 			head.Bytes += v.Size
 			head.Stamp = max(head.Stamp, v.Stamp)
@@ -161,7 +162,7 @@ func countShares(ctx context.Context, s *Snapshot, pieces int) (shares []Pair, _
 			}
 		}
 		for content, n := range copies {
-			shares = append(shares, Pair{shareKey(content), encode(n, number)})
+			shares = append(shares, Pair{shareKey(content), codec.Encode(n, codec.Number)})
 		}
 	}
 	return shares, nil
@@ -195,7 +196,7 @@ func versionChanges(records []Pair) (changes []VersionChange, _ error) {
 			}
 			changes = append(changes, VersionChange{bucket, key, v})
 		} else if strings.HasPrefix(p.Key, intentKeys) && p.Value != nil {
-			in, damage := decode(p.Value, codeIntent)
+			in, damage := codec.Decode(p.Value, codeIntent)
 			intended, err := versionChanges(in.writes)
 			if err := cmp.Or(damage, err); err != nil {
 				return nil, err
@@ -213,7 +214,7 @@ func (e *Entry) BucketChanges() (map[string]*object.Bucket, error) {
 		name := p.Key[len(bucketKeys):]
 		changes[name] = nil
 		if p.Value != nil {
-			b, err := decode(p.Value, skimBucket)
+			b, err := codec.Decode(p.Value, skimBucket)
 			if err != nil {
 				return nil, err
 			}

@@ -43,6 +43,7 @@ import (
 	"slices"
 	"strconv"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -64,9 +65,9 @@ type Fence struct {
 	Origin Origin
 }
 
-func codeFence(c *coder, f *Fence) {
-	number(c, &f.Began)
-	number(c, &f.Wanted)
+func codeFence(c *codec.Coder, f *Fence) {
+	codec.Number(c, &f.Began)
+	codec.Number(c, &f.Wanted)
 	codeOrigin(c, &f.Origin)
 }
 
@@ -127,9 +128,9 @@ type recent struct {
 	replaced uint64 // the greatest of the plain writes that took effect, or 0
 }
 
-func codeRecent(c *coder, r *recent) {
-	number(c, &r.began)
-	number(c, &r.replaced)
+func codeRecent(c *codec.Coder, r *recent) {
+	codec.Number(c, &r.began)
+	codec.Number(c, &r.replaced)
 }
 
 // replacer is a Put or a Delete: an op that may be spared a second commit.
@@ -204,7 +205,7 @@ func (s *state) raise(keys []string, own recent) {
 	}
 	for _, key := range keys {
 		known, _ := s.latest([]string{key})
-		s.put(key, encode(known.join(own), codeRecent))
+		s.put(key, codec.Encode(known.join(own), codeRecent))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -83,10 +84,10 @@ func everyRecord() Entry {
 		Clears: []Range{{"p\x00", "p\xff"}}, Buckets: []object.BucketRef{{Name: "b", Incarnation: 7}}, Totals: Totals{1, 2, 0, 4, 5, 6},
 		Writes: []Pair{
 			{Key: "deleted"},
-			{releaseKey(1), encode(Release{1, uploaded().Blobs}, codeRelease)},
-			{beganKey(2000, "subject"), encode(recent{2000, 1999}, codeRecent)},
-			{placeOf(signedKeys, 3, "subject").slot, encode([]ranked{{[8]byte{1}, 2}}, codeSlot)},
-			{deletedKey("b", "k"), encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
+			{releaseKey(1), codec.Encode(Release{1, uploaded().Blobs}, codeRelease)},
+			{beganKey(2000, "subject"), codec.Encode(recent{2000, 1999}, codeRecent)},
+			{placeOf(signedKeys, 3, "subject").slot, codec.Encode([]ranked{{[8]byte{1}, 2}}, codeSlot)},
+			{deletedKey("b", "k"), codec.Encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
 			Account{Holder{User: "u"}, Amount{1, 300}, Quota{new(int64(0)), new(int64(1 << 50))}}.record(),
 		},
 	}
@@ -145,24 +146,24 @@ func golden(t *testing.T, file string, data []byte) []byte {
 }
 
 func TestAnAverageObjectHasASmallRecord(t *testing.T) {
-	if size := len(encode(uploaded(), codeVersion)); size > 200 {
+	if size := len(codec.Encode(uploaded(), codeVersion)); size > 200 {
 		t.Fatalf("the record takes %d bytes", size)
 	}
 }
 
 func TestALaterFormatIsRefusedByName(t *testing.T) {
-	record := encode(uploaded(), codeVersion)
+	record := codec.Encode(uploaded(), codeVersion)
 	record[0]++
-	if _, err := decode(record, codeVersion); err == nil || err == errMalformed {
+	if _, err := codec.Decode(record, codeVersion); err == nil || err == codec.ErrMalformed {
 		t.Fatalf("got %v", err)
 	}
 }
 
 // The hash is left out, or no change would get past it. Commands hold most kinds of record.
 func FuzzEntriesAndCommands(f *testing.F) {
-	f.Add(encode(everyRecord(), codeEntry))
+	f.Add(codec.Encode(everyRecord(), codeEntry))
 	for _, command := range everyOp() {
-		f.Add(encode([]Command{command}, codeCommands))
+		f.Add(codec.Encode([]Command{command}, codeCommands))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		rewrite(t, data, codeEntry)
@@ -170,12 +171,12 @@ func FuzzEntriesAndCommands(f *testing.F) {
 	})
 }
 
-func rewrite[T any](t *testing.T, data []byte, code func(*coder, *T)) {
-	v, err := decode(data, code)
+func rewrite[T any](t *testing.T, data []byte, code func(*codec.Coder, *T)) {
+	v, err := codec.Decode(data, code)
 	if err != nil {
 		return
 	}
-	if _, err := decode(encode(v, code), code); err != nil {
+	if _, err := codec.Decode(codec.Encode(v, code), code); err != nil {
 		t.Fatalf("what was read cannot be written and read again: %v", err)
 	}
 }

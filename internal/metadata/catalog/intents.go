@@ -38,6 +38,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -99,38 +100,38 @@ const (
 
 func intentKey(id CommandID) string { return intentKeys + ordered(id.Seen) + string(id.Nonce[:]) }
 
-func (in *Intent) record() Pair { return Pair{intentKey(in.ID), encode(*in, codeIntent)} }
+func (in *Intent) record() Pair { return Pair{intentKey(in.ID), codec.Encode(*in, codeIntent)} }
 
-func codeIntent(c *coder, in *Intent) {
+func codeIntent(c *codec.Coder, in *Intent) {
 	codeID(c, &in.ID)
 	codeID(c, &in.First)
-	number(c, &in.State)
-	c.text(&in.Bucket)
-	c.text(&in.Key)
+	codec.Number(c, &in.State)
+	c.Text(&in.Bucket)
+	c.Text(&in.Key)
 	codeEncryption(c, &in.Encryption)
-	c.flag(&in.Fresh)
-	list(c, &in.clears, codeRange)
-	list(c, &in.writes, codePair)
+	c.Flag(&in.Fresh)
+	codec.List(c, &in.clears, codeRange)
+	codec.List(c, &in.writes, codePair)
 	codeResult(c, &in.result)
-	number(c, &in.objects)
-	number(c, &in.bytes)
-	number(c, &in.parts)
+	codec.Number(c, &in.objects)
+	codec.Number(c, &in.bytes)
+	codec.Number(c, &in.parts)
 	codeAmount(c, &in.growth)
-	c.flag(&in.shares)
+	c.Flag(&in.shares)
 	for _, blobs := range []*[]stripe.Blob{&in.Blobs, &in.dropped, &in.released} {
 		some := len(*blobs) > 0
-		c.flag(&some)
+		c.Flag(&some)
 		if some {
 			packed := Release{Blobs: *blobs}
 			codeRelease(c, &packed)
-			set(c, blobs, packed.Blobs)
+			codec.Set(c, blobs, packed.Blobs)
 		}
 	}
 }
 
-func codeEncryption(c *coder, e *object.Encryption) {
-	c.text(&e.Algorithm)
-	c.text(&e.KeyID)
+func codeEncryption(c *codec.Coder, e *object.Encryption) {
+	c.Text(&e.Algorithm)
+	c.Text(&e.KeyID)
 }
 
 // intents are those that a judge's last entry leaves, with an index of what they depend on.
@@ -295,7 +296,7 @@ func (s *state) settleInDoubt(in *Intent) {
 		if name := versionKey(in.Bucket, object.CandidatesOf(in.Key)+strconv.Itoa(n)); s.get(name) == nil {
 			candidates[0].ACL = ""
 			candidates[0].First = false
-			s.put(name, encode(*candidates[0], codeVersion))
+			s.put(name, codec.Encode(*candidates[0], codeVersion))
 			candidates = candidates[1:]
 		}
 	}
@@ -305,7 +306,7 @@ func (s *state) settleInDoubt(in *Intent) {
 	in.objects += more.Objects
 	in.bytes += more.Bytes
 	in.growth = in.growth.plus(more)
-	in.writes[at].Value = encode(placeholder, codeVersion)
+	in.writes[at].Value = codec.Encode(placeholder, codeVersion)
 	in.First = CommandID{} // so that nobody is told that it has succeeded
 	s.settle(in)
 }
@@ -334,7 +335,7 @@ func (s *state) settle(in *Intent) {
 // does nothing.
 func (s *state) conclude(first CommandID, result Result) {
 	if first != (CommandID{}) && !s.expired(first) { // an expired write is refused anyway, and no sweep would clear its receipt
-		s.put(first.receiptKey(), encode(result, codeResult))
+		s.put(first.receiptKey(), codec.Encode(result, codeResult))
 	}
 }
 
@@ -494,8 +495,8 @@ func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pai
 // the key in doubt, so that an acknowledged write never gives way to the version before.
 type Claim struct{ Intent CommandID }
 
-func (o Claim) code(c *coder) Op { codeID(c, &o.Intent); return o }
-func (o Claim) scope() scope     { return scope{} }
+func (o Claim) code(c *codec.Coder) Op { codeID(c, &o.Intent); return o }
+func (o Claim) scope() scope           { return scope{} }
 
 func (o Claim) apply(s *state) error {
 	if in := s.intents.byID[o.Intent]; in != nil {
@@ -508,8 +509,8 @@ func (o Claim) apply(s *state) error {
 // Withdraw cancels the intent of a write that has failed, unless it has been resolved. It only saves the wait for staleAfter.
 type Withdraw struct{ Intent CommandID }
 
-func (o Withdraw) code(c *coder) Op { codeID(c, &o.Intent); return o }
-func (o Withdraw) scope() scope     { return scope{} }
+func (o Withdraw) code(c *codec.Coder) Op { codeID(c, &o.Intent); return o }
+func (o Withdraw) scope() scope           { return scope{} }
 
 func (o Withdraw) apply(s *state) error {
 	if in := s.intents.byID[o.Intent]; in != nil {
@@ -523,8 +524,8 @@ func (o Withdraw) apply(s *state) error {
 // can never take effect.
 type Recall struct{}
 
-func (o Recall) code(*coder) Op { return o }
-func (o Recall) scope() scope   { return scope{} }
+func (o Recall) code(*codec.Coder) Op { return o }
+func (o Recall) scope() scope         { return scope{} }
 
 func (o Recall) apply(s *state) error {
 	for _, in := range slices.Clone(s.intents.all) {

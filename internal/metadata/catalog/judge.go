@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -168,7 +169,7 @@ func (s *state) judge(h preparedCommand) Result {
 	s.dated = time.Time{}
 	result := s.stageOrPerform(h)
 	result.Entry = s.head.Number + 1
-	s.put(h.receipt, encode(result, codeResult))
+	s.put(h.receipt, codec.Encode(result, codeResult))
 	return result
 }
 

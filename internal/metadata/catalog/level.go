@@ -13,6 +13,7 @@ package catalog
 import (
 	"fmt"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -33,8 +34,8 @@ func CheckLevel(level uint64) error {
 // RaiseLevel sets the store's level, unless that is higher already.
 type RaiseLevel struct{ To uint64 }
 
-func (o RaiseLevel) code(c *coder) Op { number(c, &o.To); return o }
-func (RaiseLevel) scope() scope       { return scope{} }
+func (o RaiseLevel) code(c *codec.Coder) Op { codec.Number(c, &o.To); return o }
+func (RaiseLevel) scope() scope             { return scope{} }
 
 func (o RaiseLevel) apply(s *state) error {
 	if o.To > Level {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -17,7 +18,7 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 		name:  func(key string) (string, string) { return key, "" },
 		item: func(name string, record []byte) (object.Version, error) {
 			if q.Summary {
-				v, err := decode(record, summariseVersion)
+				v, err := codec.Decode(record, summariseVersion)
 				v.Key = name
 				return v, err
 			}
@@ -41,7 +42,7 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 			return key[:i], key[i+1:]
 		},
 		item: func(_ string, record []byte) (object.Upload, error) {
-			u, err := decode(record, codeUploadRecord)
+			u, err := codec.Decode(record, codeUploadRecord)
 			if q.Summary {
 				u.Attributes = object.Attributes{}
 			}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"strings"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -79,10 +80,9 @@ func summaryOf(record []byte) []byte {
 		return record
 	}
 	unread := 0
-	_, err := decode(record, func(c *coder, v *object.Version) {
+	_, err := codec.Decode(record, func(c *codec.Coder, v *object.Version) {
 		codeUpToAttributes(c, v)
-		unread = len(c.buf)
-		c.buf = nil
+		unread = c.SkipRest()
 	})
 	if err != nil {
 		return record // whose reader reports it

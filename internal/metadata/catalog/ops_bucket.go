@@ -1,6 +1,9 @@
 package catalog
 
-import "mayfly/internal/object"
+import (
+	"mayfly/internal/metadata/catalog/codec"
+	"mayfly/internal/object"
+)
 
 // bucketScope is that of an op that changes a bucket's own record.
 func bucketScope(name string) scope {
@@ -11,7 +14,7 @@ func bucketScope(name string) scope {
 // CreateBucket makes a bucket. The catalog chooses its incarnation.
 type CreateBucket struct{ Bucket object.Bucket }
 
-func (o CreateBucket) code(c *coder) Op { codeBucket(c, &o.Bucket); return o }
+func (o CreateBucket) code(c *codec.Coder) Op { codeBucket(c, &o.Bucket); return o }
 
 func (o CreateBucket) scope() scope {
 	sc := bucketScope(o.Bucket.Name)
@@ -48,7 +51,7 @@ type SetBucket struct {
 	Settings object.Settings
 }
 
-func (o SetBucket) code(c *coder) Op {
+func (o SetBucket) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
 	codeSettings(c, &o.Settings)
 	return o
@@ -97,7 +100,7 @@ func change[T any](field, to *T) {
 // Until then the name cannot be taken again, or the new bucket would inherit them.
 type DeleteBucket struct{ Bucket object.BucketRef }
 
-func (o DeleteBucket) code(c *coder) Op { codeRef(c, &o.Bucket); return o }
+func (o DeleteBucket) code(c *codec.Coder) Op { codeRef(c, &o.Bucket); return o }
 
 func (o DeleteBucket) scope() scope {
 	sc := bucketScope(o.Bucket.Name)

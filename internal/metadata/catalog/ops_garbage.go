@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -18,8 +19,8 @@ func (p Position) NextRelease() uint64 { return 2 * p.Stamp }
 // Collected takes up to object.MaxPage releases off the queue, once their segments are gone.
 type Collected struct{ IDs []uint64 }
 
-func (o Collected) code(c *coder) Op { list(c, &o.IDs, number); return o }
-func (o Collected) scope() scope     { return scope{} }
+func (o Collected) code(c *codec.Coder) Op { codec.List(c, &o.IDs, codec.Number); return o }
+func (o Collected) scope() scope           { return scope{} }
 
 func (o Collected) apply(s *state) error {
 	if len(o.IDs) > object.MaxPage {
@@ -37,9 +38,9 @@ type Attempt struct {
 	Attempt uint64
 }
 
-func codeAttempt(c *coder, a *Attempt) {
-	c.fixed(a.Content[:])
-	number(c, &a.Attempt)
+func codeAttempt(c *codec.Coder, a *Attempt) {
+	c.Fixed(a.Content[:])
+	codec.Number(c, &a.Attempt)
 }
 
 // Condemn makes every later Put or PutPart of up to object.MaxPage blobs fail.
@@ -47,7 +48,7 @@ func codeAttempt(c *coder, a *Attempt) {
 // garbage only if a snapshot taken afterwards does not name it.
 type Condemn struct{ Attempts []Attempt }
 
-func (o Condemn) code(c *coder) Op { list(c, &o.Attempts, codeAttempt); return o }
+func (o Condemn) code(c *codec.Coder) Op { codec.List(c, &o.Attempts, codeAttempt); return o }
 
 func (o Condemn) scope() (sc scope) {
 	for _, a := range o.Attempts {
@@ -61,7 +62,7 @@ func (o Condemn) apply(s *state) error {
 		return object.ErrTooLarge
 	}
 	for _, a := range o.Attempts {
-		s.put(tombstoneKey(a.Content, a.Attempt), encode(s.head.Number, number))
+		s.put(tombstoneKey(a.Content, a.Attempt), codec.Encode(s.head.Number, codec.Number))
 	}
 	return nil
 }
@@ -75,9 +76,9 @@ type Horizon struct {
 	Tombstones []Attempt
 }
 
-func (o Horizon) code(c *coder) Op {
-	number(c, &o.Number)
-	list(c, &o.Tombstones, codeAttempt)
+func (o Horizon) code(c *codec.Coder) Op {
+	codec.Number(c, &o.Number)
+	codec.List(c, &o.Tombstones, codeAttempt)
 	return o
 }
 
@@ -98,7 +99,7 @@ func (o Horizon) apply(s *state) error {
 	}
 	s.raiseHorizon(o.Number)
 	for _, key := range o.scope().reads {
-		if condemned := load(s, key, number[uint64]); condemned != nil && *condemned < s.head.Horizon {
+		if condemned := load(s, key, codec.Number[uint64]); condemned != nil && *condemned < s.head.Horizon {
 			s.put(key, nil)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"strings"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -14,14 +15,14 @@ import (
 // LinkName reserves a name for a linked bucket, unless a bucket has it.
 type LinkName struct{ Name string }
 
-func (o LinkName) code(c *coder) Op { c.text(&o.Name); return o }
-func (o LinkName) scope() scope     { return scope{reads: []string{bucketKey(o.Name)}} }
+func (o LinkName) code(c *codec.Coder) Op { c.Text(&o.Name); return o }
+func (o LinkName) scope() scope           { return scope{reads: []string{bucketKey(o.Name)}} }
 
 func (o LinkName) apply(s *state) error {
 	if s.get(bucketKey(o.Name)) != nil {
 		return object.ErrBucketExists
 	}
-	s.put(linkKey(o.Name), encode(s.head.Stamp, codeLinkStamp))
+	s.put(linkKey(o.Name), codec.Encode(s.head.Stamp, codeLinkStamp))
 	return nil
 }
 
@@ -31,9 +32,9 @@ type UnlinkName struct {
 	Stamp uint64 // of the LinkName
 }
 
-func (o UnlinkName) code(c *coder) Op {
-	c.text(&o.Name)
-	number(c, &o.Stamp)
+func (o UnlinkName) code(c *codec.Coder) Op {
+	c.Text(&o.Name)
+	codec.Number(c, &o.Stamp)
 	return o
 }
 
@@ -52,8 +53,8 @@ func (o UnlinkName) apply(s *state) error {
 // nothing here. What counts is its fence, by which the log refuses a request that was given up.
 type ChangeLinked struct{ Name string }
 
-func (o ChangeLinked) code(c *coder) Op { c.text(&o.Name); return o }
-func (ChangeLinked) apply(*state) error { return nil }
+func (o ChangeLinked) code(c *codec.Coder) Op { c.Text(&o.Name); return o }
+func (ChangeLinked) apply(*state) error       { return nil }
 
 func (o ChangeLinked) scope() scope {
 	return scope{undoes: []string{linkKey(o.Name)}, makes: []string{linkKey(o.Name)}}
@@ -67,9 +68,9 @@ type SetLinkedSource struct{ Upload, ETag string }
 // PrefixesNote begins the name under which package linked keeps a link's immutable prefixes.
 const PrefixesNote = "immutable\x00"
 
-func (o SetLinkedSource) code(c *coder) Op {
-	c.text(&o.Upload)
-	c.text(&o.ETag)
+func (o SetLinkedSource) code(c *codec.Coder) Op {
+	c.Text(&o.Upload)
+	c.Text(&o.ETag)
 	return o
 }
 
@@ -86,7 +87,7 @@ func (o SetLinkedSource) apply(s *state) error {
 	case noted != nil && *noted != o.ETag:
 		return object.ErrPreconditionFailed
 	default:
-		s.put(sourceKey(o.Upload), encode(o.ETag, codeSource))
+		s.put(sourceKey(o.Upload), codec.Encode(o.ETag, codeSource))
 	}
 	return nil
 }
@@ -95,10 +96,10 @@ func (o SetLinkedSource) apply(s *state) error {
 // refused if the note has any third text, so one that comes late leaves a later writer's note alone.
 type ReplaceNote struct{ Name, Old, New string }
 
-func (o ReplaceNote) code(c *coder) Op {
-	c.text(&o.Name)
-	c.text(&o.Old)
-	c.text(&o.New)
+func (o ReplaceNote) code(c *codec.Coder) Op {
+	c.Text(&o.Name)
+	c.Text(&o.Old)
+	c.Text(&o.New)
 	return o
 }
 
@@ -117,7 +118,7 @@ func (o ReplaceNote) apply(s *state) error {
 	case o.New == "":
 		s.put(sourceKey(o.Name), nil)
 	default:
-		s.put(sourceKey(o.Name), encode(o.New, codeSource))
+		s.put(sourceKey(o.Name), codec.Encode(o.New, codeSource))
 	}
 	return nil
 }
@@ -127,7 +128,7 @@ func sourceKey(upload string) string {
 	return sourceKeys + string(sum[:16])
 }
 
-func codeSource(c *coder, etag *string) { c.text(etag) }
+func codeSource(c *codec.Coder, etag *string) { c.Text(etag) }
 
 // LinkedSource returns what SetLinkedSource has noted, or "".
 func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, error) {
@@ -135,12 +136,12 @@ func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, erro
 	if err != nil || values[0] == nil {
 		return "", err
 	}
-	return decode(values[0], codeSource)
+	return codec.Decode(values[0], codeSource)
 }
 
 func linkKey(name string) string { return linkKeys + name }
 
-func codeLinkStamp(c *coder, stamp *uint64) { number(c, stamp) }
+func codeLinkStamp(c *codec.Coder, stamp *uint64) { codec.Number(c, stamp) }
 
 // IsLinked reports whether a name is reserved.
 func (c *Catalog) IsLinked(ctx context.Context, name string) (bool, error) {
@@ -151,7 +152,7 @@ func (c *Catalog) IsLinked(ctx context.Context, name string) (bool, error) {
 // LinkedNames visits the op that would free each reserved name.
 func (s *Snapshot) LinkedNames(ctx context.Context, visit func(UnlinkName)) error {
 	return s.each(ctx, under(linkKeys), func(p Pair) error {
-		stamp, err := decode(p.Value, codeLinkStamp)
+		stamp, err := codec.Decode(p.Value, codeLinkStamp)
 		if err == nil {
 			visit(UnlinkName{Name: strings.TrimPrefix(p.Key, linkKeys), Stamp: stamp})
 		}

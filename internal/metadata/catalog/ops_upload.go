@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -74,7 +75,7 @@ type CreateUpload struct {
 	Upload object.Upload
 }
 
-func (o CreateUpload) code(c *coder) Op {
+func (o CreateUpload) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
 	codeUploadRecord(c, &o.Upload)
 	return o
@@ -93,7 +94,7 @@ func (o CreateUpload) apply(s *state) error {
 		return err
 	}
 	o.Upload.Stamp = s.head.Stamp
-	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), encode(o.Upload, codeUploadRecord))
+	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), codec.Encode(o.Upload, codeUploadRecord))
 	return nil
 }
 
@@ -106,12 +107,12 @@ type PutPart struct {
 	Began   uint64 // as in Put
 }
 
-func (o PutPart) code(c *coder) Op {
+func (o PutPart) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	codePartRecord(c, &o.Part)
-	number(c, &o.Began)
+	codec.Number(c, &o.Began)
 	return o
 }
 
@@ -157,7 +158,7 @@ func (o PutPart) apply(s *state) error {
 	} else {
 		s.head.Parts++
 	}
-	s.put(key, encode(o.Part, codePartRecord))
+	s.put(key, codec.Encode(o.Part, codePartRecord))
 	return nil
 }
 
@@ -171,10 +172,10 @@ type Complete struct {
 	If      object.Condition
 }
 
-func (o Complete) code(c *coder) Op {
+func (o Complete) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
-	c.hash(&o.ID)
-	c.text(&o.Version.Key)
+	c.Hash(&o.ID)
+	c.Text(&o.Version.Key)
 	codeVersion(c, &o.Version)
 	codeCondition(c, &o.If)
 	return o
@@ -246,10 +247,10 @@ type Abort struct {
 	Key, ID string
 }
 
-func (o Abort) code(c *coder) Op {
+func (o Abort) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	return o
 }
 
@@ -272,9 +273,9 @@ type ExpireUpload struct {
 	BucketStamp uint64
 }
 
-func (o ExpireUpload) code(c *coder) Op {
+func (o ExpireUpload) code(c *codec.Coder) Op {
 	o.Abort = o.Abort.code(c).(Abort)
-	number(c, &o.BucketStamp)
+	codec.Number(c, &o.BucketStamp)
 	return o
 }
 
@@ -292,10 +293,10 @@ func (o ExpireUpload) apply(s *state) error {
 // DropUpload is Abort for an upload that a deleted bucket has left behind.
 type DropUpload struct{ Bucket, Key, ID string }
 
-func (o DropUpload) code(c *coder) Op {
-	c.text(&o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+func (o DropUpload) code(c *codec.Coder) Op {
+	c.Text(&o.Bucket)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	return o
 }
 

@@ -22,6 +22,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"mayfly/internal/metadata/catalog/codec"
 )
 
 // A table remembers about half a million names, in 7 MB. Its shape is part of the format.
@@ -47,12 +49,12 @@ type Origin struct {
 	Guest bool
 }
 
-func codeOrigin(c *coder, o *Origin) {
-	number(c, &o.Call)
-	number(c, &o.Attempt)
-	number(c, &o.Signer)
-	number(c, &o.Signed)
-	c.flag(&o.Guest)
+func codeOrigin(c *codec.Coder, o *Origin) {
+	codec.Number(c, &o.Call)
+	codec.Number(c, &o.Attempt)
+	codec.Number(c, &o.Signer)
+	codec.Number(c, &o.Signed)
+	c.Flag(&o.Guest)
 }
 
 // place is where a table keeps the rank of a name: an attempt's number, or a date.
@@ -73,10 +75,10 @@ type ranked struct {
 	rank uint64
 }
 
-func codeSlot(c *coder, slot *[]ranked) {
-	list(c, slot, func(c *coder, r *ranked) {
-		c.fixed(r.name[:])
-		number(c, &r.rank)
+func codeSlot(c *codec.Coder, slot *[]ranked) {
+	codec.List(c, slot, func(c *codec.Coder, r *ranked) {
+		c.Fixed(r.name[:])
+		codec.Number(c, &r.rank)
 	})
 }
 
@@ -104,7 +106,7 @@ func (s *state) raiseRank(p place, rank uint64) {
 	}
 	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name })
 	slot = append(slot, ranked{p.name, rank})
-	s.put(p.slot, encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
+	s.put(p.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
 }
 
 func (o Origin) attemptPlace() place { return placeOf(attemptKeys, o.Call, "") }
@@ -150,7 +152,7 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	if err != nil || records[0] == nil {
 		return false, err
 	}
-	slot, err := decode(records[0], codeSlot)
+	slot, err := codec.Decode(records[0], codeSlot)
 	return p.rankIn(slot) > o.Attempt, err
 }
 
@@ -172,7 +174,7 @@ func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, er
 		if records[i] == nil {
 			continue
 		}
-		slot, err := decode(records[i], codeSlot)
+		slot, err := codec.Decode(records[i], codeSlot)
 		if err != nil {
 			return false, fmt.Errorf("catalog key %q: %w", p.slot, err)
 		}

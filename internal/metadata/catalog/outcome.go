@@ -1,6 +1,9 @@
 package catalog
 
-import "mayfly/internal/stripe"
+import (
+	"mayfly/internal/metadata/catalog/codec"
+	"mayfly/internal/stripe"
+)
 
 // Outcome is an appender's answer to some commands. It is sent, and never stored.
 type Outcome struct {
@@ -26,21 +29,21 @@ type Outcome struct {
 }
 
 // Encode returns the bytes that DecodeOutcome reads.
-func (o Outcome) Encode() []byte { return encode(o, codeOutcome) }
+func (o Outcome) Encode() []byte { return codec.Encode(o, codeOutcome) }
 
 // DecodeOutcome is the inverse of Encode.
-func DecodeOutcome(data []byte) (Outcome, error) { return decode(data, codeOutcome) }
+func DecodeOutcome(data []byte) (Outcome, error) { return codec.Decode(data, codeOutcome) }
 
-func codeOutcome(c *coder, o *Outcome) {
-	c.flag(&o.Busy)
-	c.flag(&o.Rebuilt)
-	c.flag(&o.Resolved)
-	list(c, &o.Results, codeResult)
-	list(c, &o.Entries, number[uint64])
+func codeOutcome(c *codec.Coder, o *Outcome) {
+	c.Flag(&o.Busy)
+	c.Flag(&o.Rebuilt)
+	c.Flag(&o.Resolved)
+	codec.List(c, &o.Results, codeResult)
+	codec.List(c, &o.Entries, codec.Number[uint64])
 	codeOpening(c, &o.Opening)
-	number(c, &o.Number)
-	c.fixed(o.Hash[:])
-	c.flag(&o.Direct)
-	number(c, &o.Searched)
-	list(c, &o.Released, codeBlob)
+	codec.Number(c, &o.Number)
+	c.Fixed(o.Hash[:])
+	c.Flag(&o.Direct)
+	codec.Number(c, &o.Searched)
+	codec.List(c, &o.Released, codeBlob)
 }

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -96,12 +97,12 @@ func (a Account) record() Pair {
 	if a == (Account{Holder: a.Holder}) {
 		return Pair{Key: a.key()}
 	}
-	return Pair{a.key(), encode(a, codeAccount)}
+	return Pair{a.key(), codec.Encode(a, codeAccount)}
 }
 
 func parseAccount(p Pair) (a Account, err error) {
 	if p.Value != nil {
-		a, err = decode(p.Value, codeAccount)
+		a, err = codec.Decode(p.Value, codeAccount)
 	}
 	a.Holder = holderAt(p.Key)
 	return a, err
@@ -206,9 +207,9 @@ type SetQuota struct {
 	Quota Quota `json:"quota"`
 }
 
-func (o SetQuota) code(c *coder) Op {
-	c.text(&o.Bucket)
-	c.text(&o.User)
+func (o SetQuota) code(c *codec.Coder) Op {
+	c.Text(&o.Bucket)
+	c.Text(&o.User)
 	codeQuota(c, &o.Quota)
 	return o
 }
@@ -237,12 +238,12 @@ type TryQuota struct {
 	Size        int64
 }
 
-func (o TryQuota) code(c *coder) Op {
+func (o TryQuota) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.Upload)
-	number(c, &o.Part)
-	number(c, &o.Size)
+	c.Text(&o.Key)
+	c.Hash(&o.Upload)
+	codec.Number(c, &o.Part)
+	codec.Number(c, &o.Size)
 	return o
 }
 
@@ -402,20 +403,20 @@ func (t tally) note(p Pair) error {
 	bucket, _, _ := strings.Cut(name, "/")
 	switch kind {
 	case bucketKeys:
-		b, err := decode(p.Value, skimBucket)
+		b, err := codec.Decode(p.Value, skimBucket)
 		t.owners[name] = b.Owner
 		return err
 	case versionKeys:
-		v, err := decode(p.Value, summariseVersion)
+		v, err := codec.Decode(p.Value, summariseVersion)
 		t.stored[bucket] = t.stored[bucket].plus(amountOf(&v))
 		return err
 	case partKeys:
-		part, err := decode(p.Value, codePartRecord)
+		part, err := codec.Decode(p.Value, codePartRecord)
 		content := stripe.ContentID([]byte(name))
 		t.parts[content] = t.parts[content].plus(amountOfParts(part))
 		return err
 	case uploadKeys:
-		u, err := decode(p.Value, codeUploadRecord)
+		u, err := codec.Decode(p.Value, codeUploadRecord)
 		if _, exists := t.owners[bucket]; exists {
 			content, _ := object.UploadContent(u.ID)
 			t.stored[bucket] = t.stored[bucket].plus(t.parts[content])

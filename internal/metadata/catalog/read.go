@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -130,13 +131,13 @@ func (c *Catalog) parseBucket(record []byte) (object.Bucket, error) {
 		return object.Bucket{}, object.ErrNoSuchBucket
 	}
 	if len(record) < leastSharedBucket {
-		return decode(record, codeBucket)
+		return codec.Decode(record, codeBucket)
 	}
 	sum := sha256.Sum256(record)
 	if b, known := c.largeBuckets.Get(sum); known {
 		return b, nil
 	}
-	b, err := decode(record, codeBucket)
+	b, err := codec.Decode(record, codeBucket)
 	if err == nil {
 		c.largeBuckets.Add(sum, b)
 	}
@@ -147,7 +148,7 @@ func parseVersion(key string, record []byte) (*object.Version, error) {
 	if record == nil {
 		return nil, nil
 	}
-	v, err := decode(record, codeVersion)
+	v, err := codec.Decode(record, codeVersion)
 	v.Key = key
 	return &v, err
 }
@@ -205,7 +206,7 @@ func (c *Catalog) Upload(ctx context.Context, b object.BucketRef, key, id string
 	if values[0] == nil {
 		return object.Upload{}, nil, object.ErrNoSuchUpload
 	}
-	u, err := decode(values[0], codeUploadRecord)
+	u, err := codec.Decode(values[0], codeUploadRecord)
 	return u, s, err
 }
 
@@ -274,7 +275,7 @@ func (s *Snapshot) Abandoned(ctx context.Context, visit func(DropUpload) error) 
 		if exists[bucket] {
 			return nil
 		}
-		u, err := decode(p.Value, codeUploadRecord)
+		u, err := codec.Decode(p.Value, codeUploadRecord)
 		if err != nil {
 			return err
 		}
@@ -285,7 +286,7 @@ func (s *Snapshot) Abandoned(ctx context.Context, visit func(DropUpload) error) 
 // Tombstones visits the blobs that were condemned before an entry was applied.
 func (s *Snapshot) Tombstones(ctx context.Context, before uint64, visit func(Attempt) error) error {
 	return s.each(ctx, under(condemnedKey), func(p Pair) error {
-		condemned, err := decode(p.Value, number[uint64])
+		condemned, err := codec.Decode(p.Value, codec.Number[uint64])
 		if err != nil || condemned >= before {
 			return err
 		}
@@ -304,7 +305,7 @@ func BucketRecords() Range { return under(bucketKeys) }
 // AsBuckets decodes such records for visit, without their settings.
 func AsBuckets(visit func(object.Bucket) error) func(Pair) error {
 	return func(p Pair) error {
-		b, err := decode(p.Value, skimBucket)
+		b, err := codec.Decode(p.Value, skimBucket)
 		if err != nil {
 			return err
 		}
@@ -369,9 +370,9 @@ func (s *Snapshot) Records(ctx context.Context, visit func(Pair) error) error {
 	return s.each(ctx, AllRecords(), visit)
 }
 
-func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(*coder, *T), visit func(T) error) error {
+func visitAll[T any](ctx context.Context, s *Snapshot, prefix string, code func(*codec.Coder, *T), visit func(T) error) error {
 	return s.each(ctx, under(prefix), func(p Pair) error {
-		v, err := decode(p.Value, code)
+		v, err := codec.Decode(p.Value, code)
 		if err != nil {
 			return fmt.Errorf("catalog key %q: %w", p.Key, err)
 		}
@@ -398,7 +399,7 @@ func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) er
 	return err
 }
 
-func collect[T any](ctx context.Context, s *Snapshot, r Range, limit int, code func(*coder, *T)) ([]T, error) {
+func collect[T any](ctx context.Context, s *Snapshot, r Range, limit int, code func(*codec.Coder, *T)) ([]T, error) {
 	var items []T
 	c := cursor{snapshot: s, rest: r, page: min(limit, scanPage)}
 	for len(items) < limit {
@@ -406,7 +407,7 @@ func collect[T any](ctx context.Context, s *Snapshot, r Range, limit int, code f
 		if !ok {
 			break
 		}
-		v, err := decode(p.Value, code)
+		v, err := codec.Decode(p.Value, code)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -11,140 +12,148 @@ import (
 // The functions in this file are the stored format: a record whose fields
 // change needs a new layout, and a new level (level.go). A record leaves out what its key already says.
 
+// These are the layouts that differ from the codec's default. A later level may give a record another (level.go).
+const (
+	// headLayout is identity.StoreFormat, so that no gateway of another format gets an answer.
+	headLayout     = 7
+	entryLayout    = 'e'
+	commandsLayout = 'c'
+)
+
 // BucketRecord returns a bucket as a checkpoint holds it.
-func BucketRecord(b object.Bucket) Pair { return Pair{bucketKey(b.Name), encode(b, codeBucket)} }
+func BucketRecord(b object.Bucket) Pair { return Pair{bucketKey(b.Name), codec.Encode(b, codeBucket)} }
 
 // VersionRecord returns a version as a checkpoint holds it.
 func VersionRecord(bucket string, v object.Version) Pair {
-	return Pair{versionKey(bucket, v.Key), encode(v, codeVersion)}
+	return Pair{versionKey(bucket, v.Key), codec.Encode(v, codeVersion)}
 }
 
 // UploadRecord returns an open upload as a checkpoint holds it.
 func UploadRecord(bucket string, u object.Upload) Pair {
-	return Pair{uploadKey(bucket, u.Key, u.ID), encode(u, codeUploadRecord)}
+	return Pair{uploadKey(bucket, u.Key, u.ID), codec.Encode(u, codeUploadRecord)}
 }
 
 // PartRecord returns a part of the upload of a content as a checkpoint holds it.
 func PartRecord(content stripe.ContentID, p object.Part) Pair {
-	return Pair{partKey(content, p.Number), encode(p, codePartRecord)}
+	return Pair{partKey(content, p.Number), codec.Encode(p, codePartRecord)}
 }
 
 // PackBlobs encodes blobs of one content as a record does, in about 5 bytes each.
-func PackBlobs(blobs []stripe.Blob) []byte { return encode(Release{Blobs: blobs}, codeRelease) }
+func PackBlobs(blobs []stripe.Blob) []byte { return codec.Encode(Release{Blobs: blobs}, codeRelease) }
 
 // UnpackBlobs is the inverse of PackBlobs.
 func UnpackBlobs(data []byte) ([]stripe.Blob, error) {
-	r, err := decode(data, codeRelease)
+	r, err := codec.Decode(data, codeRelease)
 	return r.Blobs, err
 }
 
-func codeRef(c *coder, r *object.BucketRef) {
-	c.text(&r.Name)
-	number(c, &r.Incarnation)
+func codeRef(c *codec.Coder, r *object.BucketRef) {
+	c.Text(&r.Name)
+	codec.Number(c, &r.Incarnation)
 }
 
-func codeBucket(c *coder, b *object.Bucket) {
+func codeBucket(c *codec.Coder, b *object.Bucket) {
 	codeUpToSettings(c, b)
-	c.text(&b.ACL)
-	c.table(&b.Tags)
+	c.Text(&b.ACL)
+	c.Table(&b.Tags)
 	codeRules(c, &b.Lifecycle)
 }
 
-func codeUpToSettings(c *coder, b *object.Bucket) {
+func codeUpToSettings(c *codec.Coder, b *object.Bucket) {
 	codeRef(c, &b.BucketRef)
-	number(c, &b.Stamp)
-	c.text(&b.Owner)
-	c.time(&b.Created)
+	codec.Number(c, &b.Stamp)
+	c.Text(&b.Owner)
+	c.Time(&b.Created)
 }
 
 // skimBucket leaves out the settings. Every command reads its bucket, whose rules can be half a megabyte.
-func skimBucket(c *coder, b *object.Bucket) {
+func skimBucket(c *codec.Coder, b *object.Bucket) {
 	codeUpToSettings(c, b)
-	c.buf = nil
+	c.SkipRest()
 }
 
-func codeRules(c *coder, rules *[]object.Rule) {
-	list(c, rules, func(c *coder, r *object.Rule) {
-		c.text(&r.ID)
-		c.flag(&r.Disabled)
-		c.text(&r.Prefix)
-		c.table(&r.Tags)
-		number(c, &r.AtLeast)
-		number(c, &r.SmallerThan)
-		number(c, &r.ExpireAfterDays)
-		c.time(&r.ExpireOn)
-		number(c, &r.AbortAfterDays)
-		c.text(&r.Source)
+func codeRules(c *codec.Coder, rules *[]object.Rule) {
+	codec.List(c, rules, func(c *codec.Coder, r *object.Rule) {
+		c.Text(&r.ID)
+		c.Flag(&r.Disabled)
+		c.Text(&r.Prefix)
+		c.Table(&r.Tags)
+		codec.Number(c, &r.AtLeast)
+		codec.Number(c, &r.SmallerThan)
+		codec.Number(c, &r.ExpireAfterDays)
+		c.Time(&r.ExpireOn)
+		codec.Number(c, &r.AbortAfterDays)
+		c.Text(&r.Source)
 	})
 }
 
-func codeSettings(c *coder, s *object.Settings) {
-	optional(c, &s.ACL, (*coder).text)
-	optional(c, &s.Tags, (*coder).table)
-	optional(c, &s.Lifecycle, codeRules)
+func codeSettings(c *codec.Coder, s *object.Settings) {
+	codec.Optional(c, &s.ACL, (*codec.Coder).Text)
+	codec.Optional(c, &s.Tags, (*codec.Coder).Table)
+	codec.Optional(c, &s.Lifecycle, codeRules)
 }
 
-func codeCondition(c *coder, k *object.Condition) {
-	list(c, &k.Match, (*coder).countedHash)
-	list(c, &k.NoneMatch, (*coder).countedHash)
-	c.time(&k.ModifiedSince)
-	c.time(&k.UnmodifiedSince)
-	c.time(&k.ModifiedAt)
-	optional(c, &k.Size, number)
-	number(c, &k.Stamp)
+func codeCondition(c *codec.Coder, k *object.Condition) {
+	codec.List(c, &k.Match, (*codec.Coder).CountedHash)
+	codec.List(c, &k.NoneMatch, (*codec.Coder).CountedHash)
+	c.Time(&k.ModifiedSince)
+	c.Time(&k.UnmodifiedSince)
+	c.Time(&k.ModifiedAt)
+	codec.Optional(c, &k.Size, codec.Number)
+	codec.Number(c, &k.Stamp)
 }
 
-func codeAttributes(c *coder, a *object.Attributes) {
-	c.table(&a.Headers)
-	c.table(&a.Metadata)
-	c.table(&a.Tags)
-	c.text(&a.ACL)
+func codeAttributes(c *codec.Coder, a *object.Attributes) {
+	c.Table(&a.Headers)
+	c.Table(&a.Metadata)
+	c.Table(&a.Tags)
+	c.Text(&a.ACL)
 }
 
-func codeChecksum(c *coder, s *object.Checksum) {
-	c.text(&s.Algorithm)
-	c.text(&s.Type)
-	c.countedHash(&s.Value)
+func codeChecksum(c *codec.Coder, s *object.Checksum) {
+	c.Text(&s.Algorithm)
+	c.Text(&s.Type)
+	c.CountedHash(&s.Value)
 }
 
-func codeDigest(c *coder, d *object.Digest) {
-	c.countedHash(&d.ETag)
+func codeDigest(c *codec.Coder, d *object.Digest) {
+	c.CountedHash(&d.ETag)
 	codeChecksum(c, &d.Checksum)
 }
 
-func codeVersion(c *coder, v *object.Version) {
+func codeVersion(c *codec.Coder, v *object.Version) {
 	codeUpToParts(c, v)
 	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
 }
 
 // skimVersion reads a version but for its parts, which are most of the work.
-func skimVersion(c *coder, v *object.Version) {
+func skimVersion(c *codec.Coder, v *object.Version) {
 	codeUpToParts(c, v)
-	c.buf = nil
+	c.SkipRest()
 }
 
 // summariseVersion reads what a listing shows of a version.
-func summariseVersion(c *coder, v *object.Version) {
+func summariseVersion(c *codec.Coder, v *object.Version) {
 	codeUpToAttributes(c, v)
-	c.buf = nil
+	c.SkipRest()
 }
 
-func codeUpToSize(c *coder, v *object.Version) {
-	c.fixed(v.Content[:]) // first, for contentOf
-	c.flagged(&v.Stamp, &v.First)
+func codeUpToSize(c *codec.Coder, v *object.Version) {
+	c.Fixed(v.Content[:]) // first, for contentOf
+	c.Flagged(&v.Stamp, &v.First)
 }
 
-func codeUpToAttributes(c *coder, v *object.Version) {
+func codeUpToAttributes(c *codec.Coder, v *object.Version) {
 	codeUpToSize(c, v)
-	number(c, &v.Size)
-	c.time(&v.Modified)
+	codec.Number(c, &v.Size)
+	c.Time(&v.Modified)
 	codeDigest(c, &v.Digest)
 }
 
-func codeUpToParts(c *coder, v *object.Version) {
+func codeUpToParts(c *codec.Coder, v *object.Version) {
 	codeUpToAttributes(c, v)
 	codeAttributes(c, &v.Attributes)
-	c.bytes(&v.Inline)
+	c.Bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)
 }
 
@@ -154,24 +163,24 @@ func contentOf(record []byte) (content stripe.ContentID) {
 	return content
 }
 
-func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
-	if n := c.count(len(*p), object.MaxParts); c.reading && n > 0 {
+func codeBlobs(c *codec.Coder, content stripe.ContentID, p *[]stripe.Blob) {
+	if n := c.Count(len(*p), object.MaxParts); c.Reading() && n > 0 {
 		*p = slices.Repeat([]stripe.Blob{{Content: content}}, n)
 	}
 	for i := range *p {
 		b := &(*p)[i]
 		var id [8]byte
 		binary.BigEndian.PutUint64(id[:], b.Attempt)
-		c.fixed(id[1:6])
-		set(c, &b.Attempt, binary.BigEndian.Uint64(id[:]))
+		c.Fixed(id[1:6])
+		codec.Set(c, &b.Attempt, binary.BigEndian.Uint64(id[:]))
 	}
-	column(c, *p, // the attempt's other three bytes, which stripe.NewPart makes regular
+	codec.Column(c, *p, // the attempt's other three bytes, which stripe.NewPart makes regular
 		func(i int, b *stripe.Blob) uint64 { return b.Attempt>>56<<16 | uint64(uint16(b.Attempt)-uint16(i)) },
 		func(i int, b *stripe.Blob, v uint64) { b.Attempt |= v>>16<<56 | uint64(uint16(v)+uint16(i)) })
-	column(c, *p,
+	codec.Column(c, *p,
 		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Size) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Size = int64(v) })
-	column(c, *p,
+	codec.Column(c, *p,
 		func(_ int, b *stripe.Blob) uint64 { return rowsAndKey(b.Shape)<<8 | uint64(b.Shape.Data) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Shape = shapeOf(uint8(v), v>>8) })
 }
@@ -183,36 +192,36 @@ func shapeOf(data uint8, rowsAndKey uint64) stripe.Shape {
 	return stripe.Shape{Data: data, Rows: uint16(rowsAndKey), Key: stripe.KeyID(rowsAndKey >> 16)}
 }
 
-func codeBlob(c *coder, b *stripe.Blob) {
-	c.fixed(b.Content[:])
-	number(c, &b.Attempt)
-	number(c, &b.Size)
-	number(c, &b.Shape.Data)
-	set(c, &b.Shape, shapeOf(b.Shape.Data, c.value(rowsAndKey(b.Shape))))
+func codeBlob(c *codec.Coder, b *stripe.Blob) {
+	c.Fixed(b.Content[:])
+	codec.Number(c, &b.Attempt)
+	codec.Number(c, &b.Size)
+	codec.Number(c, &b.Shape.Data)
+	codec.Set(c, &b.Shape, shapeOf(b.Shape.Data, c.Value(rowsAndKey(b.Shape))))
 }
 
 // likeBlobs, in place of a count, says that the parts are numbered from 1 and have the blobs' sizes.
 const likeBlobs = object.MaxParts + 1
 
 // codeCompletedParts keeps what a version tells of its parts: number, size and checksum.
-func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]object.Part) {
+func codeCompletedParts(c *codec.Coder, algorithm string, blobs []stripe.Blob, p *[]object.Part) {
 	n := len(*p)
 	if n > 0 && (*p)[n-1].Number == n && slices.EqualFunc(*p, blobs, func(p object.Part, b stripe.Blob) bool { return p.Size == b.Size }) {
 		n = likeBlobs
 	}
-	n = c.count(n, likeBlobs)
+	n = c.Count(n, likeBlobs)
 	switch {
 	case n == 0:
 		return
 	case n < likeBlobs:
-		set(c, p, make([]object.Part, n))
-		column(c, *p,
+		codec.Set(c, p, make([]object.Part, n))
+		codec.Column(c, *p,
 			func(i int, part *object.Part) uint64 { return uint64(part.Number - i) },
 			func(i int, part *object.Part, v uint64) { part.Number = int(v) + i })
-		column(c, *p,
+		codec.Column(c, *p,
 			func(_ int, part *object.Part) uint64 { return uint64(part.Size) },
 			func(_ int, part *object.Part, v uint64) { part.Size = int64(v) })
-	case c.reading:
+	case c.Reading():
 		*p = make([]object.Part, len(blobs))
 		for i, b := range blobs {
 			(*p)[i].Number = i + 1
@@ -220,96 +229,96 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 		}
 	}
 	summed := slices.ContainsFunc(*p, func(part object.Part) bool { return part.Checksum.Value != "" })
-	c.flag(&summed)
+	c.Flag(&summed)
 	if summed {
 		for i := range *p {
-			c.hash(&(*p)[i].Checksum.Value)
-			set(c, &(*p)[i].Checksum.Algorithm, algorithm)
+			c.Hash(&(*p)[i].Checksum.Value)
+			codec.Set(c, &(*p)[i].Checksum.Algorithm, algorithm)
 		}
 	}
 }
 
-func codeUploadRecord(c *coder, u *object.Upload) {
-	c.text(&u.Key)
-	c.hash(&u.ID)
-	c.text(&u.Initiator)
-	c.time(&u.Initiated)
+func codeUploadRecord(c *codec.Coder, u *object.Upload) {
+	c.Text(&u.Key)
+	c.Hash(&u.ID)
+	c.Text(&u.Initiator)
+	c.Time(&u.Initiated)
 	codeAttributes(c, &u.Attributes)
 	codeChecksum(c, &u.Checksum)
-	number(c, &u.Stamp)
+	codec.Number(c, &u.Stamp)
 }
 
-func codeCopiedRange(c *coder, r *object.CopiedRange) {
-	number(c, &r.Key)
-	number(c, &r.Version)
-	c.flag(&r.FromStart)
-	c.flag(&r.MayCut)
+func codeCopiedRange(c *codec.Coder, r *object.CopiedRange) {
+	codec.Number(c, &r.Key)
+	codec.Number(c, &r.Version)
+	c.Flag(&r.FromStart)
+	c.Flag(&r.MayCut)
 }
 
-func codePartRecord(c *coder, p *object.Part) {
-	number(c, &p.Number)
-	number(c, &p.Size)
-	c.time(&p.Modified)
+func codePartRecord(c *codec.Coder, p *object.Part) {
+	codec.Number(c, &p.Number)
+	codec.Number(c, &p.Size)
+	c.Time(&p.Modified)
 	codeDigest(c, &p.Digest)
-	c.bytes(&p.Inline)
+	c.Bytes(&p.Inline)
 	codeBlob(c, &p.Blob)
-	number(c, &p.SourceStamp)
+	codec.Number(c, &p.SourceStamp)
 	codeCopiedRange(c, &p.Copied)
 }
 
-func codeRelease(c *coder, r *Release) {
-	number(c, &r.ID)
+func codeRelease(c *codec.Coder, r *Release) {
+	codec.Number(c, &r.ID)
 	var content stripe.ContentID
 	if len(r.Blobs) > 0 {
 		content = r.Blobs[0].Content
 	}
-	c.fixed(content[:])
+	c.Fixed(content[:])
 	codeBlobs(c, content, &r.Blobs)
 }
 
-func codeAccount(c *coder, a *Account) {
+func codeAccount(c *codec.Coder, a *Account) {
 	codeAmount(c, &a.Used)
 	codeQuota(c, &a.Quota)
 }
 
-func codeAmount(c *coder, a *Amount) {
-	number(c, &a.Objects)
-	number(c, &a.Bytes)
+func codeAmount(c *codec.Coder, a *Amount) {
+	codec.Number(c, &a.Objects)
+	codec.Number(c, &a.Bytes)
 }
 
-func codeQuota(c *coder, q *Quota) {
-	optional(c, &q.Objects, number)
-	optional(c, &q.Bytes, number)
+func codeQuota(c *codec.Coder, q *Quota) {
+	codec.Optional(c, &q.Objects, codec.Number)
+	codec.Optional(c, &q.Bytes, codec.Number)
 }
 
 // codeHead keeps gateways and members of different formats apart: every read includes the head.
-func codeHead(c *coder, h *Head) {
-	c.layout(headLayout)
-	number(c, &h.Epoch)
-	c.flag(&h.Ready)
-	c.text(&h.Loading)
-	number(c, &h.Number)
-	c.fixed(h.Hash[:])
-	number(c, &h.Stamp)
-	number(c, &h.Horizon)
-	number(c, &h.Objects)
-	number(c, &h.Bytes)
-	number(c, &h.Store)
+func codeHead(c *codec.Coder, h *Head) {
+	c.Layout(headLayout)
+	codec.Number(c, &h.Epoch)
+	c.Flag(&h.Ready)
+	c.Text(&h.Loading)
+	codec.Number(c, &h.Number)
+	c.Fixed(h.Hash[:])
+	codec.Number(c, &h.Stamp)
+	codec.Number(c, &h.Horizon)
+	codec.Number(c, &h.Objects)
+	codec.Number(c, &h.Bytes)
+	codec.Number(c, &h.Store)
 	codeOpening(c, &h.Opening)
-	number(c, &h.Parts)
-	number(c, &h.Level)
-	number(c, &h.Takeovers)
+	codec.Number(c, &h.Parts)
+	codec.Number(c, &h.Level)
+	codec.Number(c, &h.Takeovers)
 }
 
-func codeResult(c *coder, r *Result) {
-	number(c, &r.Refusal)
-	c.flag(&r.Expired)
-	optional(c, &r.Copied, func(c *coder, v *Copied) {
-		number(c, &v.Size)
+func codeResult(c *codec.Coder, r *Result) {
+	codec.Number(c, &r.Refusal)
+	c.Flag(&r.Expired)
+	codec.Optional(c, &r.Copied, func(c *codec.Coder, v *Copied) {
+		codec.Number(c, &v.Size)
 		codeDigest(c, &v.Digest)
 	})
-	c.time(&r.Modified)
-	number(c, &r.Entry)
-	c.text(&r.Upload)
-	number(c, &r.Stage)
+	c.Time(&r.Modified)
+	codec.Number(c, &r.Entry)
+	c.Text(&r.Upload)
+	codec.Number(c, &r.Stage)
 }

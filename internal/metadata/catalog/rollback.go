@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -21,9 +22,9 @@ type Opening struct {
 	Nonce  uint64
 }
 
-func codeOpening(c *coder, o *Opening) {
-	number(c, &o.Number)
-	number(c, &o.Nonce)
+func codeOpening(c *codec.Coder, o *Opening) {
+	codec.Number(c, &o.Number)
+	codec.Number(c, &o.Nonce)
 }
 
 // Sighting says that a catalog had applied an entry.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -21,15 +22,13 @@ type Filter struct {
 
 // Chooses judges a version's record. It also takes one that it cannot read, so that the caller reports it.
 func (f Filter) Chooses(record []byte) bool {
-	if len(record) > 0 && record[0] == firstLayout { // most are left out here, with no allocation
-		var v object.Version
-		start := coder{buf: record[1:], reading: true}
-		codeUpToSize(&start, &v)
-		if !start.failed && (!f.Minutes.Hold(v.Content) || v.Stamp < f.FromStamp) {
-			return false
-		}
+	var first object.Version // most records are left out for their first fields, with no allocation
+	start := codec.NewReader(record)
+	codeUpToSize(&start, &first)
+	if !start.Failed() && (!f.Minutes.Hold(first.Content) || first.Stamp < f.FromStamp) {
+		return false
 	}
-	v, err := decode(record, skimVersion)
+	v, err := codec.Decode(record, skimVersion)
 	return err != nil || len(v.Blobs) > 0
 }
 
@@ -66,7 +65,7 @@ func (s *Snapshot) siftPage(ctx context.Context, rest *Range, f Filter, visit fu
 		return 0, err
 	}
 	for _, p := range sifted.Chosen {
-		v, err := decode(p.Value, skimVersion)
+		v, err := codec.Decode(p.Value, skimVersion)
 		if err != nil {
 			return 0, fmt.Errorf("catalog key %q: %w", p.Key, err)
 		}

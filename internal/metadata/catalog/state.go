@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -269,15 +270,15 @@ func sorted(values map[string][]byte) []Pair {
 }
 
 // load returns the record at key, or nil.
-func load[T any](s *state, key string, code func(*coder, *T)) *T {
+func load[T any](s *state, key string, code func(*codec.Coder, *T)) *T {
 	return parse(s, Pair{key, s.get(key)}, code)
 }
 
-func parse[T any](s *state, p Pair, code func(*coder, *T)) *T {
+func parse[T any](s *state, p Pair, code func(*codec.Coder, *T)) *T {
 	if p.Value == nil {
 		return nil
 	}
-	v, err := decode(p.Value, code)
+	v, err := codec.Decode(p.Value, code)
 	if err != nil {
 		s.check(fmt.Errorf("catalog key %q: %w", p.Key, err))
 	}
@@ -318,7 +319,7 @@ func (s *state) replace(bucket, key string, old, next *object.Version) {
 	var record []byte
 	if next != nil {
 		next.Stamp = s.head.Stamp
-		record = encode(*next, codeVersion)
+		record = codec.Encode(*next, codeVersion)
 		s.head.Objects++
 		s.head.Bytes += next.Size
 	}
@@ -356,12 +357,12 @@ func (s *state) keep(content stripe.ContentID) {
 func (s *state) share(content stripe.ContentID, change int) int {
 	key := shareKey(content)
 	n := change
-	counted := load(s, key, number[int])
+	counted := load(s, key, codec.Number[int])
 	if counted != nil {
 		n += *counted
 	}
 	if n > 0 {
-		s.put(key, encode(n, number))
+		s.put(key, codec.Encode(n, codec.Number))
 	} else if counted != nil {
 		s.put(key, nil)
 	}
@@ -382,7 +383,7 @@ func (s *state) release(blobs []stripe.Blob) {
 	if s.writes[releaseKey(id)] != nil {
 		id++
 	}
-	s.put(releaseKey(id), encode(Release{ID: id, Blobs: blobs}, codeRelease))
+	s.put(releaseKey(id), codec.Encode(Release{ID: id, Blobs: blobs}, codeRelease))
 }
 
 // admit refuses blobs that the collector may have deleted.
