@@ -13,6 +13,8 @@ import (
 )
 
 type restoreCommand struct {
+	// AcceptLoss gains a store that serves from a bucket which was put back to an earlier state. It is off because that gives up
+	// acknowledged writes for good. Turn it on once the report shows the state that you want. See journal/members-note.md.
 	AcceptLoss bool `help:"Give up every change that this bucket lacks. Without it the command only says what the bucket holds."`
 
 	Bucket backing.Flags `embed:""`

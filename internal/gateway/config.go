@@ -125,14 +125,16 @@ type TuningFlags struct {
 	// MinInstances spares the first writes after a quiet spell a cold start, and spreads a little data over many instances. It is off because an
 	// idle store should have no instances and no bill. Set it if bursts follow idle hours and their first seconds matter, or for a benchmark. The
 	// gain was not measured by itself. See journal/bursts.md.
-	MinInstances   int           `default:"0" help:"Instances kept warm even when idle."`
-	Stripe         Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
-	Window         time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
-	FunctionBudget float64       `placeholder:"DOLLARS" help:"Dollars an hour that instances and their calls may cost, in the whole cluster. Beyond it, reads come from the bucket (default: no limit)."`
-	RecoveryReads  float64       `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`
-	RecoverySource pool.Source   `default:"both" enum:"both,bucket,parity" help:"What lost chunks are rebuilt from: both, bucket or parity."`
-	SweepLimit     float64       `default:"0.1" help:"Share of the bucket's segments that a sweep may delete as orphans. Beyond it the sweep stops and alerts; 1 never stops it."`
-	TimeScale      float64       `default:"1" help:"Run the window, keep-warm calls and garbage collection this many times faster, to match a lab."`
+	MinInstances int           `default:"0" help:"Instances kept warm even when idle."`
+	Stripe       Code          `default:"10+4" help:"Data and parity chunks in a stripe."`
+	Window       time.Duration `default:"60m" help:"How long data stays in memory after its last use."`
+	// FunctionBudget gains a cap on the bill for instances. It is off because reads beyond the cap are only as quick as the bucket,
+	// and no one figure suits every store. Turn it on if the bill matters more than the p99. See journal/function-budget.md.
+	FunctionBudget float64     `placeholder:"DOLLARS" help:"Dollars an hour that instances and their calls may cost, in the whole cluster. Beyond it, reads come from the bucket (default: no limit)."`
+	RecoveryReads  float64     `default:"3000" help:"Bucket requests a second that recovery may make, in the whole cluster."`
+	RecoverySource pool.Source `default:"both" enum:"both,bucket,parity" help:"What lost chunks are rebuilt from: both, bucket or parity."`
+	SweepLimit     float64     `default:"0.1" help:"Share of the bucket's segments that a sweep may delete as orphans. Beyond it the sweep stops and alerts; 1 never stops it."`
+	TimeScale      float64     `default:"1" help:"Run the window, keep-warm calls and garbage collection this many times faster, to match a lab."`
 }
 
 // Code is an erasure code, written DATA+PARITY.

@@ -20,14 +20,16 @@ type Link struct {
 	Endpoint string `json:"endpoint,omitempty"` // empty means AWS itself
 	Region   string `json:"region,omitempty"`   // empty means the gateway's
 	// IsS3 is the operator's word that the endpoint leads to Amazon S3, where the gateway cannot verify that. It allows
-	// users, and objects that change. It is off by default because on any other server those can lose data. See server.go.
+	// users, and objects that change. It is off by default because on any other server those can lose data. Turn it on for
+	// a proxy or a private address in front of S3. See server.go and journal/links-only-on-s3.md.
 	IsS3 bool `json:"is_s3,omitempty"`
 
 	// Without a key, credentials are found as every AWS program finds them, in Profile if it is given.
 	AccessKey string `json:"access_key,omitempty"`
 	SecretKey string `json:"secret_key,omitempty"`
 	Profile   string `json:"profile,omitempty"`
-	// Anonymous sends no credentials at all, as a public bucket allows.
+	// Anonymous gains a link that needs no credentials: it sends none. It is off because most buckets would refuse that.
+	// Turn it on for a public bucket. See journal/links-as-on-s3.md.
 	Anonymous bool `json:"anonymous,omitempty"`
 
 	// Users may read and write, and Readers may only read. Both are names from the users file.
