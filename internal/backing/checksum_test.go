@@ -93,3 +93,28 @@ func TestEveryServerMustVerifyChecksums(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryServerMustHonourConditions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := &plainServer{}, &plainServer{}
+		bucket := backing.Spread(serve(t, first.ServeHTTP), serve(t, func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Del("If-None-Match")
+			second.ServeHTTP(w, r)
+		}))
+		err := backing.WithVetting(backing.WithRetry(bucket), bucket).Vet(t.Context(), slog.New(slog.DiscardHandler))
+		if !errors.Is(err, backing.ErrUnconditional) {
+			t.Errorf("verdict: %v", err)
+		}
+	})
+}
+
+func TestAServerMayRefuseToCopyInAnyWords(t *testing.T) {
+	for status, refuses := range map[int]bool{400: true, 403: true, 405: true, 501: true, 500: false, 503: false} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+			if err := backing.CopySegment(t.Context(), bucket, bucket, "00/segment"); errors.Is(err, backing.ErrRejected) != refuses {
+				t.Errorf("%d gives %v", status, err)
+			}
+		})
+	}
+}

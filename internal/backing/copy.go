@@ -5,6 +5,7 @@ package backing
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -12,7 +13,7 @@ import (
 )
 
 // CopySegment has a server copy a segment between two of its buckets, which are as Flags.Open returned them.
-// It fails with ErrRejected if they keep that key on different servers, or if the target's credentials may not read it.
+// It fails with ErrRejected if they keep that key on different servers, if the server cannot copy, or if the target's credentials may not read it.
 func CopySegment(ctx context.Context, from, to Bucket, key string) error {
 	source, _ := Servers(from)[PlaceOf(from, key)].(*S3)
 	target, _ := Servers(to)[PlaceOf(to, key)].(*S3)
@@ -26,6 +27,9 @@ func CopySegment(ctx context.Context, from, to Bucket, key string) error {
 		in.ExpectedSourceBucketOwner = &source.config.Owner
 	}
 	_, err := target.client.CopyObject(ctx, in)
+	if status := statusOf(err); status == http.StatusBadRequest || status == http.StatusMethodNotAllowed {
+		return fmt.Errorf("copy %s: %w: %d %s", key, ErrRejected, status, codeOf(err))
+	}
 	return Classify("copy", key, err)
 }
 

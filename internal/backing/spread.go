@@ -14,7 +14,7 @@ import (
 )
 
 // spread is several buckets acting as one. Segments, whose first path element is two digits, are dealt by that element.
-// All else goes to the first bucket, so the log is on the server whose conditional writes Vet has tested.
+// All else goes to the first bucket.
 type spread []Bucket
 
 // Spread joins buckets that share nothing. Every node must list the same ones in

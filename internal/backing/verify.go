@@ -66,7 +66,10 @@ func (v *Vetted) Examine(ctx context.Context, logger *slog.Logger) error {
 
 func (v *Vetted) verify(ctx context.Context) error {
 	var checks errgroup.Group
-	for _, server := range v.servers {
+	for place, server := range v.servers {
+		if place > 0 { // these hold only segments, but a rebuild's plug must not replace one
+			checks.Go(func() error { return verifyCreate(ctx, server) })
+		}
 		checks.Go(func() error { return server.verifyChecksums(ctx) })
 		checks.Go(func() error { return server.verifyOneStep(ctx) })
 	}
