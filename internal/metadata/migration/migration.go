@@ -67,10 +67,24 @@ func Rehearse(ctx context.Context, bucket backing.Bucket, dir string, mayBeSprea
 func Read(ctx context.Context, bucket backing.Bucket, dir string, visit func(catalog.Pair) error) error {
 	result := errors.New("the store has just been upgraded: try again")
 	err := withOldLog(ctx, bucket, dir, false, nil, func(l *oldLog) error {
-		result = l.catalog.Records(ctx, visit)
+		if result = l.checkNoNewLog(ctx); result == nil {
+			result = l.catalog.Records(ctx, visit)
+		}
 		return nil
 	})
 	return cmp.Or(err, result)
+}
+
+// checkNoNewLog fails if the store only looks old, because the manifest of its migration is lost. Run writes that again.
+func (l *oldLog) checkNoNewLog(ctx context.Context) error {
+	if !l.sealed {
+		return nil
+	}
+	later, err := history.ListEntries(ctx, l.bucket, l.last+leap+1)
+	if err != nil || len(later) == 0 {
+		return err
+	}
+	return lost("%s is missing with its copy: start the members, which write it again", history.Numbered(history.ManifestPrefix, l.last+leap))
 }
 
 func (l *oldLog) missingBlobs(ctx context.Context) (int64, error) {

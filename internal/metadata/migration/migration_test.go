@@ -428,3 +428,16 @@ func TestASmallStoreWithoutLabelsShowsThatItHasASecondServer(t *testing.T) {
 		must(t, Rehearse(ctx, first, t.TempDir(), true))
 	}
 }
+
+func TestTheOldLogIsNotReadInPlaceOfANewOneThatHasLostItsManifest(t *testing.T) {
+	f := load(t, "45033b0")
+	must(t, f.migrate())
+	f.remove(history.Numbered(history.ManifestPrefix, f.want.Position.Number+leap))
+	read := func() error { return Read(t.Context(), f, t.TempDir(), func(catalog.Pair) error { return nil }) }
+	must(t, read()) // as after a migration that was killed
+	later := catalog.Entry{Number: f.want.Position.Number + leap + 1, Previous: f.want.Position.Hash}
+	must(t, history.CreateEntry(t.Context(), f, later.Number, later.Seal(), new(backing.Latencies)))
+	if err := read(); !errors.Is(err, rebuild.ErrIncomplete) || errors.Is(err, ErrOld) {
+		t.Errorf("the store is read as it was before its upgrade: %v", err)
+	}
+}
