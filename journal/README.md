@@ -107,6 +107,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
 | [usage](usage.md) | Who has spent what, when one call serves many users? |
 | [backup-and-export](backup-and-export.md) | How is a busy store copied whole, and left without a cluster? |
+| [reading-for-losses](reading-for-losses.md) | Where can the newest code lose data, and where can it not? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
 

@@ -66,7 +66,7 @@ Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while
 
 - **A restore after a killed run raised `sweep-stopped`.** That run's segments were orphans, and too many to believe. Members now leave a note that lifts the brake for the first sweep (`gc/leftovers.go`).
   It counts only for a catalog that opened exactly at that backup, so a salvaged one keeps its brake. Deleting them while opening was rejected, since a paused member could later delete new segments.
-  Telling them by their dates was too, since a copy of the backup loses those. A store that takes a write and is restarted within its first five minutes still raises the alert.
+  Telling them by their dates was too, since a copy of the backup loses those. A store that takes a write and is restarted within its first five minutes still raised the alert, [until later](bugs/leftovers-stop-the-sweep-after-a-restart.md).
 - **One read of the log that took 5 s ended an export**, and made a backup replay the log from its start. An independent recording found it. A view now goes on from where it was, for up to a minute without progress.
 - **An export to a bucket left out keys beside 500s.** Retries report an earlier try of unknown fate in place of the last answer, which is right for a write, but hid the 404 of the HEAD that looks for an earlier copy.
   The test under faults passed by luck the first time, and failed the next two. `RetryLong` now returns the last answer.

@@ -1890,6 +1890,10 @@ Second reading: stricter, since the old edit planted nothing. The checker catche
 The scripts in `test/recorder` were rewritten by a program that works on their syntax trees, and then formatted by `ruff`. `a(), b()` became two statements, and so did an assignment of
 unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
 of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
+## The note of leftovers has no number
+
+`TestOnlyTheFirstSweepOfARestoredBackupTakesAnyNumberOfOrphans` stood for a salvage by a note with another number. Salvage now deletes the note, so the test calls that function, and expects the brake as before.
+`TestOnlyASalvageEndsTheNoteOfLeftovers` shows that a real salvage calls it. The test also restarts the store between the note and the sweep, which is stricter.
 
 Second reading: as strict. A comparison of the two syntax trees finds the same demands, and the same constants, names and operators but for those edits.
 

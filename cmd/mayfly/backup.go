@@ -71,8 +71,12 @@ Examples:
   mayfly backup --config gateway.json --to my-backup --to-region us-west-2`
 }
 
+func (c *backupCommand) targetName() string {
+	return strings.TrimSuffix(strings.TrimPrefix(c.To, "s3://"), "/")
+}
+
 func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Logger) error {
-	name := strings.TrimSuffix(strings.TrimPrefix(c.To, "s3://"), "/")
+	name := c.targetName()
 	if name == "" || strings.Contains(name, "/") {
 		return fmt.Errorf("--to %q is not the name of a bucket: a backup needs a whole one", c.To)
 	}
@@ -98,7 +102,8 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 
 func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backing.Bucket, logger *slog.Logger) (backup.Result, error) {
 	cfg := backup.Config{
-		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(target), Progress: &backup.Progress{}, Logger: logger,
+		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(target), TargetName: c.targetName(),
+		Progress: &backup.Progress{}, Logger: logger,
 		Prepare:      func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string) error { return backing.CopySegment(ctx, s.bare, target, key) },
 	}

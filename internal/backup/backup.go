@@ -5,6 +5,7 @@
 //
 //   - a finished backup has all that was acknowledged before it began, and every segment was found in it;
 //   - an unfinished one never opens, and leaves the last finished one whole (target.go);
+//   - a store that has lost history or records does not replace its backup (source.go);
 //   - no backup replaces the catalog, or deletes the bytes, of a target that has been opened as a store.
 //
 // A run keeps no state of its own: it sends what the target lacks. See journal/backup-and-export.md.
@@ -15,9 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +47,7 @@ type Config struct {
 	// Reached is any position that the store's catalog has had.
 	Reached        catalog.Position
 	Source, Target backing.Bucket
+	TargetName     string
 	// Prepare fails if the target, which is known to be a backup by then, is unfit to become a store.
 	Prepare func(context.Context) error
 	// CopyOnServer is backing.CopySegment for the two buckets.
@@ -154,7 +154,7 @@ func (r *run) copyState(ctx context.Context) (*draft, error) {
 			}
 			d.close()
 		}
-		final := errors.Is(err, ErrRefused) || errors.Is(err, ErrBytesLost) || errors.Is(err, backing.ErrRejected)
+		final := errors.Is(err, ErrRefused) || errors.Is(err, ErrBytesLost) || errors.Is(err, errRecordsLost) || errors.Is(err, backing.ErrRejected)
 		if final || attempt == attempts || !sleep.For(ctx, attemptPause) {
 			return nil, err
 		}
@@ -186,16 +186,24 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 	if err := r.target.checkStillOurs(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.checkOutside(ctx, view); err != nil {
+		return nil, err
+	}
 	at := head.Position
 	at.Number = view.LastEntry() + r.target.run
 	if at.Number <= r.last.Position.Number || view.LastEntry() < r.target.reached {
-		return nil, fmt.Errorf("%w: the store's bucket has gone back to an earlier state, so back it up to an empty bucket", ErrRefused)
+		return nil, errWentBack
 	}
 	m := checkpoint.New(partPrefix, at)
-	if err := r.copyTables(ctx, view.Tables().Base().Tables, m.Folder); err != nil {
+	m.Backup = true
+	if err := r.leaveTrace(ctx, m); err != nil {
 		return nil, err
 	}
-	if m, err = view.Tables().SaveAs(ctx, r.target, m, slices.Collect(maps.Values(r.stored))); err != nil {
+	copied, err := r.copyTables(ctx, view.Tables().Base().Tables, m.Folder)
+	if err != nil {
+		return nil, err
+	}
+	if m, err = view.Tables().SaveAs(ctx, r.target, m, copied); err != nil {
 		return nil, err
 	}
 	if err := m.WriteDraft(ctx, r.target); err != nil {
@@ -204,24 +212,35 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 	return openDraft(ctx, r.target, m)
 }
 
-// copyTables is quicker than SaveAs would be, and a later attempt keeps what it has copied.
-func (r *run) copyTables(ctx context.Context, all []checkpoint.Table, folder string) error {
-	lacking := slices.DeleteFunc(slices.Clone(all), func(t checkpoint.Table) bool { return r.stored[t.Hash].Hash != "" })
-	var mu sync.Mutex
+// copyTables is quicker than SaveAs would be, and a later attempt keeps what it has copied. It returns the tables as the target has them.
+func (r *run) copyTables(ctx context.Context, all []checkpoint.Table, folder string) ([]checkpoint.Table, error) {
+	copied := make([]checkpoint.Table, len(all))
 	var copies errgroup.Group
 	copies.SetLimit(parallelTables)
-	for _, table := range slices.Backward(lacking) { // the store replaces its newest tables soonest
-		copies.Go(func() error {
-			copied, err := table.CopyTo(ctx, r.Source, r.target, folder)
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				r.stored[copied.Hash] = copied
-			}
+	for i, table := range slices.Backward(all) { // the store replaces its newest tables soonest
+		copies.Go(func() (err error) {
+			copied[i], err = r.copyTable(ctx, table, folder)
 			return err
 		})
 	}
-	return copies.Wait()
+	err := copies.Wait()
+	for _, table := range copied {
+		r.stored[table.Hash] = table
+	}
+	return copied, err
+}
+
+// copyTable reads a table that the target has already, since a listing shows no damage.
+func (r *run) copyTable(ctx context.Context, table checkpoint.Table, folder string) (checkpoint.Table, error) {
+	had, found := r.stored[table.Hash]
+	var err error
+	for part := 0; part < len(had.CRCs) && err == nil; part++ { // one at a time, which bounds the memory
+		_, err = had.ReadPart(ctx, r.target, part)
+	}
+	if found && !errors.Is(err, checkpoint.ErrIncomplete) {
+		return had, err
+	}
+	return table.CopyTo(ctx, r.Source, r.target, folder)
 }
 
 // openDraft reads the records from the target, where nobody replaces their tables.

@@ -89,7 +89,7 @@ func (s *site) config(to backing.Bucket) Config {
 	must(s.t, err)
 	return Config{
 		Reached: head.Position,
-		Store:   identity.Store{ID: "ID", Bucket: "mayfly"}, Source: s.bucket, Target: to, Progress: &Progress{}, Logger: slog.New(slog.DiscardHandler),
+		Store:   identity.Store{ID: "ID", Bucket: "mayfly"}, Source: s.bucket, Target: to, TargetName: "b", Progress: &Progress{}, Logger: slog.New(slog.DiscardHandler),
 		Prepare:      func(context.Context) error { return nil },
 		CopyOnServer: func(ctx context.Context, key string) error { return backing.CopySegment(ctx, s.bucket, to, key) },
 	}

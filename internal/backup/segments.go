@@ -29,7 +29,10 @@ const (
 // ErrBytesLost means that the store itself lacks bytes of its objects, so no backup of it can be whole.
 var ErrBytesLost = errors.New("the store's bucket has lost bytes")
 
-var errSpoilt = errors.New("it fails its checksums")
+var (
+	errSpoilt      = errors.New("it fails its checksums")
+	errRecordsLost = errors.New("the store's checkpoint lacks objects or parts that its log has made: run mayfly fsck")
+)
 
 // piece is the contents of some minutes.
 type piece = stripe.Minutes
@@ -47,10 +50,13 @@ func bitOf(index int, segment stripe.Segment) int { return index*stripe.MaxData 
 
 func (d *draft) inventory(ctx context.Context, p piece) (inventory, error) {
 	all := inventory{}
-	_, err := d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
+	records, err := d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
 		all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = &wanted{blob: b}
 		return nil
 	})
+	if at := d.manifest.Position; err == nil && records < at.Objects+at.Parts {
+		return nil, errRecordsLost
+	}
 	return all, err
 }
 

@@ -53,7 +53,10 @@ type runRecord struct {
 type target struct {
 	backing.Bucket
 	run, reached uint64
+	record       []byte
 }
+
+func (t target) recordKey() string { return history.Numbered(identity.BackupPrefix, t.run) }
 
 // claim is rule 1. It writes nothing unless the bucket is empty, or holds backups of that store.
 func claim(ctx context.Context, bucket backing.Bucket, of identity.Store, reached uint64) (target, error) {
@@ -73,13 +76,13 @@ func claim(ctx context.Context, bucket backing.Bucket, of identity.Store, reache
 	if err != nil {
 		return target{}, err
 	}
-	reached = max(reached, earlier.Reached)
-	record, _ := json.Marshal(runRecord{of, reached, rand.Text()}) // only numbers and strings
-	err = history.Create(ctx, bucket, history.Numbered(identity.BackupPrefix, last+1), record, history.MaxHedgeDelay)
+	t := target{Bucket: bucket, run: last + 1, reached: max(reached, earlier.Reached)}
+	t.record, _ = json.Marshal(runRecord{of, t.reached, rand.Text()}) // only numbers and strings
+	err = history.Create(ctx, bucket, t.recordKey(), t.record, history.MaxHedgeDelay)
 	if errors.Is(err, history.ErrTaken) {
 		err = errOvertaken
 	}
-	return target{bucket, last + 1, reached}, err
+	return t, err
 }
 
 var errOvertaken = fmt.Errorf("%w: another backup to it has begun, and takes over from this one", ErrRefused)
@@ -121,13 +124,18 @@ func readRun(ctx context.Context, bucket backing.Bucket, run uint64, of identity
 	return record, nil
 }
 
-// checkStillOurs is the look of rules 1, 3 and 4.
+// checkStillOurs is the look of rules 1, 3 and 4. It also reads the run's record, since
+// numbers begin again in a target that is emptied, and may then be another store's.
 func (t target) checkStillOurs(ctx context.Context) error {
+	record, err := t.Get(ctx, t.recordKey())
+	if err != nil && !errors.Is(err, backing.ErrNotFound) {
+		return err
+	}
 	last, err := lastRun(ctx, t)
 	if err == nil {
 		err = checkUnopened(ctx, t)
 	}
-	if err == nil && last != t.run {
+	if err == nil && (last != t.run || !slices.Equal(record, t.record)) {
 		return errOvertaken
 	}
 	return err
@@ -147,7 +155,15 @@ func (t target) publish(ctx context.Context, m checkpoint.Manifest) error {
 			return err
 		}
 	}
-	return history.MarkAt(m.Position).Write(ctx, t)
+	if err := history.MarkAt(m.Position).Write(ctx, t); err != nil {
+		return err
+	}
+	return t.Put(ctx, copyOfMark(m), backing.AnyEncryption)
+}
+
+// copyOfMark is needed because a backup with nothing under history.MarkPrefix counts as unfinished, and never opens.
+func copyOfMark(m checkpoint.Manifest) string {
+	return history.MarkAt(m.Position).Key() + checkpoint.CopySuffix
 }
 
 // StopBackups is the members' half of rule 4. A rebuild calls it before it looks for a checkpoint.
@@ -172,7 +188,7 @@ func StopBackups(ctx context.Context, bucket backing.Bucket) error {
 		}
 	}
 	if len(runs) > 1 { // a run that has tidied up leaves only its own record
-		if err := gc.NoteLeftovers(ctx, bucket, finished.Number); err != nil {
+		if err := gc.NoteLeftovers(ctx, bucket); err != nil {
 			return err
 		}
 	}
@@ -210,7 +226,7 @@ func (t target) discardEarlier(ctx context.Context, m checkpoint.Manifest) error
 		}
 		garbage = append(garbage, keys...)
 	}
-	marks, err := keysUnder(ctx, t, history.MarkPrefix, func(key string) bool { return key > history.MarkAt(m.Position).Key() }) // they count down
+	marks, err := keysUnder(ctx, t, history.MarkPrefix, func(key string) bool { return key > copyOfMark(m) }) // they count down
 	if err != nil {
 		return err
 	}

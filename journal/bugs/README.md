@@ -8,6 +8,10 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
+- [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
+- [A finished backup could be of no use](backup-is-finished-but-does-not-open.md)
+- [A store that had lost data replaced the backup that still had it](backup-is-replaced-by-a-store-that-lost-data.md)
+- [A paused backup deleted another store's backup](backup-outlasts-an-emptied-target.md)
 - [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
 - [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
 - [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
@@ -54,6 +58,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a gateway's restart, `evict` of all that a shard held never succeeded](evict-never-ends.md)
 - [`evict` exited with 0 although it found bytes in memory](evict-succeeds-with-bytes-in-memory.md)
 - [Evicted objects were served from memory again after a restart](evicted-bytes-come-back.md)
+- [An export gave a store as it was before its upgrade](export-reads-the-log-before-an-upgrade.md)
 - [Writes that failed in an outage of the catalog stopped the sweep](failed-commits-stop-the-sweep.md)
 - [A client took a copy that failed after 10 s for a success, and deleted its source](failed-copy-is-taken-for-a-success.md)
 - [Without the right to delete, nothing was collected and nothing was reported](failing-collector-goes-unreported.md)
@@ -109,6 +114,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A leader that was refused only `log/` stopped all writes, and kept leading](leader-refused-only-the-log.md)
 - [A leader that reached the log but not the segments went on leading, and writes got 503](leader-without-the-segments.md)
 - [The download of a deleted key broke off if its gateways restarted while its agent was paused](lease-lost-in-a-pause.md)
+- [A restored store that was restarted early reported "sweep stopped"](leftovers-stop-the-sweep-after-a-restart.md)
 - [A lifecycle rule with a misplaced filter expired the whole bucket](lifecycle-filter-ignored.md)
 - [A lifecycle rule on the store's bucket would delete acknowledged data](lifecycle-rule-deletes-data.md)
 - [A copy that a linked bucket answered with 304 got 200](linked-304-for-success.md)
@@ -301,6 +307,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After the loss of a checkpoint's part, salvage let a refused CreateBucket replace the bucket](salvage-of-a-part-replaces-a-bucket.md)
 - [Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived](salvage-revives-a-lifecycle-rule.md)
 - [If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2](salvage-writes-no-barrier.md)
+- [Only the first of several servers was tested for If-None-Match](second-server-ignores-conditions.md)
 - [One silent connection to a member's client port held up a rebuild for two minutes](silent-connection-holds-up-a-rebuild.md)
 - [Status found no problem while a silent gateway kept garbage in the bucket](silent-gateway-stops-collection-unseen.md)
 - [One unanswered renewal of credentials stopped a gateway for good](silent-source-of-credentials.md)

@@ -52,6 +52,8 @@ type Manifest struct {
 	Files map[string][]byte `json:"files"`
 	// KeepOlder says that a member was still downloading an older checkpoint.
 	KeepOlder bool `json:"keep_older,omitempty"`
+	// Backup says that the checkpoint is a backup's, and so can only begin a history. See history.CheckOwn.
+	Backup bool `json:"backup,omitempty"`
 }
 
 // New returns a manifest without tables, which has a new folder under prefix.

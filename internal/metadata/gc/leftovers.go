@@ -3,13 +3,11 @@ package gc
 // A backup that was killed leaves segments in its target that the last finished backup does not name. If the target
 // is then opened as a store, they may be most of the bucket, and the sweep's brake would take that for a damaged catalog.
 //
-// So the members that open such a target leave a note, and the first sweeps take all orphans, however many. The note
-// counts only for a catalog that was opened exactly at that backup. One that was salvaged, or rebuilt later, keeps its brake.
+// So the members that open such a target leave a note, and the first sweeps take all orphans, however many.
 
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -17,13 +15,16 @@ import (
 	"mayfly/internal/stripe"
 )
 
-func leftoversKey(backup uint64) string {
-	return fmt.Sprint(identity.BackupPrefix, "leftovers-", backup)
+const leftoversKey = identity.BackupPrefix + "leftovers"
+
+// NoteLeftovers records that the bucket may hold any number of segments beside those of its last finished backup.
+func NoteLeftovers(ctx context.Context, bucket backing.Bucket) error {
+	return bucket.Put(ctx, leftoversKey, backing.AnyEncryption, []byte("A backup to this bucket was not finished. The store deletes what it left.\n"))
 }
 
-// NoteLeftovers records that the bucket may hold any number of segments beside those of the backup with that checkpoint number.
-func NoteLeftovers(ctx context.Context, bucket backing.Bucket, backup uint64) error {
-	return bucket.Put(ctx, leftoversKey(backup), backing.AnyEncryption, []byte("A backup to this bucket was not finished. The store deletes what it left.\n"))
+// ForgetLeftovers gives the sweep its brake back. It is for a salvage, after which orphans may be the bytes of lost writes.
+func ForgetLeftovers(ctx context.Context, bucket backing.Bucket) error {
+	return bucket.Delete(ctx, leftoversKey)
 }
 
 // hasLeftovers asks the bucket only until it has found no note for this opening of the catalog.
@@ -31,7 +32,7 @@ func (c *Collector) hasLeftovers(ctx context.Context, opening catalog.Opening) (
 	if opening == c.withoutLeftovers || opening.Number == 0 {
 		return false, nil
 	}
-	_, err := c.cfg.Bucket.Get(ctx, leftoversKey(opening.Number))
+	_, err := c.cfg.Bucket.Get(ctx, leftoversKey)
 	if errors.Is(err, backing.ErrNotFound) {
 		c.withoutLeftovers = opening
 		return false, nil
@@ -49,5 +50,5 @@ func (c *Collector) sweepLeftovers(ctx context.Context, snapshot *catalog.Snapsh
 	if err := c.removeOrphans(ctx, found, stripe.AllMinutes()); err != nil || mayBeMore {
 		return err
 	}
-	return c.cfg.Bucket.Delete(ctx, leftoversKey(snapshot.Head.Opening.Number))
+	return c.cfg.Bucket.Delete(ctx, leftoversKey)
 }

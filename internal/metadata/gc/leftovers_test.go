@@ -14,25 +14,27 @@ func TestOnlyTheFirstSweepOfARestoredBackupTakesAnyNumberOfOrphans(t *testing.T)
 		}
 		r.sweep()
 	}
-	reopen := func() (number uint64) {
+	writeAndRestart := func(key string) {
+		r.put(key, nil)
 		r.settle()
 		head, err := r.Catalog.Head(t.Context())
 		r.must(err)
 		opened := head
 		opened.Opening = catalog.Opening{Number: head.Number}
 		r.must(r.Catalog.Move(t.Context(), head, opened))
-		return head.Number
 	}
-	r.put("key", nil)
 
-	r.must(NoteLeftovers(t.Context(), r.Backing, reopen()-1)) // as after a salvage of that backup
+	r.must(NoteLeftovers(t.Context(), r.Backing))
+	r.must(ForgetLeftovers(t.Context(), r.Backing)) // as in a salvage of that backup
+	writeAndRestart("a")
 	sweepManyOrphans()
 	r.expectSegments(1 + alwaysPlausible)
 
-	r.must(NoteLeftovers(t.Context(), r.Backing, reopen()))
+	r.must(NoteLeftovers(t.Context(), r.Backing))
+	writeAndRestart("b")
 	r.sweep()
-	r.expectSegments(1)
+	r.expectSegments(2)
 
 	sweepManyOrphans()
-	r.expectSegments(1 + alwaysPlausible)
+	r.expectSegments(2 + alwaysPlausible)
 }

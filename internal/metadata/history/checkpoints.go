@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -43,11 +44,28 @@ func NewestCheckpoint(ctx context.Context, bucket backing.Bucket) (m checkpoint.
 			return checkpoint.Manifest{}, err
 		}
 		m, err = checkpoint.ReadEither(ctx, bucket, key, checkpoint.Parse)
+		if err == nil {
+			err = CheckOwn(ctx, bucket, m)
+		}
 		if !errors.Is(err, checkpoint.ErrIncomplete) {
 			return m, err
 		}
 		tried = key // a newer one may have replaced it since the listing
 	}
+}
+
+// CheckOwn returns ErrIncomplete if m is a backup's, and this bucket's log began at or before its number. It has then
+// been copied over a store. It lacks that store's entries, and yet its number would make them look truncated.
+func CheckOwn(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) error {
+	if !m.Backup {
+		return nil
+	}
+	starts, err := ListNumbers(ctx, bucket, StartPrefix, 1)
+	if err != nil || len(starts) == 0 || starts[0] > m.Position.Number {
+		return err
+	}
+	return fmt.Errorf("%w: a backup, which opens only in a bucket of its own, has been copied over this store, and its %s hides the log",
+		checkpoint.ErrIncomplete, m.Key())
 }
 
 // Covered reports whether a checkpoint includes the entry of that number.

@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/history"
 )
 
@@ -36,6 +37,9 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	at.Stamp = at.Number * history.MaxCommands
 	m, err := history.PrepareCheckpoint(ctx, s.bucket, history.SalvagePrefix, at, snapshot.Records)
 	if err != nil {
+		return err
+	}
+	if err := gc.ForgetLeftovers(ctx, s.bucket); err != nil {
 		return err
 	}
 	if err := stillStuck(); err != nil {

@@ -116,6 +116,11 @@ func acceptedSalvages(ctx context.Context, bucket backing.Bucket, known checkpoi
 		return nil, err
 	}
 	for _, m := range drafts {
+		if err := history.CheckOwn(ctx, bucket, m); errors.Is(err, checkpoint.ErrIncomplete) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		applied, err := history.LastKnownApplied(ctx, bucket, m.Position.Number)
 		if err != nil {
 			return nil, err
