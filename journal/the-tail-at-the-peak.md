@@ -164,3 +164,12 @@ One run of `make crowd` at `fb2cb0c`'s code, slowed 32 times, with up to 4.1 % w
 | a fresh linked one | the same | 2,355/2,527 | 1 | 432 |
 | an old linked one | the same | 1,368/1,619 | 21 | 0 |
 | eight tasks on one machine | 380/522 | 48/48 | 1 | 0 |
+
+### Fresh seeds, slowed eight times
+
+One run each of a806dafe, with no cache and no bare bucket. No operation failed. Old files set seed 401's medium tail: its fresh ones had 227, 160, 178.
+
+| seed | withheld | small | medium | large | dollars | core-seconds a GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 401 | 1.8 % | 76, 65, 75 | 349, 438, 410 | 1,212, 838, 673 | 91 | 7.0 |
+| 403 | 2.4 % | 64, 73, 84 | 262, 301, 318 | 560, 476, 514 | 90 | 6.9 |
