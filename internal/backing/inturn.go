@@ -27,6 +27,8 @@ const (
 	// Every gateway may always send fewestPuts, so together those must leave room for the log.
 	// See journal/bugs/rate-limit-starves-the-log.md.
 	fewestPuts, mostPuts = 2, 1024
+	// narrowestPause is added after a PUT that is refused when the window can narrow no further.
+	narrowestPause = 250 * time.Millisecond
 	// fewDeletes is the most keys that are deleted without waiting for a turn.
 	fewDeletes = 4
 	// mostDeletes is the most keys in one request. A bucket with a thirtieth of S3's rate limit needs a second for that
@@ -62,11 +64,9 @@ type InTurn struct {
 
 // WithTurns puts the windows in front of a bucket. Put it inside WithRetry.
 func WithTurns(b Bucket) *InTurn {
-	return &InTurn{
-		Bucket: b,
-		gets:   newWindow(fewestGets, float64(getsPerCore*runtime.GOMAXPROCS(0)), getGrowth),
-		puts:   newWindow(fewestPuts, mostPuts, putGrowth),
-	}
+	puts := newWindow(fewestPuts, mostPuts, putGrowth)
+	puts.narrowestPause = narrowestPause
+	return &InTurn{Bucket: b, gets: newWindow(fewestGets, float64(getsPerCore*runtime.GOMAXPROCS(0)), getGrowth), puts: puts}
 }
 
 // ReadsAreThrottled reports whether the bucket has just refused a ranged GET for its rate limit.
@@ -169,6 +169,7 @@ func sendInTurn(ctx context.Context, w *window, content string, send func() erro
 		}
 		began := time.Now()
 		err := send()
+		pause := pauses.NextBackOff() + w.extraPause()
 		if ctx.Err() == nil {
 			w.note(began, err)
 		}
@@ -177,7 +178,7 @@ func sendInTurn(ctx context.Context, w *window, content string, send func() erro
 		}
 		throttled := errors.Is(err, ErrThrottled)
 		if throttled {
-			sleep.For(ctx, pauses.NextBackOff()) // in its turn, or the next in line would be sent at once
+			sleep.For(ctx, pause) // in its turn, or the next in line would be sent at once
 		}
 		w.leave(content)
 		switch {

@@ -29,6 +29,7 @@ const (
 type window struct {
 	narrowest, widest float64
 	growth            float64
+	narrowestPause    time.Duration
 
 	mu        sync.Mutex
 	width     float64
@@ -200,6 +201,14 @@ func (w *window) noteFailure(now, began time.Time, err error) {
 func (w *window) narrow() {
 	w.width = max(w.narrowest, min(w.width, float64(w.running))-1)
 	w.narrowed = time.Now()
+}
+
+// extraPause is how much longer a request should wait if it is refused now. It slows a window that can narrow no further.
+func (w *window) extraPause() time.Duration {
+	if w.size() > int(w.narrowest) {
+		return 0
+	}
+	return w.narrowestPause
 }
 
 func (w *window) size() int {
