@@ -189,6 +189,16 @@ func (l *Line) full() bool {
 	return l.running >= l.width()
 }
 
+// Waiting is how many steps of a kind wait for a turn.
+func (l *Line) Waiting(kind Work) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waiting := l.waiting[int(kind)]; waiting != nil {
+		return waiting.Len()
+	}
+	return 0
+}
+
 // AddWaits adds the steps of those kinds that wait for a turn.
 func (l *Line) AddWaits(to fair.Waits, kinds ...Work) {
 	l.mu.Lock()

@@ -28,6 +28,9 @@ const (
 	width = 16
 	// leastTogether is the fewest streams that are cheaper to hash together than apart.
 	leastTogether = 3
+	// On full cores a step lets up to mostPassing others go first, until it has worthGathering streams. An upload takes
+	// about five turns to bring a block. See journal/overload.md.
+	worthGathering, mostPassing = 8, 48
 )
 
 // Pool hashes streams, on goroutines that exist only while there is work. The zero value is
@@ -41,6 +44,8 @@ type Pool struct {
 	ready   fair.Queue[*Stream] // those that have a block waiting and none being hashed
 	active  int                 // streams that have a block waiting or being hashed
 	workers int
+	// latest are the streams of the last few blocks that were added.
+	latest [leastTogether]*Stream
 }
 
 // Stream is a sequence of blocks for one hash.
@@ -69,6 +74,7 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 	p := s.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.latest = [...]*Stream{s, p.latest[0], p.latest[1]}
 	s.jobs = append(s.jobs, job{s, block, done})
 	if len(s.jobs) == 1 {
 		p.active++
@@ -96,7 +102,7 @@ func (p *Pool) hire() {
 
 func (p *Pool) work() {
 	for jobs := p.exchange(nil); len(jobs) > 0; jobs = p.exchange(jobs) {
-		p.hash(jobs)
+		jobs = p.hash(jobs)
 		for _, j := range jobs {
 			j.done()
 		}
@@ -104,10 +110,10 @@ func (p *Pool) work() {
 }
 
 // hash does one step. It serves many bodies, so it has a class of its own in the line for the cores,
-// and does not wait behind a whole crowd's copying.
-func (p *Pool) hash(jobs []job) {
+// and does not wait behind a whole crowd's copying. It returns the jobs, with any that have joined them.
+func (p *Pool) hash(jobs []job) []job {
 	if p.Cores != nil {
-		p.Cores.Enter(BlockSize)
+		jobs = p.awaitTurn(jobs)
 		defer p.Cores.Leave()
 	}
 	if len(jobs) >= leastTogether {
@@ -115,6 +121,42 @@ func (p *Pool) hash(jobs []job) {
 	} else {
 		hashApart(jobs)
 	}
+	return jobs
+}
+
+// awaitTurn returns with a turn at the cores. While several uploads wait for one too, it lets them bring more blocks
+// first. Otherwise each block would be hashed alone as it comes, at several times the cost, just when the cores are short.
+func (p *Pool) awaitTurn(jobs []job) []job {
+	p.Cores.Enter(BlockSize)
+	if !haveLanes() || !p.hasSeveralStreams() {
+		return jobs
+	}
+	for range mostPassing {
+		if len(jobs) >= worthGathering || p.Cores.Waiting(turns.Coding) < worthGathering {
+			break
+		}
+		p.Cores.Leave()
+		p.Cores.Enter(BlockSize)
+		p.mu.Lock()
+		jobs = p.take(jobs, width)
+		p.mu.Unlock()
+	}
+	return jobs
+}
+
+func (p *Pool) hasSeveralStreams() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a, b, c := p.latest[0], p.latest[1], p.latest[2]
+	return c != nil && a != b && b != c && a != c
+}
+
+// take adds ready streams' jobs, up to so many in all. The caller holds p.mu.
+func (p *Pool) take(jobs []job, most int) []job {
+	for len(jobs) < most && p.ready.Len() > 0 {
+		jobs = append(jobs, p.ready.Pop().jobs[0])
+	}
+	return jobs
 }
 
 // exchange takes back a worker's finished jobs and gives it the next. With none it must end.
@@ -135,11 +177,7 @@ func (p *Pool) exchange(finished []job) (next []job) {
 		p.workers--
 		return nil
 	}
-	next = finished[:0]
-	for range min(streams, p.ready.Len()) {
-		s := p.ready.Pop()
-		next = append(next, s.jobs[0])
-	}
+	next = p.take(finished[:0], streams)
 	p.hire()
 	return next
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
@@ -124,4 +125,30 @@ func BenchmarkStreams(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestUploadsThatFillTheCoresAreHashedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploads, blocks = 20, 4
+		cores := &turns.Line{Width: 1}
+		pool := Pool{Cores: cores}
+		block := new([BlockSize]byte)
+		hashedAt := make(chan time.Time, uploads*blocks)
+		for range uploads {
+			stream := pool.NewStream(md5.New(), fair.User{})
+			go func() {
+				for range blocks {
+					cores.Do(turns.Coding, BlockSize, func() { time.Sleep(time.Millisecond) })
+					stream.Add(block, func() { hashedAt <- time.Now() })
+				}
+			}()
+		}
+		moments := map[time.Time]bool{}
+		for range uploads * blocks {
+			moments[<-hashedAt] = true
+		}
+		if gathered := len(moments) <= uploads*blocks/4; gathered != haveLanes() {
+			t.Errorf("%d blocks were hashed at %d moments", uploads*blocks, len(moments))
+		}
+	})
 }
