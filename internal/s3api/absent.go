@@ -9,6 +9,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 )
 
 func routesOfAbsentFeatures() []route {
@@ -74,7 +75,7 @@ func (c *call) getObjectLock() error {
 	if _, err := c.lookUp(acl.Read); err != nil {
 		return err
 	}
-	return errInvalidRequest("Bucket is missing Object Lock Configuration")
+	return apierr.InvalidRequest("Bucket is missing Object Lock Configuration")
 }
 
 // getAnnotations serves GetObjectAnnotation, which names one, as well as their listing.
@@ -83,7 +84,7 @@ func (c *call) getAnnotations() error {
 		return err
 	}
 	if c.query.Has("annotationName") {
-		return apiError(http.StatusNotFound, "NoSuchAnnotation", "The specified annotation does not exist.")
+		return apierr.New(http.StatusNotFound, "NoSuchAnnotation", "The specified annotation does not exist.")
 	}
 	return c.replyXML("ListObjectAnnotationsOutput", struct {
 		Bucket, Key     string

@@ -8,6 +8,8 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/lifecycle"
 	"mayfly/internal/store"
 )
 
@@ -58,13 +60,13 @@ func (c *call) authorizeAndServe(r route) error {
 		return err
 	}
 	if !c.expected(c.bucket, expectedOwner) || !r.needs.ofObject && !c.may(c.bucket, c.bucket.ACL, r.needs.permission) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	if !r.needs.ofObject && !c.controls(c.bucket) {
 		c.guestNeeds = r.needs.permission
 	}
 	if r.changes() && c.comparesETags() && c.isGuestWithoutListing() {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	return r.serve(c)
 }
@@ -141,14 +143,14 @@ func (c *call) resolve(b object.Bucket, key string, p acl.Permission) (*store.Re
 	}
 	reading, err := c.store.Get(c.ctx, b.BucketRef, key)
 	if (errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrInDoubt)) && !c.may(b, b.ACL, acl.Read) {
-		return nil, errAccessDenied()
+		return nil, apierr.AccessDenied()
 	}
 	if err == nil && !c.may(reading.Bucket, reading.Version.ACL, p) {
 		reading.Close()
-		return nil, errAccessDenied()
+		return nil, apierr.AccessDenied()
 	}
 	if err == nil {
-		reading.Bucket.Lifecycle = soonestRule(reading.Bucket.Lifecycle, reading.Version)
+		reading.Bucket.Lifecycle = lifecycle.SoonestRule(reading.Bucket.Lifecycle, reading.Version)
 	}
 	return reading, err
 }

@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/relay"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -55,7 +56,7 @@ func agentOperation(path string) string {
 
 func (c *call) serveAgent() error {
 	if c.user.Name == "" {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	switch c.r.Method + " " + c.r.URL.Path {
 	case "GET " + protocol.StatusPath:
@@ -67,7 +68,7 @@ func (c *call) serveAgent() error {
 	case "POST " + protocol.ResumePath:
 		return c.resumeRead()
 	}
-	return errNotImplemented("this call of an agent")
+	return apierr.NotImplemented("this call of an agent")
 }
 
 func (c *call) tellStatus() error {
@@ -197,7 +198,7 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 		t.Grant.ByGroup = !list.Allows(t.Origin.User, acl.Read, false)
 	}
 	if !allowed || t.Grant.ByGroup && !c.config.AllowPublicACLs {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	t.Grant.Entry = now.Entry
 	return nil
@@ -209,7 +210,7 @@ func (c *call) checkLink(o ticket.Origin, version string) error {
 		return object.ErrUnavailable // during a rollout, another gateway has it
 	}
 	if !link.Admits(o.User, false) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	if !link.LeadsTo(version) {
 		return object.ErrUnavailable
@@ -228,7 +229,7 @@ func (c *call) turnAwayCrowd(e store.Excerpt) error {
 		return nil
 	}
 	c.unobserved = true
-	return apiError(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
+	return apierr.New(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
 }
 
 func (c *call) issueTicket(t ticket.Ticket, holder string) error {
@@ -258,7 +259,7 @@ func (c *call) readTicket() (ticket.Ticket, error) {
 		c.served.AgentKey = c.identity.AccessKey
 	}
 	if err != nil || !c.honours(t) {
-		return t, errAccessDenied()
+		return t, apierr.AccessDenied()
 	}
 	c.chargeTo(t.Origin.User) // and not to the agent's own key
 	return t, c.checkGrant(t)
@@ -288,11 +289,11 @@ func (c *call) resumeRead() error {
 	}
 	offset, err := strconv.ParseInt(c.header(protocol.OffsetHeader), 10, 64)
 	if err != nil || offset < 0 || offset >= t.Length {
-		return errInvalidRequest("The offset is outside the ticket's bytes.")
+		return apierr.InvalidRequest("The offset is outside the ticket's bytes.")
 	}
 	length, err := strconv.ParseInt(cmp.Or(c.header(protocol.LengthHeader), strconv.FormatInt(t.Length-offset, 10)), 10, 64)
 	if err != nil || length < 1 || length > t.Length-offset {
-		return errInvalidRequest("The length is outside the ticket's bytes.")
+		return apierr.InvalidRequest("The length is outside the ticket's bytes.")
 	}
 	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
 	ahead, _ := strconv.ParseUint(c.header(protocol.AheadHeader), 10, 16) // absent is 0
@@ -321,7 +322,7 @@ func (c *call) resumeRead() error {
 	t.Begun = offset > 0
 	stream, err := c.openForClient(reading, t.Offset+offset, length, t.Intent)
 	if errors.Is(err, object.ErrChanged) {
-		return apiError(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")
+		return apierr.New(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")
 	}
 	if err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/syntax"
 )
 
 const (
@@ -61,7 +63,7 @@ func (c *call) createBucket() (err error) {
 func (c *call) createAgain(asked object.Bucket) error {
 	b, err := c.freshBucket(asked.Name)
 	if errors.Is(err, object.ErrNoSuchBucket) {
-		return errOperationAborted()
+		return apierr.OperationAborted()
 	}
 	if err == nil && (b.Owner != asked.Owner || b.ACL != asked.ACL) {
 		return object.ErrBucketExists
@@ -80,7 +82,7 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 		Tags               tagSet
 		Others             []element `xml:",any"`
 	}
-	if err := decodeXML(text, &configuration); err != nil {
+	if err := syntax.DecodeXML(text, &configuration); err != nil {
 		return nil, err
 	}
 	if err := refuseElements(configuration.Others); err != nil {
@@ -89,7 +91,7 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 	if place := configuration.LocationConstraint; place != "" && place != c.config.Region {
 		return nil, s3err.GetInvalidLocationConstraintErr(place)
 	}
-	return tagMap(configuration.Tags.Tag, maxBucketTags)
+	return syntax.TagMap(configuration.Tags.Tag, syntax.MaxBucketTags)
 }
 
 func (c *call) headBucket() error {
@@ -160,7 +162,7 @@ func (c *call) listBuckets() error {
 		out.ContinuationToken = continuationToken(buckets[limit-1].Name)
 	}
 	for _, b := range buckets {
-		out.Buckets.Bucket = append(out.Buckets.Bucket, listedBucket{b.Name, timestamp(b.Created), c.config.Region})
+		out.Buckets.Bucket = append(out.Buckets.Bucket, listedBucket{b.Name, syntax.XMLTime(b.Created), c.config.Region})
 	}
 	return c.replyXML("ListAllMyBucketsResult", out)
 }

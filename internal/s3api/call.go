@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/users"
@@ -132,7 +133,7 @@ func (c *call) run() error {
 		return routeErr
 	}
 	if !c.mayAttempt(route) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	if route.changes() {
 		if err := c.beginChange(); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/session"
@@ -77,7 +78,7 @@ func (c *call) recordSession(s *session.Session, from users.User) {
 
 func (c *call) findCaller(accessKey, token string) (caller, error) {
 	if c.keys.Unknown() {
-		return caller{}, errUnavailable()
+		return caller{}, apierr.Unavailable()
 	}
 	if token == "" || c.config.Sessions.Secret == "" {
 		user, known := c.keys.User(accessKey)
@@ -92,7 +93,7 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 	}
 	c.served.AccessKey = accessKey // we issued it, so even a refusal may name it
 	if !c.start.Before(s.Expires) {
-		return caller{}, apiError(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
+		return caller{}, apierr.New(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
 	from, stands := c.keys.Find(s.Grantor, true)
 	if !stands {

@@ -15,8 +15,10 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
 )
 
 // completion is what a client expects of the object that its parts will make.
@@ -52,7 +54,7 @@ func (c *call) completeUpload() error {
 	}
 	return c.replyXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
-		Key              keyText `xml:",omitempty"`
+		Key              syntax.KeyText `xml:",omitempty"`
 		ETag             string
 		Checksum         *element
 		ChecksumType     string `xml:",omitempty"`
@@ -90,13 +92,13 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 			Others     []element `xml:",any"`
 		}
 	}
-	if decodeXML(text, &document) != nil || len(document.Part) == 0 {
-		return nil, errMalformedXML()
+	if syntax.DecodeXML(text, &document) != nil || len(document.Part) == 0 {
+		return nil, apierr.MalformedXML()
 	}
 	parts := make([]object.ChosenPart, len(document.Part))
 	for i, p := range document.Part {
 		if p.PartNumber == nil || p.ETag == nil {
-			return nil, errMalformedXML()
+			return nil, apierr.MalformedXML()
 		}
 		if *p.PartNumber < 1 {
 			return nil, s3err.GetInvalidArgumentErr(s3err.InvalidArgCompleteMpPartNumber, strconv.Itoa(*p.PartNumber))
@@ -105,7 +107,7 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 		for _, other := range p.Others {
 			second := other.Text != "" && parts[i].Checksum != "" // a part has only one
 			if second || !strings.HasPrefix(other.XMLName.Local, "Checksum") {
-				return nil, errMalformedXML()
+				return nil, apierr.MalformedXML()
 			}
 			parts[i].Checksum += other.Text
 		}
@@ -154,7 +156,7 @@ func (asked completion) digest(u object.Upload, parts []object.Part) (object.Dig
 		size += p.Size
 	}
 	if !asked.hasSize(size) {
-		return object.Digest{}, errInvalidRequest(fmt.Sprintf(
+		return object.Digest{}, apierr.InvalidRequest(fmt.Sprintf(
 			"The provided 'x-amz-mp-object-size' header value %s does not match what was computed: %d", asked.size, size))
 	}
 	sum, err := asked.wholeChecksum(u.Checksum, parts)
@@ -195,7 +197,7 @@ func joinChecksums(sum object.Checksum, parts []object.Part) (string, error) {
 	pieces := make([]payload.Piece, len(parts))
 	for i, p := range parts {
 		if p.Checksum.Algorithm != sum.Algorithm {
-			return "", errInvalidRequest(fmt.Sprintf("Part %d has no %s checksum.", p.Number, sum.Algorithm))
+			return "", apierr.InvalidRequest(fmt.Sprintf("Part %d has no %s checksum.", p.Number, sum.Algorithm))
 		}
 		pieces[i] = payload.Piece{Checksum: p.Checksum.Value, Size: p.Size}
 	}

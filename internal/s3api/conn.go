@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/datapath/admission"
+	"mayfly/internal/s3api/apierr"
 )
 
 // See journal/slow-clients.md for readerStalls and crowdedUnsent.
@@ -163,7 +164,7 @@ func (in *incoming) Read(p []byte) (int, error) {
 	case err == nil || err == io.EOF:
 		in.err = err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		in.err = errRequestTimeout()
+		in.err = apierr.RequestTimeout()
 	default:
 		in.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}

@@ -15,7 +15,9 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
 )
 
@@ -43,7 +45,7 @@ func parseCopySource(header string) (bucket, key string, err error) {
 	}
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if bucket == "" || key == "" {
-		return "", "", errInvalidArgument("x-amz-copy-source", header, "Copy Source must mention the source bucket and key: sourcebucket/sourcekey")
+		return "", "", apierr.InvalidArgument("x-amz-copy-source", header, "Copy Source must mention the source bucket and key: sourcebucket/sourcekey")
 	}
 	if hasVersion {
 		err = checkVersionID(version)
@@ -68,10 +70,10 @@ func (c *call) copySource() (source, error) {
 		return source{}, err
 	}
 	if c.r.ContentLength > 0 && c.header("X-Amz-Decoded-Content-Length") != "0" {
-		return source{}, errInvalidRequest("A copy has no body.")
+		return source{}, apierr.InvalidRequest("A copy has no body.")
 	}
 	if c.user.Name == "" || !c.mayReach(name) {
-		return source{}, errAccessDenied()
+		return source{}, apierr.AccessDenied()
 	}
 	if c.links.Find(name) != nil && strings.Contains(c.header(copySourceHeader), "?versionId=") {
 		return source{}, errLinkedVersions()
@@ -88,7 +90,7 @@ func (c *call) copySource() (source, error) {
 		}
 	}
 	if err == nil && !c.expected(from.bucket, expectedSourceOwner) {
-		err = errAccessDenied()
+		err = apierr.AccessDenied()
 	}
 	return from, err
 }
@@ -102,7 +104,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 	c.change.NoteSource(from.bucket.BucketRef, from.key)
 	if len(reading.Version.Tags) > 0 && !c.mayCopyTags(from) {
 		reading.Close()
-		return nil, errAccessDenied()
+		return nil, apierr.AccessDenied()
 	}
 	if c.links.Find(from.bucket.Name) != nil {
 		from.condition = forLinked(from.condition, reading.Version)
@@ -153,7 +155,7 @@ func (c *call) copyObject() error {
 		return err
 	}
 	c.setEncryption(order.Attributes)
-	return c.replyXML("CopyObjectResult", copyResult{timestamp(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
+	return c.replyXML("CopyObjectResult", copyResult{syntax.XMLTime(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
 // copyUnseen copies whichever version the source has at the commit. The KMS check may see an older one. That is safe,
@@ -218,7 +220,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
-			err = apiError(http.StatusConflict, "ConditionalRequestConflict", "The source changed while it was being copied. Try again.")
+			err = apierr.New(http.StatusConflict, "ConditionalRequestConflict", "The source changed while it was being copied. Try again.")
 		}
 	}
 	return v, err
@@ -346,5 +348,5 @@ func (c *call) copyPart(u object.Upload, number int) error {
 
 func (c *call) replyCopiedPart(u object.Upload, part object.Part) error {
 	c.setEncryption(u.Attributes)
-	return c.replyXML("CopyPartResult", copyResult{LastModified: timestamp(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
+	return c.replyXML("CopyPartResult", copyResult{LastModified: syntax.XMLTime(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
 }

@@ -9,19 +9,21 @@ import (
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/syntax"
 )
 
 // deleteCondition reads the conditions of a delete. One that cannot be read is
 // an error: ignoring it would delete what the client meant to spare.
 func deleteCondition(etag, modified, size string) (object.Condition, error) {
-	asked := object.Condition{Match: parseETags(etag), ModifiedAt: parseTime(modified)}
+	asked := object.Condition{Match: parseETags(etag), ModifiedAt: syntax.ParseTime(modified)}
 	if modified != "" && asked.ModifiedAt.IsZero() {
-		return asked, errInvalidArgument("x-amz-if-match-last-modified-time", modified, "Invalid date")
+		return asked, apierr.InvalidArgument("x-amz-if-match-last-modified-time", modified, "Invalid date")
 	}
 	if size != "" {
 		n, err := strconv.ParseInt(size, 10, 64)
 		if err != nil {
-			return asked, errInvalidArgument("x-amz-if-match-size", size, "Invalid size")
+			return asked, apierr.InvalidArgument("x-amz-if-match-size", size, "Invalid size")
 		}
 		asked.Size = &n
 	}
@@ -71,7 +73,7 @@ func (o objectToDelete) deletion() (object.Deletion, error) {
 			continue
 		}
 		if *condition == "" {
-			return object.Deletion{}, errInvalidArgument("Object", "", "The condition cannot be read")
+			return object.Deletion{}, apierr.InvalidArgument("Object", "", "The condition cannot be read")
 		}
 		given[i] = *condition
 	}
@@ -85,7 +87,7 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	if len(request.Object) == 0 || len(request.Object) > object.MaxPage {
-		return errMalformedXML()
+		return apierr.MalformedXML()
 	}
 	if err := refuseElements(request.Others); err != nil {
 		return err
@@ -153,7 +155,7 @@ func (c *call) deleteEach(objects []objectToDelete) ([]error, error) {
 	deletions := make([]object.Deletion, len(objects))
 	for i, o := range objects {
 		if o.Key == "" {
-			return nil, apiError(http.StatusBadRequest, "UserKeyMustBeSpecified", "User key must be specified")
+			return nil, apierr.New(http.StatusBadRequest, "UserKeyMustBeSpecified", "User key must be specified")
 		}
 		d, err := o.deletion()
 		if c.link != nil && o.VersionID != "" {

@@ -16,6 +16,7 @@ import (
 
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/syntax"
 )
 
 // See journal/slow-clients.md.
@@ -38,7 +39,7 @@ func (c *call) readXML(limit int64, document any) error {
 	if err != nil {
 		return err
 	}
-	return decodeXML(text, document)
+	return syntax.DecodeXML(text, document)
 }
 
 // readDocument returns a body whole, once it has been verified.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 )
 
 // encryptionMemory is how long the bucket's default is accepted without a new look. An outdated
@@ -42,7 +43,7 @@ func (c *call) settleEncryption() (object.Encryption, error) {
 	case err != nil:
 		return asked, err
 	case applied.Algorithm == "":
-		return asked, errNotImplemented("server-side encryption on a backing bucket that applies none")
+		return asked, apierr.NotImplemented("server-side encryption on a backing bucket that applies none")
 	case !satisfies(applied, asked):
 		has := strings.TrimSpace(applied.Algorithm + " " + applied.KeyID)
 		return asked, errInvalidEncryption(asked, "The only encryption on offer is that of the backing bucket: "+has)
@@ -70,7 +71,7 @@ func satisfies(applied, asked object.Encryption) bool {
 }
 
 func errInvalidEncryption(asked object.Encryption, message string) error {
-	return errInvalidArgument("x-amz-server-side-encryption", asked.Algorithm, message)
+	return apierr.InvalidArgument("x-amz-server-side-encryption", asked.Algorithm, message)
 }
 
 func (c *call) setEncryption(a object.Attributes) {

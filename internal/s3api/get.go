@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
 )
 
@@ -182,7 +183,7 @@ func (c *call) selectBytes(v object.Version) (part span, done bool, err error) {
 
 // identifies reports whether the ETag or date of an If-Range can only be that of v.
 func identifies(validator string, v object.Version) bool {
-	return validator == quoted(v.ETag) || validator == httpTime(v.Modified) && !v.SharesSecond()
+	return validator == quoted(v.ETag) || validator == syntax.HTTPTime(v.Modified) && !v.SharesSecond()
 }
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
@@ -206,7 +207,7 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 		return false, nil
 	}
 	c.set("ETag", quoted(v.ETag))
-	c.set("Last-Modified", httpTime(v.Modified))
+	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
 	c.set("Cache-Control", v.Headers["Cache-Control"])
 	c.set("Expires", v.Headers["Expires"])
 	return true, c.reply(http.StatusNotModified)
@@ -233,7 +234,7 @@ func (c *call) beginObject(v object.Version, part span) {
 		c.w.Header()[metadataPrefix+name] = []string{value}
 	}
 	c.set("ETag", quoted(v.ETag))
-	c.set("Last-Modified", httpTime(v.Modified))
+	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
 	c.setExpiration(c.bucket.Lifecycle, v)
 	if len(v.Tags) > 0 {
@@ -299,7 +300,7 @@ func (c *call) getObjectAttributes() error {
 	if done, err := c.judgeRead(v); done || err != nil {
 		return err
 	}
-	c.set("Last-Modified", httpTime(v.Modified))
+	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
 	return c.replyXML("GetObjectAttributesResponse", out)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 )
 
 func (c *call) getBucketACL() error { return c.replyACL(c.bucket.ACL) }
@@ -50,7 +51,7 @@ func (c *call) putObjectACL() error {
 	}
 	err = c.setObject(when, object.Settings{ACL: &stored}, http.StatusOK)
 	if errors.Is(err, object.ErrPreconditionFailed) {
-		return apiError(http.StatusConflict, "ConditionalRequestConflict", "The object changed during this request. Try again.")
+		return apierr.New(http.StatusConflict, "ConditionalRequestConflict", "The object changed during this request. Try again.")
 	}
 	return err
 }
@@ -67,7 +68,7 @@ func (c *call) replacementACL() (string, error) {
 	case list != nil && len(text) > 0:
 		err = s3err.GetAPIError(s3err.ErrUnexpectedContent)
 	case list == nil && len(text) == 0:
-		err = apiError(http.StatusBadRequest, "MissingSecurityHeader", "Your request was missing a required header")
+		err = apierr.New(http.StatusBadRequest, "MissingSecurityHeader", "Your request was missing a required header")
 	case list == nil:
 		list, err = acl.Parse(text, c.bucket.Owner)
 	}
@@ -97,11 +98,11 @@ func (c *call) initialACL(b object.Bucket) (string, error) {
 
 func (c *call) vetACL(list acl.List, owner string) (string, error) {
 	if list.Public() && !c.config.AllowPublicACLs {
-		return "", apiError(http.StatusForbidden, "AccessDenied", "Public ACLs are blocked: the gateway runs without --allow-public-acls.")
+		return "", apierr.New(http.StatusForbidden, "AccessDenied", "Public ACLs are blocked: the gateway runs without --allow-public-acls.")
 	}
 	for _, g := range list {
 		if g.Account != "" && g.Account != owner && !c.keys.HasAccount(g.Account) {
-			return "", errInvalidArgument("CanonicalUser/ID", g.Account, "Invalid id")
+			return "", apierr.InvalidArgument("CanonicalUser/ID", g.Account, "Invalid id")
 		}
 	}
 	return list.Encode(owner), nil

@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/syntax"
 )
 
 const (
@@ -35,7 +35,7 @@ func (c *call) attributes() (a object.Attributes, err error) {
 	if err != nil {
 		return a, err
 	}
-	a.Tags, err = parseTagHeader(c.header("X-Amz-Tagging"))
+	a.Tags, err = syntax.ParseTagHeader(c.header("X-Amz-Tagging"))
 	if err != nil {
 		return a, err
 	}
@@ -112,8 +112,8 @@ func readCondition(h http.Header, prefix string) object.Condition {
 	return object.Condition{
 		Match:           parseETags(joined(h, prefix+"If-Match")),
 		NoneMatch:       parseETags(joined(h, prefix+"If-None-Match")),
-		ModifiedSince:   parseTime(h.Get(prefix + "If-Modified-Since")),
-		UnmodifiedSince: parseTime(h.Get(prefix + "If-Unmodified-Since")),
+		ModifiedSince:   syntax.ParseTime(h.Get(prefix + "If-Modified-Since")),
+		UnmodifiedSince: syntax.ParseTime(h.Get(prefix + "If-Unmodified-Since")),
 	}
 }
 
@@ -135,18 +135,3 @@ func parseETags(list string) (etags []string) {
 }
 
 func unquoted(etag string) string { return strings.Trim(etag, "\" \t\r\n") }
-
-// parseTime keeps whole seconds. It returns the zero time for text that is no time.
-func parseTime(text string) time.Time {
-	if text == "" {
-		return time.Time{}
-	}
-	for _, layout := range []string{time.RFC1123, time.RFC1123Z, time.RFC3339, time.RFC850, time.ANSIC} {
-		if t, err := time.Parse(layout, text); err == nil {
-			return t.Truncate(time.Second)
-		}
-	}
-	return time.Time{}
-}
-
-func httpTime(t time.Time) string { return t.UTC().Format(http.TimeFormat) }

@@ -20,6 +20,7 @@ import (
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 )
 
 const (
@@ -68,7 +69,7 @@ func (c *call) serveLinked(r route) error {
 		return object.ErrBucketExists
 	}
 	if !c.link.Admits(c.user.Name, r.changes()) || !c.expected(c.bucket, expectedOwner) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
@@ -117,7 +118,7 @@ func (c *call) checkLinkedName(name string) error {
 	return cmp.Or(err, errLinkIsGone)
 }
 
-func errLinkedVersions() error { return errNotImplemented("versions in a linked bucket") }
+func errLinkedVersions() error { return apierr.NotImplemented("versions in a linked bucket") }
 
 // linkedBuckets are those that the caller may use.
 func (c *call) linkedBuckets() (buckets []object.Bucket) {
@@ -150,7 +151,7 @@ func (c *call) linkedRequest(r route) (linked.Request, error) {
 		case lower == "x-amz-acl" && values[0] == "bucket-owner-full-control", c.linkedHeaders.sent.has(lower):
 			request.Header[name] = slices.Clone(values)
 		case lower == "x-amz-acl", strings.HasPrefix(lower, "x-amz-grant-"):
-			return request, apiError(http.StatusForbidden, "AccessDenied", "Access to a linked bucket cannot be granted through Mayfly.")
+			return request, apierr.New(http.StatusForbidden, "AccessDenied", "Access to a linked bucket cannot be granted through Mayfly.")
 		}
 	}
 	return request, nil

@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
 )
 
@@ -92,7 +93,7 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	defer answer.Body.Close()
 	c.returnHeaders(answer.Header, c.linkedHeaders.reported)
 	sum := object.Checksum{Algorithm: string(algorithm), Value: answer.Header.Get(algorithm.Header())}
-	return c.replyXML(root, copyResult{LastModified: timestamp(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
+	return c.replyXML(root, copyResult{LastModified: syntax.XMLTime(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
 }
 
 func (c *call) isOwnKey(source *store.Reading) bool {

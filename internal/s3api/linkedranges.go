@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 )
 
 const (
@@ -62,7 +63,7 @@ func (c *call) noteCopiedRange(copied object.CopiedRange) error {
 		noted[number] = copied
 		noted.dropInner(copied.Key)
 		if len(noted) > maxNotedRanges {
-			return errNotImplemented("ranges of so many sources in one linked upload without x-amz-copy-source-if-match")
+			return apierr.NotImplemented("ranges of so many sources in one linked upload without x-amz-copy-source-if-match")
 		}
 		text, _ := json.Marshal(noted) // numbers and flags always encode
 		if string(text) == old {

@@ -16,6 +16,8 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -23,7 +25,7 @@ import (
 // readLinked serves an object through the data path. If the object is young, or changes before the first
 // byte is in hand, the request is passed on instead, which succeeds however often the key is written.
 func (c *call) readLinked(r route) error {
-	if !parseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
+	if !syntax.ParseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
 		c.r.Header.Del("Range")
 	}
 	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
@@ -164,7 +166,7 @@ func (c *call) passAttributes(r route) error {
 		if err != nil {
 			return err
 		}
-		if told := parseTime(answer.Header.Get("Last-Modified")); !told.IsZero() && !told.Equal(found.Version.Modified) {
+		if told := syntax.ParseTime(answer.Header.Get("Last-Modified")); !told.IsZero() && !told.Equal(found.Version.Modified) {
 			return object.ErrChanged
 		}
 		if done, err := c.judgeRead(found.Version); done || err != nil {
@@ -177,7 +179,7 @@ func (c *call) passAttributes(r route) error {
 // resolveLinked is resolve for a linked bucket, which may be the source of a copy.
 func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, error) {
 	if !link.Admits(c.user.Name, false) {
-		return nil, errAccessDenied()
+		return nil, apierr.AccessDenied()
 	}
 	if err := link.CheckPayer(c.ctx, c.r.Header); err != nil {
 		return nil, err

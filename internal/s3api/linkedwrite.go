@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 )
 
@@ -83,7 +84,7 @@ func (c *call) linkedClient() linked.Client {
 // checkStillLinked fails if the link has dropped the caller, or has been removed, since the request came.
 func (c *call) checkStillLinked() error {
 	if now := c.config.Linked.Find(c.bucketName); now == nil || !now.Admits(c.user.Name, true) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	return nil
 }

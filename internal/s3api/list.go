@@ -10,7 +10,9 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/syntax"
 )
 
 const (
@@ -32,10 +34,10 @@ func (c *call) parseListing(limitName, after string) (l listing, err error) {
 	}
 	l.encoding = c.query.Get("encoding-type")
 	if c.query.Has("encoding-type") && l.encoding != "url" {
-		return l, errInvalidArgument("encoding-type", l.encoding, "Invalid Encoding Method specified in Request")
+		return l, apierr.InvalidArgument("encoding-type", l.encoding, "Invalid Encoding Method specified in Request")
 	}
 	if delimiter := c.query.Get("delimiter"); !utf8.ValidString(delimiter) { // it would cut a character, which no answer can spell
-		return l, errInvalidArgument("delimiter", auth.Escape(delimiter, ""), "The delimiter is not valid UTF-8")
+		return l, apierr.InvalidArgument("delimiter", auth.Escape(delimiter, ""), "The delimiter is not valid UTF-8")
 	}
 	l.Query = object.Query{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), After: after, Limit: min(l.asked, object.MaxPage), Summary: true}
 	return l, nil
@@ -60,22 +62,22 @@ func parseCount(name, text string, fallback int) (int, error) {
 	return int(n), nil
 }
 
-func (l listing) spell(key string) keyText {
+func (l listing) spell(key string) syntax.KeyText {
 	if l.encoding == "" {
-		return keyText(key)
+		return syntax.KeyText(key)
 	}
-	return keyText(auth.Escape(key, "/*"))
+	return syntax.KeyText(auth.Escape(key, "/*"))
 }
 
 // pageFields are the elements that all listings of keys share.
 type pageFields struct {
-	Prefix       keyText
-	Delimiter    keyText `xml:",omitempty"`
-	EncodingType string  `xml:",omitempty"`
+	Prefix       syntax.KeyText
+	Delimiter    syntax.KeyText `xml:",omitempty"`
+	EncodingType string         `xml:",omitempty"`
 	IsTruncated  bool
 }
 
-type commonPrefix struct{ Prefix keyText }
+type commonPrefix struct{ Prefix syntax.KeyText }
 
 func (l listing) fields(truncated bool) pageFields {
 	return pageFields{l.spell(l.Prefix), l.spell(l.Delimiter), l.encoding, truncated}
@@ -90,7 +92,7 @@ func (l listing) prefixes(names []string) []commonPrefix {
 }
 
 type listedObject struct {
-	Key               keyText
+	Key               syntax.KeyText
 	VersionID         string `xml:"VersionId,omitempty"`
 	IsLatest          bool   `xml:",omitempty"`
 	LastModified      string
@@ -105,7 +107,7 @@ type listedObject struct {
 func (l listing) objects(versions []object.Version, owner *account) []listedObject {
 	out := make([]listedObject, len(versions))
 	for i, v := range versions {
-		out[i] = listedObject{Key: l.spell(v.Key), LastModified: timestamp(v.Modified), ETag: quoted(v.ETag), Size: v.Size,
+		out[i] = listedObject{Key: l.spell(v.Key), LastModified: syntax.XMLTime(v.Modified), ETag: quoted(v.ETag), Size: v.Size,
 			ChecksumAlgorithm: v.Checksum.Algorithm, ChecksumType: v.Checksum.Type, Owner: owner, StorageClass: storageClass}
 	}
 	return out
@@ -131,11 +133,11 @@ type objectListing struct {
 	pageFields
 	MaxKeys int
 
-	Marker     *keyText // in version 1
-	NextMarker keyText  `xml:",omitempty"`
+	Marker     *syntax.KeyText // in version 1
+	NextMarker syntax.KeyText  `xml:",omitempty"`
 
-	KeyCount              *int    // in version 2
-	StartAfter            keyText `xml:",omitempty"`
+	KeyCount              *int           // in version 2
+	StartAfter            syntax.KeyText `xml:",omitempty"`
 	ContinuationToken     *string
 	NextContinuationToken string `xml:",omitempty"`
 
@@ -156,10 +158,10 @@ func (c *call) listObjects() error {
 	}
 	out := objectListing{Name: c.bucketName, pageFields: l.fields(page.Truncated), MaxKeys: l.asked, Marker: new(l.spell(l.After)),
 		Contents: l.objects(page.Items, accountOf(c.bucket.Owner)), CommonPrefixes: l.prefixes(page.Prefixes)}
-	if l.encoding != "" && !strings.ContainsFunc(l.Prefix, forbiddenInXML) {
+	if l.encoding != "" && !strings.ContainsFunc(l.Prefix, syntax.ForbiddenInXML) {
 		// In version 1 boto3 does not decode the prefix, and other SDKs do. Escaping
 		// only what decoding would change suits both.
-		out.Prefix = keyText(strings.NewReplacer("%", "%25", "+", "%2B").Replace(l.Prefix))
+		out.Prefix = syntax.KeyText(strings.NewReplacer("%", "%25", "+", "%2B").Replace(l.Prefix))
 	}
 	if page.Truncated && l.Delimiter != "" { // otherwise the last key is the marker
 		out.NextMarker = l.spell(page.Next)
@@ -207,7 +209,7 @@ func (c *call) continuation() (after string, err error) {
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(token[1:])
 	if err != nil || token[:1] != tokenMark {
-		return "", errInvalidArgument("continuation-token", token, "The continuation token provided is incorrect")
+		return "", apierr.InvalidArgument("continuation-token", token, "The continuation token provided is incorrect")
 	}
 	return string(raw), nil
 }
@@ -216,10 +218,10 @@ type versionListing struct {
 	Name string
 	pageFields
 	MaxKeys             int
-	KeyMarker           keyText
-	VersionIDMarker     string  `xml:"VersionIdMarker"`
-	NextKeyMarker       keyText `xml:",omitempty"`
-	NextVersionIDMarker string  `xml:"NextVersionIdMarker,omitempty"`
+	KeyMarker           syntax.KeyText
+	VersionIDMarker     string         `xml:"VersionIdMarker"`
+	NextKeyMarker       syntax.KeyText `xml:",omitempty"`
+	NextVersionIDMarker string         `xml:"NextVersionIdMarker,omitempty"`
 	Version             []listedObject
 	CommonPrefixes      []commonPrefix
 }
@@ -228,7 +230,7 @@ func (c *call) listVersions() error {
 	after := c.query.Get("key-marker")
 	afterVersion := c.query.Get("version-id-marker")
 	if afterVersion != "" && after == "" {
-		return errInvalidArgument("version-id-marker", afterVersion, "A version-id marker cannot be specified without a key marker.")
+		return apierr.InvalidArgument("version-id-marker", afterVersion, "A version-id marker cannot be specified without a key marker.")
 	}
 	if err := checkVersionID(cmp.Or(afterVersion, nullVersion)); err != nil {
 		return err
@@ -255,17 +257,17 @@ type uploadListing struct {
 	Bucket string
 	pageFields
 	MaxUploads         int
-	KeyMarker          keyText
+	KeyMarker          syntax.KeyText
 	UploadIDMarker     string `xml:"UploadIdMarker"`
-	NextKeyMarker      keyText
+	NextKeyMarker      syntax.KeyText
 	NextUploadIDMarker string `xml:"NextUploadIdMarker"`
 	Upload             []listedUpload
 	CommonPrefixes     []commonPrefix
 }
 
 type listedUpload struct {
-	Key               keyText `xml:",omitempty"`
-	UploadID          string  `xml:"UploadId"`
+	Key               syntax.KeyText `xml:",omitempty"`
+	UploadID          string         `xml:"UploadId"`
 	Initiator         *account
 	Owner             *account
 	StorageClass      string
@@ -299,7 +301,7 @@ func (c *call) listUploads() error {
 	for _, u := range page.Items {
 		listed := c.describeUpload(u)
 		listed.Key = l.spell(u.Key)
-		listed.Initiated = timestamp(u.Initiated)
+		listed.Initiated = syntax.XMLTime(u.Initiated)
 		out.Upload = append(out.Upload, listed)
 		out.NextKeyMarker = listed.Key
 		out.NextUploadIDMarker = u.ID
@@ -321,11 +323,11 @@ func (c *call) checkListType() error {
 	case "2":
 		foreign = []string{"marker"}
 	default:
-		return errInvalidArgument("list-type", version, "Invalid List Type specified in Request")
+		return apierr.InvalidArgument("list-type", version, "Invalid List Type specified in Request")
 	}
 	for _, name := range foreign {
 		if value := c.query.Get(name); value != "" {
-			return errInvalidArgument(name, value, "The parameter belongs to the other version of ListObjects")
+			return apierr.InvalidArgument(name, value, "The parameter belongs to the other version of ListObjects")
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
 )
 
 func (c *call) createUpload() (err error) {
@@ -37,8 +38,8 @@ func (c *call) createUpload() (err error) {
 	c.setEncryption(u.Attributes)
 	return c.replyXML("InitiateMultipartUploadResult", struct {
 		Bucket   string
-		Key      keyText `xml:",omitempty"`
-		UploadID string  `xml:"UploadId"`
+		Key      syntax.KeyText `xml:",omitempty"`
+		UploadID string         `xml:"UploadId"`
 	}{c.bucketName, c.echoedKey(), id})
 }
 
@@ -171,7 +172,7 @@ func (c *call) listParts() error {
 	}
 	page.IsTruncated = truncated
 	for _, p := range parts {
-		page.add(listedPart{p.Number, timestamp(p.Modified), quoted(p.ETag), p.Size, checksumElement(p.Checksum)})
+		page.add(listedPart{p.Number, syntax.XMLTime(p.Modified), quoted(p.ETag), p.Size, checksumElement(p.Checksum)})
 	}
 	return c.replyXML("ListPartsResult", struct {
 		Bucket string

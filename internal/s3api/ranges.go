@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 )
 
 // span is the bytes of an object that a request asks for.
@@ -87,7 +88,7 @@ func parseCopyRange(header string, size int64) (span, error) {
 		return span{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, header)
 	}
 	if last >= size {
-		return span{}, apiError(http.StatusBadRequest, "InvalidRange",
+		return span{}, apierr.New(http.StatusBadRequest, "InvalidRange",
 			"Range specified is not valid for source object of size: "+strconv.FormatInt(size, 10))
 	}
 	return span{offset: first, length: last - first + 1}, nil
@@ -97,7 +98,7 @@ func parseCopyRange(header string, size int64) (span, error) {
 // written whole has one.
 func spanOfPart(v object.Version, n int) (span, error) {
 	if count := max(len(v.Parts), 1); n > count {
-		return span{}, apiError(http.StatusBadRequest, "InvalidPart", "The object's last part is number "+strconv.Itoa(count))
+		return span{}, apierr.New(http.StatusBadRequest, "InvalidPart", "The object's last part is number "+strconv.Itoa(count))
 	}
 	if len(v.Parts) == 0 {
 		return span{length: v.Size, partial: v.Size > 0, checksum: v.Checksum}, nil

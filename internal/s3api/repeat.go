@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 )
 
 // mostEarlierTries bounds the commits that one request can ask for. An agent makes fewer tries.
@@ -45,7 +46,7 @@ func (c *call) recallEarlierTry() error {
 	for _, text := range texts {
 		id, ok := catalog.ParseCommandID(text)
 		if !ok || len(ids) == mostEarlierTries {
-			return errInvalidArgument(protocol.RepeatHeader, text, "That is not the id of a write.")
+			return apierr.InvalidArgument(protocol.RepeatHeader, text, "That is not the id of a write.")
 		}
 		ids = append(ids, id)
 	}
@@ -60,7 +61,7 @@ func (c *call) recallEarlierTry() error {
 func (c *call) checkOpenToStrangers() error {
 	b, err := c.store.Bucket(c.ctx, c.bucketName)
 	if errors.Is(err, object.ErrNoSuchBucket) || err == nil && !c.may(b, b.ACL, acl.Write) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	return err
 }

@@ -14,6 +14,8 @@ import (
 
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/syntax"
 )
 
 // begin sends the status line. From here on an error cannot be reported.
@@ -41,7 +43,7 @@ func (c *call) begin(status int) {
 func (c *call) setDate() {
 	now := time.Now()
 	if date := c.config.Clock.At(now); !date.Equal(now) {
-		c.set("Date", httpTime(date))
+		c.set("Date", syntax.HTTPTime(date))
 	}
 }
 
@@ -83,7 +85,7 @@ func (c *call) reply(status int) error {
 
 // replyXML answers 200 with document as the element called root.
 func (c *call) replyXML(root string, document any) error {
-	text, err := encodeXML(root, document)
+	text, err := syntax.EncodeXML(root, document)
 	if err != nil {
 		return err
 	}
@@ -174,7 +176,7 @@ func errorDocument(answer s3err.S3Error, requestID string) []byte {
 	if document := answer.XMLBody(requestID, ""); len(document) <= maxErrorDocument {
 		return document
 	}
-	return apiError(answer.StatusCode(), answer.BaseError().Code, "The details are too long to repeat.").XMLBody(requestID, "")
+	return apierr.New(answer.StatusCode(), answer.BaseError().Code, "The details are too long to repeat.").XMLBody(requestID, "")
 }
 
 // drainDeadline is until when a refused body is read. A stranger gets less of it.

@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
 )
 
 // target is the kind of thing that a path names.
@@ -55,8 +56,8 @@ func routes() []route {
 		quickLister = need{permission: acl.Read, mayCache: true}
 		reader      = need{permission: acl.Read, ofObject: true, mayCache: true}
 
-		notHere = refusedWith(apiError(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly."))
-		noACL   = refusedWith(errNotImplemented("PutObjectAcl on a linked bucket")) // s3cmd sends one after each copy, and fails on any refusal but 501
+		notHere = refusedWith(apierr.New(http.StatusForbidden, "AccessDenied", "A linked bucket is configured where it is, and not through Mayfly."))
+		noACL   = refusedWith(apierr.NotImplemented("PutObjectAcl on a linked bucket")) // s3cmd sends one after each copy, and fails on any refusal but 501
 	)
 	return append([]route{
 		{"GetObject", get, onObject, "", reader, (*call).getObject, (*call).readLinked},
@@ -111,7 +112,7 @@ func (c *call) findRoute() (route, error) {
 			continue
 		}
 		if subresource != "" {
-			return route{}, errInvalidArgument("ResourceType", name, "Conflicting query string parameters: "+subresource+", "+name)
+			return route{}, apierr.InvalidArgument("ResourceType", name, "Conflicting query string parameters: "+subresource+", "+name)
 		}
 		subresource = name
 	}
@@ -121,10 +122,10 @@ func (c *call) findRoute() (route, error) {
 		}
 	}
 	if subresource != "" {
-		return route{}, errNotImplemented(c.r.Method + " ?" + subresource + " here")
+		return route{}, apierr.NotImplemented(c.r.Method + " ?" + subresource + " here")
 	}
 	if c.r.Method == http.MethodPost && on == onBucket {
-		return route{}, errNotImplemented("uploads from HTML forms")
+		return route{}, apierr.NotImplemented("uploads from HTML forms")
 	}
 	return route{}, s3err.GetAPIError(s3err.ErrMethodNotAllowed)
 }

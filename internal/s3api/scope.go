@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/policy"
 )
 
@@ -67,17 +68,17 @@ func (c *call) serveInScope(r route) error {
 			return err
 		}
 		if !c.mayUse(read.bucket, read.key, strings.Contains(source, "?versionId="), "GetObject") {
-			return errAccessDenied()
+			return apierr.AccessDenied()
 		}
 	}
 	if !c.inScope(r) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	err := c.authorizeAndServe(r)
 	// As on S3, only someone who may list a key learns that it is absent.
 	listing := policy.Request{Action: "ListBucket", Path: read.bucket, Keys: map[string]string{policy.Prefix: read.key}}
 	if errors.Is(err, object.ErrNoSuchKey) && !c.scope.allows(listing) {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	return err
 }
@@ -160,7 +161,7 @@ func (c *call) scopeOfDeletion(o objectToDelete) error {
 		actions = append(actions, "GetObject")
 	}
 	if !c.mayUse(c.bucketName, o.Key, o.VersionID != "", actions...) || o.ETag != nil && c.isGuestWithoutListing() {
-		return errAccessDenied()
+		return apierr.AccessDenied()
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/session"
@@ -66,7 +67,7 @@ func (c *call) serveSTS() error {
 		serve = c.getCallerIdentity
 		understood = namesIn(common)
 	default:
-		return apiError(http.StatusBadRequest, "InvalidAction", "Mayfly answers only AssumeRole, AssumeRoleWithWebIdentity and GetCallerIdentity.")
+		return apierr.New(http.StatusBadRequest, "InvalidAction", "Mayfly answers only AssumeRole, AssumeRoleWithWebIdentity and GetCallerIdentity.")
 	}
 	c.served.Operation = action
 	if err := c.authenticate(payload); err != nil {
@@ -177,11 +178,11 @@ func (c *call) webSubject(token string, trusting users.Role) (subject string, er
 	c.webRefusals.Do(func() { c.config.Logger.Warn("a web identity was refused", "role", trusting.Name, "error", why) })
 	switch {
 	case errors.Is(err, webidentity.ErrExpired):
-		return "", apiError(http.StatusBadRequest, "ExpiredTokenException", "The web identity token has expired.")
+		return "", apierr.New(http.StatusBadRequest, "ExpiredTokenException", "The web identity token has expired.")
 	case errors.Is(err, webidentity.ErrUnreachable):
-		return "", apiError(http.StatusBadRequest, "IDPCommunicationError", "The identity provider could not be reached.")
+		return "", apierr.New(http.StatusBadRequest, "IDPCommunicationError", "The identity provider could not be reached.")
 	}
-	return "", apiError(http.StatusBadRequest, "InvalidIdentityToken", "The web identity token could not be validated.")
+	return "", apierr.New(http.StatusBadRequest, "InvalidIdentityToken", "The web identity token could not be validated.")
 }
 
 // roleName takes a role's name from the end of its ARN. The account and the path mean nothing here.
@@ -210,7 +211,7 @@ func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (ou
 	if form.Has("Policy") {
 		s.Policy = form.Get("Policy")
 		if len(s.Policy) > maxPolicyBytes {
-			return out, apiError(http.StatusBadRequest, "PackedPolicyTooLarge", "A session policy may have 2,048 bytes at most.")
+			return out, apierr.New(http.StatusBadRequest, "PackedPolicyTooLarge", "A session policy may have 2,048 bytes at most.")
 		}
 		if _, err := policy.Parse(s.Policy); err != nil {
 			return out, errMalformedPolicy(err.Error())
@@ -284,17 +285,17 @@ func (e stsError) XMLBody(requestID, _ string) []byte {
 }
 
 func errValidation(message string) error {
-	return apiError(http.StatusBadRequest, "ValidationError", message)
+	return apierr.New(http.StatusBadRequest, "ValidationError", message)
 }
 
 func errMalformedPolicy(why string) error {
-	return apiError(http.StatusBadRequest, "MalformedPolicyDocument", "The policy is refused: "+why+".")
+	return apierr.New(http.StatusBadRequest, "MalformedPolicyDocument", "The policy is refused: "+why+".")
 }
 
 func errSTSDenied(message string) error {
-	return apiError(http.StatusForbidden, "AccessDenied", message)
+	return apierr.New(http.StatusForbidden, "AccessDenied", message)
 }
 
 func errUnsigned() error {
-	return apiError(http.StatusForbidden, "MissingAuthenticationToken", "The request is not signed.")
+	return apierr.New(http.StatusForbidden, "MissingAuthenticationToken", "The request is not signed.")
 }

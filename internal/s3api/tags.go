@@ -2,93 +2,36 @@ package s3api
 
 import (
 	"encoding/xml"
-	"fmt"
 	"maps"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/syntax"
 )
-
-const (
-	maxObjectTags = 10
-	maxBucketTags = 50
-	maxTagKey     = 128 // characters
-	maxTagValue   = 256
-)
-
-type tag struct{ Key, Value string }
 
 type tagging struct {
 	XMLName xml.Name `xml:"Tagging"`
 	TagSet  *tagSet
 }
 
-type tagSet struct{ Tag []tag }
-
-// tagMap checks tags against S3's rules. It returns nil for none.
-func tagMap(tags []tag, limit int) (map[string]string, error) {
-	if len(tags) > limit {
-		return nil, apiError(http.StatusBadRequest, "InvalidTag", fmt.Sprintf("There cannot be more than %d tags", limit))
-	}
-	if len(tags) == 0 {
-		return nil, nil
-	}
-	byKey := map[string]string{}
-	for _, t := range tags {
-		if t.Key == "" || !validTagText(t.Key, maxTagKey) {
-			return nil, s3err.GetInvalidTagErr(s3err.ErrInvalidTagKey, t.Key, "")
-		}
-		if !validTagText(t.Value, maxTagValue) {
-			return nil, s3err.GetInvalidTagErr(s3err.ErrInvalidTagValue, t.Key, t.Value)
-		}
-		if _, repeated := byKey[t.Key]; repeated {
-			return nil, s3err.GetAPIError(s3err.ErrDuplicateTagKey)
-		}
-		byKey[t.Key] = t.Value
-	}
-	return byKey, nil
-}
-
-func validTagText(text string, limit int) bool {
-	return utf8.RuneCountInString(text) <= limit && !strings.ContainsFunc(text, func(r rune) bool {
-		return !unicode.In(r, unicode.L, unicode.Z, unicode.N) && !strings.ContainsRune("_.:/=+-@", r)
-	})
-}
-
-// parseTagHeader reads x-amz-tagging, which is spelt like a query.
-func parseTagHeader(header string) (map[string]string, error) {
-	values, err := url.ParseQuery(header)
-	var tags []tag
-	for key := range values {
-		if err == nil && key != "" && len(values[key]) == 1 {
-			tags = append(tags, tag{key, values.Get(key)})
-		}
-	}
-	if err != nil || len(tags) != len(values) {
-		return nil, s3err.GetInvalidArgumentErr(s3err.InvalidArgURLEncodedTagging, header)
-	}
-	return tagMap(tags, maxObjectTags)
-}
+type tagSet struct{ Tag []syntax.Tag }
 
 // readTags also returns the document as it came.
-func (c *call) readTags() (_ []tag, text []byte, err error) {
+func (c *call) readTags() (_ []syntax.Tag, text []byte, err error) {
 	if text, err = c.readDocument(4 * smallDocument); err != nil {
 		return nil, nil, err
 	}
 	var document tagging
-	if err := decodeXML(text, &document); err != nil {
+	if err := syntax.DecodeXML(text, &document); err != nil {
 		return nil, nil, err
 	}
 	if document.TagSet == nil { // which must not be taken for no tags
-		return nil, nil, errMalformedXML()
+		return nil, nil, apierr.MalformedXML()
 	}
 	return document.TagSet.Tag, text, nil
 }
@@ -96,7 +39,7 @@ func (c *call) readTags() (_ []tag, text []byte, err error) {
 func (c *call) replyTags(tags map[string]string) error {
 	var set tagSet
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
-		set.Tag = append(set.Tag, tag{key, tags[key]})
+		set.Tag = append(set.Tag, syntax.Tag{Key: key, Value: tags[key]})
 	}
 	return c.replyXML("Tagging", tagging{TagSet: &set})
 }
@@ -120,7 +63,7 @@ func (c *call) putObjectTags() error {
 		c.passed.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
 		return c.relayChange(c.link.Change(c.ctx, c.passed, documentBody(text), c.linkedClient()))
 	}
-	tags, err := tagMap(listed, maxObjectTags)
+	tags, err := syntax.TagMap(listed, syntax.MaxObjectTags)
 	if err != nil {
 		return err
 	}
@@ -153,7 +96,7 @@ func (c *call) putBucketTags() error {
 	if err != nil {
 		return err
 	}
-	tags, err := tagMap(listed, maxBucketTags)
+	tags, err := syntax.TagMap(listed, syntax.MaxBucketTags)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/syntax"
 )
 
 // S3 and its imitations add features as query parameters and headers. If one that we do
@@ -52,16 +54,16 @@ func (c *call) checkHeader(r route, name string, values []string) error {
 	matters := name == "if-match" || name == "if-unmodified-since" || r.changes() && words.meaningful.has(name)
 	switch {
 	case treated == refused && !switchesOff(name, values[0]):
-		return errNotImplemented(feature + ", which " + name + " asks for")
+		return apierr.NotImplemented(feature + ", which " + name + " asks for")
 	case !matters:
 		return nil
 	case treated == unsorted && !switchesOff(name, values[0]) && !isDirective(name):
-		return errNotImplemented("the header " + name + " on " + c.served.Operation)
+		return apierr.NotImplemented("the header " + name + " on " + c.served.Operation)
 	case len(values) > 1 && !words.repeatable.has(name):
 		// A signature covers the lines joined by commas, and we would read only the first.
-		return errInvalidArgument(name, values[1], "The header may be given only once")
+		return apierr.InvalidArgument(name, values[1], "The header may be given only once")
 	case r.changes() && unreadableCondition(name, values[0]):
-		return errInvalidArgument(name, values[0], "The condition cannot be read")
+		return apierr.InvalidArgument(name, values[0], "The condition cannot be read")
 	case treated == honoured:
 		return checkChoice(name, values[0])
 	}
@@ -89,16 +91,16 @@ func isDirective(name string) bool {
 // unreadableCondition reports whether a header is a condition that would ask nothing.
 func unreadableCondition(name, value string) bool {
 	isCondition := strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "x-amz-if-") || strings.HasPrefix(name, "x-amz-copy-source-if-")
-	return isCondition && (value == "" || strings.HasSuffix(name, "-since") && parseTime(value).IsZero())
+	return isCondition && (value == "" || strings.HasSuffix(name, "-since") && syntax.ParseTime(value).IsZero())
 }
 
 // checkChoice refuses the other values of a header of which we honour only one.
 func checkChoice(header, value string) error {
 	switch {
 	case header == "x-amz-object-ownership" && value != "BucketOwnerPreferred":
-		return errNotImplemented("ownership controls")
+		return apierr.NotImplemented("ownership controls")
 	case header == "x-amz-bucket-namespace" && value != "global":
-		return errNotImplemented("an account's own namespace of buckets")
+		return apierr.NotImplemented("an account's own namespace of buckets")
 	case header == "x-amz-storage-class":
 		return checkStorageClass(value)
 	}
@@ -110,9 +112,9 @@ func checkStorageClass(class string) error {
 	case storageClass:
 		return nil
 	case "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER", "GLACIER_IR", "DEEP_ARCHIVE":
-		return errNotImplemented("storage classes other than STANDARD")
+		return apierr.NotImplemented("storage classes other than STANDARD")
 	}
-	return apiError(http.StatusBadRequest, "InvalidStorageClass", "The storage class you specified is not valid")
+	return apierr.New(http.StatusBadRequest, "InvalidStorageClass", "The storage class you specified is not valid")
 }
 
 func (c *call) checkParameter(r route, name string, values []string) error {
@@ -120,7 +122,7 @@ func (c *call) checkParameter(r route, name string, values []string) error {
 	isDownload := r.target == onObject && r.subresource == "" && !r.changes()
 	switch {
 	case len(slices.Compact(slices.Clone(values))) > 1:
-		return errInvalidArgument(name, values[1], "The parameter may be given only once")
+		return apierr.InvalidArgument(name, values[1], "The parameter may be given only once")
 	case name == r.subresource && name != "", c.vocabulary.parameters[c.served.Operation].has(name):
 		return nil
 	case name == "versionId" && r.target == onObject:
@@ -134,7 +136,7 @@ func (c *call) checkParameter(r route, name string, values []string) error {
 	case isDownload && values[0] != "" && !c.vocabulary.meaningful.has(lower):
 		return nil
 	}
-	return errNotImplemented("the parameter " + auth.Escape(name, "") + " on " + c.served.Operation)
+	return apierr.NotImplemented("the parameter " + auth.Escape(name, "") + " on " + c.served.Operation)
 }
 
 // checkVersionID admits the one version that an unversioned bucket has.
@@ -148,7 +150,7 @@ func checkVersionID(id string) error {
 // refuseElements refuses a document that has elements for which we have no field.
 func refuseElements(unknown []element) error {
 	if len(unknown) > 0 {
-		return errNotImplemented("the element " + quotable(unknown[0].XMLName.Local) + " here")
+		return apierr.NotImplemented("the element " + quotable(unknown[0].XMLName.Local) + " here")
 	}
 	return nil
 }

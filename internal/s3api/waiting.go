@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/s3api/apierr"
 )
 
 var (
@@ -97,7 +98,7 @@ func (c *call) checkWritable() error {
 		return nil
 	}
 	if err := c.config.AllowWrite(); err != nil {
-		return apiError(http.StatusServiceUnavailable, "ServiceUnavailable", "Writes are refused, because "+err.Error()+".")
+		return apierr.New(http.StatusServiceUnavailable, "ServiceUnavailable", "Writes are refused, because "+err.Error()+".")
 	}
 	return nil
 }
