@@ -47,7 +47,7 @@ func (c *call) authorizeAndServe(r route) error {
 	if cached, ok := c.buckets.Get(c.bucketName); ok && r.needs.mayCache && c.controls(cached) && c.expected(cached, expectedOwner) {
 		c.bucket = cached
 		err := r.serve(c)
-		if outdated := errors.Is(err, object.ErrBucketReplaced) || errors.Is(err, object.ErrNoSuchBucket); !outdated || c.body.total > 0 || c.keptAlive {
+		if outdated := errors.Is(err, object.ErrBucketReplaced) || errors.Is(err, object.ErrNoSuchBucket); !outdated || c.body.Total() > 0 || c.keptAlive {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -23,6 +22,7 @@ import (
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
+	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
@@ -42,7 +42,8 @@ type call struct {
 	ctx    context.Context
 	w      http.ResponseWriter
 	r      *http.Request
-	body   incoming
+	conn   clientconn.Conn
+	body   clientconn.Body
 	start  time.Time
 	served Served
 
@@ -80,13 +81,8 @@ type call struct {
 
 func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
 	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.users.Keyring()}
-	c.body = incoming{body: r.Body, control: http.NewResponseController(w), stall: s.config.StallLimit}
-	if conn, ok := r.Context().Value(connKey{}).(clientConn); ok {
-		c.body.socket = conn.socket()
-	}
-	if r.ContentLength == 0 {
-		c.body.err = io.EOF
-	}
+	c.conn = clientconn.Of(r)
+	c.body = clientconn.NewBody(w, r, s.config.StallLimit)
 	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
 	c.ctx = trace.NewContext(c.ctx, &c.served.Waits)
 	c.set("x-amz-request-id", c.served.RequestID)
@@ -256,7 +252,7 @@ func (c *call) promise() (payload.Promise, error) {
 func (c *call) report() {
 	c.releaseDocuments()
 	c.releasePlaces()
-	c.served.BytesIn = c.body.total
+	c.served.BytesIn = c.body.Total()
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)

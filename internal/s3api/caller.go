@@ -64,9 +64,7 @@ func (c *call) authenticate(stsPayload string) (err error) {
 func (c *call) chargeTo(account string) {
 	user := fair.User{Name: account, Weight: c.keys.Weight(account)}
 	c.ctx = fair.WithUser(c.ctx, user)
-	if conn, ok := c.r.Context().Value(connKey{}).(clientConn); ok {
-		nonblock.Charge(conn.socket(), user)
-	}
+	nonblock.Charge(c.conn.Socket(), user)
 }
 
 func (c *call) recordSession(s *session.Session, from users.User) {

@@ -135,7 +135,7 @@ func (c *call) auditBatch(status, size int) {
 		return
 	}
 	line.Status = status
-	line.BytesIn = c.body.total
+	line.BytesIn = c.body.Total()
 	line.BytesOut = int64(size)
 	line.Duration = time.Since(c.start)
 	line.FirstByte = line.Duration

@@ -89,7 +89,7 @@ func (c *call) receiveInMemory(body io.Reader, limit int64) ([]byte, error) {
 	var blocks [][]byte
 	for left, ended := limit, false; left > 0 && !ended; left -= smallDocument {
 		if len(blocks) > 0 {
-			c.body.stall = promptSender
+			c.body.StallLimit = promptSender
 			fits := c.documents.TryAcquire(smallDocument)
 			if !fits {
 				return nil, object.ErrBusy

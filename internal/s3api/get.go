@@ -85,7 +85,7 @@ func (c *call) directIntent(v object.Version, part span) store.Intent {
 
 // openForClient opens a stream that sendBody will write to the request's connection.
 func (c *call) openForClient(reading *store.Reading, offset, length int64, intent store.Intent) (store.Stream, error) {
-	socket := c.body.socket
+	socket := c.conn.Socket()
 	intent.AwaitsCores = func() bool { return nonblock.AwaitsCores(socket) }
 	return reading.Open(c.ctx, offset, length, intent)
 }
@@ -94,7 +94,7 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	body := &watchedBody{Stream: stream}
 	var err error
 	if direct, ok := c.w.(io.ReaderFrom); ok && length > smallBody {
-		defer network.ResendSoon(c.r.Context().Value(connKey{}).(clientConn).socket())()
+		defer network.ResendSoon(c.conn.Socket())()
 		_ = http.NewResponseController(c.w).Flush() // a dead connection fails the body too
 		c.served.BytesOut, err = direct.ReadFrom(body)
 	} else {

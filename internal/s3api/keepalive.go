@@ -54,7 +54,7 @@ func (c *call) showLife() {
 	}
 	n, _ := io.WriteString(c.w, filler)
 	c.served.BytesOut += int64(n)
-	_ = c.body.control.Flush()
+	_ = c.body.Control.Flush()
 }
 
 // conclude ends an answer that was kept alive. It is reported with the status

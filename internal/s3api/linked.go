@@ -235,7 +235,7 @@ func (c *call) relayBytes(bytes []byte) bool {
 	c.link.Pace(c.ctx, len(bytes))
 	n, err := c.w.Write(bytes)
 	c.served.BytesOut += int64(n)
-	return err == nil && c.body.control.Flush() == nil
+	return err == nil && c.body.Control.Flush() == nil
 }
 
 // returnHeaders spells them as S3 does, which net/http has not kept.

@@ -70,7 +70,7 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 
 // linkedClient is the caller, as one who may give a change up. An agent closes its connection before it answers a write with an error.
 func (c *call) linkedClient() linked.Client {
-	socket := c.conn().socket()
+	socket := c.conn.Socket()
 	return linked.Client{
 		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
 		Record:    func(names []string) error { return c.change.RecordLinked(c.ctx, names) },

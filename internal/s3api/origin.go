@@ -18,69 +18,21 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/store"
 )
 
-const (
-	// provingTime is how long a connection's lag must stay steady before it is put down to its client's clock.
-	provingTime = catalog.ClearlyLater * time.Second
-	// doubtSeconds are added to provingTime if the connection was on time before, or clearly less late. Clocks seldom
-	// jump, so that is more likely a proxy which sends delayed requests on a shared connection. See
-	// journal/bugs/late-writes-share-a-connection.md.
-	doubtSeconds = 20
-)
-
-// lag is by how many seconds the dates of a connection's latest writes were before their arrival.
-//
-// A request that looks late was either held up, and perhaps given up, or comes from a client whose clock is behind. The
-// latter must not be refused for ever. It can be told apart because it reads its answers and goes on using the
-// connection, always just as far behind. So once the lag has been steady for provingTime, the connection's writes count
-// as on time.
-//
-// An agent's connections are shared, so it keeps the lag of each of its clients itself (protocol.LagHeader).
-type lag struct {
-	seconds int64
-	since   int64 // the date of the first of those writes
-	doubt   int64 // doubtSeconds once a write has been on time, or the lag has risen
-	least   int64 // the smallest lag so far, since a growing queue raises it in small steps
-}
-
-// after returns the lag after one more write. One that is dated ahead of its arrival is on time too.
-func (l lag) after(signed, arrived int64) lag {
-	next := lag{seconds: arrived - signed, since: signed, doubt: l.doubt, least: arrived - signed}
-	if l.since != 0 {
-		next.least = min(next.least, l.least)
-	}
-	hasRisen := next.seconds-next.least > catalog.ClearlyLater // whole seconds and a slight delay can make up a rise of 2
-	if !next.isBehind() || hasRisen {
-		next.doubt = doubtSeconds
-	}
-	change := next.seconds - l.seconds
-	if next.isBehind() && l.since != 0 && change >= -1 && change <= 1 {
-		next.seconds = l.seconds
-		next.since = l.since
-	}
-	return next
-}
-
-func (l lag) isBehind() bool { return l.seconds >= catalog.ClearlyLater }
-
-func (l lag) isClocks(signed int64) bool {
-	return l.isBehind() && signed >= l.since+l.doubt+int64(provingTime/time.Second)
-}
-
 // trackLag reports whether the request's date is off only as its client's clock is.
 func (c *call) trackLag(signed, arrived int64) bool {
-	known := c.conn().lastLag()
+	known := c.conn.Lag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
-		known = new(lag)
-		_, _ = fmt.Sscan(kept, &known.seconds, &known.since, &known.doubt, &known.least) // anything else is as good as none
+		known = new(clientconn.ParseLag(kept))
 	}
-	*known = known.after(signed, arrived)
+	*known = known.After(signed, arrived)
 	if c.header(protocol.LagHeader) != "" {
-		c.set(protocol.LagHeader, fmt.Sprint(known.seconds, " ", known.since, " ", known.doubt, " ", known.least))
+		c.set(protocol.LagHeader, known.String())
 	}
-	return known.isClocks(signed)
+	return known.IsClockSkew(signed)
 }
 
 // trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
@@ -144,7 +96,7 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-// holdIfSuperseded delays the refusal of a late write by provingTime. If the client's clock is merely behind, its next
+// holdIfSuperseded delays the refusal of a late write by clientconn.ProvingTime. If the client's clock is merely behind, its next
 // attempt then shows a steady lag. checkWaiting also reads the rest of the body, so that the attempt can use the same
 // connection.
 func (c *call) holdIfSuperseded(err error) {
@@ -153,7 +105,7 @@ func (c *call) holdIfSuperseded(err error) {
 	}
 	gone := c.checkWaiting()
 	if gone == nil {
-		sleep.For(c.ctx, time.Until(c.start.Add(provingTime)))
+		sleep.For(c.ctx, time.Until(c.start.Add(clientconn.ProvingTime)))
 	}
 }
 

@@ -62,7 +62,7 @@ func (c *call) putObject() error {
 
 // uploadSource returns a body that will be stored, and what was promised of it.
 func (c *call) uploadSource() (payload.Promise, io.Reader, error) {
-	c.ctx = admission.WithSenderClock(c.ctx, &c.body.clock)
+	c.ctx = admission.WithSenderClock(c.ctx, &c.body.Clock)
 	p, err := c.promise()
 	switch {
 	case err != nil:

@@ -42,7 +42,7 @@ func (c *call) refer(r relay.Request, reading *store.Reading, end int64, intent 
 	c.set(protocol.SourceHeader, source.String())
 	c.set("Content-Length", strconv.FormatInt(relay.HashBytes(r.Length-r.Offer.Had), 10))
 	c.begin(protocol.StatusReferred)
-	err := c.body.control.Flush() // the agent dials while the bytes are fetched
+	err := c.body.Control.Flush() // the agent dials while the bytes are fetched
 	intent.Begun = true
 	intent.Unsent = true
 	read := func(ctx context.Context, offset int64, to io.Writer) error {
@@ -58,7 +58,7 @@ func (c *call) refer(r relay.Request, reading *store.Reading, end int64, intent 
 			if _, err := c.w.Write(sums); err != nil {
 				return err
 			}
-			return c.body.control.Flush()
+			return c.body.Control.Flush()
 		})
 	}
 	if err != nil {

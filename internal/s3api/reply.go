@@ -27,9 +27,9 @@ func (c *call) begin(status int) {
 		// next answer on the connection.
 		c.sendInterim(http.StatusContinue, nil)
 	}
-	if c.body.err == nil {
+	if c.body.Err() == nil {
 		// net/http is about to read whatever is left of the body.
-		_ = c.body.control.SetReadDeadline(time.Now().Add(c.config.StallLimit))
+		_ = c.body.Control.SetReadDeadline(time.Now().Add(c.config.StallLimit))
 	}
 	if status != http.StatusForbidden { // signatures are judged by this gateway's own clock
 		c.setDate()
@@ -117,6 +117,9 @@ func (c *call) send(status int, document []byte) error {
 	return nil
 }
 
+// smallRemainder is how much of an unwanted body net/http discards by itself.
+const smallRemainder = 256 << 10
+
 // fail answers with S3's form of err.
 func (c *call) fail(err error) {
 	answer := c.asConflictIfUnconditional(c.translate(err))
@@ -147,22 +150,22 @@ func (c *call) fail(err error) {
 	if stranger {
 		connlimit.Dismiss(c.r) // before the answer, which it may never read
 	}
-	unread := c.body.err == nil && (stranger || c.r.ContentLength < 0 || c.r.ContentLength-c.body.total > smallRemainder || c.header("Expect") != "")
+	unread := c.body.Err() == nil && (stranger || c.r.ContentLength < 0 || c.r.ContentLength-c.body.Total() > smallRemainder || c.header("Expect") != "")
 	if unread && errors.Is(err, object.ErrBusy) && c.header("Expect") == "" {
 		// This sender does not ask first, so each of its tries costs a body. Keep them few.
 		time.Sleep(time.Until(c.start.Add(c.config.StallLimit / 15)))
 	}
 	if unread {
-		_ = c.body.control.EnableFullDuplex() // HTTP/1 always can
+		_ = c.body.Control.EnableFullDuplex() // HTTP/1 always can
 	}
-	if unread || c.body.err != nil && c.body.err != io.EOF {
+	if unread || c.body.Err() != nil && c.body.Err() != io.EOF {
 		c.set("Connection", "close")
 	}
 	if err := c.send(answer.StatusCode(), errorDocument(answer, c.served.RequestID)); err != nil {
 		c.begin(answer.StatusCode()) // there is room for the status alone
 	}
-	if unread && c.body.control.Flush() == nil {
-		c.body.discard(c.drainDeadline())
+	if unread && c.body.Control.Flush() == nil {
+		c.body.Discard(c.drainDeadline())
 	}
 }
 

@@ -40,6 +40,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/relay"
+	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/s3api/kmscheck"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
@@ -217,14 +218,11 @@ func (s *Server) Users() *users.File { return s.users }
 // Serve answers requests on l until ctx ends. It then closes l, lets running
 // requests finish for up to 30 s, and returns nil.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	l = watchedListener{Listener: l, stall: readerStalls * s.config.StallLimit, downloads: &s.downloads}
-	if s.config.TLS != nil {
-		l = newSecureListener(l, s.config.TLS, s.config.Logger)
-	}
+	l = clientconn.Listen(l, clientconn.Config{StallLimit: s.config.StallLimit, Downloads: &s.downloads, TLS: s.config.TLS, Logger: s.config.Logger})
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.handle),
 		ReadHeaderTimeout: s.config.StallLimit,
-		ConnContext:       withConn,
+		ConnContext:       clientconn.WithConn,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),

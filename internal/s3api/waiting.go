@@ -8,13 +8,10 @@ package s3api
 // answers in its place, the request itself may still tell: see origin.go.
 
 import (
-	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -27,33 +24,6 @@ var (
 	errUnfinished = errors.New("it has not sent its whole request")
 	errNoReply    = errors.New("its agent did not reply")
 )
-
-// clientConn is a connection as the server's listeners hand it out.
-type clientConn interface {
-	// expectReply returns a channel that is closed when the agent's reply arrives.
-	expectReply() <-chan struct{}
-	socket() net.Conn
-	// sendAhead sends the next bytes of an answer whose status is not known yet.
-	sendAhead(*http.Request) error
-	lastLag() *lag
-}
-
-// clientState is what a connection of either kind keeps about its client.
-type clientState struct {
-	replyCatcher
-	headStart network.HeadStart
-	lag       lag
-}
-
-func (s *clientState) lastLag() *lag { return &s.lag }
-
-type connKey struct{}
-
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, conn)
-}
-
-func (c *call) conn() clientConn { return c.r.Context().Value(connKey{}).(clientConn) }
 
 // writer is a call's client, as the store sees it.
 type writer struct{ *call }
@@ -82,14 +52,13 @@ func (c *call) checkWaiting() error {
 // askClient reads what is left of the request's body, so only call it once that is no longer needed.
 // An agent is sent the header with the question.
 func (c *call) askClient(header http.Header) error {
-	conn := c.conn()
 	if c.header(protocol.AskHeader) != "" {
-		return c.askAgent(conn, header)
+		return c.askAgent(header)
 	}
-	if err := c.sendProbe(conn); err != nil {
+	if err := c.sendProbe(); err != nil {
 		return err
 	}
-	return network.AwaitAcknowledgement(conn.socket(), c.config.StallLimit/3)
+	return network.AwaitAcknowledgement(c.conn.Socket(), c.config.StallLimit/3)
 }
 
 // checkWritable refuses a change that the store's bucket would not keep.
@@ -104,35 +73,35 @@ func (c *call) checkWritable() error {
 }
 
 // sendProbe sends something for the client's TCP to acknowledge.
-func (c *call) sendProbe(conn clientConn) error {
+func (c *call) sendProbe() error {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.keptAlive {
 		if _, err := io.WriteString(c.w, " "); err != nil {
 			return err
 		}
-		return c.body.control.Flush()
+		return c.body.Control.Flush()
 	}
 	if err := c.finishBody(); err != nil {
 		return err
 	}
-	return conn.sendAhead(c.r)
+	return c.conn.SendAhead(c.r)
 }
 
 // finishBody reads the rest of the request's body, which must be done before its client is asked. Some handlers, such
 // as a DELETE's, never read it.
 func (c *call) finishBody() error {
-	c.body.discard(time.Now().Add(c.config.StallLimit))
-	if c.body.err != io.EOF {
-		return errors.Join(errUnfinished, c.body.err)
+	c.body.Discard(time.Now().Add(c.config.StallLimit))
+	if c.body.Err() != io.EOF {
+		return errors.Join(errUnfinished, c.body.Err())
 	}
 	return nil
 }
 
 // askAgent must not be called again for a request once it has failed, or the late reply to one
 // question could pass for the reply to the next. The store ends a write at that error.
-func (c *call) askAgent(conn clientConn, header http.Header) error {
-	replied, err := c.sendQuestion(conn, header)
+func (c *call) askAgent(header http.Header) error {
+	replied, err := c.sendQuestion(header)
 	if err != nil {
 		return err
 	}
@@ -146,49 +115,20 @@ func (c *call) askAgent(conn clientConn, header http.Header) error {
 	}
 }
 
-func (c *call) sendQuestion(conn clientConn, header http.Header) (replied <-chan struct{}, err error) {
+func (c *call) sendQuestion(header http.Header) (replied <-chan struct{}, err error) {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.keptAlive {
-		replied = conn.expectReply()
+		replied = c.conn.ExpectReply()
 		if _, err := c.w.Write([]byte{protocol.Waiting}); err != nil {
 			return nil, err
 		}
-		return replied, c.body.control.Flush()
+		return replied, c.body.Control.Flush()
 	}
 	if err := c.finishBody(); err != nil {
 		return nil, err
 	}
-	replied = conn.expectReply()
+	replied = c.conn.ExpectReply()
 	c.sendInterim(http.StatusProcessing, header)
 	return replied, nil
-}
-
-// replyCatcher takes an agent's replies out of what a connection receives. net/http goes on
-// reading after a request's body, to notice a hang-up, and would take them for the next request.
-type replyCatcher struct {
-	expected atomic.Pointer[chan struct{}]
-}
-
-func (r *replyCatcher) expectReply() <-chan struct{} {
-	replied := make(chan struct{})
-	r.expected.Store(&replied)
-	return replied
-}
-
-func (r *replyCatcher) read(from io.Reader, p []byte) (int, error) {
-	for {
-		n, err := from.Read(p)
-		if n == 0 {
-			return 0, err
-		}
-		replied := r.expected.Swap(nil)
-		if replied == nil || p[0] != protocol.Waiting {
-			return n, err
-		}
-		close(*replied)
-		if n > 1 || err != nil {
-			return copy(p, p[1:n]), err
-		}
-	}
 }

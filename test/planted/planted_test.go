@@ -122,7 +122,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			`id != "" {`, `id != "" && false {`},
 			lateRun, validate.RuleNotUndone},
 		{"a client's TCP that is not waited for", bug{"internal/s3api/waiting.go",
-			"return network.AwaitAcknowledgement(conn.socket(), c.config.StallLimit/3)", "return nil"},
+			"return network.AwaitAcknowledgement(c.conn.Socket(), c.config.StallLimit/3)", "return nil"},
 			"--only=clients-unheard --quitters=100 --clients=16 --rate=100", validate.RuleNotUndone},
 		{"a late write whose date is ignored", bug{"internal/s3api/origin.go",
 			"if signed <= 0 {", "if signed <= 0 || true {"},

@@ -1,4 +1,4 @@
-package s3api
+package clientconn
 
 import (
 	"crypto/tls"
@@ -52,11 +52,11 @@ func (c *secureConn) Read(p []byte) (int, error) {
 	return c.read(c.Conn, p)
 }
 
-func (c *secureConn) sendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.Conn.Write) }
+func (c *secureConn) SendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.Conn.Write) }
 
 func (c *secureConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.Conn.Write) }
 
-func (c *secureConn) socket() net.Conn { return c.NetConn().(clientConn).socket() }
+func (c *secureConn) Socket() net.Conn { return c.NetConn().(Conn).Socket() }
 
 // handshake keeps no error, because crypto/tls returns it again from every read and write.
 func (c *secureConn) handshake() {

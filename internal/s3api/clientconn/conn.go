@@ -1,4 +1,4 @@
-package s3api
+package clientconn
 
 import (
 	"errors"
@@ -9,36 +9,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/versity/versitygw/s3err"
-
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/cluster/network/nonblock"
-	"mayfly/internal/datapath/admission"
-	"mayfly/internal/s3api/apierr"
 )
 
-// See journal/slow-clients.md for readerStalls and crowdedUnsent.
+// See journal/slow-clients.md.
 const (
-	// minProgress is what a sender must deliver within the stall limit, so
-	// that a trickle cannot hold an upload's buffers for days.
-	minProgress = 4 << 10
 	// readerStalls is how many times the stall limit a reader may take nothing. TCP shows
 	// a reader's progress in steps of 64 kB or more, so one that is merely slow looks
 	// stalled for long. It holds next to no memory meanwhile.
 	readerStalls = 10
 	// While there are more than manyDownloads, a socket queues only crowdedUnsent bytes that it cannot send yet. With
 	// the default of 4 MB, we would fetch that much for each of a crowd of slow readers before any of them looked slow.
-	// See journal/slow-clients.md.
 	manyDownloads = 128
 	crowdedUnsent = 256 << 10
 	// stallChecks is how often, within the stall limit, a blocked write looks for progress.
 	stallChecks = 10
-	// smallUpload is how much of a body is read without waiting for the cores.
-	smallUpload = 1 << 20
-	// smallRemainder is how much of an unwanted body net/http discards by itself.
-	smallRemainder = 256 << 10
 )
 
 // watchedListener hands out connections that drop a client who stops reading.
@@ -72,9 +59,9 @@ func (c *watchedConn) Writing() *connlimit.Silence { return &c.writing }
 
 func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }
 
-func (c *watchedConn) socket() net.Conn { return c.Conn }
+func (c *watchedConn) Socket() net.Conn { return c.Conn }
 
-func (c *watchedConn) sendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.write) }
+func (c *watchedConn) SendAhead(r *http.Request) error { return c.headStart.SendAhead(r, c.write) }
 
 func (c *watchedConn) Write(p []byte) (int, error) { return c.headStart.WriteRest(p, c.write) }
 
@@ -129,62 +116,4 @@ func (c *watchedConn) CloseWrite() error {
 		return half.CloseWrite()
 	}
 	return nil
-}
-
-// incoming is a request's raw body. It fails with RequestTimeout when the
-// client stalls; time in which we were not reading does not count.
-type incoming struct {
-	body    io.Reader
-	socket  net.Conn
-	control *http.ResponseController
-	stall   time.Duration
-
-	clock  admission.SenderClock
-	total  int64
-	mark   int64         // total when the client last made progress
-	waited time.Duration // since then
-	err    error
-}
-
-func (in *incoming) Read(p []byte) (int, error) {
-	if in.err != nil {
-		// After the body's end a deadline would hit net/http's watch for a hang-up.
-		return 0, in.err
-	}
-	start := time.Now()
-	_ = in.control.SetReadDeadline(start.Add(in.stall - in.waited)) // a dead connection fails the read
-	n, err := in.timedRead(p)
-	in.total += int64(n)
-	in.waited += time.Since(start)
-	if in.total-in.mark >= minProgress {
-		in.mark = in.total
-		in.waited = 0
-	}
-	switch {
-	case err == nil || err == io.EOF:
-		in.err = err
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		in.err = apierr.RequestTimeout()
-	default:
-		in.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
-	}
-	return n, in.err
-}
-
-func (in *incoming) timedRead(p []byte) (n int, err error) {
-	in.clock.Start()
-	defer in.clock.Stop()
-	if in.total < smallUpload {
-		return in.body.Read(p)
-	}
-	nonblock.ReadInTurns(in.socket, &in.clock, func() { n, err = in.body.Read(p) })
-	return n, err
-}
-
-// discard reads the rest of the body, until the deadline.
-func (in *incoming) discard(deadline time.Time) {
-	scratch := make([]byte, 32<<10)
-	for in.err == nil && time.Now().Before(deadline) {
-		_, _ = in.Read(scratch) // the error is kept in in.err
-	}
 }

@@ -1,12 +1,12 @@
-package s3api
+package clientconn
 
 import "testing"
 
 func TestALagIsDoubtedAnewAfterEachChangeOnAConnectionThatWasOnTime(t *testing.T) {
-	l := lag{}.after(1000, 1000).after(1001, 1011)
+	l := Lag{}.After(1000, 1000).After(1001, 1011)
 	for signed := int64(1030); signed <= 1052; signed += 2 {
-		l = l.after(signed, signed+5)
-		if got, want := l.isClocks(signed), signed == 1052; got != want {
+		l = l.After(signed, signed+5)
+		if got, want := l.IsClockSkew(signed), signed == 1052; got != want {
 			t.Errorf("after %d s of the same lag, taken for a clock's: %v", signed-1030, got)
 		}
 	}
@@ -26,13 +26,13 @@ func TestLateWritesAreNotTakenForAClocksAfterPrompterOnes(t *testing.T) {
 		"a slow clock whose first write was held up":    {lags: []int64{70, 60, 60}, clocks: true},
 		"a slow clock with a slight delay":              {lags: []int64{60, 62, 60, 60}, clocks: true},
 	} {
-		var l lag
+		var l Lag
 		signed := int64(1000)
 		for _, seconds := range tc.lags {
 			signed += 2
-			l = l.after(signed, signed+seconds)
+			l = l.After(signed, signed+seconds)
 		}
-		if got := l.isClocks(signed); got != tc.clocks {
+		if got := l.IsClockSkew(signed); got != tc.clocks {
 			t.Errorf("%s: taken for a clock's: %v", name, got)
 		}
 	}
