@@ -26,16 +26,20 @@ type Client struct {
 }
 
 // Status returns the state of the whole cluster.
-func (c Client) Status(ctx context.Context) (s Status, err error) {
+func (c Client) Status(ctx context.Context) (Status, error) {
+	return getJSON[Status](ctx, c, "/api/v1/status")
+}
+
+func getJSON[T any](ctx context.Context, c Client, path string) (answer T, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	body, err := c.send(ctx, http.MethodGet, "/api/v1/status", nil)
+	body, err := c.send(ctx, http.MethodGet, path, nil)
 	if err != nil {
-		return s, err
+		return answer, err
 	}
 	defer body.Close()
-	err = json.NewDecoder(body).Decode(&s)
-	return s, err
+	err = json.NewDecoder(body).Decode(&answer)
+	return answer, err
 }
 
 // Examine has the gateway measure the platform, on the instances that hold an object.

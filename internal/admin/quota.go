@@ -84,16 +84,8 @@ func readQuota(body io.Reader) (change catalog.SetQuota, text []byte, err error)
 }
 
 // Accounts returns what each bucket and user stores, and may store.
-func (c Client) Accounts(ctx context.Context) (accounts []catalog.Account, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	body, err := c.send(ctx, http.MethodGet, quotasPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	err = json.NewDecoder(body).Decode(&accounts)
-	return accounts, err
+func (c Client) Accounts(ctx context.Context) ([]catalog.Account, error) {
+	return getJSON[[]catalog.Account](ctx, c, quotasPath)
 }
 
 // SetQuota returns once the change is durable, and holds on every gateway.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +43,7 @@ const (
 // ErrKey marks the failures that say nothing about other keys.
 var ErrKey = errors.New("cannot be exported")
 
-var errSpoilt = fmt.Errorf("%w: its bytes fail their checksums", ErrKey)
+var errCorrupt = fmt.Errorf("%w: its bytes fail their checksums", ErrKey)
 
 // Target takes the objects of one export, many at once.
 type Target interface {
@@ -211,7 +212,7 @@ func (e *export) copyBytes(ctx context.Context, v object.Version, w Writer) erro
 }
 
 // partsOf groups an object's stripes into parts, which have no data yet.
-func partsOf(v object.Version, least int64) func(yield func(Part, []stripe.Stripe) bool) {
+func partsOf(v object.Version, least int64) iter.Seq2[Part, []stripe.Stripe] {
 	return func(yield func(Part, []stripe.Stripe) bool) {
 		p := Part{Number: 1}
 		var stripes []stripe.Stripe
@@ -244,7 +245,7 @@ func (e *export) copyPart(ctx context.Context, w Writer, p Part, stripes []strip
 			borrowed = append(borrowed, data)
 			columns = slices.AppendSeq(columns, slices.Chunk(data, s.ChunkSize()))
 			reads.Go(func() error {
-				if err := e.read(reading, s, segment, data); !errors.Is(err, errSpoilt) {
+				if err := e.read(reading, s, segment, data); !errors.Is(err, errCorrupt) {
 					return err
 				}
 				return e.read(reading, s, segment, data) // they may have been changed on the way
@@ -283,7 +284,7 @@ func (e *export) read(ctx context.Context, s stripe.Stripe, segment stripe.Segme
 	case errors.Is(err, object.ErrKeyRefused):
 		return fmt.Errorf("%w: %w", ErrKey, err)
 	case errors.Is(err, backing.ErrPastEnd), err == nil && !s.VerifySegment(segment, data[:n]):
-		return fmt.Errorf("%w (%s)", errSpoilt, segment.Key)
+		return fmt.Errorf("%w (%s)", errCorrupt, segment.Key)
 	}
 	return err
 }

@@ -10,7 +10,6 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
-	"mayfly/internal/store"
 )
 
 // byDate has each way to change the store on the condition that "k" still is the version of some date.
@@ -104,14 +103,8 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 	}
 }
 
-func completingK(by *store.Write, s *scene) error {
-	digest := func(object.Upload, []object.Part) (object.Digest, error) { return object.Digest{ETag: "whole"}, nil }
-	_, err := by.Complete(s.ctx, s.full, "k", s.upload, []object.ChosenPart{s.part}, object.Condition{}, digest)
-	return err
-}
-
 func writesOfK() map[string]write {
-	return map[string]write{"put": putting("k", 3), "copy": copyingToK, "complete": completingK}
+	return map[string]write{"put": putting("k", 3), "copy": copying, "complete": completing}
 }
 
 // The longer pause outlasts the gateway's patience, so the write fails, and takes effect later all the same.
@@ -214,9 +207,4 @@ func TestACopyByDateIsRefusedByItsTargetsCondition(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
-}
-
-func copyingToK(by *store.Write, s *scene) error {
-	_, err := by.Copy(s.ctx, s.full, "k", object.Condition{}, object.Copy{From: s.full, FromKey: "source"})
-	return err
 }

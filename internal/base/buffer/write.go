@@ -17,6 +17,15 @@ func WriteOne(w Writer, p []byte) (int, error) {
 	return int(n), err
 }
 
+// ReadFrom gives a wrapped connection its ReadFrom method. A body that writes itself is handed the connection, and can
+// so use its WriteBuffers.
+func ReadFrom(conn io.Writer, body io.Reader) (int64, error) {
+	if source, ok := body.(io.WriterTo); ok {
+		return source.WriteTo(conn)
+	}
+	return io.Copy(struct{ io.Writer }{conn}, body) // the wrapper hides ReadFrom, which io.Copy would call again
+}
+
 // Write writes buffers in as few calls as w allows. It may change the list, but
 // not the bytes.
 func Write(w io.Writer, buffers net.Buffers) (int64, error) { return Drain(w, &buffers) }

@@ -103,12 +103,7 @@ func (c *watchedConn) adaptToCrowd() {
 }
 
 // ReadFrom is how net/http lets a body write to the connection itself.
-func (c *watchedConn) ReadFrom(body io.Reader) (int64, error) {
-	if source, ok := body.(io.WriterTo); ok {
-		return source.WriteTo(c)
-	}
-	return io.Copy(struct{ io.Writer }{c}, body)
-}
+func (c *watchedConn) ReadFrom(body io.Reader) (int64, error) { return buffer.ReadFrom(c, body) }
 
 // CloseWrite lets net/http end an answer cleanly while the client still sends.
 func (c *watchedConn) CloseWrite() error {

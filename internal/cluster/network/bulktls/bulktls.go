@@ -98,12 +98,7 @@ func (c *Conn) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 }
 
 // ReadFrom is how net/http lets a body write to the connection itself.
-func (c *Conn) ReadFrom(body io.Reader) (int64, error) {
-	if source, ok := body.(io.WriterTo); ok {
-		return source.WriteTo(c)
-	}
-	return io.Copy(struct{ io.Writer }{c}, body)
-}
+func (c *Conn) ReadFrom(body io.Reader) (int64, error) { return buffer.ReadFrom(c, body) }
 
 // batcher lies between crypto/tls and the socket. crypto/tls calls Write under its own lock, also for
 // the alerts and key updates that it sends by itself, so the batch needs no lock and keeps their order.
