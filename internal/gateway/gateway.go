@@ -33,6 +33,7 @@ import (
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/gateway/bucketwatch"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
@@ -80,7 +81,7 @@ type gateway struct {
 	way         *identity.Way // without the wrappers that bucket has
 	direct      bool          // see identity.Node
 	bucket      *backing.Vetted
-	bucketWatch *bucketWatch
+	bucketWatch *bucketwatch.Watch
 	lifecycle   *backing.Lifecycle
 	unguarded   backing.Bucket // see commitlog.Config
 	clock       *clock.Clock
@@ -175,7 +176,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
 	g.kms = &kmsUse{bare: bucket, bucket: g.bucket}
-	g.bucketWatch = &bucketWatch{bucket: g.bucket, evidence: watched.Evidence, strayServer: g.strayServer, othersCan: g.othersReachBucket, logger: g.logger}
+	g.bucketWatch = &bucketwatch.Watch{Bucket: g.bucket, Evidence: watched.Evidence, StrayServer: g.strayServer, OthersCan: g.othersReachBucket, Logger: g.logger}
 
 	g.etcd, err = links.Connect(g.network)
 	if err != nil {

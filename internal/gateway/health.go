@@ -29,20 +29,20 @@ const (
 func (g *gateway) ready() error {
 	wentBack := g.catalog.WentBack()
 	obstacle := g.obstacle.Load()
-	loss := g.bucketWatch.loss.Load()
+	loss := g.bucketWatch.Loss()
 	switch {
 	case g.draining.Load():
 		return errors.New("draining")
 	case wentBack != nil:
 		return fmt.Errorf("%w: put the later objects back and restart the members, or accept the loss; then restart this gateway", wentBack)
 	case obstacle != nil:
-		return fmt.Errorf("the catalog cannot be rebuilt (%s): %s", wayPast(*obstacle), *obstacle)
+		return fmt.Errorf("the catalog cannot be rebuilt (%s): %s", adviceFor(*obstacle), *obstacle)
 	case !g.catalogServes.Load():
 		return errors.New("the catalog is unreachable, is being rebuilt, or is not yet known to belong to the bucket")
 	case !g.bucket.Passed():
 		return errors.New("waiting for the backing bucket's first answer")
-	case loss != nil && loss.alone:
-		return fmt.Errorf("this gateway cannot use the backing bucket, although another can: %w", loss.cause)
+	case loss != nil && loss.Alone:
+		return fmt.Errorf("this gateway cannot use the backing bucket, although another can: %w", loss.Cause)
 	case g.s3.Users().Keyring().Unknown():
 		return errors.New("the users file has been unreadable for minutes, so no key is accepted")
 	case len(g.roster.Members()) == 0:
@@ -84,11 +84,11 @@ func (g *gateway) noteObstacle(ctx context.Context, probed error) {
 	}
 	before := g.obstacle.Swap(&reason)
 	if before == nil {
-		g.logger.Error("the catalog cannot be rebuilt: "+wayPast(reason), "error", reason)
+		g.logger.Error("the catalog cannot be rebuilt: "+adviceFor(reason), "error", reason)
 	}
 }
 
-func wayPast(obstacle string) string {
+func adviceFor(obstacle string) string {
 	if rebuild.IsLacksNoted(obstacle) {
 		return "see mayfly restore --help"
 	}
@@ -140,9 +140,9 @@ func (g *gateway) observations() health.Observations {
 	if err := g.s3.Users().Err(); err != nil {
 		o.UsersError = err.Error()
 	}
-	if loss := g.bucketWatch.loss.Load(); loss != nil {
-		o.BucketError = loss.cause.Error()
-		o.OthersHaveBucket = loss.alone
+	if loss := g.bucketWatch.Loss(); loss != nil {
+		o.BucketError = loss.Cause.Error()
+		o.OthersHaveBucket = loss.Alone
 	}
 	return o
 }

@@ -1,4 +1,4 @@
-package gateway
+package identity_test
 
 import (
 	"errors"
@@ -17,7 +17,7 @@ func TestAGatewayAnswersAChallengeOnlyForACatalogThatServes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_ = defend(t.Context(), r.Backing, c)
+		_ = identity.Defend(t.Context(), r.Backing, c)
 		if _, err := r.Backing.Get(t.Context(), key); (err != nil) != (c == r.Catalog) {
 			t.Errorf("the catalog serves: %v; the challenge gives %v", c == r.Catalog, err)
 		}
@@ -30,7 +30,7 @@ func TestAGatewayServesNothingFromACatalogThatWasReplaced(t *testing.T) {
 		epochs, readErr := identity.ReadEpochs(t.Context(), r.Backing)
 		_, appendErr := epochs.Append(t.Context(), r.Backing, identity.EpochRecord{})
 		_, openErr := identity.MarkOpened(t.Context(), r.Backing, epochs.Last.Epoch+1)
-		if err := errors.Join(readErr, appendErr, openErr, defend(t.Context(), r.Backing, r.Catalog)); err != nil {
+		if err := errors.Join(readErr, appendErr, openErr, identity.Defend(t.Context(), r.Backing, r.Catalog)); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := r.Catalog.Snapshot(t.Context()); !errors.Is(err, want) {

@@ -1,4 +1,4 @@
-package gateway
+package bucketwatch
 
 import (
 	"cmp"
@@ -37,12 +37,12 @@ func (b *moodyBucket) List(context.Context, string, string) (backing.Page, error
 	return backing.Page{}, nil
 }
 
-func newReach(bucket *moodyBucket, othersCan bool) *bucketWatch {
+func newWatch(bucket *moodyBucket, othersCan bool) *Watch {
 	watched := backing.WithWatching(bucket)
-	return &bucketWatch{
-		bucket: watched, evidence: watched.Evidence, logger: slog.New(slog.DiscardHandler),
-		othersCan:   func(context.Context) bool { return othersCan },
-		strayServer: func(context.Context) error { return nil },
+	return &Watch{
+		Bucket: watched, Evidence: watched.Evidence, Logger: slog.New(slog.DiscardHandler),
+		OthersCan:   func(context.Context, ProbeRequest) bool { return othersCan },
+		StrayServer: func(context.Context) error { return nil },
 	}
 }
 
@@ -59,17 +59,17 @@ func TestTheBucketIsLostIfItFailsOrRefusesButNotIfItIsBusy(t *testing.T) {
 	} {
 		for _, othersCan := range []bool{false, true} {
 			bucket := c.bucket
-			r := newReach(&bucket, othersCan)
-			_, _ = r.bucket.Get(t.Context(), "a client's")
-			_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
+			r := newWatch(&bucket, othersCan)
+			_, _ = r.Bucket.Get(t.Context(), "a client's")
+			_ = r.Bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 			for range 3 { // the verdict must last when the clients have gone
-				r.check(t.Context())
-				if loss := r.loss.Load(); (loss != nil) != c.lost || c.lost && loss.alone != othersCan {
+				r.Check(t.Context())
+				if loss := r.loss.Load(); (loss != nil) != c.lost || c.lost && loss.Alone != othersCan {
 					t.Errorf("%s, and othersCan is %v: got %+v", name, othersCan, loss)
 				}
 			}
 			bucket = moodyBucket{}
-			r.check(t.Context())
+			r.Check(t.Context())
 			if loss := r.loss.Load(); loss != nil {
 				t.Errorf("%s: the bucket is back, and still %+v", name, loss)
 			}
@@ -79,10 +79,10 @@ func TestTheBucketIsLostIfItFailsOrRefusesButNotIfItIsBusy(t *testing.T) {
 
 func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
 	var bucket moodyBucket
-	r := newReach(&bucket, true)
-	_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
+	r := newWatch(&bucket, true)
+	_ = r.Bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 	for range 3 {
-		r.check(t.Context())
+		r.Check(t.Context())
 	}
 	if bucket.gets != 2 || bucket.puts != 1 {
 		t.Errorf("one client's write and two idle periods made %d reads and %d writes", bucket.gets, bucket.puts)
@@ -91,31 +91,31 @@ func TestOnlyAnIdleGatewayProbesAndItDoesNotWrite(t *testing.T) {
 
 func TestTheBucketIsLostIfWritesVanishThoughReadsAreAnswered(t *testing.T) {
 	bucket := moodyBucket{put: backing.ErrStalled}
-	r := newReach(&bucket, true)
-	_ = r.bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
+	r := newWatch(&bucket, true)
+	_ = r.Bucket.Put(t.Context(), "a client's", backing.AnyEncryption)
 	for i := range 2 * vanishAfter {
-		_, _ = r.bucket.Get(t.Context(), "a client's")
-		r.check(t.Context())
+		_, _ = r.Bucket.Get(t.Context(), "a client's")
+		r.Check(t.Context())
 		if lost := r.loss.Load() != nil; lost != (i+1 >= vanishAfter) {
 			t.Errorf("after %d checks, lost is %v", i+1, lost)
 		}
 	}
 	bucket.put = nil
-	r.check(t.Context())
+	r.Check(t.Context())
 	if loss := r.loss.Load(); loss != nil {
 		t.Errorf("writes are answered again, and still %+v", loss)
 	}
 }
 
 func TestAGatewayThatCannotAskGoesByTheRoster(t *testing.T) {
-	lasting := &bucketLoss{since: time.Now().Add(-2 * noticeTime)}
-	fresh := &bucketLoss{since: time.Now().Add(time.Hour)}
+	lasting := &Loss{since: time.Now().Add(-2 * noticeTime)}
+	fresh := &Loss{since: time.Now().Add(time.Hour)}
 	members := []membership.Gateway{{Name: "self"}, {Name: "other"}}
-	if !othersKeepBucket(lasting, "self", members) || othersKeepBucket(fresh, "self", members) {
+	if !OthersKeepBucket(lasting, "self", members) || OthersKeepBucket(fresh, "self", members) {
 		t.Error("the roster counts once the others have had time to notice, and only then")
 	}
 	members[1].NoBucket = true
-	if othersKeepBucket(lasting, "self", members) {
+	if OthersKeepBucket(lasting, "self", members) {
 		t.Error("an outage for all is taken for this gateway's alone")
 	}
 }
@@ -133,22 +133,22 @@ func (b withoutTheLog) Get(ctx context.Context, key string) ([]byte, error) {
 func TestTheBucketIsLostIfOnlyTheReadsOfEntriesAreRefused(t *testing.T) {
 	bucket := withoutTheLog{backingtest.New()}
 	watched := backing.WithWatching(bucket)
-	r := newReach(nil, true)
-	r.bucket = watched
-	r.evidence = watched.Evidence
+	r := newWatch(nil, true)
+	r.Bucket = watched
+	r.Evidence = watched.Evidence
 	_ = watched.Put(t.Context(), "a client's", backing.AnyEncryption)
 	_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
-	r.check(t.Context())
+	r.Check(t.Context())
 	if r.loss.Load() == nil {
 		t.Error("the gateway stays ready")
 	}
 }
 
 func TestTheBucketIsLostIfOneOfItsServersDoesNotHoldTheStore(t *testing.T) {
-	r := newReach(&moodyBucket{}, false)
-	r.strayServer = func(context.Context) error { return backing.ErrNotOurs }
-	r.check(t.Context())
-	if loss := r.loss.Load(); loss == nil || loss.cause != backing.ErrNotOurs {
+	r := newWatch(&moodyBucket{}, false)
+	r.StrayServer = func(context.Context) error { return backing.ErrNotOurs }
+	r.Check(t.Context())
+	if loss := r.loss.Load(); loss == nil || loss.Cause != backing.ErrNotOurs {
 		t.Errorf("the loss is %v", loss)
 	}
 }
@@ -173,13 +173,13 @@ func TestTheBucketIsLostIfNoEntryThatExistsCanBeRead(t *testing.T) {
 		busy := &busyMeanwhile{Bucket: bucket}
 		watched := backing.WithWatching(busy)
 		busy.watched = watched
-		r := newReach(nil, true)
-		r.bucket = watched
-		r.evidence = watched.Evidence
+		r := newWatch(nil, true)
+		r.Bucket = watched
+		r.Evidence = watched.Evidence
 		for check := 1; check <= 6; check++ {
 			_ = watched.Put(t.Context(), "log/1", backing.AnyEncryption, []byte("entry"))
 			_, _ = watched.Also(bucket).Get(t.Context(), "log/1")
-			r.check(t.Context())
+			r.Check(t.Context())
 			if check >= 3 && r.loss.Load() == nil {
 				t.Errorf("%s: the gateway is ready at check %d", name, check)
 			}
@@ -215,19 +215,19 @@ func TestTheBucketIsLostIfOnlySegmentsCannotBeStored(t *testing.T) {
 	} {
 		bucket := &choosy{backingtest.New(), fails}
 		watched := backing.WithWatching(bucket)
-		r := newReach(nil, true)
-		r.bucket = watched
-		r.evidence = watched.Evidence
+		r := newWatch(nil, true)
+		r.Bucket = watched
+		r.Evidence = watched.Evidence
 		_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 50_000))
 		for check := 1; check <= 6; check++ {
 			_ = watched.Put(t.Context(), "log/1", backing.AnyEncryption, []byte("entry"))
-			r.check(t.Context())
+			r.Check(t.Context())
 			if lost := r.loss.Load() != nil; lost != (check >= vanishAfter) {
 				t.Errorf("%s: after %d checks, lost is %v", name, check, lost)
 			}
 		}
 		bucket.fails = func(string, int) error { return nil }
-		r.check(t.Context())
+		r.Check(t.Context())
 		if loss := r.loss.Load(); loss != nil {
 			t.Errorf("%s: segments are taken again, and still %+v", name, loss)
 		}
@@ -248,42 +248,44 @@ func TestAnIdleGatewayKeepsABucketThatStoresSegmentsSlowly(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		watched := backing.WithWatching(slowSegments{backingtest.New()})
-		r := newReach(nil, true)
-		r.bucket = watched
-		r.evidence = watched.Evidence
-		asked, cancel := context.WithTimeout(t.Context(), reachTimeout)
+		r := newWatch(nil, true)
+		r.Bucket = watched
+		r.Evidence = watched.Evidence
+		asked, cancel := context.WithTimeout(t.Context(), ProbeTimeout)
 		defer cancel()
 		_ = backing.ProbeSegment(asked, watched) // for a peer
 		for range 2 * vanishAfter {
-			r.check(t.Context())
+			r.Check(t.Context())
 		}
 		if loss := r.loss.Load(); loss != nil {
-			failure = loss.cause
+			failure = loss.Cause
 		}
 	})
-	must(t, failure)
+	if failure != nil {
+		t.Fatal(failure)
+	}
 }
 
 // Otherwise the gateway that asks would take itself for the only one without the bucket.
 func TestAGatewayTellsOfASegmentThatItCouldNotStoreForAPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newReach(nil, true)
-		r.bucket = slowSegments{backingtest.New()}
+		r := newWatch(nil, true)
+		r.Bucket = slowSegments{backingtest.New()}
 		_ = r.probeSegmentForPeer(t.Context(), 0)
 		time.Sleep(noticeTime - time.Second)
-		if !r.inDoubt() {
+		if !r.InDoubt() {
 			t.Error("the failure is forgotten before the peer asks again")
 		}
 		time.Sleep(time.Second)
-		if r.inDoubt() {
+		if r.InDoubt() {
 			t.Error("the failure is remembered though nobody asks")
 		}
 
 		_ = r.probeSegmentForPeer(t.Context(), 0)
-		r.bucket = backingtest.New()
+		r.Bucket = backingtest.New()
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
-		if err := r.probeSegmentForPeer(gone, 0); err != nil || r.inDoubt() {
+		if err := r.probeSegmentForPeer(gone, 0); err != nil || r.InDoubt() {
 			t.Errorf("segments are stored again, and the peer has stopped waiting: %v", err)
 		}
 	})
@@ -295,12 +297,12 @@ func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
 	watched := backing.WithWatching(&choosy{backingtest.New(), func(_ string, size int) error {
 		return map[bool]error{true: backing.ErrRejected}[size > limit]
 	}})
-	r := newReach(nil, true)
-	r.bucket = watched
-	r.evidence = watched.Evidence
+	r := newWatch(nil, true)
+	r.Bucket = watched
+	r.Evidence = watched.Evidence
 	_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
 	for range 10 { // no further write comes to a gateway that is unready
-		r.check(t.Context())
+		r.Check(t.Context())
 	}
 	if r.loss.Load() == nil {
 		t.Error("the gateway stays ready")
@@ -309,7 +311,7 @@ func TestTheBucketIsLostIfOnlySmallSegmentsCanBeStored(t *testing.T) {
 		t.Error("another gateway behind the same proxy would say that it can store the segment")
 	}
 	limit = 8 << 20
-	r.check(t.Context())
+	r.Check(t.Context())
 	if loss := r.loss.Load(); loss != nil {
 		t.Errorf("the limit is lifted, and still %+v", loss)
 	}
@@ -327,12 +329,12 @@ func TestABucketThatIsSilentGetsOneLargeProbeAtMost(t *testing.T) {
 		}
 		return nil
 	}})
-	r := newReach(nil, true)
-	r.bucket = watched
-	r.evidence = watched.Evidence
+	r := newWatch(nil, true)
+	r.Bucket = watched
+	r.Evidence = watched.Evidence
 	_ = watched.Put(t.Context(), "ab/segment", backing.AnyEncryption, make([]byte, 4<<20))
 	for range 10 {
-		r.check(t.Context())
+		r.Check(t.Context())
 		if loss := r.loss.Load(); loss != nil || probes > 1 {
 			t.Fatalf("after %d large probes: %+v", probes, loss)
 		}
