@@ -163,6 +163,7 @@ func (c *storeChecker) newClient() {
 	c.clientMade = time.Now()
 }
 
+// check asks which store the server holds, records the verdict, and wakes the requests that wait for one.
 func (c *storeChecker) check(began time.Time, client *S3) {
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()

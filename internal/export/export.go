@@ -86,6 +86,7 @@ type Config struct {
 	Report func(key string, reason error)
 }
 
+// export is one call of Run.
 type export struct {
 	Config
 	reads, memory *semaphore.Weighted

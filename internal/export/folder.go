@@ -57,7 +57,7 @@ func OpenFolder(dir, source string) (*Folder, error) {
 
 const partialPrefix = ".mayfly-partial-"
 
-// Close leaves only whole files.
+// Close removes the files that were not finished.
 func (f *Folder) Close() error { return errors.Join(f.root.RemoveAll(f.partial), f.root.Close()) }
 
 // dateOf is the time that a version's file gets. S3's dates end at the second, so the

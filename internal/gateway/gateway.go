@@ -50,6 +50,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// gateway holds the parts of one gateway, grouped by the step of assemble that makes them.
 type gateway struct {
 	config   Config
 	logger   *slog.Logger

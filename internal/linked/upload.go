@@ -122,6 +122,7 @@ func (x *exchange) sendAtOnce(r Request, body Body) (*http.Response, error) {
 	return x.send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
 }
 
+// sendInSteps sends a request whose body passes through a pipe, so that a body which fails is never sent whole.
 func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	bodyHash := cmp.Or(body.SHA256, unsignedBody)
 	length := body.Size
@@ -143,7 +144,7 @@ func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	}()
 	// The transport waits for a read of the body to end before it reports a failure.
 	defer context.AfterFunc(x.ctx, func() { from.CloseWithError(errAnswered) })()
-	err := x.pour(to, body)
+	err := x.writeBody(to, body)
 	if err != nil && err != errAnswered {
 		x.close()
 	}
@@ -160,9 +161,9 @@ func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	return nil, err
 }
 
-// pour writes the body as it comes, so that the bucket sees even a slow client's progress.
+// writeBody writes the body as it comes, so that the bucket sees even a slow client's progress.
 // It returns errAnswered if the bucket takes no more.
-func (x *exchange) pour(to io.Writer, body Body) error {
+func (x *exchange) writeBody(to io.Writer, body Body) error {
 	buffer := make([]byte, min(step, body.Size))
 	for sent := int64(0); sent < body.Size; {
 		x.noteProgress()

@@ -66,7 +66,9 @@ func (b *Bucket) settlesAt(o origin) time.Time {
 	return known.Add(time.Second + publishTime)
 }
 
-// AwaitSealed is for a read that gains much by memory. It has to wait for the end of a young version's second anyway
+// AwaitSealed waits until a version is no longer young, and looks it up again.
+//
+// It is for a read that gains much by memory. It has to wait for the end of a young version's second anyway
 // (dates.go), and on S3 no other version can get the same marks after that. So it waits here, and gets an Object that is not young.
 //
 // It returns a young one if the key is being written again and again. The caller passes such a read on, which waits only once.

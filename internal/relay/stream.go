@@ -104,10 +104,10 @@ func (s *Stream) ReadFrame(p, hash []byte) error {
 	return nil
 }
 
-// Socket is for setting options. Nothing may be read from it.
+// Socket returns the stream's connection, for setting options. Nothing may be read from it.
 func (s *Stream) Socket() net.Conn { return s.conn }
 
-// Close may be called on nil.
+// Close closes the connection. It may be called on nil.
 func (s *Stream) Close() {
 	if s != nil {
 		s.conn.Close()

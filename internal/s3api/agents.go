@@ -280,6 +280,20 @@ func (c *call) renewTicket() error {
 	return c.reply(http.StatusOK)
 }
 
+// resumedRange returns the part of a ticket's bytes that the request asks for.
+func (c *call) resumedRange(total int64) (offset, length int64, err error) {
+	offset, err = strconv.ParseInt(c.header(protocol.OffsetHeader), 10, 64)
+	if err != nil || offset < 0 || offset >= total {
+		return 0, 0, apierr.InvalidRequest("The offset is outside the ticket's bytes.")
+	}
+	length, err = strconv.ParseInt(cmp.Or(c.header(protocol.LengthHeader), strconv.FormatInt(total-offset, 10)), 10, 64)
+	if err != nil || length < 1 || length > total-offset {
+		return 0, 0, apierr.InvalidRequest("The length is outside the ticket's bytes.")
+	}
+	return offset, length, nil
+}
+
+// resumeRead sends an agent some of the bytes that its ticket names, or refers it to another agent that has them.
 func (c *call) resumeRead() error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
@@ -287,13 +301,9 @@ func (c *call) resumeRead() error {
 	if err != nil {
 		return err
 	}
-	offset, err := strconv.ParseInt(c.header(protocol.OffsetHeader), 10, 64)
-	if err != nil || offset < 0 || offset >= t.Length {
-		return apierr.InvalidRequest("The offset is outside the ticket's bytes.")
-	}
-	length, err := strconv.ParseInt(cmp.Or(c.header(protocol.LengthHeader), strconv.FormatInt(t.Length-offset, 10)), 10, 64)
-	if err != nil || length < 1 || length > t.Length-offset {
-		return apierr.InvalidRequest("The length is outside the ticket's bytes.")
+	offset, length, err := c.resumedRange(t.Length)
+	if err != nil {
+		return err
 	}
 	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
 	ahead, _ := strconv.ParseUint(c.header(protocol.AheadHeader), 10, 16) // absent is 0

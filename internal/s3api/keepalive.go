@@ -25,7 +25,7 @@ func (c *call) keepAlive() (stop func()) {
 		for {
 			select {
 			case <-beat.C:
-				c.showLife()
+				c.sendKeepAlive()
 			case <-stopped:
 				return
 			}
@@ -37,8 +37,8 @@ func (c *call) keepAlive() (stop func()) {
 	}
 }
 
-// showLife ignores errors: a client that has left cancels the call.
-func (c *call) showLife() {
+// sendKeepAlive ignores errors: a client that has left cancels the call.
+func (c *call) sendKeepAlive() {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.header(protocol.WorkingHeader) != "" {

@@ -59,6 +59,7 @@ func (v *vocabulary) treatmentOf(operation, header string) (t treatment, feature
 	return unsorted, ""
 }
 
+// newVocabulary returns the table. Operations and headers have their names in S3's API model.
 func newVocabulary() vocabulary {
 	const (
 		grants     = "x-amz-acl x-amz-grant-read x-amz-grant-write x-amz-grant-read-acp x-amz-grant-write-acp x-amz-grant-full-control"

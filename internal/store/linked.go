@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// ExpectLinked is called when the request for a change of those names arrives, before its body is taken in.
+// ExpectLinked refuses a change of those names if a later request has superseded it. Call it before the body is read.
 func (w *Write) ExpectLinked(ctx context.Context, names []string) error {
 	return w.checkDate(ctx, changesOf(names)...)
 }

@@ -35,7 +35,7 @@ func (s *Store) Accounts(ctx context.Context) ([]catalog.Account, error) {
 	return snapshot.Accounts(ctx)
 }
 
-// SetQuota is for the operator. It deletes nothing, even if more is stored already.
+// SetQuota sets the limits of a bucket or a user. It deletes nothing, even if more is stored already.
 func (s *Store) SetQuota(ctx context.Context, quota catalog.SetQuota) error {
 	_, err := s.log.Commit(ctx, quota)
 	return err

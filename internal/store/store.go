@@ -55,7 +55,7 @@ type Config struct {
 	Clock     *clock.Clock // nil for this machine's alone
 }
 
-// Store is safe for concurrent use, and no answer rests on state that outlives a request.
+// Store reads and changes buckets and objects. It is safe for concurrent use, and no answer rests on state that outlives a request.
 type Store struct {
 	catalog *catalog.Catalog
 	log     *commitlog.Log

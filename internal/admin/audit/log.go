@@ -53,7 +53,9 @@ func NewLog(out io.Writer, gateway string, registry prometheus.Registerer, logge
 	return l
 }
 
-// Add never waits for a disk that is stuck. But if lines come faster than a working disk takes them,
+// Add queues a line for the log.
+//
+// It never waits for a disk that is stuck. But if lines come faster than a working disk takes them,
 // a user's line waits for room, or a user could choose to leave none.
 func (l *Log) Add(e Entry) {
 	line := encode(e)

@@ -54,7 +54,7 @@ type sample struct {
 	Holders []fleet.Holder
 }
 
-// NewExaminer also makes cfg.Server answer the examiners of other gateways.
+// NewExaminer returns an Examiner, and makes cfg.Server answer the examiners of other gateways.
 func NewExaminer(cfg Config) *Examiner {
 	askRead.Handle(cfg.Server, func(ctx context.Context, s *sample) (*struct{}, error) { return nil, s.read(ctx, cfg.Hub) })
 	return &Examiner{cfg: cfg}

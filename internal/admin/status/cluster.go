@@ -116,7 +116,7 @@ type Survey struct {
 	client  *rpc.Client
 }
 
-// NewSurvey also makes server answer the surveys of other gateways.
+// NewSurvey returns a Survey, and makes server answer the surveys of other gateways.
 func NewSurvey(m *Monitor, r *membership.Roster, server *rpc.Server, client *rpc.Client) *Survey {
 	s := &Survey{m, r, client}
 	askReport.Handle(server, s.local)
@@ -129,7 +129,7 @@ func (s *Survey) local(context.Context, *struct{}) (*Report, error) {
 	return &report, nil
 }
 
-// Take never fails: a gateway that does not answer is shown as unreachable.
+// Take asks every gateway for its state. One that does not answer is shown as unreachable.
 func (s *Survey) Take(ctx context.Context) Cluster {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()

@@ -63,7 +63,7 @@ type Source interface {
 // Fetch makes the source of the bytes [from, to) of an object. The source must end with ctx.
 type Fetch func(ctx context.Context, from, to int64) Source
 
-// Table is safe for concurrent use.
+// Table holds the object bytes that an agent's downloads share. It is safe for concurrent use.
 type Table struct {
 	mu       sync.Mutex
 	frames   frames

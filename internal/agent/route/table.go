@@ -182,7 +182,7 @@ func (t *Table) Awaited(address string) {
 	}
 }
 
-// Edition is that of the list which the table has.
+// Edition returns the version of the list of gateways that the table has.
 func (t *Table) Edition() string { return t.edition }
 
 // Rested returns for how long the agent has been running, and in touch with others, without probing a gateway.

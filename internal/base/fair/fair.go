@@ -74,7 +74,7 @@ func (q *Queue[T]) LenOf(u User) int {
 	return 0
 }
 
-// Cost is that of all the items.
+// Cost returns the sum of the items' costs.
 func (q *Queue[T]) Cost() int64 { return q.cost }
 
 // Push adds an item that will take cost of the resource. It goes behind those of its user that are due no later.

@@ -17,7 +17,7 @@ const (
 	maxLines = 4096
 )
 
-// Writer is safe for concurrent use.
+// Writer is a bounded queue of lines in front of another writer. It is safe for concurrent use.
 type Writer struct {
 	lines   chan line
 	behind  atomic.Bool // a line was slow, and the queue has not emptied since

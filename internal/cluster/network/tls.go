@@ -30,6 +30,7 @@ type identity struct {
 	caPEM, certPEM, keyPEM []byte
 }
 
+// newIdentity derives the cluster's certificate authority from the secret, and has it sign a fresh key for this node.
 func newIdentity(secret string, addresses []string) (*identity, error) {
 	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "mayfly authority v1", ed25519.SeedSize)
 	if err != nil {

@@ -69,7 +69,7 @@ func (r regime) next(rate float64, ready int, line bool, periods float64) float6
 	}
 }
 
-// Entrance is one gateway's. It is safe for concurrent use.
+// Entrance decides when each of a gateway's requests may start. It is safe for concurrent use.
 type Entrance struct {
 	line         *pace.Link // each request counts as one byte
 	cores, ready func() int

@@ -23,8 +23,8 @@ func (h *Hub) Wake(ctx context.Context, inst wire.Instance) (*Session, error) {
 	return h.wake(ctx, inst, urgent)
 }
 
-// WakeUnhurried takes a millisecond longer, and makes no invocation if another
-// gateway has the instance awake.
+// WakeUnhurried is Wake, but makes no invocation if another gateway has the instance
+// awake. It takes a millisecond longer to find that out.
 func (h *Hub) WakeUnhurried(ctx context.Context, inst wire.Instance) (*Session, error) {
 	return h.wake(ctx, inst, unhurried)
 }

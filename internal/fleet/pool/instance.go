@@ -139,6 +139,7 @@ func (p *Pool) Inheriting() bool {
 	return false
 }
 
+// adopted takes in the result of an adoption. The slot gets its instance, or else a time for the next try.
 func (p *Pool) adopted(a Action, r Result) {
 	s := &p.slots[a.Instance.Slot.Index()]
 	s.busy = false
@@ -239,6 +240,7 @@ func (p *Pool) check(in *instance) {
 	p.do(a)
 }
 
+// checked takes in the result of a call to an instance. One that is gone, or has been silent too often, is given up.
 func (p *Pool) checked(a Action, r Result) {
 	in := p.lookup(a.Instance)
 	if in == nil || in.id != a.Instance {

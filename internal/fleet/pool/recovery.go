@@ -282,6 +282,7 @@ func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
 	return len(open) >= len(columns)
 }
 
+// filled takes in the result of an instance's try at rebuilding a chunk from the bucket.
 func (p *Pool) filled(a Action, r Result) {
 	p.backlog.fills--
 	in := p.lookup(a.Instance)

@@ -210,7 +210,8 @@ func (w *Watch) InDoubt() bool {
 	return w.loss.Load() != nil || failed != nil && time.Since(*failed) < noticeTime
 }
 
-// OthersKeepBucket is for a gateway that cannot ask the others. By now they would have said so, had they lost the bucket too.
+// OthersKeepBucket reports whether the roster shows that another gateway can use the bucket. It is for a gateway that
+// cannot ask them. After noticeTime they would have said so, had they lost the bucket too.
 func OthersKeepBucket(loss *Loss, self string, members []membership.Gateway) bool {
 	if loss == nil || time.Since(loss.since) < noticeTime {
 		return false

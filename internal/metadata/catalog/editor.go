@@ -56,7 +56,7 @@ func (e *Editor) SetVersion(ctx context.Context, c VersionChange) error {
 	return e.write(ctx, []Pair{record})
 }
 
-// SetBucket also moves what the bucket stores to the account of its new owner.
+// SetBucket writes a bucket's record, and moves what the bucket stores to the account of its new owner.
 func (e *Editor) SetBucket(ctx context.Context, b object.Bucket) error {
 	s := e.state(ctx)
 	stored := s.account(Holder{Bucket: b.Name}).Used

@@ -60,6 +60,7 @@ type listing[T any] struct {
 	item  func(name string, record []byte) (T, error)
 }
 
+// page returns one page of a listing. Keys with a common prefix count as one item, and all but the first are skipped.
 func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q object.Query) (page object.Page[T], err error) {
 	limit := min(q.Limit, object.MaxPage)
 	first := l.hints

@@ -50,7 +50,7 @@ func (c *Catalog) LastOpening() Opening {
 	return c.opening
 }
 
-// NoteAnswer is noteSighting for an appender's answer, but for one difference. If the answer's catalog lacks an entry
+// NoteAnswer records how far an appender's answer shows the log to be applied. If the answer's catalog lacks an entry
 // that was seen before, only this answer is refused. It is no proof that the bucket has gone back, since a replaced
 // catalog's leader may answer a command that is sent again. The next read will tell.
 func (c *Catalog) NoteAnswer(before Sighting, answer Outcome) error {

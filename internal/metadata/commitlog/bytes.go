@@ -18,7 +18,7 @@ type BytesCheck struct {
 	recheck func(context.Context) error
 }
 
-// NewBytesCheck is for commits that name bytes in the bucket. Call it before those are stored or looked for.
+// NewBytesCheck returns the check for commits that name bytes in the bucket. Call it before those are stored or looked for.
 //
 // A restore of the bucket can take those bytes away. If no entry was written after the restored snapshot, the log shows
 // no sign of that. So a catalog that was rebuilt after this call accepts the commands only once recheck has returned

@@ -93,6 +93,7 @@ func (l *incarnation) votingState() (voter, led bool) {
 	return open || l.record != nil, open && s.etcd.Lead() != 0
 }
 
+// run starts etcd and the replica, waits until they have caught up, and then serves until either stops.
 func (l *incarnation) run(ctx context.Context) error {
 	id, err := l.credentials(ctx)
 	if err != nil {

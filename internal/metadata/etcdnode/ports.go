@@ -55,6 +55,7 @@ func (m *Member) peerServer() *http.Server {
 	}
 }
 
+// servePeer routes the requests at the peer port: to the member itself, to its appender, or to etcd.
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	if (r.URL.Path == statusPath || r.URL.Path == trialPath) && m.diskHangs() {
 		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)

@@ -168,6 +168,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	return nil
 }
 
+// pass is one of the collector's periodic jobs.
 type pass struct {
 	name  string
 	run   func(context.Context) error

@@ -40,6 +40,7 @@ func Survey(ctx context.Context, bucket backing.Bucket, last uint64, choose func
 	}
 }
 
+// missingSince describes the objects that the bucket lacks of a checkpoint, and of the log from there up to last.
 func missingSince(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, last uint64) (faults []string, err error) {
 	var entries, copies, manifests []string
 	for number := m.Position.Number + 1; number <= last && len(entries) < maxSurveyed; number++ {

@@ -91,7 +91,9 @@ func allOnFirstOf(count int, keys []string) bool {
 	return !slices.ContainsFunc(keys, func(key string) bool { return backing.PlaceOf(longer, key) != 0 })
 }
 
-// CheckLoneServer is for a store that has passed CheckServers with too few segments to tell. If a lone server may be
+// CheckLoneServer fails if the one server that it is given holds only a part of the store's segments.
+//
+// It is for a store that has passed CheckServers with too few segments to tell. If a lone server may be
 // the first of several, it asks how many of the blobs that the store's history names are missing there.
 func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() (int64, error)) error {
 	if len(backing.Servers(bucket)) > 1 {

@@ -54,6 +54,8 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 
 var errDiffers = errors.New("the bucket gives another catalog than the live one")
 
+// rebuildAndCompare compares a catalog made from the bucket with the live one, a range at a time. Before each
+// range it replays the log up to the live catalog's position.
 func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) error {
 	view, err := newView(ctx, bucket)
 	if err != nil {

@@ -86,6 +86,7 @@ func (r recovery) refuse(ctx context.Context, reason error) error {
 	return reason
 }
 
+// recovery is one rebuild of a catalog from the bucket.
 type recovery struct {
 	catalog *catalog.Catalog
 	bucket  backing.Bucket

@@ -70,6 +70,7 @@ func Read(ctx context.Context, bucket backing.Bucket) (*Salvaged, error) {
 	return salvageFrom(ctx, bucket, guessed, []string{note})
 }
 
+// salvageFrom builds a catalog from what is left of a checkpoint and of the log after it. It changes nothing in the bucket.
 func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, lost []string) (_ *Salvaged, err error) {
 	records, lostTables, err := openRemains(ctx, bucket, m)
 	if err != nil {

@@ -49,7 +49,7 @@ type Conn interface {
 
 type connKey struct{}
 
-// WithConn is for http.Server.ConnContext.
+// WithConn adds a connection to a context, where Of finds it. It is for http.Server.ConnContext.
 func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }

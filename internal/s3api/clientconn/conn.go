@@ -44,6 +44,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 
+// watchedConn is a Conn without TLS, whose writes fail once the client has stalled.
 type watchedConn struct {
 	net.Conn
 	clientState

@@ -22,7 +22,7 @@ import (
 // ErrInvalid means that a token is forged, damaged or another key's.
 var ErrInvalid = errors.New("the session token is not valid")
 
-// Session is what a token says.
+// Session describes an expiring key. Its token holds it, sealed.
 type Session struct {
 	// Grantor is the fingerprint of the key, or of the key and role, that it was issued from.
 	Grantor [sha256.Size]byte `cbor:"1,keyasint"`

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// ParseTime keeps whole seconds. It returns the zero time for text that is no time.
+// ParseTime reads an HTTP or RFC 3339 time, to whole seconds. It returns the zero time for text that is no time.
 func ParseTime(text string) time.Time {
 	if text == "" {
 		return time.Time{}

@@ -26,7 +26,7 @@ import (
 // ErrInvalid means that a ticket is forged, damaged, expired or somebody else's.
 var ErrInvalid = errors.New("the ticket is not valid")
 
-// Ticket is what a ticket says.
+// Ticket names the bytes that one GET resolved, and the rights by which it did.
 type Ticket struct {
 	store.Excerpt
 	store.Intent

@@ -19,7 +19,7 @@ const keptRevisions = 4096
 
 type tree = btree.BTreeG[catalog.Pair]
 
-// KV is safe for concurrent use.
+// KV is a catalog.KV in memory. It is safe for concurrent use.
 type KV struct {
 	mu       sync.Mutex
 	revision int64

@@ -57,6 +57,7 @@ func (t *Tables) saveFrozen(ctx context.Context, bucket backing.Bucket, m checkp
 	return m, err
 }
 
+// upload stores the named tables of the directory frozen in the bucket, but for those whose hash is among stored.
 func (t *Tables) upload(ctx context.Context, bucket backing.Bucket, folder, frozen string, names []string, stored []checkpoint.Table) ([]checkpoint.Table, error) {
 	byHash := map[string]checkpoint.Table{}
 	for _, table := range stored {

@@ -66,7 +66,7 @@ type Position struct {
 	Revision int64 // rises with each batch, by any amount
 }
 
-// Tables is safe for concurrent use, but batches must be applied one at a time.
+// Tables is one member's database of records. It is safe for concurrent use, but batches must be applied one at a time.
 type Tables struct {
 	id    string // see Request.Origin
 	dir   string
