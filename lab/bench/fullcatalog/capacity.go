@@ -50,24 +50,29 @@ func (s *site) measureMembers(ctx context.Context) error {
 	for _, kind := range []struct {
 		name    string
 		callers int
-		do      func(key string) error
+		do      func(ctx context.Context, key string) error
 	}{
-		{"lookups", 1024, func(key string) error {
+		{"lookups", 1024, func(ctx context.Context, key string) error {
 			_, err := readers[rand.IntN(len(readers))].Lookup(ctx, bucket.BucketRef, key)
 			return err
 		}},
-		{"listings of 100", 64, func(key string) error {
+		{"listings of 100", 64, func(ctx context.Context, key string) error {
 			_, err := readers[rand.IntN(len(readers))].List(ctx, bucket.BucketRef, object.Query{After: key, Limit: 100, Summary: true})
 			return err
 		}},
-		{"commits", 4000, func(key string) error {
+		{"commits", 4000, func(ctx context.Context, key string) error {
 			v := object.Version{Key: key + ".exitcode", Size: 2, Inline: []byte("0\n"), Modified: time.Now()}
 			_, err := log.Commit(ctx, catalog.Put{Bucket: bucket.BucketRef, Version: v})
 			return err
 		}},
 	} {
 		for _, callers := range []int{1, kind.callers} {
-			st := &stream{do: func(int) error { return kind.do(keyOf(rand.IntN(s.Objects))) }}
+			st := &stream{do: func(int) error {
+				// As in a gateway, each call has its own context. Every wait locks its context's channel, so a shared one would be what is measured.
+				ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+				defer cancel()
+				return kind.do(ctx, keyOf(rand.IntN(s.Objects)))
+			}}
 			before, err := s.membersTime(ctx)
 			if err != nil {
 				return err

@@ -73,6 +73,9 @@ func (c Command) Run(ctx context.Context) error {
 		}
 	}
 	compare(ctx, empty, full)
+	if err := full.printLog("gateway-*", "checkpoint written"); err != nil {
+		return err
+	}
 	full.playTasks(ctx)
 	if err := full.measureMembers(ctx); err != nil {
 		return err
@@ -215,7 +218,7 @@ func (s *site) wipe(ctx context.Context) error {
 
 func (s *site) timeUpkeep(ctx context.Context) error {
 	fmt.Printf("%d objects\n", s.Objects)
-	if err := errors.Join(s.printLog("gateway-*", "checkpoint written"), s.timeRebuild(ctx), s.printMemory(ctx)); err != nil {
+	if err := errors.Join(s.timeRebuild(ctx), s.printMemory(ctx)); err != nil {
 		return err
 	}
 	snapshot, err := s.catalog.Snapshot(ctx)

@@ -1,12 +1,14 @@
 package fullcatalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"time"
@@ -66,7 +68,7 @@ func (s *site) seed(ctx context.Context, objects int) error {
 			segments = append(segments, blob.SegmentKeys()...)
 		}
 	}
-	err = history.WriteCheckpoint(ctx, s.bucket, at, catalog.WithAccounts(func(_ context.Context, visit func(catalog.Pair) error) error {
+	all := func(_ context.Context, visit func(catalog.Pair) error) error {
 		err := visit(catalog.BucketRecord(bucket))
 		for from := 0; from < objects && err == nil; from += recordsAtOnce {
 			records := s.records(from, min(from+recordsAtOnce, objects), now.Stamp)
@@ -75,11 +77,51 @@ func (s *site) seed(ctx context.Context, objects int) error {
 			}
 		}
 		return err
-	}))
-	if err != nil {
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // nearly all that is allocated here is soon garbage
+	if err := history.WriteCheckpoint(ctx, s.bucket, at, readAhead(catalog.WithAccounts(readAhead(all)))); err != nil {
 		return err
 	}
 	return s.putEmpty(ctx, segments)
+}
+
+// readAhead produces records on one core while they are visited on another.
+func readAhead(records catalog.Records) catalog.Records {
+	return func(ctx context.Context, visit func(catalog.Pair) error) error {
+		both, ctx := errgroup.WithContext(ctx)
+		batches := make(chan []catalog.Pair, 1)
+		var batch []catalog.Pair
+		send := func() error {
+			select {
+			case batches <- batch:
+				batch = make([]catalog.Pair, 0, recordsAtOnce)
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		}
+		both.Go(func() error {
+			defer close(batches)
+			err := records(ctx, func(p catalog.Pair) error {
+				batch = append(batch, p)
+				if len(batch) < recordsAtOnce {
+					return nil
+				}
+				return send()
+			})
+			return cmp.Or(err, send())
+		})
+		both.Go(func() error {
+			for next := range batches {
+				for _, p := range next {
+					if err := visit(p); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+		return both.Wait()
+	}
 }
 
 // records makes those of some objects, on all cores.
