@@ -54,6 +54,17 @@ Then 20 objects of 100 MB, which favour the export less than 30, were timed four
 So the guess that the opening was what held it under 80 % was mostly wrong: it was short of cores. In real time it takes 1.1 to 1.5 core-seconds for each GB. When that was split, two thirds were the kernel's.
 For slow motion, build with `make build SLOW=4 BIN=DIR`, and give `go test` that `MAYFLY_TEST_BIN` and `-overlay DIR/overlay/overlay.json`.
 
+**On 32 cores, in real time,** at 38f739c0. About 13 were busy with generating catalogs for another benchmark. Each line of five runs had a new cluster.
+
+| objects | 64 readers that discard, s | export, s | its share of their rate |
+| --- | --- | --- | --- |
+| 30 of 100 MB | 1.38 to 1.42 | 1.73, 1.43, 1.41, 1.34, 1.49 | 82 %, and then 94 to 103 % |
+| the same again | 1.36 to 1.40 | 1.88, 1.34, 1.39, 1.40, 1.38 | **74 %**, and then 99 to 102 % |
+| 20,000 of 20 kB | 17.9 | 10.4, 10.6 | 170 % |
+
+Each first run took 22 to 27 core-seconds, and the others 6 to 8, although every run is a new process. The guess is that the virtual machine pays for memory that it touches for the first time, here the folder's 3 GB.
+The export was not changed.
+
 The 100 million were a checkpoint made directly, of 4-byte objects.
 
 Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while the store grew to 55,000 objects and replaced its checkpoint six times. One of the idle store sent no segment, and 3.5 MB for the log since the checkpoint.

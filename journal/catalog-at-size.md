@@ -23,6 +23,21 @@ One run of `mayfly-lab full-catalog --objects 20000000 --mix --commits 2000 --ro
 - A time limit of 420 s ended this run before its last step, a sweep's scan. At 3 million objects that takes 2.0 s, and took 3.1 while the member still copied each record before it filtered. Before the filter, 5 million took 17 s on a busier machine.
 - **The run with one member and 100 million objects failed**: generating them outlasted its limit of 330 s. Allow it twelve minutes. So at that size, the p99s during checkpoints are still not shown.
 
+## What limited the lookups
+
+**It was the benchmark.** Its 1,024 callers shared one context. Each wait for a trip is a `select` that also locks the context's channel, so all callers queued for one lock in Go's runtime, and more cores made that worse.
+A gateway gives each request its own context. A mutex profile of the load showed it, with nearly all its waiting under that `select`. These are single turns of 3 s on 32 cores, with three members and 20 million objects, before the fix:
+
+| change, by itself | lookups a second | members' cores | a trip, ms | its keys |
+| --- | --- | --- | --- | --- |
+| none, three times | 86,000 to 89,000 | 5.4 | 4.6 | 27 |
+| gateways spread evenly over the members | 90,000 | 5.9 | 4.5 | 24 |
+| six trips under way for each gateway, and not two | 82,000 | 5.9 | 5.8 | 12 |
+| 24 gateways, and not eight | 103,000 | 7.7 | 4.7 | 12 |
+| the load on 6 threads, and not 32 | 185,000 | 8.7 | 3.3 | 39 |
+
+So the guess that two trips are too few was wrong, and the store was left as it is.
+
 ## A wiped member
 
 On 32 quiet cores, HEAD's p99 was 667 ms while a member was wiped and came back. The guess was that its copy of the tables held up the others.

@@ -1917,4 +1917,4 @@ Second reading: as strict. The first two now demand what was only expected. The 
 It failed once on starved cores. The key's home had been silent for 1.5 s, so the agent had probably sent the GET to the other gateway, and the fault then struck one with nothing to resume.
 For a download in one piece, the victim is now the gateway through which the body passes. The assertions are unchanged.
 
-Second reading: pending.
+Second reading: as strict. The fault now always strikes the sender, and the same resumption is demanded.

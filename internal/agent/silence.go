@@ -9,7 +9,7 @@ import (
 )
 
 // silenceLimit is just under the 30 s for which no request may hang. A gateway gives up, or shows life, sooner.
-const silenceLimit = 29 * time.Second
+const silenceLimit = 28 * time.Second
 
 // limitSilence fails the reading of an answer unless the gateway sends something in time.
 func (c *conn) limitSilence() {

@@ -7,7 +7,7 @@ The trial's proxy holds an answer until the catalog has been rebuilt, and on ful
 
 **Cause.** The agent gives a write up only if its gateway fails the probes, and those use other connections. A dead connection would be found by TCP, so this takes something between the two that keeps one alive.
 
-**Fix.** The agent answers 503 if the gateway is silent for 29 s after a write's last byte, or before its 100 Continue (`agent/silence.go`). A gateway gives up after 27 s, or shows life.
+**Fix.** The agent answers 503 if the gateway is silent for 28 s after a write's last byte, or before its 100 Continue (`agent/silence.go`). A gateway gives up after 27 s, or shows life.
 A proxy that stops taking a body in the middle is not covered: the client's own write then times out.
 
 **Test.** `TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds` in `internal/agent` fails without the fix.
