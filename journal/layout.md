@@ -29,6 +29,14 @@ The entries keep the words of their time:
 | claim | in the product, only of shards and slots. Turns are reserved, pieces requested, entries created and epochs recorded |
 | pin | only the operator's. What a read keeps from the collector is in use |
 | patience | a timeout, a hedge delay or a silence limit |
+| the guard's look, lookout, eyes, astray | check, store checker, its client, misrouted |
+| footing, resting on; trail | `commitlog.BytesCheck`; `continuity.Checker` |
+| an entry lands | it is stored, and then published |
+| fellow, heir | peer, successor |
+| shift, landings, purse | wake period, invocation history, budget balance |
+| demerits, pardon | penalty, boost |
+| headcount, roll, reserve; brake, acquit | contents in use, candidates, reservation; `spareIfImplausible`, `spareCommitted` |
+| hearing | prepared command |
 
 Names that are stored or sent did not change, so `charter` is still a field of a member's status, and `shards/legacy/` a prefix in etcd.
 

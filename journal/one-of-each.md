@@ -54,7 +54,7 @@ The product had grown from 65,000 lines to over 85,000. The guess was that much 
 
 | search | what it found |
 | --- | --- |
-| `deadcode ./cmd/...` | Only `rebuild.Recover`, which is `RecoverAloud` without a logger. It stays, since 46 calls in tests would each grow longer than it is. |
+| `deadcode ./cmd/...` | Only `rebuild.Recover`, which is `RecoverAloud` without a logger. It stayed at first, since 46 calls in tests would each grow longer than it is. |
 | every function, field and constant that the product and the lab never use, by `go/types` | `memkv.NewWithoutHistory`, now deleted. `Keeper.Owners`, `Hub.Probe` and three counters of `datapath.Stats` serve only tests or nobody, and are still there. |
 | flags that 45033b0's documents do not name | 22. Each belongs to a command or a limit that users have, so none went. |
 | runs of six like lines, in the product without `migration/oldcatalog` | 148 pairs. Of the 60 longest, two linked handlers began alike, and were joined. The others are imports, constants, metrics and encoders. |
@@ -84,3 +84,34 @@ Contexts still carry a request's user, its trace, its sender's clock and its con
 those costs fairness or a log line, or fails the request. It gives no wrong answer.
 
 `fleet` still says "confirm" of an instance's answer to a hold and of a shard's claim, and the frozen `oldcatalog` says it of parts.
+
+## A third pass
+
+This one looked for packages with several jobs, and for code that no tool checked. It saved no lines: each new package costs its comments and imports, and all told `internal/` grew by about 470.
+
+| package | lines before | after | what left it |
+| --- | --- | --- | --- |
+| `s3api` | 8,296 | 7,213 | the users file (`users`), clients' connections (`clientconn`), lifecycle rules (`lifecycle`), XML, times and tags (`syntax`), and errors (`apierr`) |
+| `catalog` | 6,199 | 5,941 | the binary encoding (`codec`) |
+| `commitlog` | 2,302 | 1,893 | the search for gaps (`continuity`), and the shared searches for segments (`backing.Searches`) |
+| `gateway` | 2,258 | 2,073 | watching the bucket (`bucketwatch`), and answering a second catalog (`identity.Defend`) |
+
+The searches of the second pass were repeated, with two more: for fields that are written and never read, and for functions with nearly the same tokens. They found six fields, three methods
+and a second `rebuild.Recover` to delete, and three pairs to join. Of the three counters of `datapath.Stats`, one went. The tier itself reads the count of bytes served, and two tests need that of stripes restored to show that none was.
+Every flag of the product was read again, and none went. Nor did a scenario of `mayfly bench`: its help describes each.
+
+**The scripts** were the worst code in the tree, and nothing checked them. The recorder's 4,200 lines packed statements into tuples and imported `*`, and became 6,900 when written out. `make lint` now has
+`ruff`, `mypy`, `oxlint`, `tsc` and `shellcheck`, for 5 s. They found no bug. The recorder has hardly any annotations, so eight of `mypy`'s kinds of error are off there.
+
+### What was left as it is
+
+| what | why |
+| --- | --- |
+| `catalog` holds both the judge and the reader | They share every record's key and layout. Two packages would need a third that exports all of those. |
+| `s3api` has handlers for linked buckets | One table of routes names both kinds, and GET, HEAD, copies and batches share their code. The rest pass a request on, which the store's own never do. |
+| `oldcatalog` has its own copy of the codec | The size of an encoded record decides some of its verdicts, so one more common word in today's codec could change a replay. |
+| the guard's checks are in `backing`, and not in `identity` | They need the connections of the bucket's client. `identity` gives them the test of what is ours. |
+| the roster ranks gateways by format | It does not let an old gateway run. It keeps [one that was left running](bugs/old-gateway-leads.md) from being chosen for the upkeep. |
+| each test package has its own `must` and `eventually` | They are five to ten lines each, and the waits have different limits. |
+| `deploy/alerts_test.yml` is run by hand | conda-forge's Prometheus has no `promtool`, and Debian's installs a service. |
+| seven files for systems other than Linux are not vetted | Only Linux is supported, and vetting the network's packages for another took 63 s of processor time. |

@@ -1918,3 +1918,11 @@ It failed once on starved cores. The key's home had been silent for 1.5 s, so th
 For a download in one piece, the victim is now the gateway through which the body passes. The assertions are unchanged.
 
 Second reading: as strict. The fault now always strikes the sender, and the same resumption is demanded.
+
+## Tests follow code that has moved
+
+No assertion, limit or workload changed. `weights_test.go` went to `s3api/users`, `lag_test.go` to `s3api/clientconn`, `bucketwatch_test.go` to `gateway/bucketwatch` and `defend_test.go` to `identity`.
+Calls of `rebuild.Recover` pass the discarding logger that it used to make. Those of `Hub.Probe` became `Drop` without ids, which was its body. `dates_test.go` uses `copying` and `completing`, of which it had exact copies.
+The planted "revoked key that goes on working" and "client's TCP that is not waited for" follow their lines.
+
+Second reading: pending.

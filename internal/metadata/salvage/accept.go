@@ -66,7 +66,8 @@ func (s *Salvaged) closeOldLog(ctx context.Context, claim uint64) error {
 	return s.bucket.Put(ctx, history.Numbered(history.StartPrefix, claim), backing.AnyEncryption)
 }
 
-// claim is rule 1 of history/claims.go. It returns errTaken if the log has gone on since it was read.
+// claim stores an entry at the log's end, as rule 1 of history/claims.go requires.
+// It returns history.ErrTaken if the log has gone on since it was read.
 func (s *Salvaged) claim(ctx context.Context) (uint64, error) {
 	if err := history.CallOffSalvage(ctx, s.bucket, s.claims); err != nil {
 		return 0, err
