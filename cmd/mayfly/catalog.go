@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -56,6 +57,9 @@ Example, on the first of three machines:
 }
 
 func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if 0 < c.DiskLimit && c.DiskLimit < 1<<20 { // the unit was forgotten, and every new object would be refused
+		return fmt.Errorf("--disk-limit is %v, and must be at least 1MiB", c.DiskLimit)
+	}
 	clientAddress := cmp.Or(c.ClientAdvertise, c.ClientListen)
 	nw, err := network.New(c.Network, append(slices.Collect(maps.Values(c.Members)), clientAddress)...)
 	if err != nil {

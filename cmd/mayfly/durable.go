@@ -86,7 +86,7 @@ func (f durableFlags) catalogOf(ctx context.Context, etcd *etcdclient.Client, bu
 	defer cancel()
 	inCatalog, err := identity.InCatalog(ctx, etcd)
 	if err != nil {
-		return nil, fmt.Errorf("reach a catalog that has opened its store: %w", err)
+		return nil, fmt.Errorf("reach a catalog that has opened its store (check --etcd, --internal-tls and the cluster secret): %w", err)
 	}
 	inBucket, err := identity.InBucket(ctx, bucket, identity.At(f.Bucket))
 	if err != nil {

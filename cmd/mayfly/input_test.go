@@ -70,6 +70,8 @@ func TestASlipInAFlagIsNamed(t *testing.T) {
 	expectRefusal(t, "--pin", "warm", admin, "s3://b/", "--pin=-1h")
 	expectRefusal(t, "https://HOST:PORT", "status", "--admin-url", withoutScheme)
 	expectRefusal(t, "https://HOST:PORT", "expire", "s3://b/", "--after=6h", "--endpoint", withoutScheme)
+	expectRefusal(t, "--disk-limit", "catalog", "--disk-limit=50", "--name=a", "--dir", t.TempDir(), "--members=a=127.0.0.1:1",
+		"--backing-bucket=b", "--backing-endpoint", withoutScheme) // which would end the member if the limit did not
 	for _, bucket := range []string{"s3://store", "store/", "store/folder"} {
 		expectRefusal(t, "name alone", "export", "--backing-endpoint", endpoint, "--backing-bucket", bucket)
 	}
@@ -123,5 +125,24 @@ func TestAnInterruptedCommandSaysSo(t *testing.T) {
 	text, failed := said(ctx, "export", "--backing-bucket=b", "--backing-endpoint", endpoint, "s3://runs", t.TempDir())
 	if !failed || !strings.Contains(text, "export was interrupted") {
 		t.Errorf("failed is %v, with %q", failed, text)
+	}
+}
+
+func TestUsageWarnsIfOnlyTheEndOfItsPeriodHasABill(t *testing.T) {
+	const request = `{"time":"2027-01-01T00:00:00Z","user":"ada","operation":"GetObject"}` + "\n"
+	bill := func(time string) string { return `{"time":"` + time + `","spent":{}}` + "\n" }
+	expectOutput(t, "no bill before 2027-01-20T00:00:00Z", "usage", writeFile(t, request+bill("2027-01-20T00:00:00Z")))
+	if text, _ := said(t.Context(), "usage", writeFile(t, request+bill("2027-01-01T00:00:10Z"))); strings.Contains(text, "Warning") {
+		t.Errorf("a whole log gets %q", text)
+	}
+}
+
+func TestACatalogThatDoesNotAnswerComesWithWhatToCheck(t *testing.T) {
+	endpoint, _ := bucketWith(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // which spares the test the wait
+	text, _ := said(ctx, "fsck", "--backing-bucket=b", "--backing-endpoint", endpoint, "--etcd", endpoint)
+	if !strings.Contains(text, "--internal-tls") {
+		t.Errorf("it says %q", text)
 	}
 }

@@ -76,6 +76,9 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 		} else {
 			fmt.Fprint(w, "\nThese logs record no bill, so the dollars are a guess from bytes alone.\n")
 		}
+		if !report.MeteredFrom.IsZero() {
+			fmt.Fprintf(w, "Warning: the dollars are too low. The logs record no bill before %s.\n", report.MeteredFrom.Format(time.RFC3339))
+		}
 		if report.LostLines+report.DamagedLines > 0 {
 			fmt.Fprintf(w, "Warning: these sums are too low. The logs lack %d lines, and %d are damaged.\n", report.LostLines, report.DamagedLines)
 		}

@@ -40,7 +40,7 @@ type Config struct {
 	Name         string         `required:"" help:"This gateway's name, unique in the cluster."`
 	Zone         string         `help:"Which of --zones this gateway is in. By default it asks EC2. Without --zones it has no effect."`
 	MemoryLimit  bytesize.Size  `default:"2GB" help:"Memory for the whole process. Beyond it clients are slowed."`
-	GatewayCache *bytesize.Size `help:"Object bytes kept between requests, out of the memory limit; 0 for none. The default is half of the limit beyond 2GB, and at least 256MiB." placeholder:"SIZE"`
+	GatewayCache *bytesize.Size `help:"Object bytes kept between requests, out of the memory limit, and half of it at most; 0 for none. The default is half of the limit beyond 2GB, and at least 256MiB." placeholder:"SIZE"`
 	ScratchDir   string         `help:"Directory on a local disk for bytes that slow clients are sending or taking. The default is the system's, for temporary files." placeholder:"DIR"`
 	ScratchLimit bytesize.Size  `default:"48GB" help:"Most bytes kept there."`
 	NetworkGbit  float64        `default:"25" help:"Speed that this machine's link sustains each way, in Gbit/s. The gateway paces object bytes to just under it, so that the urgent ones go first."`

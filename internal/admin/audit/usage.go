@@ -8,6 +8,7 @@ package audit
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -117,6 +118,8 @@ type Report struct {
 	Total    Usage            `json:"total"`
 	// Metered is false if the logs record no bill, as earlier releases' do not. The dollars are then those of the Meter.
 	Metered bool `json:"metered"`
+	// MeteredFrom is set if the logs begin well before their bill does, as they do across an upgrade.
+	MeteredFrom time.Time `json:"metered_from,omitzero"`
 	// LostLines is what the logs admit to lacking, and DamagedLines what could not be read of them.
 	LostLines    int64 `json:"lost_lines"`
 	DamagedLines int64 `json:"damaged_lines"`
@@ -124,6 +127,8 @@ type Report struct {
 	spent    Spent
 	storage  map[holder]*storage
 	storedAt time.Time // of the latest line that says what is stored
+
+	firstRequest, firstBill time.Time
 }
 
 type holder struct{ owner, bucket string }
@@ -168,10 +173,12 @@ func (r *Report) Add(log io.Reader, from, to time.Time) error {
 		case !to.IsZero() && !line.Time.Before(to):
 		case line.Spent != nil:
 			r.Metered = true
+			r.firstBill = earlier(r.firstBill, line.Time)
 			r.spent = r.spent.plus(*line.Spent)
 		case line.Seconds != 0:
 			r.addStorage(line.Time, line.charges)
 		default:
+			r.firstRequest = earlier(r.firstRequest, line.Time)
 			r.count(line.User, line.Bucket, prefixOf(line.Bucket, line.Key),
 				Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars(), work: line.work()})
 		}
@@ -181,6 +188,14 @@ func (r *Report) Add(log io.Reader, from, to time.Time) error {
 	}
 	r.DamagedLines += damaged
 	return lines.Err()
+}
+
+// earlier takes a zero first for no time yet.
+func earlier(first, other time.Time) time.Time {
+	if first.IsZero() || other.Before(first) {
+		return other
+	}
+	return first
 }
 
 func (r *Report) addStorage(at time.Time, c charges) {
@@ -217,6 +232,9 @@ func (r *Report) Finish() {
 	}
 	if !r.Metered {
 		return
+	}
+	if r.firstBill.Sub(cmp.Or(r.firstRequest, r.firstBill)) > time.Minute { // far more than longestUnbilled
+		r.MeteredFrom = r.firstBill
 	}
 	idle := idleWork(r.Total.work)
 	if r.spent.shareOf(idle, idle.plus(r.Total.work)) != (bill.Counts{}) {

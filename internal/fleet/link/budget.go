@@ -63,6 +63,10 @@ func (p *budgetBalance) earn(perSecond float64) {
 	p.at = now
 }
 
+func (p *budgetBalance) covers(work Work, perSecond float64) bool {
+	return p.spent < (1-float64(work))*savedFor.Seconds()*perSecond
+}
+
 // pay takes an invocation that ran for so long.
 func (h *Hub) pay(ran time.Duration) {
 	b, p := h.cfg.Budget, &h.budgetBalance
@@ -86,16 +90,22 @@ func (h *Hub) Affords(work Work) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.earn(perSecond)
-	affords := p.spent < (1-float64(work))*savedFor.Seconds()*perSecond
+	affords := p.covers(work, perSecond)
 	if !affords && work != Repairing {
 		p.cappedAt = p.at
 	}
 	return affords
 }
 
-// AtBudget reports whether the budget has lately kept reads or new data from the instances.
+// AtBudget reports whether the budget has lately kept reads or new data from the instances, or would keep a read from them now.
 func (h *Hub) AtBudget() bool {
-	h.budgetBalance.mu.Lock()
-	defer h.budgetBalance.mu.Unlock()
-	return time.Since(h.budgetBalance.cappedAt) < cappedFor
+	b, p := h.cfg.Budget, &h.budgetBalance
+	if b.DollarsPerHour == 0 {
+		return false
+	}
+	perSecond := b.perSecond()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.earn(perSecond)
+	return !p.covers(Reading, perSecond) || time.Since(p.cappedAt) < cappedFor
 }

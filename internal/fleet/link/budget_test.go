@@ -37,3 +37,18 @@ func TestTwiceTheLoadSpendsTheBudgetAndNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestADebtShowsThoughNoWorkAsksForMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := New(Config{Budget: Budget{DollarsPerHour: Dollars(1, 1), Gateways: func() int { return 1 }, InstanceMemory: 1 << 30}})
+		h.pay(time.Second) // an hour's worth
+		time.Sleep(59 * time.Minute)
+		if !h.AtBudget() {
+			t.Error("no read could use an instance, and that does not show")
+		}
+		time.Sleep(2 * time.Minute)
+		if h.AtBudget() {
+			t.Error("the budget is still reached after the debt is paid")
+		}
+	})
+}
