@@ -88,5 +88,5 @@ Eight backups beside 100 writers of small objects took 5.5 to 12.4 s each, while
 ## What is left
 
 - None of this has run against S3, so neither has a copy between regions, accounts or KMS keys. The check for file systems that ignore case has never met one.
-- A copy on the server does not verify a segment's cells, so a spoilt one is backed up as it is. An export of the backup finds it.
+- A copy on the server did not verify a segment's cells. [It now does](bugs/backup-copies-spoilt-bytes.md).
 - A backup compares 4 million blobs at a time, and scans its catalog once for each such piece, as `fsck` does. For 12 million objects, with buckets in memory and copies that did nothing, that took 98 s on two cores, and 1.0 GB of live heap. It is slow at billions of parts.

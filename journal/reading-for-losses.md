@@ -9,6 +9,7 @@ Every loss was where an operator's act meets a backup, or a second loss meets a 
 - [A store that had lost data replaced its backup.](bugs/backup-is-replaced-by-a-store-that-lost-data.md)
 - [A backup that was copied over a store opened in its place.](bugs/backup-copied-over-a-store.md)
 - [A paused backup deleted another store's.](bugs/backup-outlasts-an-emptied-target.md)
+- [A copy on the server took spoilt bytes.](bugs/backup-copies-spoilt-bytes.md)
 - [A finished backup could be of no use.](bugs/backup-is-finished-but-does-not-open.md)
 - [An export gave the state before an upgrade.](bugs/export-reads-the-log-before-an-upgrade.md)
 - [A second server could ignore conditions.](bugs/second-server-ignores-conditions.md)

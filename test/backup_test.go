@@ -168,6 +168,31 @@ func TestTheCommandsOfTheGuidesToBackupAndExportWork(t *testing.T) {
 	o.expectRefusal("backup --config gateway.json --to absent", "NoSuchBucket")
 }
 
+func TestACopyOnTheServerOfSpoiltBytesDoesNotReplaceASoundBackup(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), labtest.Start(t, "--max-instances=0", "--gateways=1", "--profile=brief")
+	o, e, sound := newOperator(t, c, "backup"), gateway(c, 0), randomBytes(100_000)
+	const backUp = "backup --config gateway.json --to backup"
+	e.makeBucket(t)
+	must(t, e.put(ctx, "k", sound))
+	o.run(backUp)
+	backedUp := storedKeys(t, c, "backup", "")
+	must(t, e.put(ctx, "k", randomBytes(100_001)))
+	for _, key := range storedKeys(t, c, c.Backing.Bucket, "") {
+		if isSegment(key) && !slices.Contains(backedUp, key) {
+			data := contentOf(t, backing(c), c.Backing.Bucket, key)
+			data[len(data)/2]++
+			_, err := backing(c).PutObject(ctx, &s3.PutObjectInput{Bucket: &c.Backing.Bucket, Key: &key, Body: bytes.NewReader(data)})
+			must(t, err)
+		}
+	}
+	o.expectRefusal(backUp, "has lost bytes")
+	o.run("export --backing-bucket backup s3://" + bucket + " out")
+	if !bytes.Equal(o.file("out/k"), sound) {
+		t.Error("the backup has lost the last sound version")
+	}
+}
+
 // contentOf returns nil for a key that is absent.
 func contentOf(t *testing.T, e endpoint, name, key string) []byte {
 	t.Helper()

@@ -104,8 +104,10 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 	cfg := backup.Config{
 		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(target), TargetName: c.targetName(),
 		Progress: &backup.Progress{}, Logger: logger,
-		Prepare:      func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
-		CopyOnServer: func(ctx context.Context, key string) error { return backing.CopySegment(ctx, s.bare, target, key) },
+		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
+		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
+			return backing.CopySegment(ctx, s.bare, target, key, sum)
+		},
 	}
 	var err error
 	if cfg.Reached, err = s.provenPosition(ctx, logger); err != nil {

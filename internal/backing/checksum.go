@@ -25,6 +25,10 @@ func ChecksumOf(body ...[]byte) string {
 	for _, part := range body {
 		sum = crc32.Update(sum, table, part)
 	}
+	return encodeChecksum(sum)
+}
+
+func encodeChecksum(sum uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 }
 

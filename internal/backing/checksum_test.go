@@ -112,7 +112,7 @@ func TestAServerMayRefuseToCopyInAnyWords(t *testing.T) {
 	for status, refuses := range map[int]bool{400: true, 403: true, 405: true, 501: true, 500: false, 503: false} {
 		synctest.Test(t, func(t *testing.T) {
 			bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
-			if err := backing.CopySegment(t.Context(), bucket, bucket, "00/segment"); errors.Is(err, backing.ErrRejected) != refuses {
+			if err := backing.CopySegment(t.Context(), bucket, bucket, "00/segment", 0); errors.Is(err, backing.ErrRejected) != refuses {
 				t.Errorf("%d gives %v", status, err)
 			}
 		})

@@ -12,9 +12,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
-// CopySegment has a server copy a segment between two of its buckets, which are as Flags.Open returned them.
+// ErrCopyUnverified is the ErrRejected of a copy that was made, but for which the server gave another checksum, or none.
+var ErrCopyUnverified = fmt.Errorf("%w: it does not give the copy the checksum of a sound segment", ErrRejected)
+
+// CopySegment has a server copy a segment, whose CRC-32C must be sum, between two of its buckets, which are as Flags.Open returned them.
 // It fails with ErrRejected if they keep that key on different servers, if the server cannot copy, or if the target's credentials may not read it.
-func CopySegment(ctx context.Context, from, to Bucket, key string) error {
+func CopySegment(ctx context.Context, from, to Bucket, key string, sum uint32) error {
 	source, _ := Servers(from)[PlaceOf(from, key)].(*S3)
 	target, _ := Servers(to)[PlaceOf(to, key)].(*S3)
 	if source == nil || target == nil || source.config.Endpoint != target.config.Endpoint {
@@ -26,9 +29,12 @@ func CopySegment(ctx context.Context, from, to Bucket, key string) error {
 	if source.config.Owner != "" {
 		in.ExpectedSourceBucketOwner = &source.config.Owner
 	}
-	_, err := target.client.CopyObject(ctx, in)
+	out, err := target.client.CopyObject(ctx, in)
 	if status := statusOf(err); status == http.StatusBadRequest || status == http.StatusMethodNotAllowed {
 		return fmt.Errorf("copy %s: %w: %d %s", key, ErrRejected, status, codeOf(err))
+	}
+	if err == nil && (out.CopyObjectResult == nil || aws.ToString(out.CopyObjectResult.ChecksumCRC32C) != encodeChecksum(sum)) {
+		return fmt.Errorf("copy %s: %w", key, ErrCopyUnverified)
 	}
 	return Classify("copy", key, err)
 }

@@ -51,7 +51,7 @@ type Config struct {
 	// Prepare fails if the target, which is known to be a backup by then, is unfit to become a store.
 	Prepare func(context.Context) error
 	// CopyOnServer is backing.CopySegment for the two buckets.
-	CopyOnServer func(ctx context.Context, key string) error
+	CopyOnServer func(ctx context.Context, key string, sum uint32) error
 	Progress     *Progress
 	Logger       *slog.Logger
 }

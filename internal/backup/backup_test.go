@@ -90,8 +90,10 @@ func (s *site) config(to backing.Bucket) Config {
 	return Config{
 		Reached: head.Position,
 		Store:   identity.Store{ID: "ID", Bucket: "mayfly"}, Source: s.bucket, Target: to, TargetName: "b", Progress: &Progress{}, Logger: slog.New(slog.DiscardHandler),
-		Prepare:      func(context.Context) error { return nil },
-		CopyOnServer: func(ctx context.Context, key string) error { return backing.CopySegment(ctx, s.bucket, to, key) },
+		Prepare: func(context.Context) error { return nil },
+		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
+			return backing.CopySegment(ctx, s.bucket, to, key, sum)
+		},
 	}
 }
 
@@ -441,7 +443,7 @@ func TestABackupDoesNotFinishWithoutEverySegment(t *testing.T) {
 			return errors.Join(err, cfg.Source.Delete(ctx, key), cfg.Source.Put(ctx, key, backing.AnyEncryption, []byte{^data[0]}, data[1:]))
 		},
 		"copied in name only": func(_ context.Context, cfg *Config, _ string) error {
-			cfg.CopyOnServer = func(context.Context, string) error { return nil }
+			cfg.CopyOnServer = func(context.Context, string, uint32) error { return nil }
 			return nil
 		},
 	} {
@@ -477,7 +479,7 @@ func TestABackupWhoseHoldHasRunOutTakesALaterMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()
 		cfg := s.config(to)
-		cfg.CopyOnServer = func(ctx context.Context, key string) error {
+		cfg.CopyOnServer = func(ctx context.Context, key string, _ uint32) error {
 			s.put("a")
 			return errors.Join(s.bucket.Delete(ctx, key), backing.ErrRejected)
 		}

@@ -135,6 +135,31 @@ func TestABackupMendsATableThatIsDamagedInTheTarget(t *testing.T) {
 	})
 }
 
+func TestACopyThatItsServerDoesNotVouchForIsReadBack(t *testing.T) {
+	for _, garbles := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, to := newSite(t, "a"), backingtest.New()
+			cfg := s.config(to)
+			cfg.CopyOnServer = func(ctx context.Context, key string, _ uint32) error {
+				data, err := s.bucket.Get(ctx, key)
+				if garbles {
+					data[0]++
+				}
+				return errors.Join(err, to.Put(ctx, key, backing.AnyEncryption, data), backing.ErrCopyUnverified)
+			}
+			to.SetHook(func(c backingtest.Call) backingtest.Fault {
+				if c.Op == "delete" && !garbles {
+					t.Errorf("the sound %s is deleted", c.Key)
+				}
+				return backingtest.None
+			})
+			_, err := Run(t.Context(), cfg)
+			must(t, err)
+			expectOneOf(t, to, s.written)
+		})
+	}
+}
+
 func TestABackupOpensWithoutAnyOneObjectButASegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()

@@ -174,11 +174,18 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	if !r.viaClient.Load() {
-		err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key) })
-		if !errors.Is(err, backing.ErrRejected) {
+		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
+		case errors.Is(err, backing.ErrCopyUnverified):
+			// A later run may count on this copy by now, so it is deleted only if it is really spoilt.
+			if data, err := r.target.Get(ctx, segment.Key); err != nil || s.VerifySegment(segment, data) {
+				return err
+			}
+			if err := r.target.discard(ctx, []string{segment.Key}); err != nil {
+				return err
+			}
+		case !errors.Is(err, backing.ErrRejected):
 			return err
-		}
-		if r.viaClient.CompareAndSwap(false, true) {
+		case r.viaClient.CompareAndSwap(false, true):
 			r.Logger.Info("the server does not copy between these buckets, so the bytes pass through this machine", "because", err)
 		}
 	}

@@ -107,3 +107,18 @@ func (s Stripe) VerifySegment(segment Segment, data []byte) bool {
 	}
 	return true
 }
+
+// SegmentSum returns the CRC-32C that one of the stripe's segments has if it is sound, whatever its bytes are.
+//
+// Each cell ends in its own CRC-32C. CRCs are linear, so what a cell's bytes add to the sum
+// of the whole, its checksum takes away again. Only the cells' places are left, and zeros can stand for the bytes.
+func (s Stripe) SegmentSum(segment Segment) (sum uint32) {
+	sums := newSummer(s)
+	zeros := make([]byte, s.CellSize()-sumSize, s.CellSize())
+	for column := segment.From; column < segment.To; column++ {
+		for row := range s.Rows() {
+			sum = crc32.Update(sum, sums.table, binary.LittleEndian.AppendUint32(zeros, sums.sum(column, row, zeros)))
+		}
+	}
+	return sum
+}

@@ -9,6 +9,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
+- [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
 - [A finished backup could be of no use](backup-is-finished-but-does-not-open.md)
 - [A store that had lost data replaced the backup that still had it](backup-is-replaced-by-a-store-that-lost-data.md)
 - [A paused backup deleted another store's backup](backup-outlasts-an-emptied-target.md)

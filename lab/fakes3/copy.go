@@ -2,9 +2,11 @@ package fakes3
 
 import (
 	"crypto/md5"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -33,7 +35,7 @@ func (x *exchange) copyObject() error {
 	if ontoItself && !x.replaces("Metadata") {
 		return newError(400, "InvalidRequest", "A copy onto itself must replace the object's metadata.")
 	}
-	record, err := x.copyBytes(source, 0, source.Size)
+	record, crc, err := x.copyBytes(source, 0, source.Size)
 	if err != nil {
 		return err
 	}
@@ -41,7 +43,7 @@ func (x *exchange) copyObject() error {
 	if err := x.disk.Put(x.bucket, x.key, record, cond); err != nil {
 		return err
 	}
-	return x.answerCopy("CopyObjectResult", record)
+	return x.answerCopy("CopyObjectResult", record, crc)
 }
 
 func (x *exchange) copyPart() error {
@@ -63,14 +65,14 @@ func (x *exchange) copyPart() error {
 		offset = first
 		length = last - first + 1
 	}
-	record, err := x.copyBytes(source, offset, length)
+	record, crc, err := x.copyBytes(source, offset, length)
 	if err != nil {
 		return err
 	}
 	if err := x.disk.PutPart(x.upload(), number, record); err != nil {
 		return err
 	}
-	return x.answerCopy("CopyPartResult", record)
+	return x.answerCopy("CopyPartResult", record, crc)
 }
 
 func (x *exchange) openSource() (source *disk.Reading, ontoItself bool, err error) {
@@ -124,15 +126,21 @@ func (x *exchange) headersOfCopy(source map[string]string) map[string]string {
 	return headers
 }
 
-func (x *exchange) copyBytes(source *disk.Reading, offset, length int64) (disk.Object, error) {
+// copyBytes also returns the CRC-32C of the bytes, if the request asks for that algorithm.
+func (x *exchange) copyBytes(source *disk.Reading, offset, length int64) (made disk.Object, crc string, err error) {
 	if length > maxBody {
-		return disk.Object{}, newError(400, "InvalidRequest", "One request copies at most 5 GiB.")
+		return made, "", newError(400, "InvalidRequest", "One request copies at most 5 GiB.")
 	}
-	return x.write(length, func(draft io.Writer) (string, error) {
+	made, err = x.write(length, func(draft io.Writer) (string, error) {
 		hasMD5 := length == source.Size && !strings.Contains(source.ETag, "-")
 		hashes, sum := !hasMD5 && x.wantsMD5(length), md5.New()
 		if hashes {
 			draft = io.MultiWriter(draft, sum)
+		}
+		if x.r.Header.Get("X-Amz-Checksum-Algorithm") == "CRC32C" {
+			summed := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+			draft = io.MultiWriter(draft, summed)
+			defer func() { crc = base64.StdEncoding.EncodeToString(summed.Sum(nil)) }()
 		}
 		err := source.Each(offset, length, func(run io.Reader, n int64) error {
 			_, err := io.CopyN(draft, run, n)
@@ -149,13 +157,15 @@ func (x *exchange) copyBytes(source *disk.Reading, offset, length int64) (disk.O
 		}
 		return randomETag(), err
 	})
+	return made, crc, err
 }
 
-func (x *exchange) answerCopy(root string, made disk.Object) error {
+func (x *exchange) answerCopy(root string, made disk.Object, crc string) error {
 	x.noteOverrun()
 	x.reportEncryption()
 	return x.answerXML(http.StatusOK, struct {
 		XMLName            xml.Name
 		LastModified, ETag string
-	}{xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}, made.Modified.UTC().Format(timeLayout), quote(made.ETag)})
+		ChecksumCRC32C     string `xml:",omitempty"`
+	}{xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}, made.Modified.UTC().Format(timeLayout), quote(made.ETag), crc})
 }
