@@ -154,7 +154,7 @@ func (r *run) copyState(ctx context.Context) (*draft, error) {
 			}
 			d.close()
 		}
-		final := errors.Is(err, ErrRefused) || errors.Is(err, ErrBytesLost) || errors.Is(err, errRecordsLost) || errors.Is(err, backing.ErrRejected)
+		final := errors.Is(err, ErrRefused) || errors.Is(err, ErrBytesLost) || errors.Is(err, backing.ErrRejected)
 		if final || attempt == attempts || !sleep.For(ctx, attemptPause) {
 			return nil, err
 		}
@@ -169,6 +169,8 @@ type draft struct {
 	snapshot *catalog.Snapshot
 	// untidy are the pieces in which the target has segments that the draft does not name.
 	untidy []piece
+	// lostRecords is by how many the last inventory fell short of the log's count.
+	lostRecords int64
 }
 
 func (d *draft) close() { _ = d.tables.Close() } // which only frees memory

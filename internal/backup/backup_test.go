@@ -130,11 +130,15 @@ func open(t *testing.T, bucket *backingtest.Fake) (*site, error) {
 
 func copyOf(t *testing.T, bucket *backingtest.Fake) *backingtest.Fake {
 	copied := backingtest.New()
-	for _, key := range bucket.Keys() {
-		data, err := bucket.Get(t.Context(), key)
-		must(t, errors.Join(err, copied.Put(t.Context(), key, backing.AnyEncryption, data)))
-	}
+	copyOver(t, bucket, copied)
 	return copied
+}
+
+func copyOver(t *testing.T, from, to *backingtest.Fake) {
+	for _, key := range from.Keys() {
+		data, err := from.Get(t.Context(), key)
+		must(t, errors.Join(err, to.Put(t.Context(), key, backing.AnyEncryption, data)))
+	}
 }
 
 // expectOneOf opens a copy of a bucket, and returns which of the states that has.

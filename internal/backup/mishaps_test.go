@@ -117,6 +117,7 @@ func TestACatalogThatLacksARecordDoesNotReplaceItsBackup(t *testing.T) {
 			t.Error("the backup claims to have finished")
 		}
 		expectOneOf(t, to, s.written)
+		s.backUp(backingtest.New()) // what is left can still be saved
 	})
 }
 
@@ -229,10 +230,7 @@ func TestABackupThatIsCopiedOverAStoreDoesNotOpenInItsPlace(t *testing.T) {
 		}
 		s.backUp(to)
 		mixed := copyOf(t, restored.bucket)
-		for _, key := range to.Keys() { // the job that made the copy runs again
-			data, err := to.Get(ctx, key)
-			must(t, errors.Join(err, mixed.Put(ctx, key, backing.AnyEncryption, data)))
-		}
+		copyOver(t, to, mixed) // the job that made the copy runs again
 		if err := rebuild.Recover(ctx, slog.New(slog.DiscardHandler), catalog.New(memkv.New()), mixed, 2); !errors.Is(err, rebuild.ErrIncomplete) {
 			t.Fatalf("the rebuild ends with %v", err)
 		}
@@ -241,6 +239,18 @@ func TestABackupThatIsCopiedOverAStoreDoesNotOpenInItsPlace(t *testing.T) {
 		must(t, err)
 		if got := salvaged.written; got[".salvaged/only here/1"] != restored.written["only here"] || got["a"] == s.written["a"] || got["b"] != "" {
 			t.Errorf("salvage leaves %v", got)
+		}
+	})
+}
+
+func TestARunningStoreReportsABackupThatIsCopiedOverIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		running, s, to := storetest.New(t), newSite(t, strings.Split("abcdefghij", "")...), backingtest.New()
+		s.backUp(to)
+		copyOver(t, to, running.Backing)
+		time.Sleep(15 * time.Second)
+		if !running.Upkeep.Health().AtRisk {
+			t.Error("no rebuild would succeed, and nobody is told")
 		}
 	})
 }

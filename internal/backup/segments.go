@@ -29,10 +29,7 @@ const (
 // ErrBytesLost means that the store itself lacks bytes of its objects, so no backup of it can be whole.
 var ErrBytesLost = errors.New("the store's bucket has lost bytes")
 
-var (
-	errSpoilt      = errors.New("it fails its checksums")
-	errRecordsLost = errors.New("the store's checkpoint lacks objects or parts that its log has made: run mayfly fsck")
-)
+var errSpoilt = errors.New("it fails its checksums")
 
 // piece is the contents of some minutes.
 type piece = stripe.Minutes
@@ -54,10 +51,21 @@ func (d *draft) inventory(ctx context.Context, p piece) (inventory, error) {
 		all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = &wanted{blob: b}
 		return nil
 	})
-	if at := d.manifest.Position; err == nil && records < at.Objects+at.Parts {
-		return nil, errRecordsLost
-	}
+	d.lostRecords = d.manifest.Position.Objects + d.manifest.Position.Parts - records
 	return all, err
+}
+
+// checkRecords lets a catalog that has lost records go only to a new target. Nothing may bring those back, and the rest still needs a backup.
+func (r *run) checkRecords(d *draft) error {
+	const loss = "the store's checkpoint lacks objects or parts that its log has made"
+	if d.lostRecords <= 0 {
+		return nil
+	}
+	if r.last.Exists() {
+		return fmt.Errorf("%w: %s, and the last backup may hold them, so run mayfly fsck", ErrRefused, loss)
+	}
+	r.Logger.Error(loss, "records", d.lostRecords)
+	return nil
 }
 
 // find lists the target, and notes which segments it has. It reports whether there are others too.
@@ -109,6 +117,9 @@ func (r *run) copySegments(ctx context.Context, d *draft) error {
 	missing := map[string]bool{}
 	for _, p := range pieces {
 		all, err := d.inventory(ctx, p)
+		if err == nil {
+			err = r.checkRecords(d)
+		}
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** Only numbers were compared, and the count of records was thrown away.
 
-**Fix.** Each run leaves a trace in the store's bucket, which names the restores so far, and the next requires it (`backup/source.go`). Comparing the catalog's opening was rejected, since a second rebuild hides the first. So was comparing `epoch-starts/`, since a cold copy that is put back starts at the same number again. The records are now counted against the head.
+**Fix.** Each run leaves a trace in the store's bucket, which names the restores so far, and the next requires it (`backup/source.go`). Comparing the catalog's opening was rejected, since a second rebuild hides the first. So was comparing `epoch-starts/`, since a cold copy that is put back starts at the same number again. The records are now counted against the head, and a catalog that is short goes only to a new target.
 
 **Test.** `TestABucketThatHasGoneBackAndOnDoesNotReplaceItsBackup`, `TestASalvagedStoreDoesNotReplaceTheBackupOfWhatItLost` and `TestACatalogThatLacksARecordDoesNotReplaceItsBackup` in `internal/backup`. All failed before.
 

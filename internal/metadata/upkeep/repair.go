@@ -72,6 +72,9 @@ func (k *Keeper) repairLoss(ctx context.Context, faults []string) error {
 	k.atRisk.Store(true)
 	k.cfg.Logger.Error("the bucket lacks part of the store's history, so a new checkpoint will replace it", "faults", faults)
 	if err := k.Repair(ctx, faults...); err != nil {
+		if errors.Is(err, checkpoint.ErrIncomplete) { // a manifest with a higher number may hide the new one
+			k.atRisk.Store(true)
+		}
 		return err
 	}
 	k.repairs.Add(1)
