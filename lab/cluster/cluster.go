@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -312,6 +313,7 @@ func (c *cluster) stop() error {
 
 func (c *cluster) announce(w io.Writer) {
 	d := c.description
+	self, _ := os.Executable() // layOut has found it
 	fmt.Fprintf(w, `Mayfly is up: %d gateways, up to %d instances of %s, profile %s, seed %d.
 
   S3         %s
@@ -325,16 +327,16 @@ Try it from another terminal:
   aws --endpoint-url %[6]s s3 mb s3://demo
   aws --endpoint-url %[6]s s3 cp /etc/os-release s3://demo/hello
   aws --endpoint-url %[11]s s3 cp s3://demo/hello -
-  bin/mayfly status --admin-url %[7]s
+  %[12]s status --admin-url %[7]s
 
 `, len(d.S3), *c.flags.MaxInstances, c.flags.InstanceMemory, c.flags.Profile, *c.flags.Seed,
 		d.S3[0], d.Dashboard, d.Lab, c.home.path(labapi.ClusterFile),
-		c.home.path(shellFile), d.S3[len(d.S3)-1])
+		forShell(c.home.path(shellFile)), d.S3[len(d.S3)-1], forShell(filepath.Join(filepath.Dir(self), "mayfly")))
 	if len(d.Agents) > 0 {
 		fmt.Fprintf(w, "To go through an agent, use the endpoint %s.\n", d.Agents[0])
 	}
 	if d.CA != "" {
-		fmt.Fprintf(w, "For HTTPS, also: export AWS_CA_BUNDLE=%[1]s SSL_CERT_FILE=%[1]s\n", d.CA)
+		fmt.Fprintf(w, "For HTTPS, also: export AWS_CA_BUNDLE=%[1]s SSL_CERT_FILE=%[1]s\n", forShell(d.CA))
 	}
 	if c.flags.CutBy == "relays" {
 		fmt.Fprintln(w, "Nodes talk through relays, so that they can be cut off. For a benchmark, add --cut-by=none.")

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -117,9 +118,19 @@ func (h *home) writeShellFile(d labapi.Cluster) error {
 		h.secrets.User.AccessKey, h.secrets.User.SecretKey, d.Region)
 	text = fmt.Appendf(text, "export AWS_ENDPOINT_URL=%s MAYFLY_ADMIN_URL=%s\n", d.S3[0], d.Dashboard)
 	if strings.HasPrefix(d.S3[0], "https:") {
-		text = fmt.Appendf(text, "export AWS_CA_BUNDLE='%[1]s' SSL_CERT_FILE='%[1]s'\n", strings.ReplaceAll(d.CA, "'", `'\''`))
+		text = fmt.Appendf(text, "export AWS_CA_BUNDLE=%[1]s SSL_CERT_FILE=%[1]s\n", forShell(d.CA))
 	}
 	return h.replace(shellFile, text)
+}
+
+var plainPath = regexp.MustCompile(`^[\w./-]+$`)
+
+// forShell quotes a path, if a shell needs that.
+func forShell(path string) string {
+	if plainPath.MatchString(path) {
+		return path
+	}
+	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
 }
 
 func (h *home) replace(name string, data []byte) error {
