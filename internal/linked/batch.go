@@ -106,6 +106,12 @@ type stuckError interface {
 	Stuck() []string
 }
 
+// AwaitsEarlierChange reports whether a change was refused because one of unknown fate may still reach the bucket.
+func AwaitsEarlierChange(err error) bool {
+	_, stuck := errors.AsType[stuckError](err)
+	return stuck
+}
+
 // awaitUnstuck waits for the names that are not stuck, and returns the others. It fails if those are all.
 func awaitUnstuck(ctx context.Context, h Hold, names []string, deadline time.Time) (stuck []string, err error) {
 	for {

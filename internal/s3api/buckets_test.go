@@ -106,3 +106,11 @@ func TestLifecycleConfiguration(t *testing.T) {
 	c.do("DELETE /bkt?lifecycle", "").is("204")
 	other.do("GET /bkt?lifecycle", "").is("404 NoSuchLifecycleConfiguration")
 }
+
+func TestARulesIDCannotAddToItsHeader(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt?lifecycle", `<LifecycleConfiguration><Rule><ID>100% "old"</ID><Filter/><Status>Enabled</Status>
+		<Expiration><Date>2100-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>`).is("200")
+	c.do("PUT /bkt/k", "").has(`x-amz-expiration: expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="100%25 %22old%22"`)
+}

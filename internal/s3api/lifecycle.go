@@ -61,6 +61,7 @@ func (c *call) deleteLifecycle() error {
 // setExpiration tells when the rules will expire v.
 func (c *call) setExpiration(rules []object.Rule, v object.Version) {
 	for _, rule := range lifecycle.SoonestRule(rules, v) {
-		c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, syntax.HTTPTime(lifecycle.Expiry(rule, v)), rule.ID))
+		id := strings.ReplaceAll(strings.ReplaceAll(rule.ID, "%", "%25"), `"`, "%22") // S3 documents it as URL-encoded
+		c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, syntax.HTTPTime(lifecycle.Expiry(rule, v)), id))
 	}
 }

@@ -389,3 +389,14 @@ func TestANewLinkedKeyCostsTheBucketOneRequestMore(t *testing.T) {
 	costs(3, "POST "+upload, onePart(etagOf("part"))) // one that is refused, a HEAD, and the right one
 	c.direct.do("GET /refs/raced", "").holds("part")
 }
+
+func TestAChangeBehindOneOfUnknownFateIsToldWhy(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "first").is("200")
+	c.holdBack("PUT")
+	c.do("PUT /refs/k", "lost").is("503 ServiceUnavailable")
+	if why := c.do("PUT /refs/k", "later").is("503 SlowDown").all("Message"); !strings.Contains(why, "earlier change") {
+		t.Errorf("the client is told %q", why)
+	}
+}
