@@ -1890,12 +1890,15 @@ Second reading: stricter, since the old edit planted nothing. The checker catche
 The scripts in `test/recorder` were rewritten by a program that works on their syntax trees, and then formatted by `ruff`. `a(), b()` became two statements, and so did an assignment of
 unrelated values. A list, an `and` or an `x if c else y` that stood for a loop or an `if` became one. `import *` became lists of names. By hand, a few annotations were added, and defaults
 of `{}` became `None`. No demand, limit, pause, workload or order of random draws changed.
+
+Second reading: as strict. A comparison of the two syntax trees finds the same demands, and the same constants, names and operators but for those edits.
+
 ## The note of leftovers has no number
 
 `TestOnlyTheFirstSweepOfARestoredBackupTakesAnyNumberOfOrphans` stood for a salvage by a note with another number. Salvage now deletes the note, so the test calls that function, and expects the brake as before.
 `TestOnlyASalvageEndsTheNoteOfLeftovers` shows that a real salvage calls it. The test also restarts the store between the note and the sweep, which is stricter.
 
-Second reading: as strict. A comparison of the two syntax trees finds the same demands, and the same constants, names and operators but for those edits.
+Second reading: stricter. The brake is still demanded without the note, and after its one use.
 
 ## Three expected failures are plain tests
 
@@ -1924,5 +1927,14 @@ Second reading: as strict. The fault now always strikes the sender, and the same
 No assertion, limit or workload changed. `weights_test.go` went to `s3api/users`, `lag_test.go` to `s3api/clientconn`, `bucketwatch_test.go` to `gateway/bucketwatch` and `defend_test.go` to `identity`.
 Calls of `rebuild.Recover` pass the discarding logger that it used to make. Those of `Hub.Probe` became `Drop` without ids, which was its body. `dates_test.go` uses `copying` and `completing`, of which it had exact copies.
 The planted "revoked key that goes on working" and "client's TCP that is not waited for" follow their lines.
+
+Second reading: as strict. A comparison word by word shows only names and calls.
+
+## Two planted bugs get longer runs, and two set-ups are mended
+
+- "A bucket's tags that are acknowledged and not set" and "collecting a segment that a copy shares" escaped on crowded cores. The first run had 15 s for a kind of write that three clients make once in 20 calls.
+  In the second, `fsck` missed three segments just after the last reads had succeeded. They now run for 40 and 50 s. The bugs and their rules are unchanged.
+- `TestManyOrphansArePlausibleInALargeBucket` made its 2,000 objects at once, and on starved cores one commit ran out of time. It now makes 200 at a time. The sweep and its assertion are unchanged.
+- The draft of the trial `lengthy` refused the SlowDown that its own slow bucket allows. A copy may now fail under one gateway's fault only if the access log has that code for it.
 
 Second reading: pending.

@@ -372,14 +372,16 @@ def repeated(c):
     demand("every kind was undone before it was answered", len(+between) == 7, dict(between))
 
 
+def repeats(c):
+    """How many writes the agents have repeated. They log that at the level debug."""
+    return sum(open(f).read().count("repeating a write") for f in glob.glob(c.dir + "/logs/agent-*"))
+
+
 @trial("--md5-etags", "--time-scale", "30", "--max-instances", "0", "--agent-flag=--log-level=debug")
 def outpaced(c):
     """One gateway is slow until agents take their writes from it. The bucket halts again and again meanwhile,
     so that first tries are still on their way to the log when they are repeated, and rivals race both."""
     h = History(c, lambda: c.ways[3:] * 3 + c.ways[:1])
-
-    def repeats():
-        return sum(open(f).read().count("repeating a write") for f in glob.glob(c.dir + "/logs/agent-*"))
 
     def shunned(n):
         return b"slower" in c.http("GET", c.info["metrics"][n].replace("metrics", "readyz"))[1]
@@ -396,14 +398,53 @@ def outpaced(c):
                 demand("P153 the gateway finds that it is slow", within(10, lambda: shunned(victim)))
                 time.sleep(1.5)
             c.undo()
-        demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got or repeats())
+        demand("P1, P154 every version that is seen has its bytes", not (got := h.read_all()), got or repeats(c))
         within(60, lambda: not shunned(victim))
     demand("P153 no write failed", not [kind for kind, code in h.codes if unsure(code)], dict(h.codes))
     c.destroy()
     demand("P2, P46 every key is read after the collector and a rebuild", not (got := h.read_all()), got)
     demand("P3, P9, P23 one order explains every answer, with each write in it once", not (got := h.wrong()), got or h.codes.total())
     demand("P92 fsck", (said := c.tool("fsck"))[0] == 0, said)
-    demand("writes were repeated", repeats() >= 40, repeats())
+    demand("writes were repeated", repeats(c) >= 40, repeats(c))
+
+
+@trial("--max-instances", "0", "--gateway-cache", "0", "--agent-flag=--log-level=debug")
+def lengthy(c):
+    """Copies through agents take so long, beside a slow bucket, that their answers begin. Then one gateway fails, or all do."""
+    body = c.rng.randbytes(32 * MIB)
+    c.s3.put_object(Bucket="own", Key="source", Body=body)
+
+    def copy(key):
+        """Asks for a new checksum, so that the bytes must be moved. Returns the copy's ETag."""
+        try:
+            reply = c.rng.choice(c.ways[3:]).copy_object(Bucket="own", Key=key, CopySource="own/source", ChecksumAlgorithm="SHA1")
+            return reply.get("CopyObjectResult", {}).get("ETag", "a success without an ETag").strip('"')
+        except Exception as e:
+            print(time.strftime("%T"), key, repr(e)[:150], flush=True)
+            return "failed"
+
+    def got_slow_down(key):
+        """boto3 does not tell the code of an error that follows a 200, so this asks the access logs."""
+        return any(f'"{key}"' in line and '"SlowDown"' in line for f in glob.glob(c.dir + "/logs/access-*") for line in open(f))
+
+    for action, count in ("kill", 1), ("pause", 1), ("cut", 1), ("kill", -1):
+        keys = [f"{action}{count}/{n}" for n in range(6)]
+        c.fault("backing", "throttle", total_mb_s=20)
+        with ThreadPoolExecutor(len(keys)) as pool:
+            answers = pool.map(copy, keys)
+            time.sleep(12)
+            c.fault("gateway", action, count=count)
+        c.undo()
+        for key, answer in zip(keys, answers):
+            got = read(c.patient, "own", key)
+            excused = answer == "failed" and got in (404, md5(body)) and (count < 0 or got_slow_down(key))
+            demand(
+                "P23, P31, P62 a copy succeeds whole, or fails for the slow bucket or the last gateway",
+                answer == got == md5(body) or excused,
+                (key, answer, got),
+            )
+        if action == "cut":
+            demand("copies were repeated", repeats(c) > 0, repeats(c))
 
 
 @trial(*QUIET)

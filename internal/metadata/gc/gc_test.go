@@ -273,8 +273,12 @@ func TestManyOrphansArePlausibleInALargeBucket(t *testing.T) {
 	}
 	const live = 10 * alwaysPlausible
 	var writers sync.WaitGroup
-	for i := range live {
-		writers.Go(func() { r.put(fmt.Sprint(i), nil) })
+	for i := range alwaysPlausible { // all at once, the last would miss a commit's time limit on starved cores
+		writers.Go(func() {
+			for key := i; key < live; key += alwaysPlausible {
+				r.put(fmt.Sprint(key), nil)
+			}
+		})
 	}
 	writers.Wait()
 	r.sweep()
