@@ -87,9 +87,27 @@ An upload's creation shows that before its first part. The first PUT to a bucket
 
 Counting parts **showed no gain** beside that: the verdict came half a second sooner in its run, which explains its row. It was not measured alone. It was kept because it needs no verdict, so it also serves linked buckets and the slow gateways that are never judged.
 
+## Linked writes got 503
+
+`mayfly check --only 'gateway-slow$' --seed=7 --clients=24 --rate=200 --small --parts --retries --linked --up=--agents=3` **failed**, with 12 such writes. Before its verdict, a slow gateway is often a second late with a probe.
+Agents then took all writes from it, and the next gateway declined the linked ones. Now an answer says that its bucket is linked, and the agent leaves later writes there until the gateway has failed for 2 s or more.
+
+With that, none failed on six cores, though the checker then rightly complained that no call had been repeated through an agent. **18 failed** in a run on three cores that other work filled too.
+The slow gateway was then out of touch with the catalog for over 2.5 s, which an agent cannot tell from a cut. An agent's first write to a linked bucket is also still at risk.
+
+One earlier run had 7 of 485 writes fail in the finale, whose bucket is throttled, and moving writes was suspected. Its record is lost. Three more runs had none of 483, 235 and 234. SlowDown is the promised answer there, and comes after 4 s in line, which the longest stalls of those runs (3.6 to 4.4 s) are near.
+
+## A gateway that its hypervisor starves
+
+In a run of the whole peak on separate machines, one of 24 gateways had 60 % of its time withheld, and three times its peers' slow blocks. It was never judged slow, presumably because that time goes in slices too short to make a ping late.
+So a second also counts as late if the machine gets under half as much of the time that it wants as its median peer does. The kernel counts that, and it does not depend on the mix of requests.
+
+Replayed to that run's records, the rule names that gateway in 17 of 18 seconds, another with 49 to 63 % withheld in 11, and no third. The lab cannot withhold time, so **the gain in the p99 is not measured**.
+Once such a machine is idle it may look sound. It then returns, and stays away twice as long each time.
+
 ## What is left
 
 - A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.
-- A gateway on which all work costs a few times too much looks overloaded, and [keeps its share](the-peak-in-three-zones.md#what-the-slow-reads-waited-for).
+- A gateway on which all work costs a few times too much for another reason looks overloaded, and [keeps its share](the-peak-in-three-zones.md#what-the-slow-reads-waited-for). So does a smaller machine. Passing those by would flap, since they are quick when idle. Shares by weight would be the cure.
 - A slow member may still be chosen to save a checkpoint.
 - A gateway whose way to the bucket alone is slow, and not lost, is not judged either.

@@ -60,6 +60,7 @@ type gateway struct {
 	// cores is the line in which bulk copying, coding and hashing take turns, so that small calls need not.
 	cores turns.Line
 	speed slowness.Watch
+	steal slowness.Steal
 	// storeTag names the store to agents. It is zero until the gateway is admitted.
 	storeTag atomic.Uint64
 	// firstAgent is when an agent first asked for this gateway's status, or nil.
@@ -192,6 +193,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.peerClient = rpc.NewClient(g.network, links.ClusterSecret)
 	askProbe.Handle(g.peerServer, g.probeForPeer)
 	askDelay.Handle(g.peerServer, g.tellDelay)
+	askSteal.Handle(g.peerServer, g.tellSteal)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/cluster/membership"
@@ -18,6 +19,7 @@ import (
 
 const (
 	askDelay rpc.Method[struct{}, time.Duration] = "Delay"
+	askSteal rpc.Method[struct{}, float64]       = "Steal"
 	// peersCompared is enough for a median, however many gateways there are.
 	peersCompared = 7
 	// saturatedShare is the share of its cores or its link from which a gateway's delays are put down to its load.
@@ -36,6 +38,10 @@ func (g *gateway) tellDelay(context.Context, *struct{}) (*time.Duration, error) 
 	return new(g.speed.Delay()), nil
 }
 
+func (g *gateway) tellSteal(context.Context, *struct{}) (*float64, error) {
+	return new(g.steal.Share()), nil
+}
+
 // Ping has the catalog among its choices, or else two gateways could not tell which of them is slow.
 func (g watchedGateway) Ping(ctx context.Context, choice int) (err error) {
 	peers := g.peers()
@@ -48,8 +54,25 @@ func (g watchedGateway) Ping(ctx context.Context, choice int) (err error) {
 }
 
 func (g watchedGateway) PeerDelays(ctx context.Context) []time.Duration {
+	return askSomePeers(ctx, g.gateway, askDelay)
+}
+
+func (g watchedGateway) Starved(ctx context.Context) bool {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false // only Linux tells
+	}
+	machine, err := proc.Stat()
+	if err != nil {
+		return false
+	}
+	g.steal.Note(machine.CPUTotal)
+	return g.steal.StandsOut(func() []float64 { return askSomePeers(ctx, g.gateway, askSteal) })
+}
+
+func askSomePeers[A any](ctx context.Context, g *gateway, method rpc.Method[struct{}, A]) []A {
 	peers := g.peers()
-	return slices.Collect(askEach(ctx, g.gateway, peers[:min(len(peers), peersCompared)], askDelay, struct{}{}))
+	return slices.Collect(askEach(ctx, g, peers[:min(len(peers), peersCompared)], method, struct{}{}))
 }
 
 func (g watchedGateway) Saturated() bool {

@@ -40,6 +40,8 @@ type Node interface {
 	// Saturated reports whether the node's own work fills its machine. Such a node is overloaded and not
 	// slow: it would be quick as soon as it gave its work away, and slow again when that came back.
 	Saturated() bool
+	// Starved reports whether the node got far less of the processor time that it wanted than its peers did. See Steal.
+	Starved(ctx context.Context) bool
 	// SetSlow is called when the verdict changes.
 	SetSlow(slow bool)
 }
@@ -58,7 +60,8 @@ func (w *Watch) Run(ctx context.Context, node Node, logger *slog.Logger) {
 		if ctx.Err() != nil {
 			return
 		}
-		late := own > harmless && !node.Saturated() && standsOut(own, askPeers(ctx, node))
+		starved := withinLimit(ctx, node.Starved)
+		late := starved || own > harmless && !node.Saturated() && standsOut(own, withinLimit(ctx, node.PeerDelays))
 		wasSlow := v.slow
 		v.note(late)
 		if v.slow == wasSlow {
@@ -66,7 +69,7 @@ func (w *Watch) Run(ctx context.Context, node Node, logger *slog.Logger) {
 		}
 		node.SetSlow(v.slow)
 		if v.slow {
-			logger.Warn("this node is far slower than its peers, and leaves its work to them", "delay", own)
+			logger.Warn("this node is far slower than its peers, and leaves its work to them", "delay", own, "starved_by_hypervisor", starved)
 		} else {
 			logger.Info("this node is as quick as its peers again")
 		}
@@ -106,8 +109,8 @@ func roundTrip(ctx context.Context, node Node, choice *int) time.Duration {
 	return quickest
 }
 
-func askPeers(ctx context.Context, node Node) []time.Duration {
+func withinLimit[T any](ctx context.Context, askPeers func(context.Context) T) T {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	return node.PeerDelays(ctx)
+	return askPeers(ctx)
 }

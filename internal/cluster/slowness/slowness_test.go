@@ -37,6 +37,7 @@ type node struct {
 	watch     Watch
 	trouble   trouble
 	saturated bool
+	starved   bool
 	start     time.Time
 	peers     []*node
 	changes   []time.Duration // the first is to slow
@@ -56,6 +57,8 @@ func (n *node) PeerDelays(context.Context) (delays []time.Duration) {
 	}
 	return delays
 }
+
+func (n *node) Starved(context.Context) bool { return n.starved }
 
 func (n *node) Saturated() bool { return n.saturated }
 func (n *node) SetSlow(bool)    { n.changes = append(n.changes, time.Since(n.start)) }

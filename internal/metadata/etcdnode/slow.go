@@ -39,6 +39,9 @@ func (m watchedMember) PeerDelays(context.Context) (delays []time.Duration) {
 // so does the next. Then the third has no peer that is not slow, and keeps the leadership.
 func (m watchedMember) Saturated() bool { return false }
 
+// Starved is false, since a member's work is small calls, which its pings stand for.
+func (m watchedMember) Starved(context.Context) bool { return false }
+
 func (m watchedMember) SetSlow(slow bool) { m.slow.Store(slow) }
 
 // yieldWhileSlow hands the leadership to the quickest member that is fit for it.
