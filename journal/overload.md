@@ -100,3 +100,39 @@ The third row would put a gateway into shedding whose waits are all within the t
 
 So throughput holds and refusals are quick, but **medium and large reads that were admitted before the shedding are not quick**, and those after it took up to 1.9 s. The run has only 4 s of shedding, which is no steady state.
 An agent also asks a second gateway when one refuses a plan, so reads are refused only once two gateways shed. The next step is to judge by the bytes that open downloads have still to fetch.
+
+## Judging by the backlog
+
+Both misses above have one cause: a wait says little of how much has been let in. So a gateway now also divides the bytes under way by its recent rate, counting a stripe at most of each transfer, and no slow client.
+A backlog of over 3 s starts the shedding after 6 s, if that user's work waits all the while. The shedding then admits only up to a backlog of a second.
+
+These are single runs of a quarter of the size, slowed four times on six cores of a busy machine. They count seconds 12 to 24, and nothing failed in any.
+
+    make peak PEAK='--overload 1.5 --gateways 2 --gbit 6.25 --machines 8 --old 0 --warmup 12s --duration 12s --seed 301 --reads 0 --no-bucket --slowest 3'
+
+| | GB/s, and in each fifth | links out, % | reads and uploads refused | slowest admitted read: small, medium, large, in s |
+| --- | --- | --- | --- | --- |
+| before | 1.21: 1.3, 1.3, 1.1, 1.2, 1.1 | 91 | 34, 36 | 4.5, 10.3, 2.6 |
+| the backlog | 0.99: 1.0 in each | 85 | 71, 37 | 0.5, 1.3, 2.4 |
+| and only lateness at the link counts for reads | 1.45: 1.4, 1.8, 1.8, 1.3, 0.9 | 94 | 0, 46 | 1.1, 6.6, 15.8 |
+| **any wait there starts their shedding, but only lateness or the backlog refuses one** | 1.46: 1.4, 1.6, 2.4, 1.0, 0.8 | 92 | 17, 47 | 1.4, 3.7, 3.2 |
+
+The last three also have the cheaper MD5 below. **Reads had been refused for a line that they would have passed.** An upload's bytes wait up to 800 ms on purpose, which is over the target. Now uploads go first, and each costs the link six times what a read does.
+The fifths are uneven because the mix is: a crowd's reads mostly come from other agents. The links can carry about 95 %, so they are the better measure of throughput. The slowest reads of the last row all began in its first second or, if large, its fifth.
+
+On one full core, by the test above:
+
+| | before | with a backlog of 1.5 s at most | **of 1 s** |
+| --- | --- | --- | --- |
+| 200 write 4 MB: the slowest, s | 2.9, and earlier 5.0 | 2.7, 2.6 | 1.6 |
+| 1,500 read 10 MB: the median and the slowest, s | none refused; the slowest 9.6 | 0.6 and 4.3, 0.5 and 4.3 | 0.4 and 4.2 |
+
+The reads are counted from second 24, not 12. All 1,500 get in before the shedding begins, and need until about second 13, so the test as it stands still fails.
+
+- **A wrong first version** counted no backlog unless the gateway was full just then. Transfers that are admitted together end together, so it was empty for a moment, and let in the next wave.
+- **The cost.** Beside 1,000 slow readers, with the whole cluster on three cores (seed 9718), the cores were full for 12 s. Other reads stalled for 10 s, and then six got SlowDown. That is what a full gateway promises, so it was kept this time.
+
+### MD5 did not use its lanes on full cores
+
+A profile of the 200 writers had 36 % of the gateway's time in plain MD5. Its step has a class of its own at the cores, so it ran as soon as one block was ready, and never found the three that make the vector code pay.
+Now it lets waiting uploads go first until it has eight. It then took 14 %, while the share of copying rose from 34 to 46 %. A lone stream does not wait.

@@ -35,7 +35,9 @@ type reader struct {
 	user    fair.User
 	held    int64
 	streams [classes]int64 // those that are keeping up
-	seen    time.Time
+	// underWay is the length of those streams, up to a stripe of each.
+	underWay int64
+	seen     time.Time
 }
 
 // standing is how a reader compares with the others.
@@ -134,7 +136,9 @@ func (s *Stream) count(change int64) {
 	pt := s.tier.pieces
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	pt.readerOf(s.user).streams[s.class] += change
+	r := pt.readerOf(s.user)
+	r.streams[s.class] += change
+	r.underWay += change * s.counted
 }
 
 // readAheadShare is the stream's part of the memory for reading ahead.

@@ -18,6 +18,37 @@ const stoppedAfter = 400 * time.Millisecond
 
 type userLoad struct{ requests, reads, writes overload.Judge }
 
+const (
+	// leastRate is in bytes a second. A gateway that moves less is held up by something other than its cores or its link.
+	leastRate = 50e6
+	// rateMemory smooths over transfers that were admitted together, and so end together.
+	rateMemory = 3 * time.Second
+)
+
+// throughput follows the rate of a gateway's reads, or of its writes.
+type throughput struct {
+	total int64
+	rate  atomic.Int64 // bytes a second
+}
+
+func (tp *throughput) note(total int64, elapsed time.Duration) {
+	lately := float64(tp.rate.Load())*rateMemory.Seconds() + float64(total-tp.total)
+	tp.rate.Store(int64(lately / (rateMemory + elapsed).Seconds()))
+	tp.total = total
+}
+
+func (tp *throughput) timeFor(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / max(leastRate, float64(tp.rate.Load())) * float64(time.Second))
+}
+
+// backlogOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
+func (t *Tier) backlogOf(user string, write bool) time.Duration {
+	if write {
+		return t.writeRate.timeFor(t.uploads.UnderWay(user))
+	}
+	return t.readRate.timeFor(t.pieces.underWay(user))
+}
+
 // loads has, by name, the users whose work is waiting or lately was. A map that has been stored is never changed.
 type loads = atomic.Pointer[map[string]userLoad]
 
@@ -46,10 +77,11 @@ func (t *Tier) loadOf(user string) userLoad {
 // Sheds reports whether a user's read or write should get SlowDown, because the gateway is full.
 // With begun, it is a later part of a download or an upload.
 func (t *Tier) Sheds(user string, write, begun bool) bool {
+	judge := t.loadOf(user).reads
 	if write {
-		return t.loadOf(user).writes.Refuses(begun)
+		judge = t.loadOf(user).writes
 	}
-	return t.loadOf(user).reads.Refuses(begun)
+	return judge.RefusesWithBacklog(func() time.Duration { return t.backlogOf(user, write) }, begun)
 }
 
 // WatchLoad keeps Admits and Sheds up to date until ctx ends.
@@ -57,38 +89,60 @@ func (t *Tier) WatchLoad(ctx context.Context) error {
 	var byUser map[string]userLoad
 	fullness := 0.0 // the share of the latest looks that found a line at the cores or the link
 	for looked := time.Now(); sleep.For(ctx, overload.Period); looked = time.Now() {
-		requests, reads, writes := fair.Waits{}, fair.Waits{}, fair.Waits{}
-		t.entrance.AddWaits(requests)
-		t.outbound.AddWaits(reads)
-		t.inbound.AddWaits(reads)
-		t.cfg.Cores.AddWaits(reads, turns.Serving)
-		t.outbound.AddWaits(writes)
-		t.cfg.Cores.AddWaits(writes, turns.Coding, turns.Requesting)
+		now := t.waitsForCoresAndLink()
 		fullness *= 0.9
-		if len(reads)+len(writes) > 0 {
+		if len(now.reads)+len(now.writes) > 0 {
 			fullness += 0.1
 		}
 		// Memory also runs short when instances or the bucket are slow, and that must fail no read.
-		if fullness > 0.75 {
-			t.pieces.addWaits(reads)
-			t.uploads.AddWaits(writes)
+		full := fullness > 0.75
+		if full {
+			t.pieces.addWaits(now.reads)
+			t.uploads.AddWaits(now.writes)
 		}
+		t.readRate.note(t.served.Load(), time.Since(looked))
+		t.writeRate.note(t.uploads.Stats().UploadedBytes, time.Since(looked))
 		if time.Since(looked) > stoppedAfter {
 			byUser = nil // those waits are no user's doing
 		}
-		byUser = judgeLoads(byUser, requests, reads, writes)
+		byUser = t.judgeLoads(byUser, now, full)
 		t.loads.Store(new(byUser))
 	}
 	return nil
 }
 
-func judgeLoads(before map[string]userLoad, requests, reads, writes fair.Waits) map[string]userLoad {
+// waits is one look at the gateway's queues.
+//
+// A read passes the turns at the link that are not due yet, so only lateness there counts among reads. A full
+// link thus refuses uploads first. A written byte takes it three times, and is wasted if its readers are refused.
+type waits struct{ requests, reads, writes, link fair.Waits }
+
+func (t *Tier) waitsForCoresAndLink() waits {
+	w := waits{fair.Waits{}, fair.Waits{}, fair.Waits{}, fair.Waits{}}
+	t.entrance.AddWaits(w.requests)
+	t.outbound.AddWaits(w.link)
+	t.inbound.AddWaits(w.link)
+	t.outbound.AddLateness(w.reads)
+	t.inbound.AddLateness(w.reads)
+	t.cfg.Cores.AddWaits(w.reads, turns.Serving)
+	t.outbound.AddWaits(w.writes)
+	t.cfg.Cores.AddWaits(w.writes, turns.Coding, turns.Requesting)
+	return w
+}
+
+func (t *Tier) judgeLoads(before map[string]userLoad, now waits, full bool) map[string]userLoad {
 	after := map[string]userLoad{}
 	judge := func(user string) {
+		reads := overload.Transfers{Wait: max(now.reads[user], now.link[user]), UrgentWait: now.reads[user]}
+		writes := overload.Transfers{Wait: now.writes[user], UrgentWait: now.writes[user]}
+		if full {
+			reads.Backlog = t.backlogOf(user, false)
+			writes.Backlog = t.backlogOf(user, true)
+		}
 		load := before[user]
-		load.requests.Note(requests[user])
-		load.reads.Note(reads[user])
-		load.writes.Note(writes[user])
+		load.requests.Note(now.requests[user])
+		load.reads.NoteTransfers(reads)
+		load.writes.NoteTransfers(writes)
 		if load != (userLoad{}) {
 			after[user] = load
 		}
@@ -96,8 +150,8 @@ func judgeLoads(before map[string]userLoad, requests, reads, writes fair.Waits) 
 	for user := range before {
 		judge(user)
 	}
-	for _, waits := range []fair.Waits{requests, reads, writes} {
-		for user := range waits {
+	for _, byUser := range []fair.Waits{now.requests, now.reads, now.writes} {
+		for user := range byUser {
 			judge(user)
 		}
 	}
@@ -108,4 +162,13 @@ func (pt *pieceTable) addWaits(to fair.Waits) {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
 	pt.waiting.AddWaits(to)
+}
+
+func (pt *pieceTable) underWay(user string) int64 {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	if r := pt.readers[user]; r != nil {
+		return r.underWay
+	}
+	return 0
 }

@@ -60,3 +60,31 @@ func TestALineForMemoryOnAnIdleGatewayIsNoOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatUploadsFillRefusesReadsOnlyOnceTheyHaveABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tier := &Tier{entrance: entrance.New(nil, nil), cfg: Config{Cores: &turns.Line{}}, pieces: newPieceTable(nil, 1, 0), uploads: admission.NewGate(1), outbound: pace.New(100, 0)}
+		go tier.WatchLoad(t.Context())
+		user := fair.User{Name: "ada"}
+		for range 70 {
+			go func() {
+				for t.Context().Err() == nil {
+					tier.outbound.Wait(fair.WithUser(t.Context(), user), time.Now().Add(partSlack), 1)
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+		if !tier.Sheds("ada", true, false) || tier.Sheds("ada", false, false) {
+			t.Errorf("the loads are %+v", *tier.loads.Load())
+		}
+		stream := &Stream{tier: tier, user: user, counted: 2 * leastRate}
+		stream.count(1)
+		if !tier.Sheds("ada", false, false) {
+			t.Error("a read is admitted behind two seconds of others")
+		}
+		stream.setSlow(true)
+		if tier.Sheds("ada", false, false) {
+			t.Error("a read is refused because of a slow client")
+		}
+	})
+}

@@ -51,11 +51,12 @@ const (
 // stripe whenever the client has had one. Instances are awake only while a fetch runs,
 // however slow the client is.
 type Stream struct {
-	tier  *Tier
-	ctx   context.Context
-	user  fair.User
-	skim  bool
-	class class
+	tier    *Tier
+	ctx     context.Context
+	user    fair.User
+	skim    bool
+	class   class
+	counted int64 // in reader.underWay
 	// private, begun and unsent are Intent's Stored, Begun and Unsent.
 	private, begun, unsent bool
 	// requestSlack is the slack of the client's request, of which the stream may be a part.
@@ -135,7 +136,7 @@ func (t *Tier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int
 
 func (t *Tier) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
-		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length),
+		tier: t, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: t.classOf(length), counted: min(length, t.cfg.Shape.StripeSize()),
 		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack, awaitsCores: intent.AwaitsCores,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,

@@ -93,9 +93,10 @@ type Tier struct {
 	unread    unreadLoads
 	usualWake atomic.Int64 // a moving average, in nanoseconds
 
-	streams     atomic.Int64
-	slowStreams atomic.Int64
-	loads       loads
+	streams             atomic.Int64
+	slowStreams         atomic.Int64
+	loads               loads
+	readRate, writeRate throughput
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites *semaphore.Weighted
 

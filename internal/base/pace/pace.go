@@ -152,8 +152,15 @@ func (l *Link) Backlog() time.Duration {
 // so one that is overdue counts from when it was due.
 func (l *Link) AddWaits(to fair.Waits) {
 	if l != nil {
+		l.update(func() { l.waiting.AddWaits(to) })
+	}
+	l.AddLateness(to)
+}
+
+// AddLateness is AddWaits without the time before a turn is due, in which any more urgent one would pass it.
+func (l *Link) AddLateness(to fair.Waits) {
+	if l != nil {
 		l.update(func() {
-			l.waiting.AddWaits(to)
 			for user, next := range l.waiting.Heads() {
 				to.Add(user.Name, next.due)
 			}

@@ -61,9 +61,10 @@ type Gate struct {
 
 // Stats is a gate's state.
 type Stats struct {
-	HeldBytes   int64 // received or being received, and not yet let go
-	WindowBytes int64 // how much the bucket is thought to take
-	Waiting     int
+	HeldBytes     int64 // received or being received, and not yet let go
+	WindowBytes   int64 // how much the bucket is thought to take
+	Waiting       int
+	UploadedBytes int64 // since the start
 }
 
 // NewGate returns a gate that lets writers hold that many bytes, and an eighth more for clients that have few.
@@ -76,7 +77,7 @@ func (g *Gate) Stats() Stats {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	q := g.queue
-	return Stats{HeldBytes: q.room.used, WindowBytes: q.limit(time.Now()), Waiting: len(q.room.waiting) + len(q.turns.waiting)}
+	return Stats{HeldBytes: q.room.used, WindowBytes: q.limit(time.Now()), Waiting: len(q.room.waiting) + len(q.turns.waiting), UploadedBytes: q.uploadedBytes}
 }
 
 // AddWaits adds the stripes that wait for memory or a turn. Those of slow senders wait by their own fault, and are left out.
@@ -88,6 +89,19 @@ func (g *Gate) AddWaits(to fair.Waits) {
 			to.Add(p.writer.job.user.Name, p.since)
 		}
 	}
+}
+
+// UnderWay is the size of a user's stripes that hold memory or wait for it. As in AddWaits, slow senders' waits are left out.
+func (g *Gate) UnderWay(user string) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	bytes := g.queue.room.clients[user]
+	for _, p := range g.queue.room.waiting {
+		if !p.slow && p.writer.job.user.Name == user {
+			bytes += p.size
+		}
+	}
+	return bytes
 }
 
 // Starved reports whether writers wait for memory though the bucket keeps up.

@@ -150,10 +150,11 @@ type queue struct {
 	unbegun     int64         // the part of room.used that work holds which has had no turn
 	running     map[*job]bool // those that have begun and have reserved more turns
 
-	overdueBytes int64          // the size of all stripes that are overdue and still arriving
-	evictable    map[*Pass]bool // those of them that hold memory, and have not been evicted
-	boostedBytes int64
-	diskHasRoom  bool
+	overdueBytes  int64          // the size of all stripes that are overdue and still arriving
+	evictable     map[*Pass]bool // those of them that hold memory, and have not been evicted
+	boostedBytes  int64
+	diskHasRoom   bool
+	uploadedBytes int64
 }
 
 func newQueue(memory int64) *queue {
@@ -299,6 +300,7 @@ func (q *queue) hold(p *Pass, bytes int64, unbegun bool) {
 // uploaded ends a turn.
 func (q *queue) uploaded(now time.Time, p *Pass, taken bool) {
 	q.turns.use(p, -p.size)
+	q.uploadedBytes += p.size
 	q.endBoost(p)
 	q.limiter.end(now, upload{p.began, p.size}, taken)
 	p.writer.job.finishedOne = true

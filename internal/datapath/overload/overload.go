@@ -9,6 +9,10 @@
 //  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
+// Waits alone are not enough. A thousand downloads that take turns each wait only briefly, and yet all are slow. And
+// a wait shows only later that too much was let in. So a Judge also follows the backlog: how long the
+// transfers under way need at the present rate. A long one starts the shedding too, which then keeps it short.
+//
 // A gateway has a Judge for each user's reads, and one for each user's writes. Its queues are fair, so
 // only a user who asks for more than its share waits long. The package does no I/O and reads no clock.
 // See journal/overload.md.
@@ -27,18 +31,35 @@ const (
 	// Shedding ends after calmAfter without a wait over the target, or later if under one in 1+relapseCost are.
 	calmAfter   = 5 * time.Second
 	relapseCost = 4
+	// A crowd of slow readers is a long backlog until each has been found slow, which backlogFor must outlast.
+	longBacklog, backlogFor = 3 * time.Second, 6 * time.Second
+	// mostBacklog is several trips to the bucket, so that the cores and the link always have work.
+	mostBacklog = time.Second
 )
 
 // Judge follows one kind of work. The zero value is calm.
 type Judge struct {
-	wait     time.Duration
-	longRun  time.Duration // for which the wait has been long
-	shedding time.Duration // that is left
+	wait       time.Duration
+	longRun    time.Duration // for which the wait has been long
+	backlogRun time.Duration // the same for the backlog
+	shedding   time.Duration // that is left
 }
 
 // Note takes how long the oldest of the work in line has waited.
-func (j *Judge) Note(wait time.Duration) {
-	j.wait = wait
+func (j *Judge) Note(wait time.Duration) { j.NoteTransfers(Transfers{Wait: wait, UrgentWait: wait}) }
+
+// Transfers is how one user's reads or writes fare.
+type Transfers struct {
+	Wait time.Duration
+	// UrgentWait leaves out the work that a newcomer would pass.
+	UrgentWait time.Duration
+	Backlog    time.Duration
+}
+
+// NoteTransfers is Note for transfers.
+func (j *Judge) NoteTransfers(now Transfers) {
+	wait := now.Wait
+	j.wait = now.UrgentWait
 	// A large transfer asks only for a window of its bytes, and those go first once they are due. So however many such
 	// transfers there are, the wait swings around a second, and a dip must not start the count anew.
 	weight := float64(min(wait, longWait)-targetWait) / float64(longWait-targetWait)
@@ -46,10 +67,14 @@ func (j *Judge) Note(wait time.Duration) {
 	if wait == 0 { // the burst is over
 		j.longRun = 0
 	}
+	j.backlogRun += Period
+	if wait == 0 || now.Backlog < longBacklog {
+		j.backlogRun = 0
+	}
 	switch {
-	case j.longRun >= longFor:
+	case j.longRun >= longFor || j.backlogRun >= backlogFor:
 		j.shedding = calmAfter
-	case j.shedding > 0 && wait > targetWait:
+	case j.shedding > 0 && (wait > targetWait || now.Backlog > mostBacklog*2/3):
 		j.shedding = min(calmAfter, j.shedding+relapseCost*Period)
 	case j.shedding > 0:
 		j.shedding -= Period
@@ -62,6 +87,11 @@ func (j Judge) Refuses(begun bool) bool {
 		return j.shedding > 0 && j.wait > begunWait
 	}
 	return j.shedding > 0 && j.wait > targetWait
+}
+
+// RefusesWithBacklog is Refuses for a transfer. The backlog must include all that has been admitted so far.
+func (j Judge) RefusesWithBacklog(backlog func() time.Duration, begun bool) bool {
+	return j.Refuses(begun) || j.shedding > 0 && !begun && backlog() > mostBacklog
 }
 
 // RefusesBehind is Refuses for a line whose length says how long a newcomer would wait. The oldest wait shows that only

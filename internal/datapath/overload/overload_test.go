@@ -104,3 +104,42 @@ func TestWaitsThatSwingAroundTheTargetAreNoOverload(t *testing.T) {
 		t.Error("a client that merely keeps the link full is refused")
 	}
 }
+
+// Transfers that take turns each wait only briefly, however many they are.
+func TestALastingBacklogIsShedThoughNoTurnWaitsLong(t *testing.T) {
+	var j Judge
+	var backlog, longest, done time.Duration
+	for now := time.Duration(0); now < 2*time.Minute; now += Period {
+		for range 40 {
+			if !j.RefusesWithBacklog(func() time.Duration { return backlog }, false) {
+				backlog += Period / 10
+			}
+		}
+		if now >= time.Minute {
+			longest = max(longest, backlog)
+			done += min(backlog, Period)
+		}
+		backlog -= min(backlog, Period)
+		j.NoteTransfers(Transfers{Wait: min(backlog, 200*time.Millisecond), Backlog: backlog})
+	}
+	if longest > 2*time.Second || done < time.Minute {
+		t.Errorf("in the second minute, the backlog was up to %v, and %v of work was done", longest, done)
+	}
+	if j.RefusesWithBacklog(func() time.Duration { return time.Minute }, true) {
+		t.Error("a transfer that has begun is refused")
+	}
+}
+
+func TestABacklogIsNoOverloadIfItIsBriefOrDoesNotWaitForTheGateway(t *testing.T) {
+	var brief, idle Judge
+	for range 5 * time.Second / Period {
+		brief.NoteTransfers(Transfers{Wait: 200 * time.Millisecond, Backlog: time.Minute})
+	}
+	for range time.Minute / Period {
+		idle.NoteTransfers(Transfers{Backlog: time.Minute})
+	}
+	backlog := func() time.Duration { return time.Minute }
+	if brief.RefusesWithBacklog(backlog, false) || idle.RefusesWithBacklog(backlog, false) {
+		t.Errorf("the judges are %+v and %+v", brief, idle)
+	}
+}
