@@ -34,6 +34,11 @@ This was by reading alone.
 | An expiry outlives its rule or its version | It is conditional on both stamps. |
 | A late collector deletes a table of the newest checkpoint | Drafts are listed after the manifest is found, and no key is used twice. |
 
+## A run that failed
+
+After the fixes, `test/recorder/backups.py DIR 7 backup` on two cores called P170 broken once. A run had been paused before it claimed the target, so once resumed it made a whole, later backup.
+The trial allowed only the moments of the run in between. A copy of the trial that paused early showed the same twice in three pauses, and both states were of one moment before the resumed run ended.
+
 ## What is left
 
 - A segment that is spoilt in the target, and keeps its size, is found only by an export of the backup. Finding it in each run would take reading the whole backup.
