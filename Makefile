@@ -137,9 +137,11 @@ e2e: build s3server ## real clusters under faults, one for each five cores
 large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -timeout 30m -v ./test -run TestCatalogFaultTimes -catalog-objects 100000
 
+# For example: make soak MINUTES=30 SCRATCH=/dev/shm/soak. Four clusters can be too much for one disk.
 soak: MINUTES = 12
+soak: SCRATCH = results/soak
 soak: build ## check two million operations under faults, with every kind of client (15 minutes on 32 cores, and an hour on 10)
-	lab/check/soak $(BIN)/mayfly results/soak $(MINUTES)
+	lab/check/soak $(BIN)/mayfly $(SCRATCH) $(MINUTES)
 
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
 	go test -count 1 -tags planted -timeout 90m -v ./test/planted
