@@ -1930,11 +1930,12 @@ The planted "revoked key that goes on working" and "client's TCP that is not wai
 
 Second reading: as strict. A comparison word by word shows only names and calls.
 
-## Two planted bugs get longer runs, and two set-ups are mended
+## Two planted bugs get longer runs, and three tests are mended
 
 - "A bucket's tags that are acknowledged and not set" and "collecting a segment that a copy shares" escaped on crowded cores. The first run had 15 s for a kind of write that three clients make once in 20 calls.
   In the second, `fsck` missed three segments just after the last reads had succeeded. They now run for 40 and 50 s. The bugs and their rules are unchanged.
 - `TestManyOrphansArePlausibleInALargeBucket` made its 2,000 objects at once, and on starved cores one commit ran out of time. It now makes 200 at a time. The sweep and its assertion are unchanged.
 - The draft of the trial `lengthy` refused the SlowDown that its own slow bucket allows. A copy may now fail under one gateway's fault only if the access log has that code for it.
+- The trial `backup` took a paused run for the earlier one, even if it was paused before it claimed the target. If that run succeeds, a moment after its resumption is now accepted too. None before the other run's start is.
 
 Second reading: pending.

@@ -143,16 +143,19 @@ def backup(c):
                     time.sleep(3)
                     t0, run, stopped = now(), start(), run
                 (code, said), t1 = outcome(run), now()
+                spans = [(t0, t1)]
                 if stopped:
+                    resumed = now()
                     stopped.send_signal(signal.SIGCONT)
-                    outcome(stopped)
+                    if outcome(stopped)[0] == 0:  # if it was paused before it claimed the target, it is the later run
+                        spans.append((resumed, now()))
                 took = min(t1 - t0, 8) if code == 0 else took
                 time.sleep(0.5)  # for what a killed one has sent
                 state = exported()
                 verdicts[fate, code] += 1
                 demand(
                     f"P170 after a backup that is {fate}, the target has one of its moments, or is as it was",
-                    code and state == last or state and line.has_moment(state, t0, t1),
+                    code and state == last or state and any(line.has_moment(state, *span) for span in spans),
                     (code, round(t1 - t0), said[-300:]),
                 )
                 last = state
