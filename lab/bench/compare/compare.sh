@@ -1,7 +1,7 @@
 #!/bin/bash
 # Plays the same pipelines against several stores, one store after another, and prints a line for each store and row.
 #
-#     compare.sh STORE... [-- FLAGS OF MAYFLY BENCH]
+#     [SEED=N] [ROWS=NAMES] compare.sh STORE... [-- FLAGS OF MAYFLY BENCH]
 #
 # A STORE is one of these:
 #
@@ -11,7 +11,7 @@
 #     own:DIR           an older checkout, on its own stand-ins
 #
 # The rows run side by side, each at a quarter of its usual rate, because a row alone spends much of a short run waiting for
-# its last pipeline. Each has its own cluster of Mayfly. That needs about 30 GB of memory: set ROWS to play fewer.
+# its last pipeline. Each has its own cluster of Mayfly, so all five need 32 cores and about 30 GB of memory.
 set -euo pipefail
 
 root=$(realpath "$(dirname "$0")/../../..")
@@ -33,9 +33,10 @@ failed=0
 
 # play NAME FLAGS... plays every row against one store.
 play() {
-	local row players=() player
+	local row players=() player seed=$((${SEED:-1} * 10))
 	for row in $rows; do
-		"$root/bin/mayfly" bench --json --rows "$row" --read-rate 250MB --scratch "$scratch" "${@:2}" "${flags[@]}" \
+		seed=$((seed + 1)) # with one seed, two rows of a pattern would have all their bursts at the same instants
+		"$root/bin/mayfly" bench --json --rows "$row" --read-rate 250MB --scratch "$scratch" "${@:2}" "${flags[@]}" --seed $seed \
 			>"$scratch/$row.json" 2>"$scratch/$row.log" &
 		players+=("$!:$row")
 	done
