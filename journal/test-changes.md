@@ -1938,4 +1938,4 @@ Second reading: as strict. A comparison word by word shows only names and calls.
 - The draft of the trial `lengthy` refused the SlowDown that its own slow bucket allows. A copy may now fail under one gateway's fault only if the access log has that code for it.
 - The trial `backup` took a paused run for the earlier one, even if it was paused before it claimed the target. If that run succeeds, a moment after its resumption is now accepted too. None before the other run's start is.
 
-Second reading: pending.
+Second reading: as strict. The further moments that `backup` accepts are those of a run that reported success, as P170 allows. `lengthy` is new, and the others keep their assertions.

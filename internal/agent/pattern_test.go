@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -51,6 +52,7 @@ func (p *pattern) Close() error { return nil }
 type repeatingTier struct {
 	storetest.Tier
 	hold   sync.RWMutex                  // keeps writes waiting while it is locked
+	refuse atomic.Bool                   // fails the next write, as an outage of the bucket would
 	blocks sync.Map                      // by stripe.Blob
 	start  atomic.Pointer[chan struct{}] // if set, a stream from offset 0 writes nothing until it is closed
 	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
@@ -60,6 +62,9 @@ type repeatingTier struct {
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ store.Writer, body io.Reader) error {
+	if t.refuse.Swap(false) {
+		return object.ErrUnavailable
+	}
 	t.hold.RLock()
 	defer t.hold.RUnlock()
 	block := make([]byte, min(blob.Size, period))

@@ -288,6 +288,17 @@ func TestALongCopyThatNoGatewayCanFinishEndsWithAnError(t *testing.T) {
 	s.finish(response).is(200).isDocument("Error").mentions("<LastModified>Thu, 01 Jan 1970")
 }
 
+// Otherwise an outage of the bucket would not be told within 10 s.
+func TestTheRepeatOfACopyThatWasRefusedKeepsItsDeadline(t *testing.T) {
+	s := newSite(t, options{gateways: 2, stallLimit: time.Minute})
+	s.do("PUT /bkt/source", random(10_000)).is(200)
+	s.tier.refuse.Store(true)
+	s.tier.hold.Lock()
+	response := s.open("PUT /bkt/copy", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+	s.tier.hold.Unlock()
+	s.finish(response).is(503)
+}
+
 func TestAWriteThatAPausedGatewayHasGoesToAnother(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	s.homeOf("/bkt/k").pause()

@@ -80,8 +80,10 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	response, err := u.exchange(c, request, a.buffers)
 	if err != nil {
 		c.close()
-		if u.r.Header.Get("X-Amz-Copy-Source") != "" && !errors.Is(err, os.ErrDeadlineExceeded) {
-			u.arrived.Store(nil) // the next gateway has to move all the bytes again, however long that takes
+		// The repeat of a copy has to move all the bytes again, however long that takes. But if the first try
+		// was refused, the bucket may be gone, and the deadline stays.
+		if !isRepeat && u.r.Header.Get("X-Amz-Copy-Source") != "" && !errors.Is(err, os.ErrDeadlineExceeded) {
+			u.arrived.Store(nil)
 		}
 		if u.mayRepeat(c.address, a.monitor.view()) {
 			return false

@@ -15,5 +15,6 @@ One that was refused with 503 keeps it, so an outage of the bucket is still told
 The first plan was to let the id follow the byte. That needs the same joining in the agent, and a parser as well, so it was not built. An id in the answer's first headers would not do, since an id expires after 2,048 entries.
 
 **Test.** `TestALongCopyOutlastsItsGateway` in `internal/agent` fails without the fix. The two tests after it cover a first try that took effect, and the error.
+The first version of the fix lifted the deadline also when a repeat ran into it, so a copy was not refused within 10 s without the bucket. An independent recording found that (`TestTheRepeatOfACopyThatWasRefusedKeepsItsDeadline`).
 
 **Cost.** Gateways still ask by the byte if an agent of 45033b0 runs on through an upgrade. A new agent needs new gateways, as it does for reads.
