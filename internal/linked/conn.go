@@ -61,6 +61,9 @@ func (c *guardedConn) Write(p []byte) (int, error) {
 	if x == nil {
 		return c.Conn.Write(p)
 	}
+	if x.final.Load() {
+		c.awaitSent(x.ctx)
+	}
 	if !x.admitWrite() {
 		return 0, context.Canceled
 	}
@@ -78,6 +81,13 @@ func (c *guardedConn) Write(p []byte) (int, error) {
 		sleep.For(x.ctx, answerTime)
 	}
 	return n, err
+}
+
+// awaitSent returns once the kernel has sent all that was written. Bytes that joined its queue would leave with the others, held back or not.
+func (c *guardedConn) awaitSent(ctx context.Context) {
+	for began := time.Now(); network.Unsent(c.Conn) > 0 && ctx.Err() == nil; {
+		sleep.For(ctx, min(100*time.Microsecond+time.Since(began)/16, 10*time.Millisecond))
+	}
 }
 
 // admitWrite notes a delivery before it looks whether the exchange has ended. So whoever ends it,

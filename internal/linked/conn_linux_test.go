@@ -73,3 +73,25 @@ func TestTheKernelGivesUpAChangeBeforeItsLockLapses(t *testing.T) {
 		t.Errorf("the limit is %v", d)
 	}
 }
+
+func TestTheLastByteDoesNotJoinOthersThatWaitInTheKernel(t *testing.T) {
+	var stored, abandoned atomic.Bool
+	server := httptest.NewUnstartedServer(withETag(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			time.Sleep(100 * time.Millisecond) // for the gateway to write all that it is willing to
+			abandoned.Store(true)
+			_, err := io.Copy(io.Discard, r.Body)
+			stored.Store(err == nil)
+		}
+	}))
+	server.Config.ConnState = func(conn net.Conn, _ http.ConnState) { _ = conn.(*net.TCPConn).SetReadBuffer(step) }
+	server.Start()
+	defer server.Close()
+	const size = 8 * step // more than the server's socket takes
+	b := linkTo(t, server.URL, new(net.Dialer).DialContext, nil)
+	_, err := b.Change(t.Context(), Request{Method: http.MethodPut, Key: "k"}, bodyOf(bytes.NewReader(make([]byte, size)), size), clientThat(abandoned.Load))
+	server.Close()
+	if !abandoned.Load() || stored.Load() {
+		t.Errorf("abandoned: %v, stored: %v, error: %v", abandoned.Load(), stored.Load(), err)
+	}
+}

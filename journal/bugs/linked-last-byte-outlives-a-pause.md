@@ -15,3 +15,14 @@ another of 200 ms just after it. The kernel also drops a link's connection when 
 which fail without the fix.
 
 **Cost.** A few system calls for each change. Not measured.
+
+## The cork held only on an empty socket
+
+The first test later failed in 22 of 450 runs, on two cores under the race detector. It fails only if all of its five changes are stored, which hid that 448 of 750 were.
+The test's comment blamed a busy machine, but a whole run took 70 ms, far under the kernel's 200. In 501 of those 750, earlier bytes were still unsent when the last one was written.
+We infer that it joined their packet, and left with the next acknowledgement.
+
+The gateway now waits until the kernel has sent all earlier bytes, and only then looks at the lock and writes the last. None of 1,500 changes was stored, with the test as it was.
+That look is now also later, so a change that is given up while a slow bucket takes its body is no longer completed: `TestTheLastByteDoesNotJoinOthersThatWaitInTheKernel`, which failed 10 times of 10 before.
+
+Linked PUTs of 1 kB, 1 MiB and 8 MiB took 119, 131 and 229 ms before, and 122, 137 and 225 after. Those are means of 60, 60 and 30, with a standard error of about 3 ms.

@@ -58,12 +58,19 @@ func LimitResending(conn net.Conn, total time.Duration) {
 }
 
 // HoldBack has the kernel keep the end of what is written, until release is called or for 200 ms.
+// That is reliable only if no earlier bytes are Unsent.
 func HoldBack(conn net.Conn) (release func()) {
 	cork := func(on int) {
 		control(conn, func(fd int) { nonblock.SetOption(fd, unix.IPPROTO_TCP, unix.TCP_CORK, on) })
 	}
 	cork(1)
 	return func() { cork(0) }
+}
+
+// Unsent is how many of the bytes that were written the kernel has yet to send. It is 0 for a closed socket.
+func Unsent(conn net.Conn) (bytes int) {
+	control(conn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
+	return bytes
 }
 
 // LimitUnsent has the kernel accept only so many bytes that it cannot send yet; zero

@@ -16,6 +16,9 @@ func LimitResending(net.Conn, time.Duration) {}
 // HoldBack does nothing on this system.
 func HoldBack(net.Conn) (release func()) { return func() {} }
 
+// Unsent is not known on this system.
+func Unsent(net.Conn) int { return 0 }
+
 // LimitUnsent does nothing on this system.
 func LimitUnsent(net.Conn, int) {}
 
