@@ -196,6 +196,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [seventh-review](seventh-review.md) | What was wrong with format 4, the confirmation of writes, and the fixes that followed? |
 | [eighth-review](eighth-review.md) | What was wrong with 20a6b0f, with format 5, and with the fixes that followed? |
 | [ninth-review](ninth-review.md) | What was wrong with 32b5cf1, with format 6, and with the last fixes? |
+| [a-new-users-day](a-new-users-day.md) | What did the guides and bad input show of the new commands? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |

@@ -32,6 +32,8 @@ A script of our own sent such requests with boto3: 1,004 tiny PUTs one after ano
 | 45033b0 | 156 s |
 | 819ac48d, where a write takes one trip to the bucket | 83 s |
 
+At 868370c7 the same took 81 s, beside 64 on the object server, and the listings and the refusal were right. Neither Debian nor conda-forge had the suite then.
+
 To see that nothing else was lost, 464 of versitygw's integration tests, in the groups of operations that we serve, ran against 45033b0 and 819ac48d. The same 308 pass on both.
 
 ## The choice
