@@ -26,3 +26,4 @@ The gateway now waits until the kernel has sent all earlier bytes, and only then
 That look is now also later, so a change that is given up while a slow bucket takes its body is no longer completed: `TestTheLastByteDoesNotJoinOthersThatWaitInTheKernel`, which failed 10 times of 10 before.
 
 Linked PUTs of 1 kB, 1 MiB and 8 MiB took 119, 131 and 229 ms before, and 122, 137 and 225 after. Those are means of 60, 60 and 30, with a standard error of about 3 ms.
+`mayfly check --linked --retries --only 'backing-throttle|gateway-pause$'` with two agents and seed 83672510 found no wrong answer. On two full cores it failed for stalls of over 3 s: two with this change, and four without.
