@@ -64,25 +64,25 @@ const (
 
 // Agent serves local clients.
 type Agent struct {
-	config      Config
-	logger      *slog.Logger
-	signer      *signer
-	pool        *pool
-	monitor     *monitor
-	buffers     *buffers
-	inlet       *inlet
-	outlet      *pace.Link
-	series      *allSeries
-	serving     context.Context // ends when the agent is told to stop
-	table       *blocks.Table
-	crowd       crowd
-	relays      *relay.Server // nil if the operator has turned them off
-	solitude    solitude
-	buckets     bucketKinds
-	parts       partsUnderWay
-	cores       turns.Line // in which large writes to clients take turns
-	renewals    *semaphore.Weighted
-	connections int // the most that clients may have
+	config       Config
+	logger       *slog.Logger
+	signer       *signer
+	pool         *pool
+	monitor      *monitor
+	buffers      *buffers
+	inlet        *inlet
+	outlet       *pace.Link
+	series       *allSeries
+	serving      context.Context // ends when the agent is told to stop
+	table        *blocks.Table
+	crowd        crowd
+	relays       *relay.Server // nil if the operator has turned them off
+	relayBackoff relayBackoff
+	buckets      bucketKinds
+	parts        partsUnderWay
+	cores        turns.Line // in which large writes to clients take turns
+	renewals     *semaphore.Weighted
+	connections  int // the most that clients may have
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
 	// read its file anyway.
 	trustedUsers []int

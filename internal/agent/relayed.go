@@ -20,9 +20,9 @@ const (
 
 	// If mostUnreachable agents in a row cannot be reached, a firewall is probably in the way. This agent then asks for
 	// no relays for a while, which doubles each time. So a fleet behind firewalls pays next to nothing.
-	mostUnreachable = 3
-	firstSolitude   = 10 * time.Second
-	longestSolitude = time.Hour
+	mostUnreachable     = 3
+	firstRelayBackoff   = 10 * time.Second
+	longestRelayBackoff = time.Hour
 )
 
 var errNoHash = errors.New("the block's home has stopped sending hashes")
@@ -58,7 +58,7 @@ func (b *sharedBlock) Open() error {
 func (b *sharedBlock) ask(failed relay.Failure) error {
 	for {
 		b.offer.Had = b.next - b.offered
-		b.offer.Direct = b.tried >= mostSources || b.solitude.lasts()
+		b.offer.Direct = b.tried >= mostSources || b.relayBackoff.lasts()
 		extra := http.Header{protocol.OfferHeader: {b.offer.String()}}
 		if failed.Address.IsValid() {
 			extra.Set(protocol.FailedHeader, failed.String())
@@ -83,7 +83,7 @@ func (b *sharedBlock) follow() (err error) {
 		return err
 	}
 	b.peer, err = relay.Dial(b.ctx, b.from, b.offer.Had, &b.cores)
-	b.solitude.note(errors.Is(err, relay.ErrUnreachable))
+	b.relayBackoff.note(errors.Is(err, relay.ErrUnreachable))
 	if err != nil {
 		return err
 	}
@@ -166,8 +166,8 @@ func (b *sharedBlock) Close() {
 	b.hashes, b.peer = nil, nil
 }
 
-// solitude is a spell in which an agent asks for no relays, because it could reach none.
-type solitude struct {
+// relayBackoff is a period in which an agent asks for no relays, because it could reach none.
+type relayBackoff struct {
 	mu          sync.Mutex
 	unreachable int
 	length      time.Duration
@@ -175,14 +175,14 @@ type solitude struct {
 	reached     time.Time // when it last reached a source
 }
 
-func (s *solitude) lasts() bool {
+func (s *relayBackoff) lasts() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Now().Before(s.until)
 }
 
 // note takes the outcome of one dial.
-func (s *solitude) note(unreachable bool) {
+func (s *relayBackoff) note(unreachable bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !unreachable {
@@ -190,12 +190,12 @@ func (s *solitude) note(unreachable bool) {
 		s.reached = time.Now()
 		return
 	}
-	if time.Since(s.reached) < firstSolitude { // no firewall, then: this machine was too busy for a moment
+	if time.Since(s.reached) < firstRelayBackoff { // no firewall, then: this machine was too busy for a moment
 		return
 	}
 	s.unreachable++
 	if now := time.Now(); s.unreachable >= mostUnreachable && !now.Before(s.until) {
-		s.length = min(max(2*s.length, firstSolitude), longestSolitude)
+		s.length = min(max(2*s.length, firstRelayBackoff), longestRelayBackoff)
 		s.until = now.Add(s.length)
 	}
 }

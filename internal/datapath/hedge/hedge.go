@@ -33,7 +33,7 @@ const (
 	// ReadBucket reads Column of the pieces [Piece, End); report Delivered for
 	// each, or BucketFailed.
 	ReadBucket
-	// Assemble Piece; report Assembled or Spoilt.
+	// Assemble Piece; report Assembled or ParityDiscarded.
 	Assemble
 	// Late only notes that the bucket is joining because instances are slow.
 	Late
