@@ -64,7 +64,9 @@ type conn struct {
 
 func newPool(signer *signer, secure *tls.Config) *pool {
 	return &pool{signer: signer, tls: secure, batches: buffer.Pool{Limit: idleBatches}, idle: map[string][]*conn{}, dialer: net.Dialer{
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5},
+		// A gateway whose port is closed may be finishing its requests, so writes wait for it. If its machine
+		// has lost the connection instead, the first keep-alive ends that wait.
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 9},
 	}}
 }
 
