@@ -37,3 +37,16 @@ func TestALinkedReadIsRefusedSoonIfOnlyHeadersCome(t *testing.T) {
 		t.Errorf("got %v after %d requests of 3 s each", err, bucket.requests.Load())
 	}
 }
+
+// Package linked reads a stream before the client is answered, so a stream's errors decide between 503 and 500.
+func TestAStreamThatLosesTheBucketFailsAsUnavailable(t *testing.T) {
+	t.Parallel()
+	o := usual()
+	o.linked = new(headersOnly)
+	r := newRig(t, o)
+	r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), 1000, o.shape)}
+	r.data = make([]byte, 1000)
+	if err := r.readAll(); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -28,14 +29,15 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 var (
 	// ErrBusy means that the gateway is full. The client should slow down.
-	ErrBusy = errors.New("gateway is at capacity")
+	ErrBusy = fmt.Errorf("%w: gateway is at capacity", object.ErrBusy)
 	// ErrUnavailable means that the bucket was needed and did not answer.
-	ErrUnavailable = errors.New("backing bucket is unavailable")
+	ErrUnavailable = fmt.Errorf("%w: backing bucket is unavailable", object.ErrUnavailable)
 	// ErrNothingSent is a part of a write's error if none of its bytes can be in the bucket.
 	ErrNothingSent = errors.New("nothing was sent to the bucket")
 )

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
@@ -24,16 +23,11 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 	return Intent{Skim: skim, Slack: datapath.SlackOf(objectSize, length)}
 }
 
-// MemoryTier is the real Tier. It gives the tier's errors the store's meanings.
+// MemoryTier is the real Tier.
 type MemoryTier struct {
 	*datapath.Tier
 	// AskLeader returns nil if the catalog's leader finds a blob's segments, or need not look. See identity.Node.Confirm.
 	AskLeader func(ctx context.Context, blob stripe.Blob) error
-}
-
-// Write implements Tier.
-func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
-	return translate(m.Tier.Write(ctx, blob, by, body))
 }
 
 // Confirm implements Tier.
@@ -52,17 +46,7 @@ func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob) error {
 func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error) {
 	stream, err := m.Tier.Open(ctx, blobs, offset, length, intent)
 	if err != nil {
-		return nil, translate(err)
+		return nil, err
 	}
 	return stream, nil
-}
-
-func translate(err error) error {
-	switch {
-	case errors.Is(err, datapath.ErrBusy):
-		return fmt.Errorf("%w: %w", object.ErrBusy, err)
-	case errors.Is(err, datapath.ErrUnavailable):
-		return fmt.Errorf("%w: %w", object.ErrUnavailable, err)
-	}
-	return err
 }
