@@ -4,7 +4,7 @@
 
 ## What it found
 
-Every loss was where an operator's act meets a backup, or a second loss meets a migration. None was in the commit path.
+Every loss was where an operator's act meets a backup, or a second loss meets a migration. It found none in the commit path, but missed [one that a recording showed](bugs/recall-names-no-entry.md).
 
 - [A store that had lost data replaced its backup.](bugs/backup-is-replaced-by-a-store-that-lost-data.md)
 - [A backup that was copied over a store opened in its place.](bugs/backup-copied-over-a-store.md)

@@ -262,6 +262,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Reads get SlowDown if the bucket cannot send each of them one row within 28 s](reads-beyond-a-very-slow-bucket.md)
 - [After instances are lost, reads fail if the bucket is at its rate limit or slow](reads-fail-at-the-rate-limit.md)
 - [Right behind many batch deletes, a rebuild takes longer than the promised 20 s](rebuild-right-behind-batch-deletes.md)
+- [A repeated write was looked for in entry 0](recall-names-no-entry.md)
 - [At the start of a storm, recovery could send the bucket more reads than its budget](recovery-passes-its-budget.md)
 - [A request that got 503 was in no log with its cause](refusal-is-not-logged.md)
 - [Refused Completes of an upload with 10,000 parts held up everybody's writes](refused-completes-stall-the-log.md)

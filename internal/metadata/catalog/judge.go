@@ -160,6 +160,7 @@ func (s *state) judge(h preparedCommand) Result {
 		return *earlier
 	}
 	if concluded := s.conclusion(h.First); concluded != nil {
+		concluded.Entry = s.head.Number + 1 // where the gateway will find this command, and not the first
 		return *concluded
 	}
 	s.head.Stamp++
