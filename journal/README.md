@@ -83,6 +83,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
+| [whole-pipelines](whole-pipelines.md) | How do whole pipelines compare with other stores, and why do uploads still miss their goal? |
 | [request-fees](request-fees.md) | Which requests make the bucket's bill, and which can go? |
 | [write-stalls](write-stalls.md) | Why did writes stall for a second with no fault? |
 | [abandoned-writes](abandoned-writes.md) | How is a write that its client gave up kept from undoing a later one? |
