@@ -43,4 +43,5 @@ The trial allowed only the moments of the run in between. A copy of the trial th
 
 - A segment that is spoilt in the target, and keeps its size, is found only by an export of the backup. Finding it in each run would take reading the whole backup.
 - A target on three or more servers is not checked for their order.
-- An export syncs each file, but not its folder. After a loss of power a file can be absent, and the next run writes it.
+
+An export synced each file, but not its folder, so a loss of power just after it could take a file. It now syncs the folders before it exits. No test cuts the power there.

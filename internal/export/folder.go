@@ -27,6 +27,9 @@ import (
 // cellsPerWrite is IOV_MAX.
 const cellsPerWrite = 1024
 
+// mostUnsynced bounds the memory for folders that await a sync.
+const mostUnsynced = 1 << 16
+
 // Folder is a Target that gives each object the file DIR/KEY.
 type Folder struct {
 	root *os.Root
@@ -34,6 +37,8 @@ type Folder struct {
 	partial string
 	// placing makes the look at a name, and the taking of it, one step.
 	placing sync.Mutex
+	// unsynced has the folders whose new names a loss of power could still take. placing guards it.
+	unsynced map[string]bool
 }
 
 // OpenFolder creates dir if need be. It removes what an unfinished export of the same source has left there.
@@ -45,7 +50,7 @@ func OpenFolder(dir, source string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, partial: fmt.Sprintf("%s%.8x", partialPrefix, sha256.Sum256([]byte(source)))}
+	f := &Folder{root: root, unsynced: map[string]bool{}, partial: fmt.Sprintf("%s%.8x", partialPrefix, sha256.Sum256([]byte(source)))}
 	if err = root.RemoveAll(f.partial); err == nil {
 		err = root.Mkdir(f.partial, 0o700)
 	}
@@ -57,8 +62,25 @@ func OpenFolder(dir, source string) (*Folder, error) {
 
 const partialPrefix = ".mayfly-partial-"
 
-// Close removes the files that were not finished.
-func (f *Folder) Close() error { return errors.Join(f.root.RemoveAll(f.partial), f.root.Close()) }
+// Close makes the names of finished files durable, and removes the other files.
+func (f *Folder) Close() error {
+	return errors.Join(f.syncFolders(), f.root.RemoveAll(f.partial), f.root.Close())
+}
+
+func (f *Folder) syncFolders() error {
+	for name := range f.unsynced {
+		folder, err := f.root.Open(name)
+		if err == nil {
+			err = errors.Join(folder.Sync(), folder.Close())
+		}
+		// Some network file systems cannot sync a folder.
+		if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		delete(f.unsynced, name)
+	}
+	return nil
+}
 
 // dateOf is the time that a version's file gets. S3's dates end at the second, so the
 // fraction is free to stand for the ETag, and tells two versions of one second apart.
@@ -191,6 +213,14 @@ func (f *Folder) place(partial string, v object.Version) error {
 	}
 	if err := f.root.MkdirAll(path.Dir(v.Key), 0o777); err != nil {
 		return ofName(err)
+	}
+	if len(f.unsynced) >= mostUnsynced {
+		if err := f.syncFolders(); err != nil {
+			return err
+		}
+	}
+	for folder := path.Dir(v.Key); !f.unsynced[folder]; folder = path.Dir(folder) {
+		f.unsynced[folder] = true
 	}
 	if isMarker(v) {
 		return f.root.Remove(partial)
