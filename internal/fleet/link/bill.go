@@ -14,11 +14,11 @@ func (h *Hub) TakeBill() bill.Counts { return h.bill.Take() }
 // billInvocation takes one that has ended after so long. An instance reports how long it ran. But Lambda also
 // bills the start of a new copy, and a copy that dies reports nothing, so for those the whole call counts.
 func (h *Hub) billInvocation(w wire.Wake, woke wire.Woke, took time.Duration, err error) {
-	switch memory := h.cfg.Budget.InstanceMemory; {
+	switch {
 	case err == nil && woke.Boot == w.Instance.Boot:
-		h.bill.Add(bill.Invocation(woke.Ran, memory))
+		h.pay(woke.Ran)
 	case err == nil, errors.Is(err, ErrExited):
-		h.bill.Add(bill.Invocation(took, memory))
+		h.pay(took)
 	}
 }
 

@@ -67,9 +67,11 @@ func (p *budgetBalance) covers(work Work, perSecond float64) bool {
 	return p.spent < (1-float64(work))*savedFor.Seconds()*perSecond
 }
 
-// pay takes an invocation that ran for so long.
+// pay puts an invocation that ran for so long on the bill, and takes it out of the budget.
 func (h *Hub) pay(ran time.Duration) {
 	b, p := h.cfg.Budget, &h.budgetBalance
+	cost := bill.Invocation(ran, b.InstanceMemory)
+	h.bill.Add(cost)
 	if b.DollarsPerHour == 0 {
 		return
 	}
@@ -77,7 +79,7 @@ func (h *Hub) pay(ran time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.earn(perSecond)
-	p.spent += bill.Invocation(ran, b.InstanceMemory).Dollars()
+	p.spent += cost.Dollars()
 }
 
 // Affords reports whether the budget has room for more of some work now.

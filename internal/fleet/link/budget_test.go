@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/fleet/wire"
 )
 
 func TestTwiceTheLoadSpendsTheBudgetAndNoMore(t *testing.T) {
@@ -49,6 +51,20 @@ func TestADebtShowsThoughNoWorkAsksForMore(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if h.AtBudget() {
 			t.Error("the budget is still reached after the debt is paid")
+		}
+	})
+}
+
+func TestACopyThatDiesIsPaidForAndARefusedCallIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := New(Config{Budget: Budget{DollarsPerHour: 0.01, Gateways: func() int { return 1 }, InstanceMemory: 1 << 30}})
+		h.billInvocation(wire.Wake{}, wire.Woke{}, time.Second, ErrBusy)
+		if billed := h.TakeBill(); billed.Dollars() != 0 || !h.Affords(Repairing) {
+			t.Errorf("a refused call was paid for: %+v", billed)
+		}
+		h.billInvocation(wire.Wake{}, wire.Woke{}, time.Second, ErrExited)
+		if billed := h.TakeBill(); billed.GBSeconds < 1 || h.Affords(Reading) {
+			t.Errorf("a copy that ran for a second is not both on the bill and out of the budget: %+v", billed)
 		}
 	})
 }

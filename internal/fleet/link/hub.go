@@ -232,9 +232,6 @@ func (h *Hub) invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err erro
 	h.invocations.Add(1)
 	took, stalled := timed(func() { woke, err = h.cfg.Invoker.Invoke(ctx, w) })
 	h.awake.Add(int64(woke.Ran))
-	if err == nil { // Lambda bills none that it refuses
-		h.pay(woke.Ran)
-	}
 	h.billInvocation(w, woke, took, err)
 	h.trouble.invoked(w, err)
 	switch {
