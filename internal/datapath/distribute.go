@@ -23,6 +23,16 @@ type batch struct {
 	slack  time.Duration // of each chunk at the link; see due.go
 }
 
+// spreadOf returns how long a batch takes to leave. That is as long as it took to gather, so that its chunks
+// need no more of the link than the writes did.
+func spreadOf(gathered time.Duration, hurry bool) time.Duration {
+	spread := min(gathered, BatchAge)
+	if hurry {
+		return spread / 4
+	}
+	return spread
+}
+
 // turnOf returns when an instance gets its chunks of the batch. They all leave at that moment, and so share
 // one invocation. Instances take turns because a read's requests wait behind those chunks on the socket:
 // parity hides one or two such holders, but not most of a stripe's.

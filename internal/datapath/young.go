@@ -164,11 +164,7 @@ func (t *Tier) sendDueBatch() {
 		g.timer.Reset(BatchAge - waited)
 		return
 	}
-	// A batch is spread over as much time as it took to gather.
-	b := batch{start: now, spread: min(waited, BatchAge), slack: chunkSlack + g.grace}
-	if hurry || g.draining {
-		b.spread /= 4
-	}
+	b := batch{start: now, spread: spreadOf(waited, hurry || g.draining), slack: chunkSlack + g.grace}
 	for _, y := range g.waiting {
 		go t.promote(y, b)
 	}
