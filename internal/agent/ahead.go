@@ -128,7 +128,7 @@ func (a *Agent) fill(s *series, current *stretch, wanted byteRange, guesses <-ch
 	if wanted.from >= wanted.to || a.crowd.crowded() {
 		return current, nil
 	}
-	if current == nil || wanted.from >= current.reader.To {
+	if current == nil || wanted.from >= current.end() {
 		current.close()
 		if current, err = a.openStretch(s, wanted.from); err != nil || len(guesses) > 0 { // a later guess is better
 			return current, err
@@ -169,6 +169,9 @@ func (a *Agent) openStretch(s *series, from int64) (*stretch, error) {
 // next is the offset in the object of the first byte that has not been dealt with.
 func (s *stretch) next() int64 { return s.place.Offset + s.asked }
 
+// end is the offset in the object at which the stretch ends.
+func (s *stretch) end() int64 { return s.place.Offset + s.length }
+
 // expect starts fetching the wanted bytes. It cuts blocks at the edges of the client's future ranges, so that they
 // match the extents that clients on other machines ask for.
 func (s *stretch) expect(wanted byteRange, step int64) {
@@ -182,6 +185,9 @@ func (s *stretch) expect(wanted byteRange, step int64) {
 		}
 		s.plan.Skip(to - from)
 		s.asked += to - from
+	}
+	if s.next() == s.end() {
+		s.leaveTable() // or it would keep its share of other downloads' windows until its series has timed out
 	}
 }
 
