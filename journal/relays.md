@@ -133,7 +133,7 @@ The earlier pair was not repeated. The traces did show three faults:
 
 - **Referrals came too late.** A leaf was referred at the first hash. By then a short block had left its source and its home, so it came from instances again, and took 73 ms in place of 50.
   *Exact sources* means that a group of under eight is referred within 4 ms, that the home knows which branches it is still feeding, and that a finished extent can be lent for 20 ms more. That is no cache: no local download finds it.
-- **A source's link was shared by connection.** A small block took 61 ms from its first byte to its last, and the source's own acknowledgements wait in the same queue. So [what an agent sends is paced](../internal/agent/outlet.go).
+- **A source's link was shared by connection.** A small block took 61 ms from its first byte to its last, and the source's own acknowledgements wait in the same queue. So what an agent sends was paced, [until that too showed no gain](the-tail-at-the-peak.md#bursts-again-and-again).
   Its row above was also the host's quickest run. On two gateways, whose links were the limit, pacing changed nothing in two pairs of runs. So its gain is not shown.
 - **Homes sent every block twice.** Now a large download's first reader is hashed if a second comes before the bytes leave, and passes on one copy. A block with one reader still costs no hash. Small downloads keep two copies, which spares pairs a hop.
 

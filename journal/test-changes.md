@@ -1939,3 +1939,9 @@ Second reading: as strict. A comparison word by word shows only names and calls.
 - The trial `backup` took a paused run for the earlier one, even if it was paused before it claimed the target. If that run succeeds, a moment after its resumption is now accepted too. None before the other run's start is.
 
 Second reading: as strict. The further moments that `backup` accepts are those of a run that reported success, as P170 allows. `lengthy` is new, and the others keep their assertions.
+
+## Tests of two orderings that were deleted
+
+`TestOnlyAnUploadToAnotherMachineIsPacedToTheLink` and `TestASmallDownloadsBlockPassesLargeOnesAtItsSource` went with the agent's paced sending, and `TestAnEarlierDownloadGoesFirstUnlessItIsMuchLarger` with its rule. They pinned only the order of bytes on a link, which [gained nothing](the-tail-at-the-peak.md#bursts-again-and-again), and no promise names them.
+
+Second reading: pending.

@@ -36,7 +36,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/blocks"
-	"mayfly/internal/base/pace"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
@@ -71,7 +70,6 @@ type Agent struct {
 	monitor      *monitor
 	buffers      *buffers
 	inlet        *inlet
-	outlet       *pace.Link
 	series       *allSeries
 	serving      context.Context // ends when the agent is told to stop
 	table        *blocks.Table
@@ -127,7 +125,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), outlet: newOutlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(),
+		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
@@ -154,7 +152,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		monitoring.Go(func() { a.keepKey(background) })
 	}
 	if address := a.config.relayAddress(); address != "" {
-		relays, err := relay.Listen(address, &a.cores, a.outlet)
+		relays, err := relay.Listen(address, &a.cores)
 		if err != nil {
 			return fmt.Errorf("--relay-listen: %w", err)
 		}

@@ -46,7 +46,7 @@ type block struct {
 	ticket *atomic.Pointer[string]
 	key    route.Key
 	slack  time.Duration // how long its bytes can be put off at this machine's link
-	// ahead is further slack, for a block that its client does not need yet. due is its dueAtInlet.
+	// ahead is further slack, for a block that its client does not need yet. due is its place in the line for the link.
 	// They are set only for a large download's blocks in the table, which then come one after another.
 	ahead time.Duration
 	due   time.Time

@@ -77,7 +77,6 @@ type download struct {
 
 	ticket       atomic.Pointer[string] // the latest
 	began        time.Time
-	since        time.Time // see blocks.Reader
 	length, sent int64
 	waited       time.Duration // for the client, in all
 
@@ -139,7 +138,6 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	d.reader = d.table.Open(blocks.Download{
 		Object: d.place.Object, From: d.place.Offset, To: d.place.Offset + d.length, Large: d.slack > 0, MayKeep: d.place.MayKeep,
 	})
-	d.since = d.reader.Since
 	return nil
 }
 
@@ -226,7 +224,7 @@ func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 		b.impatient = from == start
 		if d.slack > 0 {
 			b.ahead = time.Duration(depth * float64(protocol.MostAhead))
-			b.due = dueAtInlet(d.since, time.Now().Add(b.ahead), d.slack)
+			b.due = time.Now().Add(d.slack + b.ahead)
 		}
 		var source blocks.Source = b
 		if d.relays != nil {

@@ -22,8 +22,6 @@ const (
 	inFlight = 2500 * time.Microsecond
 	// leastWindow is ten of EC2's packets.
 	leastWindow = 90_000
-	// mostSeniority is the difference in slack between a download and one that is 1.7 times as large. It was not tuned.
-	mostSeniority = 300 * time.Millisecond
 )
 
 // inlet shares the link on which this machine receives.
@@ -59,14 +57,6 @@ func (i *inlet) admit(ctx context.Context, socket net.Conn, slack time.Duration,
 	} else {
 		i.link.Wait(ctx, due, int64(bytes))
 	}
-}
-
-// dueAtInlet places a block in the line for the link, given when the reading of its object began and when it will be needed.
-//
-// Two downloads of like size that shared the link would both take twice as long. If the earlier goes first, only
-// the later does. So most of the time for which a download has run comes off its slack. The rest keeps its blocks in order.
-func dueAtInlet(since, needed time.Time, slack time.Duration) time.Time {
-	return needed.Add(slack - min(needed.Sub(since)/8*7, mostSeniority))
 }
 
 // window returns how far one sender may be ahead of its reader. A small download's block gets four times the share of a

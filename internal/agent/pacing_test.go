@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 )
 
@@ -78,15 +77,4 @@ func TestALargeDownloadsBlocksComeInTheOrderOfNeed(t *testing.T) {
 			t.Errorf("they ended after %v", ended)
 		}
 	})
-}
-
-func TestAnEarlierDownloadGoesFirstUnlessItIsMuchLarger(t *testing.T) {
-	now := time.Now()
-	firstOfLater := dueAtInlet(now, now, time.Second)
-	if lastOfEarlier := dueAtInlet(now.Add(-50*time.Millisecond), now.Add(protocol.MostAhead), time.Second); !lastOfEarlier.Before(firstOfLater) {
-		t.Error("two downloads of one size share the link")
-	}
-	if dueAtInlet(now.Add(-time.Hour), now, 1400*time.Millisecond).Before(firstOfLater) {
-		t.Error("a download passes one of half its size")
-	}
 }

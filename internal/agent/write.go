@@ -16,7 +16,6 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
-	"mayfly/internal/base/pace"
 	"mayfly/internal/cluster/network/connlimit"
 )
 
@@ -36,7 +35,6 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := newUpload(w, r)
 	u.kept.table = a.table
-	u.outlet = a.outlet
 	defer u.kept.release()
 	defer u.discardRest()
 	defer u.conclude()
@@ -190,7 +188,6 @@ type upload struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	control *http.ResponseController
-	outlet  *pace.Link
 
 	continued bool   // the client has been sent 100 Continue
 	lag       string // of the client, before this write
@@ -273,14 +270,13 @@ func (u *upload) sendContinue() {
 func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 	buffer, release := buffers.get(false)
 	defer release()
-	gateway := pacedBody{u.r.Context(), u.outlet, c}
 	if chunked {
-		u.sendErr = u.copyBody(httputil.NewChunkedWriter(gateway), buffer)
+		u.sendErr = u.copyBody(httputil.NewChunkedWriter(c), buffer)
 		if u.sendErr == nil {
 			_, u.sendErr = io.WriteString(c, "0\r\n\r\n")
 		}
 	} else {
-		u.sendErr = u.copyBody(gateway, buffer)
+		u.sendErr = u.copyBody(c, buffer)
 	}
 	cutShort := u.clientErr != nil
 	c.limitSilence()

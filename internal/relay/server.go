@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"mayfly/internal/base/pace"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network"
@@ -48,7 +47,6 @@ type Lend func(ctx context.Context, had int64, found func() error, give func([]b
 type Server struct {
 	listener         net.Listener
 	cores            *turns.Line
-	link             *pace.Link // on which this machine sends
 	waiting, sending *semaphore.Weighted
 	buffers          sync.Pool // of *[Frame]byte
 
@@ -65,10 +63,10 @@ type offered struct {
 }
 
 // Listen opens the port. Nothing is served until Serve.
-func Listen(address string, cores *turns.Line, link *pace.Link) (*Server, error) {
+func Listen(address string, cores *turns.Line) (*Server, error) {
 	l, err := network.Listen(address)
 	return &Server{
-		listener: l, cores: cores, link: link, waiting: semaphore.NewWeighted(mostWaiting), sending: semaphore.NewWeighted(mostSending),
+		listener: l, cores: cores, waiting: semaphore.NewWeighted(mostWaiting), sending: semaphore.NewWeighted(mostSending),
 		phase:   rand.Int64N(roomEvery), // so that agents differ in the blocks for which they have room
 		buffers: sync.Pool{New: func() any { return new([Frame]byte) }},
 	}, err
@@ -140,18 +138,13 @@ func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64) 
 	sealed := s.buffers.Get().(*[Frame]byte)
 	defer s.buffers.Put(sealed)
 	cipher := o.key.cipher(had)
-	crossesLink := !network.IsLoopback(conn.RemoteAddr().String())
 	// If this fails, the receiver finds the stream short, and asks the home.
 	_ = o.lend(ctx, had, func() error {
 		began = true
 		_, err := receiver.Write([]byte{bytesFollow})
 		return err
 	}, func(plain []byte) error {
-		due := time.Now().Add(o.slack)
-		s.cores.Yield(ctx, due)
-		if crossesLink {
-			s.link.Wait(ctx, due, int64(len(plain)))
-		}
+		s.cores.Yield(ctx, time.Now().Add(o.slack))
 		s.cores.Do(turns.Serving, len(plain), func() { cipher.XORKeyStream(sealed[:], plain) })
 		_, err := receiver.Write(sealed[:len(plain)])
 		return err

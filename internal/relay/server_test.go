@@ -5,12 +5,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"mayfly/internal/base/pace"
 )
 
 func frames(count int) Lend {
@@ -23,37 +19,8 @@ func frames(count int) Lend {
 	}
 }
 
-func TestASmallDownloadsBlockPassesLargeOnesAtItsSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, err := Listen("127.0.0.1:0", nil, pace.New(1000*Frame, 0)) // a frame each millisecond
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer s.listener.Close()
-		send := func(slack time.Duration) time.Duration {
-			ours, theirs := net.Pipe()
-			defer ours.Close()
-			go io.Copy(io.Discard, theirs)
-			began := time.Now()
-			s.send(t.Context(), ours, offered{slack: slack, lend: frames(8)}, 0)
-			return time.Since(began)
-		}
-		began := time.Now()
-		var large sync.WaitGroup
-		for range 5 {
-			large.Go(func() { send(time.Second) })
-		}
-		synctest.Wait()
-		small := send(0)
-		large.Wait()
-		if all := time.Since(began); small > 9*time.Millisecond || all < 47*time.Millisecond {
-			t.Errorf("its 8 frames took %v, and all 48 took %v", small, all)
-		}
-	})
-}
-
 func TestStrangersWhoSayNothingAreDroppedAndRelaysGoOn(t *testing.T) {
-	s, err := Listen("127.0.0.1:0", nil, nil)
+	s, err := Listen("127.0.0.1:0", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,7 +3,6 @@ package blocks
 import (
 	"context"
 	"slices"
-	"time"
 )
 
 // Download says what a client has been allowed to read.
@@ -21,8 +20,6 @@ type Download struct {
 // Reader is one download's use of the table. It is for one goroutine.
 type Reader struct {
 	Download
-	// Since is when this machine began to read the object, perhaps with an earlier range.
-	Since time.Time
 
 	table  *Table
 	object *object
@@ -42,10 +39,7 @@ func (t *Table) Open(d Download) *Reader {
 	if d.Large && !o.hasLarge() {
 		t.large++
 	}
-	if len(o.readers) == 0 {
-		o.since = time.Now()
-	}
-	r := &Reader{Download: d, Since: o.since, table: t, object: o, asked: d.From}
+	r := &Reader{Download: d, table: t, object: o, asked: d.From}
 	o.readers = append(o.readers, r)
 	return r
 }
@@ -170,6 +164,9 @@ func (r *Reader) Expect(from, to int64, fetch Fetch) (end int64) {
 // mayGuess keeps half of the table for certain needs. But guesses may always have a quarter, or one large
 // download in a single stream would leave a smaller one in ranges with no read-ahead at all.
 func (t *Table) mayGuess() bool {
+	if t.claimed < t.frames.total/2 {
+		return true
+	}
 	guessed := 0
 	for _, o := range t.objects {
 		for _, e := range o.extents {
@@ -178,7 +175,7 @@ func (t *Table) mayGuess() bool {
 			}
 		}
 	}
-	return t.claimed < t.frames.total/2 || guessed < t.frames.total/4
+	return guessed < t.frames.total/4
 }
 
 // Lend is Copy for another machine's download. It calls found and then give, but only if one extent

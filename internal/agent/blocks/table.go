@@ -78,8 +78,7 @@ type Table struct {
 
 type object struct {
 	id      string
-	mayKeep bool      // as its latest download was told
-	since   time.Time // when a download of it last began with no other under way
+	mayKeep bool // as its latest download was told
 	readers []*Reader
 	extents []*extent
 }
