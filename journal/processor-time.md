@@ -5,7 +5,7 @@
 ## The problem
 
 At a fifth of the peak, on 32 cores of an AMD EPYC, `8a6e8b3f` took 6.5 core-seconds a GB. The same code took 3.4 to 4.3 at a twenty-fifth, on four cores of an Intel Xeon.
-The object server, which did not change, took 1.1 to 1.5 times as long on the first, and so did gateways. Instances and agents took about twice as long. That machine was not profiled.
+The object server, which did not change, took 1.1 to 1.5 times as long on the first, and so did gateways. Instances and agents took about twice as long.
 
 ## The profile
 
@@ -62,6 +62,26 @@ Huge pages took a fifth off instances on the Xeon too, and nothing clear off the
 
 Not tried: leaving out the CRC of a cell whose tag is checked (1 % of the whole); two MD5s interleaved on one core (3 %, if a part waited for company); and sending without a copy, where
 nothing tells an agent when its client has read a page, so that it could not safely use the page again.
+
+## The profile on the EPYC
+
+One run of `--seed 347 --warmup 1s --duration 5s` at `38f739c0`, slowed four times, sampled by `perf record -a -e cpu-clock`. Gateways are from a second run. The figures are percentages of each role.
+
+| | agents | gateways |
+| --- | --- | --- |
+| the kernel's copies | 17 | 9 |
+| releasing a lock that kept interrupts off, spinning for one, and switching tasks | 16 | 11 |
+| MD5 | | 15 |
+| the relays' cipher | 7 | |
+| their hashes, with AVX2, where the Xeon uses AVX-512 | 4 | 2 |
+| tags and CRCs | | 6 |
+| copies in user space | | 4 |
+| zeroing pages | 4 | 0.4 |
+
+Besides the kernel's deferred work, no other function has 1 %. On the Xeon the second row is about 6 % of an agent, and is mostly the waking of threads. So there is no one cause, and nothing here could take off the third that the goal needs.
+
+**Copying between distant cores is not the cause**, since all copies are a sixth. In the second run each machine was held to eight neighbouring cores, and the copies' share stayed at 18 %. The hypervisor hides which cores share a cache, so they may not have been neighbours.
+Fewer relays took 14 % off agents, but [lengthened the tail](the-tail-at-the-peak.md#bursts-again-and-again).
 
 ## Why gateways took 4.1 with a cache
 

@@ -78,11 +78,60 @@ On the Xeon, which had cores to spare, the short run had 61, 45, 61. With old fi
 | option | why it was tried | result |
 | --- | --- | --- |
 | Steps of 512 KiB at the gateway's link, with as little unsent in the socket, and each write's due time at the cores | A socket holds 4 MB, so bytes leave long after their turn. | A small block's sending took 21 ms at p90, against 23. Gateways took 8 % more processor time. |
-| Reno between nodes | BBR remembers the rate of a connection's last, paced block. | No gain, and more drops. |
+| Reno between nodes | BBR remembers the rate of a connection's last, paced block. | No gain, and more drops. [A later test](#bursts-again-and-again) found a small gain. |
 | Receive buffers of 3 MB for small blocks | A window of 700 kB behind a queue of 2 ms is 350 MB/s. | No clear gain. One later block stalled for 200 ms, probably because the buffer shrank under an open window. |
 | 95 % of the agent's link, less while a small block comes, and 90 % of the gateway's | Shorter queues for small reads. | Small p99s of 56, 53, 58 against 61, 45, 61, and three times the drops. |
 
 A wrong guess: that a file's parts pile up on one gateway. The agent's ring deals them evenly, and each stays where it arrived.
+
+## Old files are not the cause
+
+In seed 401, medium reads of old files had p99s of up to 438 ms, and fresh ones of 160 to 227. **The guess that instances were to blame was wrong.** That seed's worst burst happens to be old: eight readers of 414 MB, and 90 ms later ten of 311 MB.
+In seed 402 the means were 122 ms for fresh files and 129 for old ones. Wake-ups were a small part of nearly all the slowest reads. Two things set the tail:
+
+- **Machines that read two files at once.** Those two files take 257 ms of one link, after a start of about 35. The bursts below come within a fifth of that.
+- **The host, when slowed four times.** That burst's 6.4 GB need about 25 core-seconds, or 290 ms of all the shared cores (arithmetic).
+
+These are whole runs on the EPYC, slowed four times, with `--slowest`. The host was full for 5 to 8 % of each, and nearly all the slowest reads met that.
+
+| seed | | withheld, % | small | medium | large | dollars |
+| --- | --- | --- | --- | --- | --- | --- |
+| 401 | `38f739c0` | 1.1 | 133, 91, 96 | 471, 375, 417 | 786, 705, 628 | 91 |
+| 401 | Reno on every link | 0.9 | 120, 96, 100 | 446, 392, 481 | 1,157, 1,086, 659 | 91 |
+| 402 | `38f739c0` | 0.1 | 124, 75, 113 | 407, 406, 370 | 846, 1,043, 865 | 90 |
+| 402 | Reno, homes that send up to 96 MiB themselves, huge pages for the table, and no packet filter on the lab's bridge | 0 | 103, 85, 95 | 356, 451, 353 | 824, 811, 723 | 89 |
+
+**The bucket's 4 GB are the storm's repairs.** In these runs the gateways fetched nothing from it. Instances filled 1,200 to 1,400 chunks, and a parity chunk reads its whole stripe. It was 2.3 GB before [repairs began to wait for fills](instances-bill.md#what-gained).
+
+## Bursts, again and again
+
+A seed has too few bursts to rank small changes. So the plan was changed: beside the usual uploads and small reads, every 650 ms two or three files of 311 to 470 MB got 11 to 18 readers, and two small files 11 to 19. Those files came from instances.
+The branch `tail-trials` has that plan and every variant. **Each row is one run**, and no operation failed. *Worst tenth* is the mean of the slowest tenth of small reads.
+
+| eight bursts on the EPYC, slowed 8 times | small | worst tenth | medium | its mean | agents' core-s a GB | drops |
+| --- | --- | --- | --- | --- | --- | --- |
+| BBR, this kernel's default | 107, 105, 104 | 83 | 363, 351, 330 | 243 | 2.8 | 0 |
+| **Reno** | 81, 70, 80 | 70 | 371, 333, 344 | 242 | 2.9 | 19 |
+| Reno, and a home refers nobody while it has under 128 MiB to send | 71, 66, 70 | 67 | 428, 381, 418 | 253 | 2.5 | 23 |
+| Reno, and an agent with a more urgent download or a full link is no source | 99, 80, 99 | 79 | 386, 319, 334 | 231 | 2.8 | 29 |
+
+| four bursts on nine cores of a busy Xeon, slowed 16 times | small | worst tenth | medium | its mean | drops |
+| --- | --- | --- | --- | --- | --- |
+| BBR | 64, 66, 65 | 60 | 326, 324, 322 | 216 | 0 |
+| **Reno**, as in all further rows | 63, 61, 65 | 58 | 334, 297, 314 | 217 | 4 |
+| **agents do not pace what they send** | 67, 63, 70 | 57 | 335, 319, 310 | 218 | 25 |
+| no earlier download first, no quarter for read-ahead, and turns for hash-only reads | 63, 57, 68 | 62 | 318, 296, 325 | 215 | 26 |
+| 96 % of the agent's incoming link | 59, 57, 80 | 60 | 328, 283, 295 | 209 | 253 |
+| 1.6 ms of bytes in flight, not 2.5 | 64, 61, 64 | 61 | 321, 321, 311 | 215 | 0 |
+| a first window of 192 MiB, and huge pages | 54, 62, 65 | 56 | 347, 291, 347 | 217 | 11 |
+
+**Blocks now go to agents without BBR.** The gain is clear in one pair of runs and within the noise in the other. That BBR's remembered rate is the cause is a guess. Where CUBIC is the default, nothing changes.
+The rows had Reno on every link. But in one short pair without agents, medium reads had a mean of 218 ms with it and 167 without, so the other links keep the system's choice. The branch `tail-reno-everywhere` has the wider change.
+
+**Deleted:** the paced sending, and the earlier download first. Two changes stay with no gain shown, on their arguments: a read that sends nothing should not book the link, and the quarter is for a pair of downloads that these bursts hardly have.
+
+**A fault that the traces showed.** The CLI's read-ahead stayed in the table for 1.5 s after its client had finished. It halved the window of that file's next reader on the machine, so the last block of 56 MB was asked for 44 to 64 ms late.
+It now leaves when it has asked for everything. Both tables have that fix. Runs without it had one-stream p99s of 63 to 109, which hid any effect of receive buffers of 2 MiB, or of one copy from the home for small blocks too. The latter made chains of five agents.
 
 ## The first run on a machine
 
