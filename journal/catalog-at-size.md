@@ -36,7 +36,26 @@ A gateway gives each request its own context. A mutex profile of the load showed
 | 24 gateways, and not eight | 103,000 | 7.7 | 4.7 | 12 |
 | the load on 6 threads, and not 32 | 185,000 | 8.7 | 3.3 | 39 |
 
-So the guess that two trips are too few was wrong, and the store was left as it is.
+So the guess that two trips are too few was wrong, and the store was left as it is. Another catalog was being generated beside these turns. Each call now has its own context, and that version has not yet run on 32 cores.
+
+## Two more tries at checkpoints in a large catalog
+
+- At 100 million objects, generating took 372 s, and a limit of 400 s ended the run before its turns. The first answer after the loss of the disk took 6.4 s, and the member had 6.75 GB.
+- Generating now runs beside storing, and took 75 s for 40 million. But that run's three shared cores could not carry 1,000 HEADs and 800 PUTs a second. Both catalogs had p99s of 2 to 3 s, so its ratios of 0.88 and 1.20 show nothing.
+  In the full one, 60 of 80,000 PUTs were refused as superseded by a later one.
+
+The command for a quiet machine is `mayfly-lab full-catalog --objects 100000000 --parts 1 --up=--lone-member --commits 2000 --rounds 12`. It needs 21 GB of scratch. Its writes are probably too few for a compaction into the last level.
+
+## What still reads every record
+
+| who | how | memory |
+| --- | --- | --- |
+| the sweep, and `fsck` | A follower looks through 40,000 records for each call, and sends those of the minutes asked for. | the sweep's filter, of 128 MiB at most; one piece for `fsck` |
+| `CheckNotPutBack` | The same, and only if the log has lost an entry. | 100,000 segments |
+| expiry | Pages of 40,000 records or 4 MiB, from a follower. | a page |
+| salvage | From the checkpoint in the bucket, with no member. | caches of about 320 MB, and the log since the checkpoint |
+
+The leader gets such a call only if no other member keeps up, or the call has just failed there. This was found by reading, and nothing needed mending.
 
 ## A wiped member
 
