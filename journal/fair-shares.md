@@ -87,3 +87,19 @@ At first, newcomers used the allowance and passed their user's line, which then 
 The constants were reasoned, and changed once. A limit on requests under way was not built, because slow clients would hold its places.
 
 An agent's link is not shared by user, since an agent serves one machine.
+
+## Further tries at the kernel's queue
+
+Single runs of `mayfly bench neighbours --rows flood --duration 5s` on six cores of a busy machine, after [MD5 had become cheaper](overload.md#md5-did-not-use-its-lanes-on-full-cores). Cells are p99s in ms, among GETs and among PUTs.
+All rows also bound a write's turn to 512 KiB in a crowd. That took the slowest of 1,500 readers on one core only from 4.1 to 3.6 s. **None meets the goal, and none was kept.** They are on the branch `slow-x`.
+
+| | HEAD | read of 1 MB | of 10 MB | the flood's GB read |
+| --- | --- | --- | --- | --- |
+| calm | 4 to 6 | 27 to 30 | 35 to 38 | |
+| nothing else | 19, **43** | 49, 71 | **125, 107** | 14.8 |
+| one turn fewer than cores | 9, 26 | 75, **90** | **248, 134** | 8.8 |
+| `sched_yield` | 6, **35** | 44, 47 | **121**, 85 | 14.1 |
+| time slices of 0.3 ms | 13, **44** | 44, 65 | **121**, 81 | 15.8 |
+| both of those | 5, **32** | 59, 65 | **148**, 85 | 13.2 |
+
+At a load average of 110, and before the change to MD5, the unchanged program's HEADs took 23 and 78, and those with short slices 257 and 51.

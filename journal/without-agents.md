@@ -65,3 +65,11 @@ At the usual size, on 32 calm cores (`--way-in dns --seed 301 --duration 12s`, o
 
 **Four cells are still worse than the bucket.** The model is 2.5 times too kind to small reads, as it was before. Its cores serve the earliest due first, and real ones do that only in part, so they are the first suspect: they were 58 to 73 % busy on average.
 The CLI's ranges each get their slack anew, so a download of many ranges can be put off many times. Eight gateways have not been measured.
+
+## A second look at the small reads
+
+**The suspects above are not the cause, by the model.** With cores and readers' links that serve in order of arrival, and 1.3 times the processor time, its small p99s were 160, 117, 119. A head start of 500 ms for small reads gained nothing.
+The measured run had a quarter of a gateway's GETs, by [a fault of slow motion](slow-invocations.md#at-the-peak) that is now mended, and the bypass reads much from the bucket. That is the likely cause, but the full size was not played again.
+One smaller run since had 148, 119, 122 for small reads and 384, 374, 440 for medium ones (`--way-in dns --gateways 3 --machines 12 --share 0.135 --old 0 --warmup 1s --duration 6s --seed 347`, slowed 8 times).
+
+`DirectIntent` stays. With `SlackOf` in its place, the model's large reads in ranges went from 1,606 and 3,051 to 2,106 and 5,947.
