@@ -53,15 +53,16 @@ func TestTheCheckerCatches(t *testing.T) {
 		rule  validate.Rule
 	}{
 		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
-			"func (m MemoryTier) Write(", `func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error {
+			"// Intent is what is known", `import "io"
+			func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by datapath.Writer, body io.Reader) error {
 				kept := make([]byte, blob.Size)
 				if _, err := io.ReadFull(body, kept); err != nil { return err }
 				later, sender := io.Pipe()
 				go func() { sender.Write(kept); sender.Close() }()
-				go func() { m.writeLater(context.WithoutCancel(ctx), blob, by, later); later.Close() }()
+				go func() { m.Tier.Write(context.WithoutCancel(ctx), blob, by, later); later.Close() }()
 				return nil
 			}
-			func (m MemoryTier) writeLater(`},
+			// Intent is what is known`},
 			"--only=instances-duplicate", validate.RuleDurable},
 		{"skipping the checksum", bug{"internal/stripe/key.go",
 			"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"},
