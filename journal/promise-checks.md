@@ -730,3 +730,54 @@ Letting each call wait a nanosecond only moved the places, and was dropped. Seed
 `TestASlowRequestDelaysTheCommitsBehindItLittle` gave the same figures in three runs, and at worst 238 of its 260 ms.
 
 **Not tried:** a whole soak, the other 28 planted bugs, an export to S3 itself, a backup that the server copies, and `usage` against the bill.
+
+## Writes that leave a slow gateway, cached tails, long copies, and the soak's clusters
+
+Everything shared four cores, mostly with two to four other clusters. **No run lost data or gave a wrong answer.** Commits are those that the builds rested on.
+
+| found | state |
+| --- | --- |
+| [A repeated write's result named no entry](bugs/recall-names-no-entry.md). Across an election two writes got 503. By reading, one could also skip its confirmation | fixed |
+| Without the bucket, a copy through an agent outlasted its 10 s, since giving up a try cleared the deadline | fixed |
+
+| commit | seed | run | verdict |
+| --- | --- | --- | --- |
+| 38f739c | 481493152 | recorder, direct, `--wide`, faults of gateways: 6,651 calls and 18 faults | holds |
+| 448508c | 599611760 | recorder, witnessed, `--wide --zones`: 4,004 and 20 | **failed on P153 alone:** 2 of 16 small reads took over 200 ms, on full cores. Not traced |
+| 21cf26b | 33561500 | recorder, direct, `--wide`: 7,957 and 19 | holds |
+| 21cf26b | 108291515 | recorder, witnessed, `--wide --zones`, no cache: 5,313 and 26 | holds |
+| 38f739c | 23160885, 268890258 | `outpaced`, direct | **void**, for a slip in the trial; then **failed:** two of six slow gateways took over 10 s to find out, on full cores. All else held, with 71 repeats |
+| 21cf26b | 734236728 | `outpaced`, witnessed | holds, with 122 repeats |
+| 38f739c | 284800560 | `tails` | holds |
+| 1fa3fd0, 21cf26b | 172051416 | `repeated`, direct | **failed** for the first bug; then holds. The election had come by chance, so only the unit test shows the fix |
+| 1fa3fd0, a1cfb21 | 299076153 | `lengthy` | **failed by [its own fault](test-changes.md)**; then holds |
+| a1cfb21 | 78792285 | `backup` | holds |
+| f189a37 | 73267314 | recorder, direct, faults of gateways, agents and instances: 3,582 and 15 | holds |
+
+**The soak's clusters**, one at a time on four cores, with their load scaled to those. All but `crowd` played one tour, without the long episodes.
+
+| cluster | commit, and seed | operations | verdict |
+| --- | --- | --- | --- |
+| `direct` | abceee1, 487416584 | 153,893 | **failed** for the copy, 107 stalls and a recovery of 26 s. Two outside cases had filled its cores |
+| `direct` | f689cbf, 944526626 | 182,696 | holds |
+| `witnessed` | abceee1, 920802390 | 98,138 | **failed** for 38 stalls, all while those cases ran. It then used 40 % of its cores, so its rate was raised by half |
+| `linked` | abceee1, 264296907 | 142,733 | holds |
+| `crowd` | abceee1, 613504681, and a second | 32,905 | **failed as proving too little** in one minute; holds in three |
+
+**Planted bugs**, at 38f739c. Of the 28 that had not been run, 26 were, and 23 were caught at once. One of those, a segment collected under a read, failed a single read, as a neighbour's load might.
+Two of the three that escaped [got longer runs](test-changes.md). That of a bucket's tags was then caught.
+That of a shared segment failed the checker each time, but by its own rule only in the third run, so it depends on throughput. **"An expiry that deletes a later version" escaped twice**, on crowded cores.
+The two about a leader that stalls were not run. "Acknowledging before the bucket has the data" had lost its line by a1cfb21; it was moved, and is caught.
+
+**Outside cases**, at 38f739c. All 54 of group A hold in their ported form, and 29 of the 32 defects. These do not run or hold as they were written:
+
+| cases | why | what [replaces them](test-changes.md), with a second reading |
+| --- | --- | --- |
+| the 25 of `linked.py`, `linked-read-stays-stale`, `failed-linked-complete-is-logged-as-a-success`, `expired-link-credentials-on-a-head` | a link that is written must be on S3 | the same with `is_s3` |
+| `killed-leader-leaves-half-an-entry` | its entry has become smaller | the same with 40 kB |
+| `many-parts-exhaust-a-gateway`, `-an-agent` | a Complete compares its segments' sizes | the same with holes |
+| `fsck-hides-the-lost-writes` | a second entry names the write | `TestSalvageNamesAllThatTheSweepWillDelete` |
+| `older-agent-passes-on-421` | those agents are no longer served | `TestACrowdOfReadsIsTurnedAwayWith421` |
+| six Go cases of salvage and late writes | they do not compile | five tests of the project's own |
+| two Go cases of DeleteBucket | `etcdkv` is gone | the same with today's KV, which were not run again; and [three tests](bugs/slow-scan-stops-the-log.md) |
+| the three defects `salvage-*` | the entry's copy mends the loss | `TestSalvageOfRandomHistoriesWithoutEachEntryInTurn` |

@@ -1944,4 +1944,4 @@ Second reading: as strict. The further moments that `backup` accepts are those o
 
 `TestOnlyAnUploadToAnotherMachineIsPacedToTheLink` and `TestASmallDownloadsBlockPassesLargeOnesAtItsSource` went with the agent's paced sending, and `TestAnEarlierDownloadGoesFirstUnlessItIsMuchLarger` with its rule. They pinned only the order of bytes on a link, which [gained nothing](the-tail-at-the-peak.md#bursts-again-and-again), and no promise names them.
 
-Second reading: pending.
+Second reading: rightly deleted with their code. Each asserted only a time or an order.

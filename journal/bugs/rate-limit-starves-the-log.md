@@ -28,4 +28,6 @@ no larger than it is wide, and of 100 keys at most.
 | 3 | 13 of 300 |
 | **2** | 2 of 1,000 |
 
-In both of the last two, one entry was refused for all of the 5 s for which the test repeats it. That was not traced. Any fixed floor is too high for enough gateways: a cure would let a window fall below one request, by pauses.
+In both of the last two, one entry was refused for all of the 5 s for which the test repeats it. A count of the tries showed why. At a floor of two, eight gateways kept 48 % of them refused, where the window aims at 20.
+The refusals were independent, so 14 in a row come about once in 400 runs (arithmetic). A floor of one gave 33 %, but one hung PUT would then hold up all others.
+So a PUT that is refused at the floor now pauses 250 ms longer in its turn. The unchanged test then passed 2,000 runs of 2,000.
