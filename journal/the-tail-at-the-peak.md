@@ -124,9 +124,10 @@ The branch `tail-trials` has that plan and every variant. **Each row is one run*
 | 96 % of the agent's incoming link | 59, 57, 80 | 60 | 328, 283, 295 | 209 | 253 |
 | 1.6 ms of bytes in flight, not 2.5 | 64, 61, 64 | 61 | 321, 321, 311 | 215 | 0 |
 | a first window of 192 MiB, and huge pages | 54, 62, 65 | 56 | 347, 291, 347 | 217 | 11 |
+| **what ships**, on a host that was full for 39 % of the time, against 12 % at most above | 80, 60, 75 | 64 | 333, 309, 316 | 214 | 52 |
 
 **Blocks now go to agents without BBR.** The gain is clear in one pair of runs and within the noise in the other. That BBR's remembered rate is the cause is a guess. Where CUBIC is the default, nothing changes.
-The rows had Reno on every link. But in one short pair without agents, medium reads had a mean of 218 ms with it and 167 without, so the other links keep the system's choice. The branch `tail-reno-everywhere` has the wider change.
+The rows had Reno on every link. But in one short pair without agents, medium reads had a mean of 218 ms with it and 167 without, so the other links keep the system's choice. The branch `tail-reno-everywhere` has the wider change. **The narrower one has only the last row, which shows no gain.**
 
 **Deleted:** the paced sending, and the earlier download first. Two changes stay with no gain shown, on their arguments: a read that sends nothing should not book the link, and the quarter is for a pair of downloads that these bursts hardly have.
 
