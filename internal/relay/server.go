@@ -134,7 +134,6 @@ func (s *Server) send(ctx context.Context, conn net.Conn, o offered, had int64) 
 	defer cancel()
 	_ = conn.SetDeadline(time.Now().Add(sendLimit)) // a dead connection fails the write
 	network.LimitUnsent(conn, 2*Frame)
-	network.AvoidBBR(conn)
 	receiver := nonblock.Wrap(conn, s.cores)
 	sealed := s.buffers.Get().(*[Frame]byte)
 	defer s.buffers.Put(sealed)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
 	"mayfly/internal/relay"
@@ -307,7 +306,6 @@ func (c *call) resumeRead() error {
 		return err
 	}
 	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
-	network.AvoidBBR(c.conn.Socket())
 	ahead, _ := strconv.ParseUint(c.header(protocol.AheadHeader), 10, 16) // absent is 0
 	t.Slack += min(time.Duration(ahead)*time.Millisecond, protocol.MostAhead)
 	reading := c.store.Resume(t.Excerpt)

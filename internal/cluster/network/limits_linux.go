@@ -113,23 +113,6 @@ func LimitWindow(conn net.Conn, bytes int) {
 	})
 }
 
-// AvoidBBR replaces that congestion control if the peer is nearby, and leaves any other.
-//
-// BBR sends at the rate that it last measured, so a small download's block can go as slowly as the
-// held-back block before it on the connection. Reno is the one replacement that needs no privilege. It serves
-// speed alone, so failure is ignored. See journal/the-tail-at-the-peak.md.
-func AvoidBBR(conn net.Conn) {
-	control(conn, func(fd int) {
-		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
-			return
-		}
-		info, ok := nonblock.TCPInfo(fd)
-		if ok && time.Duration(info.Min_rtt)*time.Microsecond < nearby {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
-	})
-}
-
 // control calls use with the connection's descriptor, if it has one.
 func control(conn net.Conn, use func(fd int)) {
 	socket, ok := conn.(syscall.Conn)

@@ -30,6 +30,3 @@ func LimitIncoming(net.Conn) {}
 
 // LimitWindow does nothing on this system.
 func LimitWindow(net.Conn, int) {}
-
-// AvoidBBR does nothing here.
-func AvoidBBR(net.Conn) {}
