@@ -88,3 +88,8 @@ Two limits that act only between several users still count real cores: the entra
 Comparing processor time for each byte with the peers' might tell the two apart, but that also varies with the size of requests. It was not built.
 
 `peak-machine` now records each second's use of its node's cores: busy, in the kernel, and withheld. The report names the worst machine for each, beside each zone's slowest read.
+
+## The second run's question
+
+Gateways now take their cache's memory at the start, other zones' tails wait in the cache, a starved gateway is passed by, and slow motion's three faults are mended. None of that has run at this size.
+Is the one slow zone gone, what is the bill, and does the final design still outlive its leader's zone?
