@@ -97,7 +97,7 @@ func Join(ctx context.Context, etcd clientv3.KV, names []string, effect string, 
 	renewing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	began := time.Now()
 	if err := h.join(ctx, renewing); err != nil {
-		h.Release(nil)
+		h.release(nil, waitTime) // in an outage every change ends here, so they must not pile up
 		return nil, err
 	}
 	h.joinTime = time.Since(began)
@@ -112,7 +112,10 @@ func (h *Hold) Delayed(lost time.Duration) { h.joinTime += lost }
 func (h *Hold) Good() bool { return time.Since(*h.renewed.Load()) < goodTime }
 
 // Release gives up all names but those in doubt, which are left to lapse. Nothing more may be sent.
-func (h *Hold) Release(inDoubt []string) {
+// If the catalog is out of reach, it keeps trying in the background for as long as the entries can last.
+func (h *Hold) Release(inDoubt []string) { h.release(inDoubt, lapseTime) }
+
+func (h *Hold) release(inDoubt []string, limit time.Duration) {
 	h.stop()
 	var deletes []clientv3.Op
 	for _, name := range h.names {
@@ -126,7 +129,7 @@ func (h *Hold) Release(inDoubt []string) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = insist(context.Background(), waitTime, func(ctx context.Context) error { // or else they lapse
+		_ = insist(context.Background(), limit, func(ctx context.Context) error { // or else they lapse
 			_, err := h.commit(ctx, deletes)
 			return err
 		})

@@ -463,3 +463,23 @@ func TestADelayedChangeWaitsLessButLeavesItsHolderTimeToShowLife(t *testing.T) {
 		}
 	})
 }
+
+func TestAReleaseGetsThroughAfterALongCut(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		healed := time.Now().Add(30 * time.Second)
+		var released atomic.Bool
+		hold := &Hold{names: []string{"k"}, stop: func() {}, etcd: scripted{answer: func(context.Context) (*clientv3.TxnResponse, error) {
+			if time.Now().Before(healed) {
+				return nil, errors.New("cut off")
+			}
+			released.Store(true)
+			return &clientv3.TxnResponse{}, nil
+		}}}
+		hold.Release(nil)
+		time.Sleep(time.Until(healed) + time.Second)
+		if !released.Load() {
+			t.Error("the key stays locked until its entry lapses")
+		}
+	})
+}
