@@ -764,9 +764,9 @@ Everything shared four cores, mostly with two to four other clusters. **No run l
 | `linked` | abceee1, 264296907 | 142,733 | holds |
 | `crowd` | abceee1, 613504681, and a second | 32,905 | **failed as proving too little** in one minute; holds in three |
 
-**Planted bugs**, at 38f739c. Of the 28 that had not been run, 26 were, and 23 were caught at once. One of those, a segment collected under a read, failed a single read, as a neighbour's load might.
+**Planted bugs**, at 38f739c. Of the 28 that had not been run, 26 were, and 23 were caught at once.
 Two of the three that escaped [got longer runs](test-changes.md). That of a bucket's tags was then caught.
-That of a shared segment failed the checker each time, but by its own rule only in the third run, so it depends on throughput. **"An expiry that deletes a later version" escaped twice**, on crowded cores.
+That of a shared segment failed the checker each time, but by its own rule only in the third run, so it depends on throughput. **"An expiry that deletes a later version" escaped twice**, once on starved cores and once in a sound run with 30 expiries. A third run, alone, caught it, so that is a matter of chance. `TestExpiryYieldsToAChangeMadeSinceItJudged` also fails with it.
 The two about a leader that stalls were not run. "Acknowledging before the bucket has the data" had lost its line by a1cfb21; it was moved, and is caught.
 
 **Outside cases**, at 38f739c. All 54 of group A hold in their ported form, and 29 of the 32 defects. These do not run or hold as they were written:
