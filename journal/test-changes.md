@@ -1945,3 +1945,15 @@ Second reading: as strict. The further moments that `backup` accepts are those o
 `TestOnlyAnUploadToAnotherMachineIsPacedToTheLink` and `TestASmallDownloadsBlockPassesLargeOnesAtItsSource` went with the agent's paced sending, and `TestAnEarlierDownloadGoesFirstUnlessItIsMuchLarger` with its rule. They pinned only the order of bytes on a link, which [gained nothing](the-tail-at-the-peak.md#bursts-again-and-again), and no promise names them.
 
 Second reading: rightly deleted with their code. Each asserted only a time or an order.
+
+## Four tests had fallen behind the product
+
+[The fifth round's check](fifth-round-check.md) has the runs that failed.
+
+- The checker gave a write through an agent 10 s for a 503 from a gateway that had lost only the bucket, but 3 s for a success elsewhere. A success may now also take until 10 s after that fault began, which is P24.
+  That is looser than the old rule, for those 10 s. A history does not name a write's first gateway, so it covers all agents' writes in them. Reads, later writes and other faults keep their 3 s, which `TestTheTableAsSeenThroughAnAgent` shows.
+- The soak's cluster `direct` has caches of 24 MiB, in place of 256, so that it reads from instances. The demand for that evidence is unchanged.
+- The recorder keeps 1,000 characters of the CLI's message, in place of 200, so that the judge sees the error's code. The judge is unchanged.
+- The trial `export` let a key with `..` be left out of a bucket that is not on S3, if it was reported. It now does so for `.` and empty names too, as the guide says.
+
+Second reading: pending.

@@ -249,8 +249,8 @@ def export(c):
     code, said = outcome(command(c, "export", "s3://own", "s3://lnk/saved"))
     found = {o["Key"].removeprefix("saved/"): read(c.backing, "lnk", o["Key"]) for o in listed(c.backing, "lnk")}
     bodies = {
-        k: v for k, v in bodies.items() if ".." not in k.split("/") or k not in said
-    }  # a server other than S3 might follow such a key
+        k: v for k, v in bodies.items() if {"", ".", ".."}.isdisjoint(k.removesuffix("/").split("/")) or k not in said
+    }  # a server other than S3 might take such a key for another
     demand("P172 a bucket gets all others but the damaged ones", code == 1 and found == bodies, (found.items() ^ bodies.items(), said))
     head = c.backing.head_object(Bucket="lnk", Key="saved/plain")
     demand("P172 with their metadata", head["ContentType"] == "x/y" and head["Metadata"]["a"] == "b", head)

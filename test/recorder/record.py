@@ -376,7 +376,7 @@ class Client:
             os.environ, AWS_ACCESS_KEY_ID=self.keys[0], AWS_SECRET_ACCESS_KEY=self.keys[1], AWS_DEFAULT_REGION="us-east-1", LC_ALL="C.UTF-8"
         )
         done = subprocess.run(["/usr/bin/aws", "--endpoint-url", self.url, *argv], env=env, capture_output=True, text=True, timeout=240)
-        self.r.update(exit=done.returncode, said=done.stderr[-200:])
+        self.r.update(exit=done.returncode, said=done.stderr[-1000:])
         if done.returncode == 0 and kind == "get":
             data = open(path, "rb").read()
             reply = json.loads(done.stdout)
