@@ -46,6 +46,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [ages-crowds-and-writes](ages-crowds-and-writes.md) | How does the benchmark keep a small cache from winning it, and time crowds, writes and neighbours? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |
 | [the-full-peak](the-full-peak.md) | What happens at the whole peak, on separate machines? |
+| [final-figures](final-figures.md) | What did writes, neighbours and the catalog measure at the end? |
 | [the-peak-in-one-zone](the-peak-in-one-zone.md) | What does the whole peak do with no cache, when no machine shares its cores? |
 | [the-peak-in-three-zones](the-peak-in-three-zones.md) | And in three zones, one of which is lost? |
 | [benchmark-method](benchmark-method.md) | How does the benchmark avoid flattering the store? |

@@ -25,3 +25,15 @@ The 13 faults were [the same as before](fourth-round-soak.md), except that machi
 | A copy hung for 30 s, from a client that had itself been cut off from its gateway for 15 s | Probably TCP's back-off: three other requests of that instant were answered after 28.3 to 28.8 s. No packets were captured | Nothing. A gateway cannot hurry a client's retransmissions, and an agent leaves such a gateway within seconds |
 
 Another way to end the first would be to wait only for a gateway that has said that it drains. But an agent can miss that second of notice, and would then fail a large write that was about to succeed.
+
+## The second run: 84ee85f1, the same seed
+
+By a slip in the plan, the fourth fault cut gateway 1 again, in place of member 1. It was judged as it ran.
+**Nothing was lost and no answer was wrong**, in 387,095 operations and 98 GB. None of the four breaches came again, though the client that was cut off waited 29.6 s.
+
+But this run **failed** too: 18 changes of two linked keys got SlowDown where the judge allows none.
+
+- One key's PUT was acknowledged just as its gateway was cut off from the catalog, so the gateway could not free the key. It tried for 15 s, as long as the cut lasted, and the lock then took 45 s to lapse.
+- The other was refused for 70 s after a write of unknown fate, where 60 are promised. Probably TCP delivered a renewal of the lock long after the cut.
+
+A gateway now tries to free a key for as long as its lock can last (`TestAReleaseGetsThroughAfterALongCut`). **The run was not repeated with that.** During the cut itself the key stays locked, because no other gateway can know that the write has ended.

@@ -1956,4 +1956,4 @@ Second reading: rightly deleted with their code. Each asserted only a time or an
 - The recorder keeps 1,000 characters of the CLI's message, in place of 200, so that the judge sees the error's code. The judge is unchanged.
 - The trial `export` let a key with `..` be left out of a bucket that is not on S3, if it was reported. It now does so for `.` and empty names too, as the guide says.
 
-Second reading: pending.
+Second reading: accepted. The first rule is looser than before, but the old one demanded more than the promise, which has given those writes 10 s since 45033b0. The other three ask no less of the product than the guides do.

@@ -93,3 +93,24 @@ Comparing processor time for each byte with the peers' might tell the two apart,
 
 Gateways now take their cache's memory at the start, other zones' tails wait in the cache, a starved gateway is passed by, and slow motion's three faults are mended. None of that has run at this size.
 Is the one slow zone gone, what is the bill, and does the final design still outlive its leader's zone?
+
+## The second run
+
+It was of 84ee85f1 with seed 505, and otherwise like the first. The machines were held for 39 minutes, about half of them idle. Up to 25 % of one machine was withheld. No operation failed in the zones that were left.
+
+| p50/p99 before the loss | one stream | ten ranges | the CLI | uploads |
+| --- | --- | --- | --- | --- |
+| 10 to 64 MB | 33/100 | 32/92 | 35/102 | 315/435 |
+| to 512 MB | 118/516 | 99/335 | 117/306 | 574/1,041 |
+| to 2 GB | 461/1,020 | 427/795 | 465/1,470 | 1,697/3,400 |
+
+The slow spell is gone, and no cell is worse than the bucket's. Large reads are within 1.2 times what their readers' links allow. Several changes and the seed differ, so this does not show what each gained.
+
+| ended, s after the loss | small reads | their p99 | the slowest | medium p99 | slowest small upload |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 3 | 282 | 326 | 366 | 658 | 1,099 |
+| to 6 | 387 | 82 | 83 | 282 | 488 |
+| to 10 | 436 | 65 | 83 | 272 | 396 |
+| to 15 | 472 | 69 | 81 | 287 | 426 |
+
+**The bill is $116, against a goal of 100**: instances 38, calls 12, PUTs 30, GETs 10, gateways 21, and 5 for the rest. A GB took 20.6 GB-seconds of instances, where it had taken 26.6.

@@ -126,7 +126,7 @@ The branch `tail-trials` has that plan and every variant. **Each row is one run*
 | a first window of 192 MiB, and huge pages | 54, 62, 65 | 56 | 347, 291, 347 | 217 | 11 |
 | **what ships**, on a host that was full for 39 % of the time, against 12 % at most above | 80, 60, 75 | 64 | 333, 309, 316 | 214 | 52 |
 
-**Blocks now go to agents without BBR.** The gain is clear in one pair of runs and within the noise in the other. That BBR's remembered rate is the cause is a guess. Where CUBIC is the default, nothing changes.
+**78bb493f sent blocks to agents without BBR, and was taken back.** The gain is clear in one pair of runs and within the noise in the other. That BBR's remembered rate is the cause is a guess. Where CUBIC is the default, nothing changes.
 The rows had Reno on every link. But in one short pair without agents, medium reads had a mean of 218 ms with it and 167 without, so the other links keep the system's choice. The branch `tail-reno-everywhere` has the wider change. **The narrower one has only the last row, which shows no gain.**
 
 **Deleted:** the paced sending, and the earlier download first. Two changes stay with no gain shown, on their arguments: a read that sends nothing should not book the link, and the quarter is for a pair of downloads that these bursts hardly have.
@@ -223,3 +223,29 @@ One run each of a806dafe, with no cache and no bare bucket. No operation failed.
 | --- | --- | --- | --- | --- | --- | --- |
 | 401 | 1.8 % | 76, 65, 75 | 349, 438, 410 | 1,212, 838, 673 | 91 | 7.0 |
 | 403 | 2.4 % | 64, 73, 84 | 262, 301, 318 | 560, 476, 514 | 90 | 6.9 |
+
+### Seeds 401 to 403
+
+`make peak PEAK='--reads 0 --seed N --scratch /dev/shm'` at `5b225831`, in turn with `45033b0`, on 32 cores. It is in **slow motion**, 4 times, through agents, with no cache, a storm, and half of the files old.
+Each cell has the p99s of one stream, ten ranges and the AWS CLI, which rest on about 270 small reads, 80 medium ones or 6 large ones. Nothing was tuned to these seeds, and no operation failed.
+
+| seed | | withheld | 10 to 64 MB | to 512 MB | to 2 GB | $ an hour |
+| --- | --- | --- | --- | --- | --- | --- |
+| 401 | the bucket | | 778, 149, 247 | 5,496, 626, 960 | 15,803, 1,474, 2,605 | |
+| | `45033b0` | 7 % | 244, 354, 188 | 860, 672, 466 | 1,677, 1,086, 1,353 | 122 |
+| | Mayfly | 0 | 124, 79, 79 | 401, 364, 355 | 752, 759, 670 | 91 |
+| 402 | the bucket | | 764, 148, 250 | 5,586, 622, 1,030 | 10,479, 1,679, 2,709 | |
+| | `45033b0` | 14 % | 192, 262, 178 | 683, 763, 545 | 752, 591, 575 | 117 |
+| | Mayfly | 5 % | 96, 81, 135 | 455, 434, 415 | 754, 804, 726 | 91 |
+| 403 | the bucket | | 737, 148, 249 | 4,940, 568, 1,025 | 9,615, 1,092, 1,711 | |
+| | `45033b0` | 0 | 117, 99, 111 | 561, 438, 389 | 1,519, 998, 620 | 111 |
+| | Mayfly | **32 %** | 584, 558, 699 | 2,330, 2,454, 2,305 | 2,909, 472, 984 | 127 |
+| | gain with 401 | | 6.3, 1.9, 3.1 | 13.7, 1.7, 2.7 | 21, 1.9, 3.9 | |
+| | goal | | 10, 2, 3.5 | 12, 2, 3 | 15, 2, 3 | 85 |
+
+*Withheld* is the share of the cores that the hypervisor kept, which was unequal. Nearly all of Mayfly's slowest small reads met a moment when the lab's own cores were full.
+
+With seeds 401 and 402, a small upload took 1.10 and 1.11 times the bucket's median (goal 1.1), and its hand-off 0.68 and 0.72. A GB took 6.0 and 6.6 core-seconds (goal 4).
+The bucket's requests cost $33 (goal 32). Bills are scaled to the whole peak, but for the log's requests, which have a cap. Scaling those too would add $9, or $16 for `45033b0`.
+
+In [single runs of seed 301](the-tail-at-the-peak.md), caches of 7 GB gave small p99s of 113, 86, 99 for $78 (goal 70). **[Without agents](without-agents.md), four of the nine cells were slower than the bucket's.**
