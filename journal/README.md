@@ -188,6 +188,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [third-round-check](third-round-check.md) | Do they hold after the third round's? |
 | [fourth-round-check](fourth-round-check.md) | Do they hold for linked buckets and expiring keys, and after the fourth round? |
 | [fourth-round-soak](fourth-round-soak.md) | Do they hold for 12 million operations, and on ten machines that lose power and are cut off? |
+| [fifth-round-check](fifth-round-check.md) | Do they hold on the final design, after its last change? |
 | [power-losses](power-losses.md) | Do the promises hold when machines lose power, and links fail one way? |
 | [promise-checks](promise-checks.md) | Which promises of the numbered list do real clients see broken, at which commit? |
 | [four-failed-runs](four-failed-runs.md) | Why did four runs of that check fail, and what mended them? |
