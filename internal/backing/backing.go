@@ -65,7 +65,7 @@ type Bucket interface {
 	// An object that lacks the required encryption counts as missing.
 	Head(ctx context.Context, key string, required object.Encryption) (size int64, _ error)
 	// List returns, in byte order, a page of the keys under prefix that are
-	// greater than after.
+	// greater than after. A page may end after any key, so callers use the functions of listing.go.
 	List(ctx context.Context, prefix, after string) (Page, error)
 	// Delete removes any number of keys. A missing key is not an error.
 	Delete(ctx context.Context, keys ...string) error
@@ -89,34 +89,6 @@ type Page struct {
 // FateUnknown reports whether a write that returned err may have taken effect.
 func FateUnknown(err error) bool {
 	return err != nil && !errors.Is(err, ErrExists) && !errors.Is(err, ErrThrottled) && !errors.Is(err, ErrRejected)
-}
-
-// Find looks for one key in a listing, and so without reading its object.
-func Find(ctx context.Context, b Bucket, key string) (_ Entry, listed bool, _ error) {
-	page, err := b.List(ctx, key, "")
-	if len(page.Entries) == 0 || page.Entries[0].Key != key {
-		return Entry{}, false, err
-	}
-	return page.Entries[0], true, err
-}
-
-// Walk visits, in order, every key under prefix that is greater than after.
-func Walk(ctx context.Context, b Bucket, prefix, after string, visit func(Entry) error) error {
-	for {
-		page, err := b.List(ctx, prefix, after)
-		if err != nil {
-			return err
-		}
-		for _, entry := range page.Entries {
-			if err := visit(entry); err != nil {
-				return err
-			}
-			after = entry.Key
-		}
-		if !page.More {
-			return nil
-		}
-	}
 }
 
 func totalSize(body [][]byte) (size int64) {

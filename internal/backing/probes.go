@@ -57,10 +57,10 @@ func ProbeSize(ctx context.Context, b Bucket, size int64) error {
 // readAnEntry reads an entry of the log. Reading an absent key is not enough: a role that may list but not read gets
 // the same 404 as any other.
 func readAnEntry(ctx context.Context, b Bucket) error {
-	page, err := b.List(ctx, LogFolder, "")
-	if err != nil || len(page.Entries) == 0 {
+	entry, exists, err := First(ctx, b, LogFolder)
+	if !exists {
 		return err
 	}
-	_, err = b.Get(ctx, page.Entries[0].Key)
+	_, err = b.Get(ctx, entry.Key)
 	return err
 }

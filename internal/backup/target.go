@@ -101,9 +101,9 @@ func checkUnopened(ctx context.Context, bucket backing.Bucket) error {
 }
 
 func checkEmpty(ctx context.Context, bucket backing.Bucket) error {
-	page, err := bucket.List(ctx, "", "")
-	if err == nil && len(page.Entries) > 0 {
-		return fmt.Errorf("%w: it is neither empty nor a backup, since it holds %q", ErrRefused, page.Entries[0].Key)
+	first, exists, err := backing.First(ctx, bucket, "")
+	if exists {
+		return fmt.Errorf("%w: it is neither empty nor a backup, since it holds %q", ErrRefused, first.Key)
 	}
 	return err
 }

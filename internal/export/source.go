@@ -45,7 +45,7 @@ func CheckHasHistory(ctx context.Context, bucket backing.Bucket) error {
 		return err
 	}
 	for _, prefix := range []string{history.MarkPrefix, history.LogPrefix} {
-		if page, err := bucket.List(ctx, prefix, ""); err != nil || len(page.Entries) > 0 {
+		if _, exists, err := backing.First(ctx, bucket, prefix); err != nil || exists {
 			return err
 		}
 	}

@@ -85,3 +85,24 @@ func TestTheProductDoesNotImportTheLab(t *testing.T) {
 func TestTheFunctionHasNoDatabase(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/mayfly-function"}, "go.etcd.io", "github.com/cockroachdb")
 }
+
+// S3 may end a page after any key, so code that asks for a single one may miss what it looks for.
+func TestOnlyTheBucketsClientAsksForOnePageOfAListing(t *testing.T) {
+	onePage := regexp.MustCompile(`(?i)(bucket|server|source|target)}?\.List\(ctx`)
+	for _, root := range []string{"../../internal", "../../cmd"} {
+		err := filepath.WalkDir(root, func(file string, _ os.DirEntry, err error) error {
+			passesOn := strings.HasPrefix(file, "../../internal/backing/") || strings.HasSuffix(file, "history/hedge.go")
+			if err != nil || passesOn || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
+				return err
+			}
+			source, err := os.ReadFile(file)
+			if found := onePage.Find(source); found != nil {
+				t.Errorf("%s has %s: use the functions of backing/listing.go", file, found)
+			}
+			return err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -50,6 +50,7 @@ type Fake struct {
 	hook    func(Call) Fault
 	calls   int
 	url     string
+	page    int
 }
 
 type stored struct {
@@ -58,7 +59,7 @@ type stored struct {
 }
 
 // New returns an empty bucket.
-func New() *Fake { return &Fake{objects: map[string]stored{}} }
+func New() *Fake { return &Fake{objects: map[string]stored{}, page: backing.MaxKeys} }
 
 // SetHook has hook judge every later call; nil removes it. The hook runs
 // without locks held, so it may block, and must be safe for concurrent use.
@@ -67,6 +68,13 @@ func (f *Fake) SetHook(hook func(Call) Fault) {
 	defer f.mu.Unlock()
 	f.hook = hook
 	f.calls = 0
+}
+
+// ShortenPages ends each page of a listing after so many keys, as S3 may.
+func (f *Fake) ShortenPages(keys int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.page = keys
 }
 
 // Nth returns a hook that injects fault into the nth call only.
@@ -213,7 +221,9 @@ func (f *Fake) GetRange(ctx context.Context, key string, offset, length int64) (
 // List implements backing.Bucket.
 func (f *Fake) List(ctx context.Context, prefix, after string) (backing.Page, error) {
 	var found []backing.Entry
+	var most int
 	err := f.call(ctx, "list", prefix, func() error {
+		most = f.page
 		for key, object := range f.objects {
 			if key > after && strings.HasPrefix(key, prefix) {
 				found = append(found, backing.Entry{Key: key, Size: int64(len(object.data)), Modified: object.modified})
@@ -225,7 +235,7 @@ func (f *Fake) List(ctx context.Context, prefix, after string) (backing.Page, er
 		return backing.Page{}, err
 	}
 	slices.SortFunc(found, func(a, b backing.Entry) int { return strings.Compare(a.Key, b.Key) })
-	return backing.Page{Entries: found[:min(len(found), backing.MaxKeys)], More: len(found) > backing.MaxKeys}, nil
+	return backing.Page{Entries: found[:min(len(found), most)], More: len(found) > most}, nil
 }
 
 // Delete implements backing.Bucket.

@@ -71,7 +71,7 @@ func readSegment(ctx context.Context, bucket backing.Bucket, key string) ([]byte
 		if err == nil || errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrRejected) || !backing.MayBeDamage(ctx, err) {
 			return data, err
 		}
-		if _, err := bucket.List(ctx, key, ""); err != nil {
+		if _, _, err := backing.Find(ctx, bucket, key); err != nil {
 			return nil, err
 		}
 	}

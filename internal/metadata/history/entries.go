@@ -279,18 +279,18 @@ func ListEntries(ctx context.Context, bucket backing.Bucket, from uint64) ([]uin
 
 // CountListed counts the consecutive numbers from first on, up to most, that have an original or a copy that is not empty.
 func CountListed(ctx context.Context, bucket backing.Bucket, first uint64, most int) (count int, err error) {
-	var pages [2]backing.Page
+	var pages [2][]backing.Entry
 	var requests errgroup.Group
 	for i, prefix := range []string{LogPrefix, CopyPrefix} {
 		requests.Go(func() (err error) {
-			pages[i], err = Insistent{bucket}.List(ctx, prefix, Numbered(prefix, first-1))
+			pages[i], err = backing.ListAtLeast(ctx, Insistent{bucket}, prefix, Numbered(prefix, first-1), most)
 			return err
 		})
 	}
 	if err := requests.Wait(); err != nil {
 		return 0, err
 	}
-	listed := slices.Concat(pages[0].Entries, pages[1].Entries)
+	listed := slices.Concat(pages[:]...)
 	for ; count < most; count++ {
 		keys := EntryKeys(first + uint64(count))
 		if !slices.ContainsFunc(listed, func(e backing.Entry) bool { return e.Key == keys[0] || e.Key == keys[1] && e.Size > 0 }) {

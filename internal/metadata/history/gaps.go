@@ -40,18 +40,20 @@ func LastUnlisted(ctx context.Context, bucket backing.Bucket, first, last uint64
 func lastUnlistedIn(ctx context.Context, bucket backing.Bucket, first, last uint64) (uint64, error) {
 	listed := map[uint64]bool{}
 	for _, prefix := range []string{LogPrefix, CopyPrefix} {
-		for after, more := Numbered(prefix, first-1), true; more && after < Numbered(prefix, last); {
-			page, err := bucket.List(ctx, prefix, after)
+		for entries, err := range backing.Pages(ctx, bucket, prefix, Numbered(prefix, first-1)) {
 			if err != nil {
 				return 0, err
 			}
-			for _, e := range page.Entries {
+			reached := false
+			for _, e := range entries {
 				if number, ok := NumberIn(e.Key, prefix); ok && e.Size > 0 {
 					listed[number] = true
 				}
-				after = e.Key
+				reached = e.Key >= Numbered(prefix, last)
 			}
-			more = page.More
+			if reached {
+				break
+			}
 		}
 		for last >= first && listed[last] {
 			last--

@@ -59,18 +59,17 @@ func (m Mark) Write(ctx context.Context, bucket backing.Bucket) error {
 
 // NewestMark returns the zero mark if the bucket has none.
 func NewestMark(ctx context.Context, bucket backing.Bucket) (Mark, error) {
-	for after := ""; ; {
-		page, err := bucket.List(ctx, MarkPrefix, after)
-		for _, e := range page.Entries {
+	for entries, err := range backing.Pages(ctx, bucket, MarkPrefix, "") {
+		if err != nil {
+			return Mark{}, err
+		}
+		for _, e := range entries {
 			if m, ok := parseMark(e.Key); ok {
 				return m, nil
 			}
-			after = e.Key
-		}
-		if err != nil || !page.More {
-			return Mark{}, err
 		}
 	}
+	return Mark{}, nil
 }
 
 func parseMark(key string) (m Mark, ok bool) {

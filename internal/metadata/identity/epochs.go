@@ -78,10 +78,10 @@ func (e Epochs) LastKey() string { return e.lastKey }
 // Exist reports whether members have ever begun to open the bucket as a store.
 func (e Epochs) Exist() bool { return len(e.records) > 0 }
 
-// ListEpochs takes one request, and leaves Last zero.
+// ListEpochs usually takes one request, and leaves Last zero. It may leave out epochs that hundreds of others have followed.
 func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error) {
-	page, err := bucket.List(ctx, epochPrefix, "")
-	for _, entry := range page.Entries {
+	listed, err := backing.ListAtLeast(ctx, bucket, epochPrefix, "", backing.MaxKeys)
+	for _, entry := range listed {
 		if strings.HasPrefix(entry.Key, challengePrefix) {
 			e.Challenges = append(e.Challenges, entry.Key)
 			continue
@@ -164,11 +164,12 @@ func (e Epochs) Append(ctx context.Context, bucket backing.Bucket, record EpochR
 // is like that while it is being made. A new store there would sweep the bytes, and be overwritten by the rest.
 // So is a bucket whose first backup has not finished, since a backup ends with a mark.
 func CheckVacant(ctx context.Context, bucket backing.Bucket) error {
-	page, err := bucket.List(ctx, "", "")
+	// Segments sort from "0" on, and any number of marks may come before them.
+	listed, err := backing.ListAtLeast(ctx, bucket, "", "0", backing.MaxKeys)
 	if err != nil {
 		return err
 	}
-	found := slices.IndexFunc(page.Entries, func(e backing.Entry) bool {
+	found := slices.IndexFunc(listed, func(e backing.Entry) bool {
 		_, isSegment := stripe.ParseSegmentKey(e.Key)
 		return isSegment || strings.HasPrefix(e.Key, "checkpoint-parts/") || strings.HasPrefix(e.Key, BackupPrefix)
 	})
@@ -176,12 +177,12 @@ func CheckVacant(ctx context.Context, bucket backing.Bucket) error {
 		return nil
 	}
 	for _, prefix := range []string{"log/", "marks/"} {
-		if history, err := bucket.List(ctx, prefix, ""); err != nil || len(history.Entries) > 0 {
+		if _, exists, err := backing.First(ctx, bucket, prefix); err != nil || exists {
 			return err
 		}
 	}
 	return fmt.Errorf("the bucket has part of a store, such as %s, but neither its id nor its log: "+
-		"finish copying it or backing it up, check the order of --backing-endpoint, or empty it", page.Entries[found].Key)
+		"finish copying it or backing it up, check the order of --backing-endpoint, or empty it", listed[found].Key)
 }
 
 // MarkOpened records that an epoch has had a leader, and returns its epoch record.

@@ -99,8 +99,8 @@ func CheckLoneServer(ctx context.Context, bucket backing.Bucket, missing func() 
 	if len(backing.Servers(bucket)) > 1 {
 		return nil
 	}
-	recorded, err := bucket.List(ctx, countPrefix, "")
-	if err != nil || len(recorded.Entries) > 0 {
+	_, recorded, err := backing.First(ctx, bucket, countPrefix)
+	if err != nil || recorded {
 		return err
 	}
 	keys, err := sampleSegments(ctx, bucket)
@@ -124,8 +124,8 @@ func sampleSegments(ctx context.Context, server backing.Bucket) ([]string, error
 	var listings errgroup.Group
 	for digit := range found {
 		listings.Go(func() error {
-			page, err := server.List(ctx, fmt.Sprintf("%x", digit), "")
-			for _, e := range page.Entries {
+			listed, err := backing.ListAtLeast(ctx, server, fmt.Sprintf("%x", digit), "", backing.MaxKeys)
+			for _, e := range listed {
 				if _, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
 					found[digit] = append(found[digit], e.Key)
 				}

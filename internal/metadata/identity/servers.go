@@ -44,9 +44,9 @@ func wrongCount(count int, evidence string) error {
 
 // contradiction says what shows another list, or returns "".
 func contradiction(ctx context.Context, bucket backing.Bucket, id string, count int) (string, error) {
-	page, err := bucket.List(ctx, serversPrefix, "")
+	listed, err := backing.ListAll(ctx, bucket, serversPrefix)
 	recorded := false
-	for _, e := range page.Entries {
+	for _, e := range listed {
 		noted, malformed := strconv.Atoi(strings.TrimPrefix(e.Key, countPrefix))
 		if malformed == nil && noted != count {
 			return "the first holds " + e.Key, nil

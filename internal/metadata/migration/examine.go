@@ -68,8 +68,10 @@ type finding struct {
 
 // examine takes two trips in the usual case, which every rebuild waits for.
 func examine(ctx context.Context, bucket backing.Bucket) (f finding, err error) {
+	const emptiedEntries = history.MaxDepth + 1 // which truncation leaves at the start of the log
 	prefixes := [...]string{history.LogPrefix, history.CopyPrefix, history.StartPrefix}
-	var pages [len(prefixes)]backing.Page
+	least := [...]int{entriesSampled + emptiedEntries, entriesSampled + emptiedEntries, 1}
+	var pages [len(prefixes)][]backing.Entry
 	var listings errgroup.Group
 	listings.Go(func() (err error) {
 		f.newest, err = history.NewestKey(ctx, bucket)
@@ -77,15 +79,15 @@ func examine(ctx context.Context, bucket backing.Bucket) (f finding, err error) 
 	})
 	for i, prefix := range prefixes {
 		listings.Go(func() (err error) {
-			pages[i], err = bucket.List(ctx, prefix, "")
+			pages[i], err = backing.ListAtLeast(ctx, bucket, prefix, "", least[i])
 			return err
 		})
 	}
 	if err := listings.Wait(); err != nil {
 		return f, err
 	}
-	entries := append(pages[0].Entries, pages[1].Entries...)
-	starts := pages[2].Entries
+	entries := append(pages[0], pages[1]...)
+	starts := pages[2]
 	if f.newest != "" {
 		f.manifest, err = readEither(ctx, bucket, f.newest, parseManifest)
 		if !errors.Is(err, rebuild.ErrIncomplete) {

@@ -164,13 +164,12 @@ func deleteSlowly(ctx context.Context, bucket backing.Bucket, keys []string) err
 
 // deleteRange deletes the keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.
 func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end string, spared map[string]bool) error {
-	for {
-		page, err := bucket.List(ctx, prefix, after)
+	for entries, err := range backing.Pages(ctx, bucket, prefix, after) {
 		if err != nil {
 			return err
 		}
 		var keys []string
-		for _, e := range page.Entries {
+		for _, e := range entries {
 			after = e.Key
 			switch {
 			case e.Key >= end:
@@ -185,8 +184,9 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 		if err := deleteSlowly(ctx, bucket, keys); err != nil {
 			return err
 		}
-		if !page.More || after >= end {
-			return nil
+		if after >= end {
+			break
 		}
 	}
+	return nil
 }
