@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -160,8 +161,10 @@ func TestTheStateDependsOnlyOnTheLog(t *testing.T) {
 
 func TestVerdictsDoNotDependOnHowManyOfTheJudgesEntriesHaveBeenApplied(t *testing.T) {
 	for seed := range uint64(50) {
+		cryptotest.SetGlobalRandom(t, seed)
 		want := randomLog(newChain(t), rand.New(rand.NewPCG(seed, 0)), 0, func() {})
 
+		cryptotest.SetGlobalRandom(t, seed) // so that both judges draw the same name
 		c, head := readyCatalog(t, memkv.New())
 		got, lag := newChainOn(c, head), rand.New(rand.NewPCG(seed, 1))
 		randomLog(got, rand.New(rand.NewPCG(seed, 0)), 0, func() {
@@ -177,6 +180,12 @@ func TestVerdictsDoNotDependOnHowManyOfTheJudgesEntriesHaveBeenApplied(t *testin
 				t.Fatalf("seed %d: got  %+v\nwant %+v", seed, e, w)
 			}
 		}
+	}
+}
+
+func TestTwoJudgesNeverMakeTheSameEntry(t *testing.T) {
+	if newChain(t).entries[0].Hash == newChain(t).entries[0].Hash {
+		t.Error("the same command on the same state gives both the same hash, so the next entry of either counts after the other's")
 	}
 }
 

@@ -24,6 +24,7 @@ package catalog
 //     Counts, shares and releases wait until it is settled, which comes before any later command is judged.
 //  3. Only the judge that staged an intent resolves it, since another's cancellation may be on its way. A new
 //     judge first changes the head, so that no earlier one can resolve. Then it settles or cancels what it finds.
+//     No two judges make the same entry (judge.go), so no two take one intent for their own.
 //  4. A rebuild cannot know which intents were resolved. It settles each whose bytes are there, cancels the
 //     others, and logs that before it serves (rebuild/intents.go).
 //  5. All commands of one write have the same Command.First, under which its success leaves a receipt. So a

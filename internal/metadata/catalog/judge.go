@@ -9,10 +9,15 @@ package catalog
 //
 // If entry 8 loses its number to a rival's, entries 9 and 10 name hashes that never counted. They are void,
 // and their commands are judged again by a new Judge. Nobody hears of a verdict until Apply has published it.
+//
+// That holds even if the rival has judged the same commands on the same state, because each judge draws a name, and
+// puts it in all its entries. So an entry can follow another judge's only if its own judge has read that from the
+// catalog. Intents rest on this (intents.go, rule 3).
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"strings"
 	"time"
@@ -24,10 +29,13 @@ import (
 const (
 	receiptSweep = 64  // entries between sweeps of old receipts
 	fetchWindow  = 200 // large records that are read together
+
+	judgeNameBytes = 12
 )
 
 // Judge makes a chain of entries. It changes nothing, and only one goroutine may use it.
 type Judge struct {
+	name    string
 	view    *view
 	intents *intents
 	// swept is the entry up to which this judge's own entries have cleared the receipts.
@@ -36,7 +44,9 @@ type Judge struct {
 
 // NewJudge returns a Judge whose first entry follows a head of the catalog. It knows of no intents, so a leader uses TakeOver.
 func (c *Catalog) NewJudge(from Head) *Judge {
-	return &Judge{view: newView(c.kv, from), intents: newIntents()}
+	name := make([]byte, judgeNameBytes)
+	rand.Read(name)
+	return &Judge{name: string(name), view: newView(c.kv, from), intents: newIntents()}
 }
 
 // Head returns the head that the catalog will have once all the judge's entries are applied.
@@ -61,6 +71,8 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 	if len(commands) == 0 { // so nothing else would show that the head has moved
 		_, s.err = j.view.get(ctx, nil)
 	}
+	// An entry's layout is fixed, so the name goes in as the deletion of a key that never exists.
+	s.put(judgeKeys+j.name, nil)
 	s.intents = j.intents
 	s.settleIntents()
 	var ahead []preparedCommand // the next commands, which the state has read for

@@ -84,6 +84,7 @@ const (
 	aclKeys      = "c" // slot; the latest entries that changed objects' ACLs; see acls.go
 	releaseKeys  = "g" // id
 	intentKeys   = "i" // command id; see intents.go
+	judgeKeys    = "j" // a judge's name; only ever deleted; see judge.go
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
 	versionKeys  = "o" // bucket / key

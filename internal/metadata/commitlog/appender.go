@@ -344,6 +344,8 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), finished: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	a.pace.note(f.launched)
+	epoch := p.head.Epoch
+	notReplaced := func() error { return history.CheckNotReplaced(ctx, a.bucket, epoch) }
 	go func() {
 		defer close(f.finished)
 		var data []byte
@@ -355,7 +357,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 			a.putBack(requests[judged:])
 		}
 		close(f.sealed)
-		f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)
+		f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies, notReplaced)
 	}()
 	return f.sealed
 }

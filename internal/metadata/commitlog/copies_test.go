@@ -168,6 +168,39 @@ func TestAReplacedCatalogAcknowledgesNothing(t *testing.T) {
 	}
 }
 
+// The new catalog finds the old one's entry, and mends the copy that its own rebuild had left empty. The old
+// leader's request for that copy then finds its own bytes there.
+func TestAReplacedCatalogDoesNotTakeAMendedCopyForItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, old := t.Context(), storetest.NewIn(t, true)
+		openEpoch(t, old.Backing)
+		must(t, old.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		b, last, err := old.Catalog.BucketAt(ctx, "b")
+		must(t, err)
+		twin := catalog.New(memkv.New())
+		must(t, rebuild.Recover(ctx, quiet, twin, old.Backing, openEpoch(t, old.Backing)))
+
+		old.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "create" && c.Key == copyKey(last+1) {
+				time.Sleep(time.Second)
+			}
+			return backingtest.None
+		})
+		answer := make(chan error)
+		go func() {
+			_, err := old.Put(ctx, b.BucketRef, "k", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, object.MaxInline+1)))
+			answer <- err
+		}()
+		time.Sleep(time.Second / 2)
+		storetest.StartLog(t, twin, old.Backing)
+		if <-answer == nil {
+			found, err := twin.Lookup(ctx, b.BucketRef, "k")
+			t.Errorf("the old catalog acknowledged a write, of which the new one has the version %v (%v)", found.Version, err)
+		}
+		time.Sleep(time.Minute) // for the late requests
+	})
+}
+
 func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := checkpointed(t)

@@ -40,18 +40,25 @@ var ErrTaken = errors.New("another appender has this entry's number")
 var errTakenButAbsent = errors.New("the bucket's server refuses to create a key that it does not have, which only its operator can mend")
 
 // CreateEntry returns nil if the bucket holds data as the entry of that number, and as its copy.
-func CreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, latencies *backing.Latencies) error {
+//
+// If a key turns out to hold data already, either an earlier try has landed, or somebody else has mended the pair. The
+// caller has then not won outright (see takeover.go), so it must also pass mayApply.
+func CreateEntry(ctx context.Context, bucket backing.Bucket, number uint64, data []byte, latencies *backing.Latencies, mayApply func() error) error {
 	delay := hedgeDelay(latencies)
+	var existed [2]bool
 	var requests errgroup.Group
-	for _, key := range EntryKeys(number) {
-		requests.Go(func() error {
+	for i, key := range EntryKeys(number) {
+		requests.Go(func() (err error) {
 			began := time.Now()
-			err := Create(ctx, bucket, key, data, delay)
+			existed[i], err = create(ctx, bucket, key, data, delay)
 			latencies.Note(time.Since(began))
 			return err
 		})
 	}
-	return requests.Wait()
+	if err := requests.Wait(); err != nil || existed == [2]bool{} {
+		return err
+	}
+	return mayApply()
 }
 
 // EntryKeys returns the keys of an entry and of its copy.
@@ -62,25 +69,34 @@ func EntryKeys(number uint64) [2]string {
 // Create returns nil if key now holds data, and ErrTaken if it holds anything else. Every
 // try sends the same bytes, so it does not matter which of them lands, or when.
 func Create(ctx context.Context, bucket backing.Bucket, key string, data []byte, delay time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, longestCreate)
-	defer cancel()
-	won, err := backing.Insist(ctx, delay, func(ctx context.Context) (bool, error) { return tryCreate(ctx, bucket, key, data) })
-	if err == nil && !won {
-		return ErrTaken
-	}
+	_, err := create(ctx, bucket, key, data, delay)
 	return err
 }
 
-func tryCreate(ctx context.Context, bucket backing.Bucket, key string, data []byte) (won bool, err error) {
+// creation is what came of a try that did not fail.
+type creation struct{ holdsData, existed bool }
+
+// create is Create, and also reports whether it found the key taken by the same bytes.
+func create(ctx context.Context, bucket backing.Bucket, key string, data []byte, delay time.Duration) (existed bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, longestCreate)
+	defer cancel()
+	got, err := backing.Insist(ctx, delay, func(ctx context.Context) (creation, error) { return tryCreate(ctx, bucket, key, data) })
+	if err == nil && !got.holdsData {
+		return false, ErrTaken
+	}
+	return got.existed, err
+}
+
+func tryCreate(ctx context.Context, bucket backing.Bucket, key string, data []byte) (creation, error) {
 	if err := bucket.Create(ctx, key, data); !errors.Is(err, backing.ErrExists) {
-		return err == nil, err
+		return creation{holdsData: true}, err
 	}
 	found, err := bucket.Get(ctx, key)
 	if errors.Is(err, backing.ErrNotFound) {
 		// Truncation has just freed the key, or else see journal/bugs/key-taken-but-absent.md.
-		return false, fmt.Errorf("%w: %w", errTakenButAbsent, err)
+		return creation{}, fmt.Errorf("%w: %w", errTakenButAbsent, err)
 	}
-	return bytes.Equal(found, data), err
+	return creation{holdsData: bytes.Equal(found, data), existed: true}, err
 }
 
 // Stored is one of an entry's two objects.
@@ -244,7 +260,7 @@ func (f Fetched) Mend(ctx context.Context, bucket backing.Bucket, applied uint64
 func (p Pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, mayOverwrite func() error) error {
 	switch {
 	case p.filler != nil:
-		return CreateEntry(ctx, bucket, p.Number, p.filler, new(backing.Latencies))
+		return CreateEntry(ctx, bucket, p.Number, p.filler, new(backing.Latencies), mayOverwrite)
 	case !p.original.exists:
 		return Create(ctx, bucket, Numbered(LogPrefix, p.Number), p.Copy.data, MaxHedgeDelay)
 	case p.original.Entry == nil:

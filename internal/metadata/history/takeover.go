@@ -15,6 +15,7 @@ import (
 // rebuild will ever read. Three rules prevent that, with no clock and no request in the usual path:
 //
 //  1. Before it applies an entry that it did not win outright, an appender looks for a later epoch.
+//     It has won outright only if the bucket says that its own requests have created both objects.
 //  2. A rebuild, which follows the opening of its epoch, takes the copy's key of the first free number.
 //     So no older appender wins that number outright, and none gets beyond it.
 //  3. An appender sends at most MaxDepth entries beyond its head, so an older one needs that number

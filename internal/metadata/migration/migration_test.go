@@ -436,7 +436,7 @@ func TestTheOldLogIsNotReadInPlaceOfANewOneThatHasLostItsManifest(t *testing.T) 
 	read := func() error { return Read(t.Context(), f, t.TempDir(), func(catalog.Pair) error { return nil }) }
 	must(t, read()) // as after a migration that was killed
 	later := catalog.Entry{Number: f.want.Position.Number + leap + 1, Previous: f.want.Position.Hash}
-	must(t, history.CreateEntry(t.Context(), f, later.Number, later.Seal(), new(backing.Latencies)))
+	must(t, history.CreateEntry(t.Context(), f, later.Number, later.Seal(), new(backing.Latencies), func() error { return nil }))
 	if err := read(); !errors.Is(err, rebuild.ErrIncomplete) || errors.Is(err, ErrOld) {
 		t.Errorf("the store is read as it was before its upgrade: %v", err)
 	}

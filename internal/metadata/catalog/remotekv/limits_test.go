@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,9 @@ func (w *twins) apply(commands ...catalog.Command) (effective int) {
 			c := catalog.New(kv)
 			e, _, err := c.NewJudge(w.head).Decide(w.t.Context(), commands)
 			must(w.t, err)
+			// Only the judges' names may differ, so without those the hashes must be equal.
+			e.Writes = slices.DeleteFunc(e.Writes, func(p catalog.Pair) bool { return strings.HasPrefix(p.Key, "j") })
+			e.Seal()
 			applied[i], err = c.Apply(w.t.Context(), w.head, []catalog.Entry{e})
 			must(w.t, err)
 		}

@@ -21,6 +21,7 @@ type script struct {
 type gate struct {
 	process, call   string
 	toPass          atomic.Int64
+	retired         atomic.Bool // it holds up no further calls
 	reach           func()
 	reached, opened chan struct{}
 	fault           fault // of those that it held up
@@ -28,32 +29,34 @@ type gate struct {
 
 func runScript(t *testing.T, steps func(*script)) {
 	for _, way := range []way{direct, witnessed} {
-		h, err := inBubble(t, func() (*history, error) {
-			s := &script{history: newHistory(newWorld(1, settings{Way: way}))}
-			defer s.close()
-			s.do(0, request{put, 0, 1})
-			time.Sleep(time.Second)
-			s.gates.Store(new([]*gate))
-			s.inject(s.judge)
-			steps(s)
-			s.clients.Wait()
-			s.do(2, request{verb: get})
-			return s.history, s.finish()
-		})
-		if err != nil {
-			t.Fatalf("violation in the %v way: %v\n%v", way, err, h)
-		}
+		playScript(t, 1, settings{Way: way}, steps)
+	}
+}
+
+func playScript(t *testing.T, seed uint64, tuning settings, steps func(*script)) {
+	h, err := inBubble(t, func() (*history, error) {
+		s := &script{history: newHistory(newWorld(seed, tuning))}
+		defer s.close()
+		s.do(0, request{put, 0, 1})
+		time.Sleep(time.Second)
+		s.gates.Store(new([]*gate))
+		s.inject(s.judge)
+		steps(s)
+		s.clients.Wait()
+		s.do(2, request{verb: get})
+		return s.history, s.finish()
+	})
+	if err != nil {
+		t.Fatalf("violation at seed %d, in the %v way: %v\n%v", seed, tuning.Way, err, h)
 	}
 }
 
 func (s *script) judge(p *process, call string, _ *rand.Rand) fault {
 	for _, g := range *s.gates.Load() {
-		select {
-		case <-g.opened:
+		if g.retired.Load() {
 			continue
-		default:
 		}
-		if p.name == g.process && strings.HasPrefix(call, g.call) && g.toPass.Add(-1) < 0 {
+		if strings.HasPrefix(p.name, g.process) && strings.HasPrefix(call, g.call) && g.toPass.Add(-1) < 0 {
 			g.reach()
 			<-g.opened
 			return g.fault
@@ -72,7 +75,18 @@ func (s *script) hold(process, call string, toPass int64) *gate {
 
 func (g *gate) open(f fault) {
 	g.fault = f
+	g.retired.Store(true)
 	close(g.opened)
+}
+
+// reachedWithin reports whether the gate holds up a call by then.
+func (g *gate) reachedWithin(d time.Duration) bool {
+	select {
+	case <-g.reached:
+		return true
+	case <-time.After(d):
+		return false
+	}
 }
 
 func (s *script) begin(gateway int, in request) { s.clients.Go(func() { s.do(gateway, in) }) }

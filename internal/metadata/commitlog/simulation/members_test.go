@@ -191,7 +191,19 @@ func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (cata
 	defer cancel()
 	defer context.AfterFunc(r.ended, cancel)()
 	to := w.member(r.member)
-	return callOn(ctx, m.from, to, "forward", func() (catalog.Outcome, error) { return to.host.Submit(to.ctx, offer) })
+	return callOn(ctx, m.from, to, "forward", func() (catalog.Outcome, error) {
+		return to.serve(m.from.ctx, to.host.Submit, offer)
+	})
+}
+
+// serve has a member work on an offer until it dies, or notices that the caller has hung up.
+func (p *process) serve(caller context.Context, work func(context.Context, commitlog.Offer) (catalog.Outcome, error), offer commitlog.Offer) (catalog.Outcome, error) {
+	ctx, hangUp := context.WithCancel(p.ctx)
+	defer hangUp()
+	if p.world.tuning.HangUps {
+		defer context.AfterFunc(caller, hangUp)()
+	}
+	return work(ctx, offer)
 }
 
 // otherMembers is a member's connections to the other two.
@@ -208,7 +220,7 @@ func (o otherMembers) Leader() (string, bool) {
 
 func (o otherMembers) Append(ctx context.Context, member string, offer commitlog.Offer) (catalog.Outcome, error) {
 	to := o.from.world.member(numberOf(member))
-	return callOn(ctx, o.from, to, "forward", func() (catalog.Outcome, error) { return to.host.Append(to.ctx, offer) })
+	return callOn(ctx, o.from, to, "forward", func() (catalog.Outcome, error) { return to.serve(ctx, to.host.Append, offer) })
 }
 
 // Voters includes those that are down, as raft's list does.

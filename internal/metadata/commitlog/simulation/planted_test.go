@@ -15,14 +15,14 @@ type plantedBug struct{ name, file, right, wrong string }
 
 var plantedBugs = []plantedBug{
 	{"apply before the bucket has the entry", "../appender.go",
-		"f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)", "go history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies)"},
+		"f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies, notReplaced)", "go history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies, notReplaced)"},
 	{"acknowledge on winning a number", "../appender.go",
 		"settle(f.requests, applied.Results)",
 		"settle(f.requests, func() map[catalog.CommandID]catalog.Result { for _, r := range f.requests { if _, ok := applied.Results[r.ID]; !ok { applied.Results[r.ID] = catalog.Result{Copied: &catalog.Copied{}} } }; return applied.Results }())"},
 	{"take another's entry for one's own", "../../history/entries.go",
-		"bytes.Equal(found, data), err", "bytes.Equal(found, found), err"},
+		"bytes.Equal(found, data)", "bytes.Equal(found, found)"},
 	{"take a try that failed for one that won", "../../history/entries.go",
-		"return err == nil, err\n	}\n	found", "return true, nil\n	}\n	found"},
+		"return creation{holdsData: true}, err", "return creation{holdsData: true}, nil"},
 	{"send a commit again under a new id", "../deliver.go",
 		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); for i := range offer.Commands { offer.Commands[i].ID.Nonce[9]++; offer.Commands[i].First = offer.Commands[i].ID }; if !sleep.For(ctx, pause) {"},
 	{"apply an entry that has no copy", "../../history/entries.go",
@@ -67,6 +67,10 @@ var plantedIntentBugs = []plantedBug{
 	{"leave no receipt of a verdict", "../../rebuild/intents.go",
 		"in.State = catalog.Resolved", "in.State, in.First = catalog.Resolved, catalog.CommandID{}"},
 	{"keep an intent whose source has changed", "../../catalog/intents.go", "range t.readers[key] {", `range t.readers[key+"?"] {`},
+}
+
+var plantedLateBugs = []plantedBug{
+	{"leave the judge's name out of its entries", "../../catalog/judge.go", "s.put(judgeKeys+j.name, nil)", ""},
 }
 
 var plantedRepeatBugs = []plantedBug{
@@ -114,6 +118,12 @@ func TestPlantedUploadBugsAreCaught(t *testing.T) {
 func TestPlantedIntentBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedIntentBugs, "^TestIntent")
 	expectCaught(t, plantedRepeatBugs, "^TestRepeatedSeeds$")
+}
+
+func TestPlantedLateBugsAreCaught(t *testing.T) {
+	for _, test := range []string{"TestLateSeeds", "TestALateEntryOfADeadLeaderCancelsNothing", "TestAnEntryBehindARefusedOneCancelsNothing"} {
+		expectCaught(t, plantedLateBugs, "^"+test+"$")
+	}
 }
 
 // expectCaught builds the simulation with each bug in turn, and expects one of tests to report a violation.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -47,6 +48,12 @@ const (
 	faultKinds
 )
 
+// These faults matter only at a certain moment, so they are aimed (late_test.go), and not drawn for any call.
+const (
+	refuse     = faultKinds + iota // the bucket answers 403, and nothing happens
+	landAnyway                     // it happens at once, even if the caller has died, and the caller gets an error
+)
+
 var errLost = errors.New("lost in the network")
 
 // settings are those of commitlog.Config and commitlog.HostConfig that tests vary.
@@ -55,6 +62,8 @@ type settings struct {
 	CheckpointEvery uint64
 	OnRelease       func([]stripe.Blob)
 	Way             way
+	// HangUps lets a member notice at once that a gateway has died. Otherwise it waits, as after a loss of power.
+	HangUps bool
 }
 
 // way says which nodes take the bucket for S3 itself.
@@ -279,6 +288,13 @@ func (p *process) carry(name string, least, most time.Duration, perform func() e
 	trip, long := between(dice, least, most), between(dice, time.Second, 8*time.Second)
 	there := between(dice, 0, trip)
 	f := (*w.judge.Load())(p, name, dice)
+	switch f {
+	case refuse:
+		return backing.ErrRejected
+	case landAnyway:
+		perform()
+		return errLost
+	}
 	w.mu.Lock()
 	w.bitten[f]++
 	w.mu.Unlock()
