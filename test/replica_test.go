@@ -23,7 +23,9 @@ func replicaOf(t *testing.T, endpoint string) string {
 		}
 		if !strings.Contains(r.URL.Path, "/probe/token-") {
 			proxy.ServeHTTP(w, r)
+			return
 		}
+		w.Header().Set("ETag", `"1"`)
 	}))
 	t.Cleanup(replica.Close)
 	return replica.URL

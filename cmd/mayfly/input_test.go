@@ -48,9 +48,10 @@ func bucketWith(t *testing.T, keys ...string) (endpoint string, puts *atomic.Int
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			puts.Add(1)
+			w.Header().Set("ETag", `"1"`)
 			return
 		}
-		io.WriteString(w, "<ListBucketResult>")
+		io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated>")
 		for _, key := range keys {
 			if strings.HasPrefix(key, r.URL.Query().Get("prefix")) {
 				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)

@@ -90,9 +90,11 @@ func TestAGatewayRefusesABucketThatIgnoresConditions(t *testing.T) {
 	careless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Query().Has("list-type"):
-			io.WriteString(w, "<ListBucketResult><Contents><Key>epochs/4294967294</Key></Contents></ListBucketResult>")
+			io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>epochs/4294967294</Key></Contents></ListBucketResult>")
 		case r.Method == http.MethodGet:
 			json.NewEncoder(w).Encode(identity.EpochRecord{Store: store.ID, Epoch: 1})
+		default:
+			w.Header().Set("ETag", `"1"`)
 		}
 	}))
 	defer careless.Close()

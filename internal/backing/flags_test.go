@@ -20,6 +20,7 @@ func TestEveryRequestNamesTheExpectedOwner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := backingtest.Listen(socketBuffer)
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", `"1"`)
 			signed := strings.Contains(r.Header.Get("Authorization"), "x-amz-expected-bucket-owner")
 			if !signed || r.Header.Get("X-Amz-Expected-Bucket-Owner") != owner {
 				w.WriteHeader(http.StatusForbidden)

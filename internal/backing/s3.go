@@ -222,6 +222,9 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 func (b *S3) firstKeys(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
 	for {
 		out, err := b.client.ListObjectsV2(ctx, in, b.viaSender)
+		if err == nil && out.IsTruncated == nil {
+			return nil, errors.New("a page does not say whether it is the last")
+		}
 		if err != nil || len(out.Contents) > 0 || !aws.ToBool(out.IsTruncated) {
 			return out, err
 		}

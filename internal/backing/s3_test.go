@@ -22,9 +22,17 @@ import (
 
 const stall, socketBuffer = time.Second, 1 << 20
 
-// serve connects in memory, so that the tests can run on the fake clock. On the real
-// one, a pause of this process would look like the server's silence.
+// serve gives every answer an ETag, without which none is a success.
 func serve(t *testing.T, handler http.HandlerFunc) *backing.S3 {
+	return serveBare(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		handler(w, r)
+	})
+}
+
+// serveBare connects in memory, so that the tests can run on the fake clock. On the real
+// one, a pause of this process would look like the server's silence.
+func serveBare(t *testing.T, handler http.HandlerFunc) *backing.S3 {
 	listener, server := backingtest.Listen(socketBuffer), &http.Server{Handler: handler}
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
@@ -220,12 +228,38 @@ func TestADirectoryBucketIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var keys []string
 		bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s</Key></Contents><Contents><Key>%s</Key></Contents></ListBucketResult>", keys[0], keys[1])
+			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>%s</Key></Contents><Contents><Key>%s</Key></Contents></ListBucketResult>", keys[0], keys[1])
 		})
 		for _, keys = range [][]string{{"log/3", "log/2"}, {"log/1", "log/2"}} { // out of order, and not after the start
 			if page, err := bucket.List(t.Context(), "log/", "log/1"); !errors.Is(err, backing.ErrRejected) {
 				t.Errorf("%v: %+v, %v", keys, page, err)
 			}
+		}
+	})
+}
+
+func TestA200WithoutItsProofLeavesTheFateUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		for _, body := range []string{"", `<?xml version="1.0"?> `, "<Error><Code>InternalError</Code></Error>"} {
+			bucket := serveBare(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Content-Type", "application/xml")
+				io.WriteString(w, body)
+			})
+			errs := map[string]error{"put": bucket.Put(ctx, "key", backing.AnyEncryption), "create": bucket.Create(ctx, "key"), "delete": bucket.Delete(ctx, "key")}
+			_, errs["get"] = bucket.Get(ctx, "key")
+			_, errs["get a range"] = bucket.GetRange(ctx, "key", 0, 1)
+			_, errs["head"] = bucket.Head(ctx, "key", backing.AnyEncryption)
+			_, errs["list"] = bucket.List(ctx, "", "")
+			for verb, err := range errs {
+				if !backing.FateUnknown(err) {
+					t.Errorf("%s, answered with %q: %v", verb, body, err)
+				}
+			}
+		}
+		bucket := serveBare(t, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<ListBucketResult/>") })
+		if page, err := bucket.List(ctx, "", ""); err == nil {
+			t.Errorf("a page that does not say whether it is the last gives %+v", page)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/s3answer"
 )
 
 // See journal/bucket-client.md for defaultStall.
@@ -91,6 +92,9 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 	watchdog := time.AfterFunc(t.stall, func() { abandon(ErrStalled) })
 	watchdog.Stop()
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}
+	if err := s3answer.Correct(response, true); err != nil { // this client's HEADs and PUTs are all of keys
+		return nil, err
+	}
 	return response, nil
 }
 

@@ -19,6 +19,7 @@ func TestAGatewayLearnsOfAKMSKeyThatTheBucketNoLongerUses(t *testing.T) {
 	start := func(algorithm string) *gateway {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			io.Copy(io.Discard, r.Body)
+			w.Header().Set("ETag", `"1"`)
 			w.Header().Set(object.EncryptionHeader, algorithm)
 		}))
 		t.Cleanup(server.Close)

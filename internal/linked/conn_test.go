@@ -22,9 +22,10 @@ import (
 // The other tests of links are in package s3api, and use plain HTTP.
 func TestConnectionsAreGuardedBeneathTLS(t *testing.T) {
 	var deletes atomic.Int64
-	server := httptest.NewTLSServer(withETag(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewTLSServer(withETag(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodDelete {
 			deletes.Add(1)
+			w.WriteHeader(http.StatusNoContent)
 		}
 	}))
 	defer server.Close()

@@ -58,6 +58,8 @@ func renewalOf(t *testing.T, serve func(net.Conn), clientWaits time.Duration, ch
 
 func neverAnswer(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
 
+const completeResult = "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>"
+
 func complete(ctx context.Context, b *Bucket, client Client) error {
 	r := Request{Method: http.MethodPost, Key: "k", Query: url.Values{"uploadId": {"1"}}}
 	_, err := b.Change(ctx, r, bodyOf(strings.NewReader("parts"), 5), client)
@@ -81,7 +83,7 @@ func TestTheRivalsOfAChangeWhoseClientHasJustLeftStillWaitForItsAnswer(t *testin
 	synctest.Test(t, func(t *testing.T) {
 		renewed, err := renewalOf(t, func(conn net.Conn) {
 			time.Sleep(4 * time.Second)
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		}, time.Second, putAndBatch["put"])
 		if err != nil || renewed < 3500*time.Millisecond {
 			t.Errorf("got %v, and the lock was renewed for %v", err, renewed)
@@ -107,7 +109,7 @@ func TestACompleteThatMayBeAtWorkKeepsItsLockWithoutItsClient(t *testing.T) {
 			for start := time.Now(); time.Since(start) < joinTakes && sleep.For(t.Context(), 10*time.Second); {
 				fmt.Fprint(conn, " ")
 			}
-			fmt.Fprint(conn, "<a/>")
+			fmt.Fprint(conn, completeResult)
 		}, time.Second, complete)
 		if err != nil || renewed < joinTakes-time.Second {
 			t.Errorf("got %v, and the lock was renewed for %v", err, renewed)

@@ -203,7 +203,7 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 // listKeys returns at least one key, unless there are no more.
 func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, truncated bool, err error) {
 	var listing struct {
-		IsTruncated           bool
+		IsTruncated           *bool
 		NextContinuationToken string
 		EncodingType          string
 		Keys                  []string `xml:"Contents>Key"`
@@ -212,12 +212,16 @@ func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, t
 	if q.After != "" {
 		query.Set("start-after", q.After)
 	}
-	for more := true; more; more = listing.IsTruncated && len(listing.Keys) == 0 { // as happens among delete markers
-		listing.IsTruncated = false
+	for more := true; more; more = truncated && len(listing.Keys) == 0 { // as happens among delete markers
+		listing.IsTruncated = nil
 		if err := b.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
 			return nil, false, err
 		}
-		if listing.IsTruncated && len(listing.Keys) == 0 && listing.NextContinuationToken == query.Get("continuation-token") {
+		if listing.IsTruncated == nil {
+			return nil, false, b.unavailable(errors.New("its listing does not say whether it is whole"))
+		}
+		truncated = *listing.IsTruncated
+		if truncated && len(listing.Keys) == 0 && listing.NextContinuationToken == query.Get("continuation-token") {
 			return nil, false, b.unavailable(errors.New("its listing does not go on"))
 		}
 		query.Set("continuation-token", listing.NextContinuationToken)
@@ -229,7 +233,7 @@ func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, t
 		}
 		keys = append(keys, key)
 	}
-	return keys, listing.IsTruncated, nil
+	return keys, truncated, nil
 }
 
 // inParallel calls do for each number below count, and cancels the rest at the first error.

@@ -111,7 +111,7 @@ func TestAKeyIsNotRememberedWhileACompleteFromBeforeItsPrefixIsAtWork(t *testing
 				for fmt.Fprint(conn, "\r\n"); !joined(); time.Sleep(5 * time.Second) {
 					fmt.Fprint(conn, " ")
 				}
-				fmt.Fprint(conn, "<a/>")
+				fmt.Fprint(conn, completeResult)
 			})
 			old, b := linkTo(t, "http://bucket", server, nil), linkTo(t, "http://bucket", server, nil)
 			keepNotes(old)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
+	"mayfly/internal/base/s3answer"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -253,6 +254,9 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 		body.stall = completionStall
 	}
 	answer.Body = body
+	if err := s3answer.Correct(answer, r.Key != ""); err != nil {
+		return nil, err
+	}
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	if answer.StatusCode/100 == 2 || answer.StatusCode == http.StatusNotModified && reads {
 		return answer, nil

@@ -86,7 +86,7 @@ func TestASlowClientAndASlowCompleteAreWaitedFor(t *testing.T) {
 			for start := time.Now(); r.Method == http.MethodPost && time.Since(start) < time.Minute; _, _ = io.WriteString(conn, " ") {
 				time.Sleep(20 * time.Second)
 			}
-			_, _ = io.WriteString(conn, "<a/>")
+			_, _ = io.WriteString(conn, completeResult)
 		}
 		b := linkTo(t, "http://bucket", pipeTo(serve), nil)
 		from, client := io.Pipe()

@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -62,11 +61,6 @@ func (x *exchange) change(r Request, body Body) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.completes() {
-		if err := x.checkCompletion(document); err != nil {
-			return nil, err
-		}
-	}
 	x.concluded = true
 	answer.Body = io.NopCloser(bytes.NewReader(document))
 	return answer, nil
@@ -77,25 +71,6 @@ func (x *exchange) inDoubt() bool { return x.delivered.Load() && !x.concluded }
 
 // cutOff reports whether the bucket hung up before it had the whole change, as it may when it refuses early.
 func (x *exchange) cutOff() bool { return x.broken && !x.delivered.Load() }
-
-// checkCompletion finds out what became of a Complete, whose status is sent before the work is done.
-func (x *exchange) checkCompletion(document []byte) error {
-	var root struct {
-		XMLName xml.Name
-		Code    string
-	}
-	if err := xml.Unmarshal(document, &root); err != nil {
-		return x.unavailable(err)
-	}
-	if root.XMLName.Local != "Error" {
-		return nil
-	}
-	statuses := map[string]int{
-		"InvalidPart": 400, "InvalidPartOrder": 400, "EntityTooSmall": 400, "BadDigest": 400, "InvalidRequest": 400, "AccessDenied": 403,
-		"NoSuchUpload": 404, "NoSuchKey": 404, "ConditionalRequestConflict": 409, "PreconditionFailed": 412,
-	}
-	return x.explain(cmp.Or(statuses[root.Code], http.StatusInternalServerError), bytes.NewReader(document))
-}
 
 // sendAtOnce begins the request only when it has been vouched for, so that the signature is as new as can be.
 func (x *exchange) sendAtOnce(r Request, body Body) (*http.Response, error) {

@@ -105,7 +105,7 @@ func TestWarmingFindsKeysThatAListingDoesNotEncode(t *testing.T) {
 	c.direct.do("PUT /refs/a%2Bb", "x").is("200")
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Query().Has("list-type") {
-			io.WriteString(w, "<ListBucketResult><Contents><Key>a+b</Key></Contents></ListBucketResult>")
+			io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a+b</Key></Contents></ListBucketResult>")
 		}
 		return r.URL.Query().Has("list-type")
 	})

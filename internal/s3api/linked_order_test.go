@@ -318,6 +318,7 @@ func TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit(t *testing.T) {
 		w.Header().Set("ETag", `"1"`)
 		if r.Method == http.MethodDelete {
 			time.Sleep(2100 * time.Millisecond)
+			w.WriteHeader(http.StatusNoContent)
 		}
 		return true
 	})

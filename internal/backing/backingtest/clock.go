@@ -15,6 +15,7 @@ import (
 // ClockAhead returns the Clock of a node whose bucket's time is ahead of its own by so much.
 func ClockAhead(t testing.TB, ahead time.Duration) *clock.Clock {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"1"`)
 		w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
 	}))
 	defer server.Close()

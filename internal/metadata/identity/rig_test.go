@@ -63,12 +63,13 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		<-r.Context().Done()
 	case r.Method == http.MethodPut:
 		disk.Put(r.Context(), key, backing.AnyEncryption, body)
+		w.Header().Set("ETag", `"1"`)
 	case r.Method == http.MethodPost:
 		disk.Delete(r.Context(), regexp.MustCompile("<Key>(.*)</Key>").FindStringSubmatch(string(body))[1])
 		io.WriteString(w, "<DeleteResult/>")
 	case r.URL.Query().Has("list-type"):
 		page, _ := disk.List(r.Context(), r.FormValue("prefix"), r.FormValue("start-after"))
-		io.WriteString(w, "<ListBucketResult>")
+		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%v</IsTruncated>", page.More)
 		for _, entry := range page.Entries {
 			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", entry.Key, entry.Size)
 		}

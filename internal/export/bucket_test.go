@@ -1,0 +1,58 @@
+package export
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/object"
+)
+
+// plainBucket accepts every write, unless meddle has answered it.
+func plainBucket(t *testing.T, meddle func(http.ResponseWriter, *http.Request) (answered bool)) *Bucket {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		switch {
+		case meddle(w, r):
+		case r.Method == http.MethodPost:
+			io.WriteString(w, "<Result><UploadId>1</UploadId><ETag>1</ETag></Result>")
+		default:
+			w.Header().Set("ETag", `"1"`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	bare := backing.NewS3(backing.Config{
+		Endpoint: server.URL, Region: "us-east-1", Bucket: "plain", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+	})
+	return &Bucket{client: backing.ClientOf(bare), name: "plain"}
+}
+
+// writeBytes writes an object in parts of one byte.
+func writeBytes(t *testing.T, b *Bucket, v object.Version) {
+	w, err := b.Create(t.Context(), v)
+	must(t, err)
+	for i := range v.Size {
+		must(t, w.Write(t.Context(), Part{Number: int32(i + 1), Offset: i, Size: 1, Data: [][]byte{{0}}}))
+	}
+	must(t, w.Finish(t.Context()))
+}
+
+func TestACompleteThatEndsWithoutADocumentIsSentAgain(t *testing.T) {
+	var completes atomic.Int64
+	b := plainBucket(t, func(w http.ResponseWriter, r *http.Request) bool {
+		aborts := r.Method == http.MethodPost && r.URL.Query().Has("uploadId") && completes.Add(1) == 1
+		if aborts {
+			io.WriteString(w, `<?xml version="1.0" encoding="UTF-8"?>   `)
+		}
+		return aborts
+	})
+	writeBytes(t, b, object.Version{Key: "k", Size: 2})
+	if completes.Load() < 2 {
+		t.Error("the object counts as written")
+	}
+}
