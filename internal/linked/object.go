@@ -119,22 +119,6 @@ func checksumOf(h http.Header) (sum object.Checksum) {
 	return sum
 }
 
-// ETag returns that of the key which a change is for, or "" if the bucket shows no object.
-func (b *Bucket) ETag(ctx context.Context, change Request) (string, error) {
-	if err := b.admitChange(ctx, change); err != nil {
-		return "", err
-	}
-	answer, err := b.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: change.Key})
-	if statusOf(err) != 0 {
-		return "", nil
-	}
-	if err != nil {
-		return "", err
-	}
-	defer answer.Body.Close()
-	return answer.Header.Get("ETag"), nil
-}
-
 // Tags returns an object's tags as they are now.
 func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error) {
 	var document struct {
@@ -146,18 +130,6 @@ func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error
 		tags[tag.Key] = tag.Value
 	}
 	return tags, err
-}
-
-// UploadAlgorithm returns the checksum algorithm that a multipart upload was begun with, or "".
-// If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
-func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
-	var upload struct{ ChecksumAlgorithm string }
-	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // no parts are wanted
-	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
-	if statusOf(err) != 0 {
-		return "", nil
-	}
-	return upload.ChecksumAlgorithm, err
 }
 
 func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,9 +16,21 @@ type Upload struct {
 	Initiated time.Time
 	Attributes
 	Checksum Checksum // Algorithm and Type only
-	// Stamp is above that of every version from before the upload. It is 0 if an earlier release opened it.
+	// Stamp is that of the version which the key held when the upload began, or NoVersion. Earlier releases kept
+	// only a bound above that stamp, or 0.
 	Stamp uint64
 }
+
+// NoVersion is a stamp that no version has, since a store's first command finds no bucket to write to.
+const NoVersion = 1
+
+// RequiredStamp returns the stamp that Complete must find on the key, given that of the version of the upload's own key
+// from which a part was copied.
+//
+// A client reads its source's size, metadata and tags before it opens the upload, so the copy would undo any change
+// since. An ETag in the part's condition does not help, since it covers only the bytes. A key's stamps only rise, so after
+// a change the result is one that the key will never have again.
+func (u Upload) RequiredStamp(source uint64) uint64 { return min(source, cmp.Or(u.Stamp, source)) }
 
 // Part is the latest attempt at one part of an upload.
 type Part struct {

@@ -303,22 +303,6 @@ func (c *call) copiedRange(source *store.Reading, wanted span) object.CopiedRang
 	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, c.isOwnKey(source))
 }
 
-// requiredStamp returns the stamp that Complete must find on the key, if a part is copied from the upload's own key.
-// Otherwise it returns 0.
-//
-// A client reads the source's size and metadata before it opens the upload. So a source that is newer than the upload
-// would be cut to the old one's size. Unless the client has named that source by its ETag, the stamp is then one that
-// no version has, and the Complete fails.
-func (c *call) requiredStamp(u object.Upload, source *store.Reading) uint64 {
-	if !c.isOwnKey(source) {
-		return 0
-	}
-	if u.Stamp == 0 || c.namesSource() {
-		return source.Version.Stamp
-	}
-	return min(source.Version.Stamp, u.Stamp)
-}
-
 func (c *call) copyPart(u object.Upload, number int) error {
 	if v, made := c.change.MadeEarlier(c.key); made { // and its source may be gone by now
 		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.config.Clock.Now()})
@@ -335,7 +319,9 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	defer stream.Close()
 	body, release := c.upload(payload.Promise{Size: wanted.length, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}, u.Attributes, stream)
 	defer release()
-	body.SourceStamp = c.requiredStamp(u, reading)
+	if c.isOwnKey(reading) {
+		body.SourceStamp = u.RequiredStamp(reading.Version.Stamp)
+	}
 	body.Copied = c.copiedRange(reading, wanted)
 	stop := c.keepAlive()
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)

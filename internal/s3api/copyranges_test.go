@@ -129,7 +129,39 @@ func TestALinkedUploadKeepsTrackOfManyPartsAtOnce(t *testing.T) {
 	}
 	parts.Wait()
 	c.do("PUT /bkt/source", "another version").is("200")
-	copying.copyRange(8, "/bkt/source", 7, 1).is("412 ConditionalRequestConflict")
+	copying.copyRange(8, "/bkt/source", 7, 1).is("200")
+	copying.complete(strings.Split("0123456 89abcdef", "")...).is("412 ConditionalRequestConflict")
+}
+
+func TestPartsCanBeCopiedAgainFromANewVersion(t *testing.T) {
+	const size = object.MinPartSize
+	forEachWay(t, func(t *testing.T, c client, source, target string) {
+		for _, fill := range []string{"a", "b"} { // the first part keeps its ETag, or gets another
+			start := strings.Repeat(fill, size)
+			c.do("PUT "+source, strings.Repeat("a", size)+"old").is("200")
+			copying := c.beginCopy(target)
+			copying.copyRange(1, source, 0, size).is("200")
+			c.do("PUT "+source, start+"new").is("200")
+			copying.copyRange(2, source, size, 3).is("200")
+			copying.copyRange(1, source, 0, size).is("200")
+			copying.complete(start, "new").is("200")
+		}
+	})
+}
+
+func TestACopiedPartThatIsReplacedOrLeftOutCountsForNothing(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t).client
+	for _, key := range []string{"/bkt/k", "/refs/k"} {
+		for _, copied := range []int{1, 2} {
+			c.do("PUT "+key, "first").is("200")
+			p := c.beginCopy(key)
+			p.copyRange(copied, key, 0, 3).is("200")
+			c.do("PUT "+key, "second").is("200")
+			c.do("PUT "+p.upload+"&partNumber=1", "sent").is("200")
+			p.complete("sent").is("200")
+		}
+	}
 }
 
 // The AWS CLI 2.36 takes the code PreconditionFailed for "the target exists, as --no-overwrite asked", and exits with 0.

@@ -181,7 +181,7 @@ func TestACopyOntoItselfInPartsUndoesNoWriteOrDelete(t *testing.T) {
 	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
 	c.do("PUT /refs/k", "longer").is("200")
 	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-Range: bytes=0-2").is("412 ConditionalRequestConflict")
-	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf("longer")).is("200")
+	c.do(part, "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf("longer")).is("412 PreconditionFailed")
 }
 
 func TestAConditionThatALinkedBucketMightIgnoreIsNotPassedOn(t *testing.T) {

@@ -4,9 +4,6 @@ package s3api
 
 import (
 	"cmp"
-	"context"
-	"encoding/xml"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -15,12 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
+	"mayfly/internal/s3api/uploadnotes"
 	"mayfly/internal/store"
 )
 
@@ -44,31 +40,45 @@ func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm
 	if !order.ReplaceTags {
 		setTags(c.passed.Header, source.Version.Tags)
 	}
-	return c.copyToLinked(source, wanted, cmp.Or(algorithm, algorithmOf(source.Version)), client)
+	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
+	return c.copyToLinked(source, wanted, algorithm, client, func(etag string) (time.Time, error) {
+		return c.link.DateOfWritten(c.ctx, c.key, etag, c.start), nil
+	})
 }
 
-func (c *call) copyPartToLinked() error {
+func (c *call) copyPartToLinked(number int) error {
 	source, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
 	}
 	defer source.Close()
 	algorithm, err := c.algorithmOfLinkedUpload()
-	if err == nil && c.isOwnKey(source) {
-		err = c.noteSource(source.Version.ETag)
-	}
-	if err == nil {
-		err = c.noteCopiedRange(c.copiedRange(source, wanted))
-	}
 	if err != nil {
 		return err
 	}
-	return c.copyToLinked(source, wanted, algorithm, c.linkedClient())
+	notes := c.uploadNotes(c.query.Get("uploadId"))
+	part := uploadnotes.Part{Number: number, Range: c.copiedRange(source, wanted)}
+	if c.isOwnKey(source) {
+		part.OwnKey = source.Version.ETag
+	}
+	if err := notes.BeforePart(c.ctx, part, c.linkedKeyState); err != nil {
+		return err
+	}
+	err = c.copyToLinked(source, wanted, algorithm, c.linkedClient(), func(etag string) (time.Time, error) {
+		return time.Now(), notes.AfterPart(c.ctx, part, unquoted(etag)) // no condition goes by a part's date
+	})
+	if linked.IsNoSuchUpload(err) {
+		notes.ForgetUnknown(c.ctx)
+	}
+	return err
 }
 
 // copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
 // never asked to copy, since it would judge the source by the link's rights and not by the caller's.
-func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client) error {
+// stored is called once the bucket has the bytes, and returns their date.
+func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client,
+	stored func(etag string) (time.Time, error)) error {
+
 	c.passed.Header.Del("Content-Md5") // it is that of the copy's own, empty body
 	stream, err := c.openSource(source, wanted)
 	if err != nil {
@@ -80,17 +90,19 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	stop := c.keepAlive()
 	answer, err := c.sendToLinked(c.passed, payload.Promise{Size: wanted.length, Algorithm: algorithm}, stream, client)
 	closeStream()
-	root := "CopyPartResult"
-	modified := time.Now() // no condition goes by a part's date
-	if err == nil && c.served.Operation == "CopyObject" {
-		root = "CopyObjectResult"
-		modified = c.link.DateOfWritten(c.ctx, c.key, answer.Header.Get("ETag"), c.start)
+	var modified time.Time
+	if err == nil {
+		defer answer.Body.Close()
+		modified, err = stored(answer.Header.Get("ETag"))
 	}
 	stop()
 	if err != nil {
 		return err
 	}
-	defer answer.Body.Close()
+	root := "CopyPartResult"
+	if c.served.Operation == "CopyObject" {
+		root = "CopyObjectResult"
+	}
 	c.returnHeaders(answer.Header, c.linkedHeaders.reported)
 	sum := object.Checksum{Algorithm: string(algorithm), Value: answer.Header.Get(algorithm.Header())}
 	return c.replyXML(root, copyResult{LastModified: syntax.XMLTime(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
@@ -116,73 +128,6 @@ func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.
 		return check()
 	}
 	return client
-}
-
-func (c *call) linkedUpload() string { return c.bucketName + "/" + c.query.Get("uploadId") }
-
-// requireSource keeps an upload that copied its own key from undoing a write or a delete that was made since.
-func (c *call) requireSource(complete linked.Request) (linked.Client, error) {
-	client := c.linkedClient()
-	etag, err := c.store.LinkedSource(c.ctx, c.linkedUpload())
-	if err != nil || etag == "" {
-		return client, err
-	}
-	complete.Header.Set("If-Match", quoted(etag))
-	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: etag}})
-}
-
-// atStart names the note of what an upload's key held when the upload began.
-func atStart(upload string) string { return upload + "/start" }
-
-// beginLinkedUpload opens an upload in a linked bucket. It notes the key's present ETag, in case the upload turns out
-// to copy its own key.
-func (c *call) beginLinkedUpload() error {
-	var etag string
-	var looking errgroup.Group // the upload begins at any moment of this call, so the HEAD need not come first
-	looking.Go(func() (err error) {
-		etag, err = c.link.ETag(c.ctx, c.passed)
-		return err
-	})
-	answer, err := c.passDocument()
-	if err := cmp.Or(err, looking.Wait()); err != nil {
-		return err
-	}
-	document, _ := io.ReadAll(answer.Body) // it is in memory
-	var upload struct {
-		ID string `xml:"UploadId"`
-	}
-	if etag != "" && xml.Unmarshal(document, &upload) == nil {
-		if err := c.store.SetLinkedSource(c.ctx, atStart(c.bucketName+"/"+upload.ID), unquoted(etag)); err != nil {
-			return err
-		}
-	}
-	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
-	return c.send(answer.StatusCode, document)
-}
-
-// noteSource records the ETag of a part's source, when that is the upload's own key. It refuses a version that is newer
-// than the upload, unless the client names it: the client chose its ranges for the older one, so the copy would be cut
-// to that size.
-func (c *call) noteSource(etag string) error {
-	first, err := c.store.LinkedSource(c.ctx, atStart(c.linkedUpload()))
-	if err != nil {
-		return err
-	}
-	if first != "" && first != etag && !c.namesSource() {
-		return object.ErrPreconditionFailed
-	}
-	return c.store.SetLinkedSource(c.ctx, c.linkedUpload(), etag)
-}
-
-// forgetSource removes the notes of an upload that has ended. If that fails, a small record stays.
-func (c *call) forgetSource() {
-	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-	defer cancel()
-	for _, note := range []string{c.linkedUpload(), atStart(c.linkedUpload()), rangesOf(c.linkedUpload())} {
-		if etag, _ := c.store.LinkedSource(ctx, note); etag != "" {
-			_ = c.store.SetLinkedSource(ctx, note, "")
-		}
-	}
 }
 
 // algorithmOf is that of a version's checksum, if it has one that we can compute.

@@ -124,33 +124,6 @@ func (c *call) relayChange(answer *http.Response, err error) error {
 	return c.relay(answer)
 }
 
-// completeLinked keeps its client waiting while the bucket joins the parts.
-func (c *call) completeLinked(parts []byte) error {
-	if err := c.checkCopiedRanges(parts); err != nil {
-		return err
-	}
-	request := c.passed
-	client, err := c.requireSource(request)
-	if err != nil {
-		return err
-	}
-	held, err := c.store.LinkedSource(c.ctx, atStart(c.linkedUpload()))
-	if err != nil {
-		return err
-	}
-	request.LikelyAbsent = held == "" // as it was when the upload began
-	stop := c.keepAlive()
-	answer, err := c.link.Change(c.ctx, request, documentBody(parts), client)
-	stop()
-	if err != nil {
-		return err
-	}
-	c.forgetSource()
-	document, _ := io.ReadAll(answer.Body) // it is in memory
-	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
-	return c.send(answer.StatusCode, bytes.TrimSpace(document))
-}
-
 func contentMD5(text []byte) string {
 	sum := md5.Sum(text)
 	return base64.StdEncoding.EncodeToString(sum[:])

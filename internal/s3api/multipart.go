@@ -77,7 +77,7 @@ func (c *call) putOrCopyPart() error {
 		return err
 	}
 	if c.link != nil && c.isCopy() {
-		return c.copyPartToLinked()
+		return c.copyPartToLinked(number)
 	}
 	if c.link != nil {
 		return c.passUpload()
@@ -117,11 +117,7 @@ func (c *call) putPart(u object.Upload, number int) error {
 
 func (c *call) abortUpload() error {
 	if c.link != nil {
-		answer, err := c.passDocument()
-		if err == nil {
-			c.forgetSource()
-		}
-		return c.relayChange(answer, err)
+		return c.abortLinked()
 	}
 	if err := c.change.Abort(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId")); err != nil {
 		return err

@@ -35,8 +35,45 @@ func TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload(t *testing
 	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
 	c.do("PUT /bkt/k", "longer").is("200")
 	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-Range: bytes=0-2")).is("412 ConditionalRequestConflict")
-	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-If-Match: "+etagOf("longer"))).is("200")
+	c.do("POST "+upload, c.copyOwnKey(upload, "X-Amz-Copy-Source-If-Match: "+etagOf("longer"))).is("412 ConditionalRequestConflict")
 	c.do("GET /bkt/k", "").holds("longer")
+}
+
+func TestACopyOntoItselfInPartsNeedsItsKeyAsItWasWhenItBegan(t *testing.T) {
+	t.Parallel()
+	const tagging = "<Tagging><TagSet><Tag><Key>keep</Key><Value>yes</Value></Tag></TagSet></Tagging>"
+	c := newLinkRig(t).client
+	changes := map[string]func(key string){
+		"tags":     func(key string) { c.do("PUT "+key+"?tagging", tagging).is("200") },
+		"metadata": func(key string) { c.do("PUT "+key, "same", "X-Amz-Meta-Run: 2", "X-Amz-Tagging: keep=yes").is("200") },
+	}
+	for _, bucket := range []string{"/bkt/", "/refs/"} {
+		for name, change := range changes {
+			for _, when := range []string{"before-the-part", "after-the-part"} {
+				key := bucket + name + "-" + when
+				c.do("PUT "+key, "same", "X-Amz-Tagging: keep=no").is("200")
+				p := c.beginCopy(key)
+				if when == "before-the-part" {
+					change(key)
+				}
+				p.copyRange(1, key, 0, 4, "X-Amz-Copy-Source-If-Match: "+etagOf("same")).is("200")
+				if when == "after-the-part" {
+					change(key)
+				}
+				p.complete("same").is("412 ConditionalRequestConflict")
+				c.do("GET "+key+"?tagging", "").says("Value: yes")
+			}
+		}
+
+		key := bucket + "absent"
+		p := c.beginCopy(key)
+		changes["metadata"](key)
+		outcome := p.copyRange(1, key, 0, 4)
+		if outcome.status == 200 {
+			outcome = p.complete("same")
+		}
+		outcome.is("412 ConditionalRequestConflict")
+	}
 }
 
 // copyOwnKey makes an upload's first part from the key "k", and returns the body of its Complete.

@@ -69,6 +69,27 @@ func (s *Store) LinkedSource(ctx context.Context, upload string) (string, error)
 	return s.catalog.LinkedSource(ctx, upload)
 }
 
+// Notes is catalog.Notes.
+func (s *Store) Notes(ctx context.Context, names ...string) (map[string]string, error) {
+	return s.catalog.Notes(ctx, names...)
+}
+
+// SetNotes is SetLinkedSource for several names, in one trip to the log.
+func (s *Store) SetNotes(ctx context.Context, notes map[string]string) error {
+	if len(notes) == 0 {
+		return nil
+	}
+	var ops []catalog.Op
+	for name, text := range notes {
+		ops = append(ops, catalog.SetLinkedSource{Upload: name, ETag: text})
+	}
+	results, err := s.log.CommitAll(ctx, ops)
+	for _, result := range results {
+		err = cmp.Or(err, result.Err())
+	}
+	return err
+}
+
 // IsLinked reports whether some gateway has reserved a name for a linked bucket.
 func (s *Store) IsLinked(ctx context.Context, name string) (bool, error) {
 	return s.catalog.IsLinked(ctx, name)

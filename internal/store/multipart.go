@@ -99,7 +99,7 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err != nil {
 		return object.Version{}, err
 	}
-	c, err = requireSource(c, parts)
+	c, err = requireSource(c, u, parts)
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -139,16 +139,17 @@ func (s *Store) checkCondition(ctx context.Context, b object.BucketRef, key, id 
 }
 
 // requireSource adds to c that the key still holds the version from which parts were copied, if any were.
-// A copy onto itself must not undo a write or a delete that landed while its parts were being copied.
-func requireSource(c object.Condition, parts []object.Part) (object.Condition, error) {
+// A copy onto itself must not undo a write or a delete that landed after its upload began.
+func requireSource(c object.Condition, u object.Upload, parts []object.Part) (object.Condition, error) {
 	for _, p := range parts {
 		if p.SourceStamp == 0 {
 			continue
 		}
-		if c.Stamp != 0 && c.Stamp != p.SourceStamp {
+		required := u.RequiredStamp(p.SourceStamp) // a gateway of an earlier release may have copied the part
+		if c.Stamp != 0 && c.Stamp != required {
 			return c, object.ErrPreconditionFailed
 		}
-		c.Stamp = p.SourceStamp
+		c.Stamp = required
 		if c.Match == nil {
 			c.Match = []string{object.Any} // a stamp alone would accept an absent key
 		}

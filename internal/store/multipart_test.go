@@ -233,3 +233,27 @@ func TestAConditionalCompleteIsNotRefusedForItsOwnEarlierTry(t *testing.T) {
 		f.holds("k", []byte("part"))
 	})
 }
+
+func TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan(t *testing.T) {
+	run(t, func(f fixture) {
+		f.write("k", large(1))
+		var u upload
+		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "put" && isSegment(c.Key) {
+				f.Backing.SetHook(nil)
+				time.Sleep(time.Second) // for the intent
+				u = f.upload()
+				f.holds("k", large(1))
+			}
+			return backingtest.None
+		})
+		f.write("k", large(2))
+		source, err := f.Head(f.t.Context(), f.b, "k")
+		f.want(err, nil)
+		body := storetest.Body(large(2))
+		body.SourceStamp = source.Stamp
+		part, err := f.PutPart(f.t.Context(), f.b, "k", u.id, 1, body)
+		f.want(err, nil)
+		u.completes(object.ErrPreconditionFailed, part)
+	})
+}

@@ -132,11 +132,31 @@ func codeSource(c *codec.Coder, etag *string) { c.Text(etag) }
 
 // LinkedSource returns what SetLinkedSource has noted, or "".
 func (c *Catalog) LinkedSource(ctx context.Context, upload string) (string, error) {
-	_, values, err := c.read(ctx, sourceKey(upload))
-	if err != nil || values[0] == nil {
-		return "", err
+	notes, err := c.Notes(ctx, upload)
+	return notes[upload], err
+}
+
+// Notes is LinkedSource for several names, at one moment. It leaves out those that have no note.
+func (c *Catalog) Notes(ctx context.Context, names ...string) (map[string]string, error) {
+	keys := make([]string, len(names))
+	for i, name := range names {
+		keys[i] = sourceKey(name)
 	}
-	return codec.Decode(values[0], codeSource)
+	_, values, err := c.read(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	notes := map[string]string{}
+	for i, value := range values {
+		if value == nil {
+			continue
+		}
+		notes[names[i]], err = codec.Decode(value, codeSource)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return notes, nil
 }
 
 func linkKey(name string) string { return linkKeys + name }

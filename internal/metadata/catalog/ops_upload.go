@@ -84,7 +84,7 @@ func (o CreateUpload) code(c *codec.Coder) Op {
 func (o CreateUpload) scope() scope {
 	name := o.Bucket.Name
 	return scope{
-		bucket: name, reads: []string{bucketKey(name)}, makes: []string{uploadsOf(name)}, upload: o.Upload.ID,
+		bucket: name, reads: []string{bucketKey(name), versionKey(name, o.Upload.Key)}, makes: []string{uploadsOf(name)}, upload: o.Upload.ID,
 		grows: true, oversize: len(uploadKey(name, o.Upload.Key, o.Upload.ID)) > maxKey,
 	}
 }
@@ -93,7 +93,10 @@ func (o CreateUpload) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
 	}
-	o.Upload.Stamp = s.head.Stamp
+	o.Upload.Stamp = object.NoVersion
+	if held := load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion); held != nil {
+		o.Upload.Stamp = held.Stamp
+	}
 	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), codec.Encode(o.Upload, codeUploadRecord))
 	return nil
 }

@@ -1,0 +1,72 @@
+package linked
+
+// This file asks the bucket what an upload in parts needs to know, in case it copies its own key.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"mayfly/internal/object"
+)
+
+// KeyState is all that a write or a tagging can change of a key. It is zero if the bucket shows no object.
+type KeyState struct {
+	ETag string // without quotes
+	Rest string // a hash of its date, size, version id, attributes and tags
+}
+
+// StateBefore returns the state of the key that a change is for. isAttribute picks the headers, by their names in
+// lower case, that a writer gives to an object.
+func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute func(name string) bool) (KeyState, error) {
+	if err := b.admitChange(ctx, change); err != nil {
+		return KeyState{}, err
+	}
+	answer, err := b.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: change.Key})
+	if statusOf(err) != 0 {
+		return KeyState{}, nil
+	}
+	if err != nil {
+		return KeyState{}, err
+	}
+	answer.Body.Close()
+	attributes := http.Header{TagCount: answer.Header[TagCount]}
+	for name, values := range answer.Header {
+		if isAttribute(strings.ToLower(name)) {
+			attributes[name] = values
+		}
+	}
+	var tags map[string]string
+	if answer.Header.Get(TagCount) != "" {
+		tags, err = b.Tags(ctx, change.Key)
+		if err != nil && statusOf(err) == 0 { // a link may lack the right, and must be able to upload all the same
+			return KeyState{}, err
+		}
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%v %q %q", marksOf(answer.Header, answer.ContentLength), attributes, tags))
+	return KeyState{ETag: strings.Trim(answer.Header.Get("ETag"), `"`), Rest: fmt.Sprintf("%.16x", sum)}, nil
+}
+
+// UploadAlgorithm returns the checksum algorithm that a multipart upload was begun with, or "".
+// If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
+// The only refusal that it returns is the one that IsNoSuchUpload reports.
+func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
+	var upload struct{ ChecksumAlgorithm string }
+	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // no parts are wanted
+	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
+	if statusOf(err) != 0 && !IsNoSuchUpload(err) {
+		return "", nil
+	}
+	return upload.ChecksumAlgorithm, err
+}
+
+// IsNoSuchUpload reports whether the bucket has said that a request's key has no open upload of its id.
+func IsNoSuchUpload(err error) bool {
+	refusal, _ := errors.AsType[Refusal](err)
+	return refusal.Code == "NoSuchUpload"
+}

@@ -1,0 +1,139 @@
+package s3api
+
+// This file begins and ends uploads in linked buckets. See linked.go, and package uploadnotes.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/s3api/uploadnotes"
+)
+
+func (c *call) uploadNotes(id string) uploadnotes.Upload {
+	return uploadnotes.Upload{Store: c.store, Bucket: c.bucketName, Key: c.key, ID: id}
+}
+
+func (c *call) linkedKeyState() (linked.KeyState, error) {
+	content := contentHeaders()
+	return c.link.StateBefore(c.ctx, c.passed, func(name string) bool {
+		canonical := http.CanonicalHeaderKey(name)
+		return strings.HasPrefix(name, metadataPrefix) || strings.HasPrefix(canonical, object.EncryptionHeader) ||
+			canonical == redirectHeader || slices.Contains(content[:], canonical)
+	})
+}
+
+// beginLinkedUpload notes what the key holds, in case the upload turns out to copy it.
+func (c *call) beginLinkedUpload() error {
+	var held linked.KeyState
+	var looking errgroup.Group // the upload begins at any moment of this call, so the look need not come first
+	looking.Go(func() (err error) {
+		held, err = c.linkedKeyState()
+		return err
+	})
+	answer, err := c.passDocument()
+	if err := cmp.Or(err, looking.Wait()); err != nil {
+		return err
+	}
+	document, _ := io.ReadAll(answer.Body) // it is in memory
+	var upload struct {
+		ID string `xml:"UploadId"`
+	}
+	if xml.Unmarshal(document, &upload) == nil {
+		if err := c.uploadNotes(upload.ID).Begin(c.ctx, held); err != nil {
+			return err
+		}
+	}
+	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
+	return c.send(answer.StatusCode, document)
+}
+
+// completeLinked keeps its client waiting while the bucket joins the parts.
+func (c *call) completeLinked(parts []byte) error {
+	notes := c.uploadNotes(c.query.Get("uploadId"))
+	noted, err := notes.Read(c.ctx)
+	if err != nil {
+		return err
+	}
+	request := c.passed
+	request.LikelyAbsent = noted.Began.ETag == ""
+	client := c.linkedClient()
+	if noted.HasCopies() {
+		client, err = c.guardCopies(client, noted, parts)
+		if err != nil {
+			return err
+		}
+	}
+	stop := c.keepAlive()
+	answer, err := c.link.Change(c.ctx, request, documentBody(parts), client)
+	stop()
+	c.forgetIfEnded(notes, err)
+	if err != nil {
+		return err
+	}
+	document, _ := io.ReadAll(answer.Body) // it is in memory
+	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
+	return c.send(answer.StatusCode, bytes.TrimSpace(document))
+}
+
+// guardCopies judges the copied parts that a Complete chooses. If one is of the upload's own key, the Complete must
+// not undo a change since the upload began. That is checked under the key's lock, and If-Match stops direct writers.
+func (c *call) guardCopies(client linked.Client, noted uploadnotes.Noted, parts []byte) (linked.Client, error) {
+	chosen, err := parseChosenParts(parts)
+	if err != nil {
+		return client, err
+	}
+	ontoItself, err := noted.Check(chosen)
+	if err != nil || !ontoItself {
+		return client, err
+	}
+	c.passed.Header.Set("If-Match", quoted(noted.Began.ETag))
+	check := client.Check
+	client.Check = func() error {
+		if err := c.checkKeyIsAsAtStart(noted); err != nil {
+			return err
+		}
+		return check()
+	}
+	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: noted.Began.ETag}})
+}
+
+func (c *call) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
+	now, err := c.linkedKeyState()
+	if err != nil || noted.BeganWith(now) {
+		return err
+	}
+	// The change may be an earlier try of this very Complete, whose client must not hear that nothing was done.
+	switch _, err := c.algorithmOfLinkedUpload(); {
+	case linked.IsNoSuchUpload(err):
+		return nil // it can change nothing now, and the bucket knows the answer
+	case err != nil:
+		return err
+	case now.ETag == "":
+		return object.ErrNoSuchKey
+	}
+	return object.ErrPreconditionFailed
+}
+
+func (c *call) abortLinked() error {
+	answer, err := c.passDocument()
+	c.forgetIfEnded(c.uploadNotes(c.query.Get("uploadId")), err)
+	return c.relayChange(answer, err)
+}
+
+// forgetIfEnded is given the outcome of a Complete or an Abort.
+func (c *call) forgetIfEnded(notes uploadnotes.Upload, outcome error) {
+	if outcome == nil {
+		notes.ForgetEnded(c.ctx)
+	} else if linked.IsNoSuchUpload(outcome) {
+		notes.ForgetUnknown(c.ctx)
+	}
+}

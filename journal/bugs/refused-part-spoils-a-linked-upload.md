@@ -1,0 +1,23 @@
+# The notes of a linked upload took refused and replaced parts for real ones
+
+**State:** fixed. **Found by:** a tester of linked buckets, who did not write the code.
+
+**How it showed.**
+
+- A key for one prefix copied a part under the id of an upload elsewhere. It was refused, and that upload could never be completed.
+- Each made-up upload id left a record in the catalog for good.
+- A Complete got 412 for a copied part that had since been replaced, or that it left out.
+- A part that was copied again, from a new version of its source, got 412.
+
+**Cause.** The notes were named without the key, written before the bucket had judged, and spoke of the upload as a whole.
+
+**Fix.** Package `uploadnotes` names them by bucket, key and id, and notes each attempt at a part with the ETag that it got. Complete judges only the attempts that its ETags choose. A part whose upload the bucket does not know writes nothing. If the link may not list parts, its note is removed when the bucket refuses the part.
+The three notes of 505ead59 are still written, but only after the bucket has stored the part, and are heeded where such a gateway has copied one.
+
+**Options.** One note for all parts makes parallel parts take turns. One for each part leaves up to 10,000 records if the bucket's own rule ends the upload. So there are 64. Noting a part only after the answer would save a commit, but a client can learn of an unanswered part from ListParts.
+
+**What is left.** An upload that ends at the bucket directly, and is never mentioned to Mayfly again, leaves its notes. If gateways of both releases copy parts of an upload's own key, and all those of the new one are then replaced, the others are not noticed.
+
+**Tests.** `TestARefusedPartLeavesNoNoteAndSpoilsNoUploadOfAnotherKey`, `TestPartsCanBeCopiedAgainFromANewVersion` and `TestACopiedPartThatIsReplacedOrLeftOutCountsForNothing` in `internal/s3api`, which fail without the fix.
+
+**Cost.** Not measured. A part of the upload's own key, or a range without an ETag, waits for one or two more commits. A range of a second version is now refused at Complete, as in the store's own buckets, and the limit of about 100 sources is gone.
