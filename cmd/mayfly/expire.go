@@ -65,10 +65,7 @@ func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	if c.Remove {
-		if err := target.Remove(ctx); err != nil {
-			return err
-		}
-		return c.print(out, struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "The rule is removed.") })
+		return c.remove(ctx, out, target)
 	}
 	line := newProgressLine()
 	preview, err := target.Preview(ctx, int(c.After), c.Keys, func(objects int64) { line.show("%d objects listed", objects) })
@@ -82,6 +79,26 @@ func (c *expireCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	return c.print(out, preview, func(w io.Writer) { c.printPreview(w, target.Prefix, preview) })
 }
 
+func (c *expireCommand) remove(ctx context.Context, out io.Writer, target expiry.Target) error {
+	remaining, err := target.Remove(ctx)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Remaining []expiry.Rule `json:"remaining,omitempty"`
+	}{remaining}
+	return c.print(out, result, func(w io.Writer) {
+		printOtherRules(w, remaining)
+		fmt.Fprintln(w, "The rule is removed.")
+	})
+}
+
+func printOtherRules(w io.Writer, rules []expiry.Rule) {
+	for _, rule := range rules {
+		fmt.Fprintf(w, "These objects have another rule: %v.\n", rule)
+	}
+}
+
 func (c *expireCommand) printPreview(w io.Writer, prefix string, p expiry.Preview) {
 	if p.Now.Objects+p.Later.Objects == 0 {
 		fmt.Fprintf(w, "No key begins with %q so far. A prefix has no wildcards.\n", prefix)
@@ -91,6 +108,7 @@ func (c *expireCommand) printPreview(w io.Writer, prefix string, p expiry.Previe
 		fmt.Fprintf(w, "\t%q\n", key)
 	}
 	fmt.Fprintf(w, "To be deleted later\t%d objects, %v\n", p.Later.Objects, size(p.Later.Bytes))
+	printOtherRules(w, p.Sooner)
 	if c.Set {
 		fmt.Fprintln(w, "The rule is set.")
 	} else {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 )
 
@@ -79,9 +81,11 @@ func TestLifecycleConfiguration(t *testing.T) {
 	const week, abort = "<Expiration><Days>7</Days></Expiration>", "<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
 	const tagged = "<Tag><Key>temporary</Key><Value>true</Value></Tag>"
 	for bad, want := range map[string]string{
-		rules("<Expiration><Days>0</Days></Expiration>"):                    "400 InvalidArgument",
-		rules("<Expiration><Date>2030-01-01T12:00:00Z</Date></Expiration>"): "400 InvalidArgument",
-		rules("<ID>x</ID>"+week, "<ID>x</ID>"+week):                         "400 InvalidArgument",
+		rules("<Filter/><Expiration><Days>0</Days></Expiration>"):                    "400 InvalidArgument",
+		rules("<Filter/><Expiration><Date>2030-01-01T12:00:00Z</Date></Expiration>"): "400 InvalidArgument",
+		rules(week):  "400 MalformedXML",
+		rules(abort): "400 MalformedXML",
+		rules("<ID>x</ID><Filter/>"+week, "<ID>x</ID><Filter/>"+week): "400 InvalidArgument",
 		rules("<Filter/>"): "400 InvalidRequest",
 		rules("<Filter>" + tagged + "</Filter>" + abort):                    "400 InvalidRequest",
 		rules("<Filter><Prefix>a</Prefix>" + tagged + "</Filter>" + week):   "400 MalformedXML",
@@ -113,4 +117,22 @@ func TestARulesIDCannotAddToItsHeader(t *testing.T) {
 	c.do("PUT /bkt?lifecycle", `<LifecycleConfiguration><Rule><ID>100% "old"</ID><Filter/><Status>Enabled</Status>
 		<Expiration><Date>2100-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>`).is("200")
 	c.do("PUT /bkt/k", "").has(`x-amz-expiration: expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="100%25 %22old%22"`)
+}
+
+func TestARuleThatWasStoredWithoutAFilterCanBeWrittenBack(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	b, err := s.store.Bucket(t.Context(), "bkt")
+	must(t, err)
+	for _, filter := range []string{"", "<Filter><And></And></Filter>"} {
+		source := "<Rule><ID>old</ID>" + filter + "<Status>Enabled</Status><Expiration><Days>7</Days></Expiration></Rule>"
+		stored := []object.Rule{{ID: "old", ExpireAfterDays: 7, Source: source}}
+		_, err = s.log.Commit(t.Context(), catalog.SetBucket{Bucket: b.BucketRef, Settings: object.Settings{Lifecycle: &stored}})
+		must(t, err)
+		read := c.do("GET /bkt?lifecycle", "").is("200").body
+		if !strings.Contains(read, "<Filter></Filter>") {
+			t.Errorf("the rule does not say that it covers the whole bucket: %s", read)
+		}
+		c.do("PUT /bkt?lifecycle", read).is("200")
+	}
 }

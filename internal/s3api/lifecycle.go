@@ -35,7 +35,7 @@ func (c *call) getLifecycle() error {
 	}
 	var rules strings.Builder
 	for _, rule := range all {
-		rules.WriteString(rule.Source)
+		rules.WriteString(lifecycle.Text(rule))
 	}
 	return c.replyXML("LifecycleConfiguration", struct {
 		Rules string `xml:",innerxml"`

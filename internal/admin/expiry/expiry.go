@@ -7,8 +7,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,11 +39,18 @@ type Preview struct {
 	Later Count `json:"later"`
 	// Keys are the first of those that would be deleted at once.
 	Keys []string `json:"keys"`
+	// Sooner are the rules that would stay, and may delete some of the objects before the hours are up.
+	Sooner []Rule `json:"sooner,omitempty"`
 }
 
 // Preview lists the target, and names at most so many keys. It goes by the store's clock.
 func (t Target) Preview(ctx context.Context, hours, keys int, progress func(objects int64)) (p Preview, _ error) {
 	p.Keys = []string{} // in JSON a list, and never null
+	others, _, err := t.otherRules(ctx)
+	if err != nil {
+		return p, err
+	}
+	p.Sooner = t.sooner(others, hours)
 	// Unless keys are encoded, one with a control character would spoil the XML.
 	pages := s3.NewListObjectsV2Paginator(t.Client, &s3.ListObjectsV2Input{Bucket: &t.Bucket, Prefix: &t.Prefix, EncodingType: types.EncodingTypeUrl})
 	for pages.HasMorePages() {
@@ -76,6 +83,7 @@ func (t Target) Preview(ctx context.Context, hours, keys int, progress func(obje
 }
 
 // Set gives the target a rule, in place of any that counts hours for just that prefix. The bucket's other rules stay.
+// It changes nothing if one of those would delete all the target's objects sooner, since the hours would then be untrue.
 func (t Target) Set(ctx context.Context, hours int) error {
 	if !survivesXML(t.Prefix) {
 		return fmt.Errorf("the prefix %q has a character that a lifecycle rule's XML cannot hold", t.Prefix)
@@ -83,6 +91,11 @@ func (t Target) Set(ctx context.Context, hours int) error {
 	rules, _, err := t.otherRules(ctx)
 	if err != nil {
 		return err
+	}
+	for _, other := range t.sooner(rules, hours) {
+		if other.CoversAll && other.Date.Before(time.Now().Add(time.Duration(hours)*time.Hour)) {
+			return fmt.Errorf("nothing was changed, because these objects would not last for %d hours: %v. Change or remove that rule first", hours, other)
+		}
 	}
 	id, days := object.HoursRule(hours, fmt.Sprintf("%.6x", sha256.Sum256([]byte(t.Prefix)))) // a prefix may be longer than an ID
 	return t.write(ctx, append(rules, types.LifecycleRule{
@@ -100,16 +113,16 @@ func survivesXML(text string) bool {
 	return err == nil && xml.Unmarshal(encoded, &decoded) == nil && decoded == text
 }
 
-// Remove takes away the rule that Set gave.
-func (t Target) Remove(ctx context.Context) error {
+// Remove takes away the rule that Set gave, and returns those that go on deleting some of the target's objects.
+func (t Target) Remove(ctx context.Context) ([]Rule, error) {
 	rules, found, err := t.otherRules(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !found {
-		return fmt.Errorf("bucket %s has no rule in hours for the prefix %q", t.Bucket, t.Prefix)
+		return nil, fmt.Errorf("bucket %s has no rule in hours for the prefix %q", t.Bucket, t.Prefix)
 	}
-	return t.write(ctx, rules)
+	return t.sooner(rules, math.MaxInt), t.write(ctx, rules)
 }
 
 // otherRules returns the bucket's rules without the target's own, and whether it has one.
@@ -122,10 +135,19 @@ func (t Target) otherRules(ctx context.Context) (rules []types.LifecycleRule, fo
 	if err != nil {
 		return nil, false, err
 	}
-	rules = slices.DeleteFunc(slices.Clone(all.Rules), func(r types.LifecycleRule) bool {
-		return strings.HasPrefix(aws.ToString(r.ID), object.HoursID) && r.Filter != nil && r.Filter.Prefix != nil && *r.Filter.Prefix == t.Prefix
-	})
-	return rules, len(rules) < len(all.Rules), nil
+	for _, r := range all.Rules {
+		prefix, narrowed := scopeOf(r)
+		if strings.HasPrefix(aws.ToString(r.ID), object.HoursID) && prefix == t.Prefix && !narrowed {
+			found = true
+			if r.AbortIncompleteMultipartUpload == nil {
+				continue
+			}
+			r.ID = nil // it goes on aborting uploads, under a name that the store makes up
+			r.Expiration = nil
+		}
+		rules = append(rules, r)
+	}
+	return rules, found, nil
 }
 
 func (t Target) write(ctx context.Context, rules []types.LifecycleRule) (err error) {

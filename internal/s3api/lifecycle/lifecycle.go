@@ -89,11 +89,20 @@ func Parse(text []byte) ([]object.Rule, error) {
 	return rules, nil
 }
 
+// Text returns a stored rule as Parse accepts it, so that a client can write back what it has read. Earlier releases
+// took a rule without a filter, or with an empty And, for one on the whole bucket. The text says so.
+func Text(r object.Rule) string {
+	if !strings.Contains(r.Source, "<Filter>") && !strings.Contains(r.Source, "<Prefix>") {
+		return strings.Replace(r.Source, "<Status>", "<Filter></Filter><Status>", 1)
+	}
+	return strings.Replace(r.Source, "<And></And>", "", 1)
+}
+
 func (w ruleXML) rule() (object.Rule, error) {
 	if err := w.refuseTransitions(); err != nil {
 		return object.Rule{}, err
 	}
-	if len(w.Others) > 0 || w.Status != "Enabled" && w.Status != "Disabled" || w.Prefix != nil && w.Filter != nil {
+	if len(w.Others) > 0 || w.Status != "Enabled" && w.Status != "Disabled" {
 		return object.Rule{}, apierr.MalformedXML()
 	}
 	r := object.Rule{ID: w.ID, Disabled: w.Status == "Disabled"}
@@ -142,6 +151,7 @@ func parseMidnight(date string) (time.Time, error) {
 // conditions finds the rule's filter in whichever of its three forms it has.
 func (w ruleXML) conditions() (conditionsXML, error) {
 	switch f := w.Filter; {
+	case (f == nil) == (w.Prefix == nil): // with neither, a filter that was forgotten would expire everything
 	case f == nil:
 		return conditionsXML{Prefix: w.Prefix}, nil
 	case f.And == nil && f.count() <= 1:
