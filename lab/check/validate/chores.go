@@ -46,24 +46,54 @@ func countChores(ops []history.Op) (c Chores) {
 	return c
 }
 
-// overtakenCopies returns the Completes of a copy onto itself that got 412 or NoSuchKey, if another
-// change of that key may have taken effect since the first part was asked for.
-func overtakenCopies(ops []history.Op) map[*history.Op]bool {
-	began := map[string]history.Time{}
+// selfCopies returns, by upload, the request that began each copy of a key onto itself.
+func selfCopies(ops []history.Op) map[string]history.Op {
+	ontoItself := map[string]bool{}
 	for _, op := range ops {
-		if first, seen := began[op.Upload]; op.Kind == history.CopyPart && op.Source == op.Key && (!seen || op.Call < first) {
-			began[op.Upload] = op.Call
+		if op.Kind == history.CopyPart && op.Source == op.Key {
+			ontoItself[op.Upload] = true
 		}
 	}
+	began := map[string]history.Op{}
+	for _, op := range ops {
+		if op.Kind == history.Begin && ontoItself[op.Upload] {
+			began[op.Upload] = op
+		}
+	}
+	return began
+}
+
+// undoingCopies returns the Completes of a copy onto itself that succeeded, although the key had surely been written since its upload began.
+func undoingCopies(ops []history.Op) (undoing []history.Op) {
+	began := selfCopies(ops)
+	for _, op := range ops {
+		begin, ontoItself := began[op.Upload]
+		if !ontoItself || op.Kind != history.Complete || op.Outcome != history.Done {
+			continue
+		}
+		if slices.ContainsFunc(ops, func(other history.Op) bool {
+			writes := other.Kind == history.Put || other.Kind == history.Copy
+			return writes && other.Key == begin.Key && other.Outcome == history.Done && begin.Return < other.Call && other.Return < op.Call
+		}) {
+			undoing = append(undoing, op)
+		}
+	}
+	return undoing
+}
+
+// overtakenCopies returns the Completes of a copy onto itself that got 412 or NoSuchKey, if another
+// change of that key may have taken effect since its upload began.
+func overtakenCopies(ops []history.Op) map[*history.Op]bool {
+	began := selfCopies(ops)
 	overtaken := map[*history.Op]bool{}
 	for i := range ops {
 		op := &ops[i]
-		first, ontoItself := began[op.Upload]
+		begin, ontoItself := began[op.Upload]
 		if !ontoItself || op.Kind != history.Complete || op.Code != "ConditionalRequestConflict" && op.Code != "NoSuchKey" {
 			continue
 		}
 		overtaken[op] = slices.ContainsFunc(ops, func(other history.Op) bool {
-			return other.Upload != op.Upload && other.Call < op.Return && first < other.Return && mayChange(other, op.Key)
+			return other.Upload != op.Upload && other.Call < op.Return && begin.Call < other.Return && mayChange(other, op.Key)
 		})
 	}
 	return overtaken

@@ -19,12 +19,20 @@ func TestACopyInPartsMayFailOnlyOntoItselfAndBesideAChange(t *testing.T) {
 	part, complete := request(history.CopyPart, 2, 3, 200), request(history.Complete, 4, 5, 412)
 	part.Upload, part.Source = "u", part.Key
 	complete.Upload, complete.Outcome, complete.Code = "u", history.Failed, "ConditionalRequestConflict"
+	begin := request(history.Begin, 1.2, 1.3, 200)
+	begin.Upload = "u"
 	excused := func(change history.Op) bool {
-		ops := []history.Op{complete, part, change}
+		ops := []history.Op{complete, begin, part, change}
 		return overtakenCopies(ops)[&ops[0]]
 	}
-	if !excused(put(3, 4, 200)) || excused(put(0, 1, 200)) || excused(put(6, 7, 200)) || excused(get(3, 4, 200)) {
+	if !excused(put(3, 4, 200)) || !excused(put(1.5, 1.6, 200)) || excused(put(0, 1, 200)) || excused(put(6, 7, 200)) || excused(get(3, 4, 200)) {
 		t.Error("only a change during the copy is an excuse")
+	}
+	done := request(history.Complete, 4, 5, 200)
+	done.Upload = "u"
+	undoes := func(change history.Op) bool { return len(undoingCopies([]history.Op{done, begin, part, change})) > 0 }
+	if !undoes(put(1.5, 1.6, 200)) || undoes(put(0, 1.6, 200)) || undoes(put(3, 4.5, 200)) {
+		t.Error("the copy must fail just if a write surely came after its beginning")
 	}
 	part.Source = "other"
 	if excused(put(3, 4, 200)) {

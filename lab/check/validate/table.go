@@ -26,6 +26,9 @@ func (v *Verdict) checkTable(h *history.History) {
 	t := table{Verdict: v, faults: newActiveFaults(h), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
 	t.locked = t.faults.lockedKeys(h.Ops)
 	t.spared = overtakenCopies(h.Ops)
+	for _, op := range undoingCopies(h.Ops) {
+		v.breach(RuleLinearizable, &op, "a copy onto itself undid a write that came after its upload began")
+	}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Hot && op.Outcome == history.Done {
 			t.hotReads[op.Key] = append(t.hotReads[op.Key], span{op.Call, op.Return})
