@@ -7,13 +7,10 @@ package webidentity
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 
@@ -53,44 +50,25 @@ type issuer struct {
 	found    time.Time
 }
 
-// maxTokenHeader bounds what the library builds from a stranger's token, before it has checked anything.
-// It has room for a certificate.
-const maxTokenHeader = 4 << 10
-
-// Claims returns the issuer and the audiences that a token names. Nothing vouches for them yet.
-func Claims(token string) (issuerURL string, audiences []string) {
-	parts := strings.SplitN(token, ".", 3)
-	if len(parts) < 3 || len(parts[0]) > maxTokenHeader {
-		return "", nil
-	}
-	text, _ := base64.RawURLEncoding.DecodeString(parts[1]) // what cannot be read names no issuer
-	var claims struct {
-		Iss string
-		Aud json.RawMessage
-	}
-	_ = json.Unmarshal(text, &claims)
-	var only string
-	if json.Unmarshal(claims.Aud, &only) == nil {
-		return claims.Iss, []string{only}
-	}
-	_ = json.Unmarshal(claims.Aud, &audiences)
-	return claims.Iss, audiences
-}
-
 // Subject returns the subject of a valid token.
 func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience string) (string, error) {
 	provider, err := v.provider(ctx, issuerURL)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	verified, err := provider.Verifier(&oidc.Config{ClientID: audience}).Verify(ctx, token)
-	if errors.As(err, new(*oidc.TokenExpiredError)) {
-		return "", ErrExpired
-	}
+	signatureOnly := &oidc.Config{SkipIssuerCheck: true, SkipClientIDCheck: true, SkipExpiryCheck: true} // see claims.go
+	verified, err := provider.Verifier(signatureOnly).Verify(ctx, token)
 	if err != nil {
 		return "", err
 	}
-	return verified.Subject, nil
+	var signed claims
+	if err := verified.Claims(&signed); err != nil {
+		return "", err
+	}
+	if err := signed.check(issuerURL, audience, time.Now()); err != nil {
+		return "", err
+	}
+	return signed.Subject, nil
 }
 
 // provider finds an issuer's keys anew now and then, because the library never forgets one.

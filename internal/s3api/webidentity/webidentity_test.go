@@ -20,6 +20,7 @@ import (
 // provider is an identity provider on loopback, with one token that it has signed.
 type provider struct {
 	url, token string
+	key        *rsa.PrivateKey
 	keys       atomic.Pointer[oidctest.Server]
 	keysURL    atomic.Pointer[string]
 	fetches    atomic.Int64
@@ -30,7 +31,7 @@ func newProvider(t *testing.T) *provider {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &provider{}
+	p := &provider{key: key}
 	server := httptest.NewServer(p)
 	t.Cleanup(server.Close)
 	p.url = server.URL
@@ -100,5 +101,32 @@ func TestNobodyWaitsForTheIssuerAfterHangingUp(t *testing.T) {
 	defer close(released)
 	if _, err := new(Verifier).Subject(ctx, "token", server.URL, "mayfly"); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyAClaimOfTheExactNameCounts(t *testing.T) {
+	p := newProvider(t)
+	spell := strings.NewReplacer("ISSUER", p.url, "PAST", fmt.Sprint(time.Now().Unix()-3600), "FUTURE", fmt.Sprint(time.Now().Unix()+3600)).Replace
+	const valid = `"iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": FUTURE`
+	var v Verifier
+	for members, want := range map[string]string{
+		valid + `, "Sub": "admin"`:                                                      "job",
+		valid + `, "\u017fub": "admin"`:                                                 "job", // a long s folds to s
+		valid + `, "ISS": "a", "Aud": "b", "Exp": PAST`:                                 "job",
+		valid + `, "nbf": PAST.5, "jti": 7`:                                             "job",
+		valid + `, "sub": "admin"`:                                                      "",
+		valid + `, "s\u0075b": "admin"`:                                                 "",
+		valid + `, "nbf": FUTURE, "NBF": PAST`:                                          "",
+		`"iss": "ISSUER", "aud": ["a", "mayfly"], "sub": "job", "exp": FUTURE`:          "job",
+		`"iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": PAST, "EXP": FUTURE`:    "",
+		`"iss": "ISSUER", "aud": "mayfly", "sub": "job", "EXP": FUTURE`:                 "",
+		`"iss": "ISSUER", "aud": "mayfly", "Sub": "job", "exp": FUTURE`:                 "",
+		`"iss": "ISSUER", "aud": "other", "Aud": "mayfly", "sub": "job", "exp": FUTURE`: "",
+		`"iss": "other", "Iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": FUTURE`: "",
+	} {
+		token := oidctest.SignIDToken(p.key, "k", oidc.RS256, "{"+spell(members)+"}")
+		if got, err := v.Subject(t.Context(), token, p.url, "mayfly"); got != want {
+			t.Errorf("%s stands for %q (%v), want %q", members, got, err, want)
+		}
 	}
 }
