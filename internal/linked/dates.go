@@ -1,6 +1,6 @@
 package linked
 
-// This file sees to it that a date which a client is told names one version.
+// This file sees to it that a condition with a date which a client was told passes for no other version.
 //
 // Dates come in whole seconds, and the bucket does not say whether a second saw two versions. A client that
 // was told the first one's date, and sends it in If-Unmodified-Since, would get the second. So a read that
@@ -9,11 +9,15 @@ package linked
 //   - If the key now has a later date, no version can have the first one's again, and that is served.
 //   - Otherwise the new answer is served. It is of the last version that will ever have its date.
 //
-// See journal/bugs/linked-unmodified-since.md.
+// An upload in parts escapes that. S3 dates it by its start, so it may appear days later under a date that has been
+// told for another version. No wait helps, so no condition passes on the date of such a version (datedByStart).
+//
+// See journal/bugs/linked-unmodified-since.md and linked-upload-is-dated-by-its-start.md.
 
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -86,6 +90,11 @@ func minTime(a, b time.Time) time.Time {
 		return a
 	}
 	return b
+}
+
+// datedByStart reports whether an answer is of an upload in parts, whose ETag ends in their number, and may have replaced another version.
+func (b *Bucket) datedByStart(key string, h http.Header) bool {
+	return strings.Contains(h.Get("ETag"), "-") && !b.lasting(key)
 }
 
 // Unsealed reports whether the date of an answer that has just come must not be told to a client yet.

@@ -89,6 +89,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	v.ETag = strings.Trim(h.Get("ETag"), `"`)
 	v.Checksum = checksumOf(h)
 	v.Modified, _ = http.ParseTime(h.Get("Last-Modified")) // the marks have it as it was spelt
+	v.DatedByStart = b.datedByStart(key, h)
 	o := origin{
 		Bucket: b.Bucket, Place: b.root.String(), Key: key, marks: marksOf(h, size), Checksum: v.Checksum.Value, Shape: b.set.config.Shape(size),
 	}

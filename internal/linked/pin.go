@@ -43,6 +43,9 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if differs(h, answer) { // or the bucket's refusal would pass for that of our own condition
 		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
 	}
+	if h.Get("X-Amz-If-Match-Last-Modified-Time") != "" && c.datedByStart(c.request.Key, answer.Header) {
+		return false, Refusal{http.StatusNotImplemented, "NotImplemented", "The date of an upload in parts does not tell it from other versions. Quote its ETag."}
+	}
 	etag := answer.Header.Get("ETag")
 	if etag == "" {
 		return false, c.unavailable(errors.New("it gives an object no ETag, which S3 always does"))

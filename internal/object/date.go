@@ -75,10 +75,14 @@ const fastestClient = 15 * time.Minute
 // By the dates alone, the key is not modified since 12:00:07. Judge returns ErrDateUncertain instead,
 // unless the rest of the condition fails anyway. Nothing is uncertain about a version's own date or an
 // earlier one, about a version that is First, or about a time that no client's clock has reached.
+// The exception is the own date of a version that is DatedByStart.
 //
 // See journal/last-modified.md.
 func (c Condition) Judge(v *Version, now time.Time) error {
 	uncertain := func(since time.Time) bool {
+		if v != nil && v.DatedAt(since) {
+			return v.DatedByStart
+		}
 		return v != nil && !v.First && since.Unix() > v.Modified.Unix() && since.Sub(now) <= fastestClient
 	}
 	var unknown error

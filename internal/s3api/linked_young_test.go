@@ -100,3 +100,32 @@ func TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas(t *testing.T
 	})
 	c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ETag").is("200").says("ETag: later")
 }
+
+// Two uploads began in one second, and the second one has been completed long after.
+func TestNoConditionPassesOnTheDateOfALinkedUploadInParts(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var etag atomic.Value
+	etag.Store(`"aa-2"`)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		version := etag.Load().(string)
+		w.Header().Set("ETag", version)
+		if r.URL.Query().Has("attributes") {
+			etag.Store(`"cc-2"`)
+		}
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(version))
+		return true
+	})
+	told := c.do("HEAD /refs/k", "").is("200").header.Get("Last-Modified")
+	etag.Store(`"bb-2"`)
+	const uncertain = "501 NotImplemented"
+	for _, line := range []string{"GET /refs/k", "GET /refs/k?partNumber=1"} {
+		c.do(line, "", "If-Unmodified-Since: "+told).is(uncertain)
+		c.do(line, "", "If-Unmodified-Since: "+told, `If-Match: "bb-2"`).is("200")
+		c.do(line, "", "If-Modified-Since: "+told).is("200")
+	}
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: refs/k", "X-Amz-Copy-Source-If-Unmodified-Since: "+told).is(uncertain)
+	c.do("DELETE /refs/k", "", "X-Amz-If-Match-Last-Modified-Time: "+told).is(uncertain)
+	c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ObjectSize", `If-Match: "cc-2"`).is("200").holds(`"cc-2"`)
+	c.do("GET /refs/fixed/k", "", "If-Unmodified-Since: "+told).is("200")
+}

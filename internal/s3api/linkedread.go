@@ -148,32 +148,48 @@ func dropConditions(h http.Header) bool {
 	return len(h) < before
 }
 
-// passAttributes passes on a GetObjectAttributes. Its answer may lack the ETag, so conditions are judged by a HEAD. If
-// both have the same Last-Modified, they describe the same version (see AskDated).
+// passAttributes passes on a GetObjectAttributes. Its answer may lack the ETag, so conditions are judged by a HEAD.
 func (c *call) passAttributes(r route) error {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return err
 	}
+	var before *linked.Object
 	conditional := dropConditions(request.Header)
+	if conditional {
+		if before, err = c.link.Lookup(c.ctx, c.key); err != nil {
+			return err
+		}
+	}
 	answer, err := c.link.AskDated(c.ctx, request)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
 	if conditional {
-		found, err := c.link.Lookup(c.ctx, c.key)
+		v, err := c.describedVersion(answer, before)
 		if err != nil {
 			return err
 		}
-		if told := syntax.ParseTime(answer.Header.Get("Last-Modified")); !told.IsZero() && !told.Equal(found.Version.Modified) {
-			return object.ErrChanged
-		}
-		if done, err := c.judgeRead(found.Version); done || err != nil {
+		if done, err := c.judgeRead(v); done || err != nil {
 			return err
 		}
 	}
 	return c.relay(answer)
+}
+
+// describedVersion looks up the version that an answer has just described. The same Last-Modified shows that it is
+// that one (see AskDated). One that is dated by its start must also have been there before the answer.
+func (c *call) describedVersion(answer *http.Response, before *linked.Object) (object.Version, error) {
+	found, err := c.link.Lookup(c.ctx, c.key)
+	if err != nil {
+		return object.Version{}, err
+	}
+	v, told := found.Version, syntax.ParseTime(answer.Header.Get("Last-Modified"))
+	if !told.IsZero() && !told.Equal(v.Modified) || v.DatedByStart && before.Version.ETag != v.ETag {
+		return v, object.ErrChanged
+	}
+	return v, nil
 }
 
 // resolveLinked is resolve for a linked bucket, which may be the source of a copy.

@@ -237,3 +237,23 @@ func TestTheLogsRequestsAndOtherHeadsAreAlsoCountedApart(t *testing.T) {
 		t.Errorf("counters: %+v", s)
 	}
 }
+
+func TestAnUploadInPartsIsDatedByItsStart(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	name, key, one := aws.String(bucket), aws.String("slow"), aws.Int32(1)
+	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: name, Key: key})
+	must(t, err)
+	begun := time.Now()
+	time.Sleep(time.Second)
+	part, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: name, Key: key, UploadId: upload.UploadId, PartNumber: one, Body: bytes.NewReader(random(10))})
+	must(t, err)
+	parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: one, ETag: part.ETag}}}
+	_, err = f.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: name, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
+	must(t, err)
+	head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: name, Key: key})
+	must(t, err)
+	if age := begun.Sub(*head.LastModified); age < 0 || age > time.Hour {
+		t.Errorf("an upload that had begun by %v is dated %v", begun, head.LastModified)
+	}
+}

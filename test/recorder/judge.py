@@ -123,6 +123,11 @@ def judge_value(r, add, report):
         report("P2, P12 a value or a part cannot be read after the rebuild", r)
 
 
+def date_proves_nothing(r, status):
+    """The answer to a read's condition by date while a linked key holds an upload in parts, and at no other time."""
+    return status == 501 and r["bucket"] == "lnk" and r["kind"] in ("get", "head") and "match_date" in r
+
+
 def has_cause(r, name, status, code):
     """Whether such a request can get that 4xx at all. Whether it was true at the time is for linearize."""
     conditional = any(k in r for k in ("match", "absent", "match_date", "source_match")) or tuple(r.get("source", ())) == (
@@ -299,6 +304,8 @@ def main():
                 add(t0, t1, among(r["unless"]) if "unless" in r else among(*alike[r["unless_date"]]))
             elif status == 412:
                 add(t0, t1, none_of(None, r.get("match")))
+            elif date_proves_nothing(r, status):
+                add(t0, t1, among(*(e for e in content if "-" in e)))
         if kind == "cli_get" and (etag or "NoSuchKey" in r.get("said", "")):
             add(r["t0"], r["t1"], among(etag))
         if kind in ("cli_put", "cli_delete"):  # its attempts are not seen, so two more are allowed for
@@ -491,6 +498,8 @@ def main():
             grave = any(f["grave"] for f in near)
             writes = not re.match("Get|Head|List|body", name)
             silence = r["gap"] if name == "body" else t1 - t0
+            if date_proves_nothing(r, status):  # it is held to all that holds for any refused condition
+                status = 412
             failed = status == 0 or status >= 500
             if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
                 report("P33 a hang", r, name)

@@ -14,7 +14,7 @@ import (
 const minPartSize = 5 << 20
 
 // Upload names a multipart upload. Its table holds the parts by number, and as part 0 an
-// empty record with the object's headers.
+// empty record with the object's headers and its date, which as on S3 is that of the upload's start.
 type Upload struct{ Bucket, Key, ID string }
 
 func (u Upload) name() []byte { return []byte(u.Bucket + "/" + u.ID + "/" + u.Key) }
@@ -33,7 +33,7 @@ func (d *Disk) Begin(bucket, key string, headers map[string]string) (Upload, err
 		parts, err := c.uploads().CreateBucket(upload.name())
 		c.check(err)
 		if err == nil {
-			c.put(parts, partKey(0), Object{Headers: headers})
+			c.put(parts, partKey(0), Object{Modified: time.Now(), Headers: headers})
 		}
 		return nil
 	})
@@ -88,7 +88,7 @@ func (d *Disk) Complete(upload Upload, chosen []PartChoice, cond Condition) (eta
 }
 
 func (c *change) join(parts *bolt.Bucket, chosen []PartChoice) (Object, error) {
-	whole := Object{Modified: time.Now(), Headers: c.get(parts, partKey(0)).Headers}
+	whole := *c.get(parts, partKey(0))
 	digest := md5.New()
 	for i, choice := range chosen {
 		part := c.get(parts, partKey(choice.Number))

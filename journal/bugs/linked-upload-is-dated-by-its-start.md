@@ -1,0 +1,22 @@
+# `If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts
+
+**State:** fixed. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
+
+**How it showed.** With no fault. A placeholder was written, and an upload begun in the same second. A reader took the placeholder's first bytes and its date. After the Complete, it got the rest from the new version.
+
+**Cause.** [The earlier fix](linked-unmodified-since.md) rests on a version's showing within 0.2 s of its date. S3 dates an upload in parts by its start. The lab's server dated it at Complete, and so hid this.
+
+**Fix.** No condition passes on the own date of a version whose ETag shows parts (`Version.DatedByStart`). A read, a copy or a delete that depends on it gets 501, as for any other date that proves nothing.
+A conditional GetObjectAttributes no longer takes equal dates for one such version. Under an immutable prefix nothing is replaced, so the date counts. The lab's server dates by the start.
+
+| option | verdict |
+| --- | --- |
+| 412 | It says that the object has changed, which is mostly false, and the guide has a client read the date again after it. |
+| Record which version each date was told for | A commit to the log for each first read or listing of an object, kept for good. It misses dates from the bucket itself. |
+| Tell another date than the bucket's | Gateways would have to agree on it, which is the same record. |
+
+Reads and listings still tell the bucket's dates, so two versions can be told with one. That also happens if both of one second's versions were seen and a later one has replaced them. No condition passes in either case.
+
+**Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
+
+**Tests.** `TestNoConditionPassesOnTheDateOfALinkedUploadInParts` in `internal/s3api` and `TestAnUploadInPartsIsDatedByItsStart` in `lab/fakes3` fail without the fixes.
