@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,13 +14,6 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/identity"
-)
-
-const (
-	// linksCheck is how often the file is read. As for the users file, that also works behind a link that is swapped.
-	linksCheck = 2 * time.Second
-	// linksSettle is how long the file may be broken before it revokes. One that is being written looks broken too.
-	linksSettle = 3 * time.Second
 )
 
 // watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages meanwhile.
@@ -53,39 +44,13 @@ type linkWatchers struct {
 	stops map[*linked.Bucket]context.CancelFunc
 }
 
-// follow frees no name while the file is broken, since its objects would then seem not to exist.
 func (w linkWatchers) follow(ctx context.Context, path string) {
-	lastSound := time.Now()
-	var dropped bool
-	for sleep.For(ctx, linksCheck) {
-		text, err := readFile(ctx, path)
-		sound := w.linked.Follow(ctx, text, err, time.Since(lastSound) > linksCheck+linksSettle)
-		dropped = w.update(ctx, w.keepAddedLink) || dropped
-		if sound {
-			lastSound = time.Now()
-		}
-		if sound && dropped {
-			dropped = false
+	w.linked.File().Watch(ctx, path, func() {
+		dropped := w.update(ctx, w.keepAddedLink)
+		if dropped {
 			w.group.Go(func() error { return w.freeNames(ctx) })
 		}
-	}
-}
-
-// readFile does not let a read that hangs keep the gateway from ending.
-func readFile(ctx context.Context, path string) ([]byte, error) {
-	var text []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		text, err = os.ReadFile(path)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return text, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	})
 }
 
 // update stops the watchers of links that have gone or changed, and reports whether there were any. It starts keep for new ones.

@@ -3,10 +3,9 @@ package linked
 // This file reads the operator's list of links.
 
 import (
-	"bytes"
 	"errors"
 	"os"
-	"regexp"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -52,35 +51,29 @@ func Load(file string) (links []Link, err error) {
 	return links, err
 }
 
-// stillListed returns what a broken file leaves of the links that were in force. It grants nothing, and one slip locks
-// nobody out, but a link or a user that it no longer has is gone.
-func stillListed(links []Link, text []byte) (left []Link) {
-	var entries [][]byte
-	for _, entry := range strictjson.Entries(text) {
-		entries = append(entries, bytes.Split(entry, []byte("{"))...) // no link has an inner brace, so one that has lost its end lends the next nothing
-	}
-	for _, l := range links {
-		isOwn := regexp.MustCompile(`"bucket"\s*:\s*"` + regexp.QuoteMeta(l.Bucket) + `"`).Match
-		at := slices.IndexFunc(entries, isOwn)
-		if at < 0 {
-			continue
-		}
-		_, writers, _ := bytes.Cut(entries[at], []byte(`"users"`))
-		writers, _, _ = bytes.Cut(writers, []byte("]"))
-		users, readers := l.Users, l.Readers
-		l.Users, l.Readers = nil, nil
-		for i, name := range slices.Concat(users, readers) {
-			if i < len(users) && strictjson.HasString(writers, name) {
-				l.Users = append(l.Users, name)
-			} else if strictjson.HasString(entries[at], name) {
-				l.Readers = append(l.Readers, name)
-			}
-		}
-		if len(l.Users)+len(l.Readers) > 0 {
-			left = append(left, l)
+// ID returns the field that no two entries share.
+func (l Link) ID() (field, value string) { return "bucket", l.Bucket }
+
+// Within returns the rights that two versions of a link both give, and whether there are any.
+func (l Link) Within(later Link) (Link, bool) {
+	both := l.withoutNames()
+	for _, name := range slices.Concat(l.Users, l.Readers) {
+		if l.Admits(name, true) && later.Admits(name, true) {
+			both.Users = append(both.Users, name)
+		} else if later.Admits(name, false) {
+			both.Readers = append(both.Readers, name)
 		}
 	}
-	return left
+	return both, l.sameButForNames(later) && len(both.Users)+len(both.Readers) > 0
+}
+
+func (l Link) withoutNames() Link {
+	l.Users, l.Readers = nil, nil
+	return l
+}
+
+func (l Link) sameButForNames(other Link) bool {
+	return reflect.DeepEqual(l.withoutNames(), other.withoutNames())
 }
 
 func (l Link) check() error {

@@ -17,12 +17,13 @@
 //   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
 //
-// Who may use a link is decided by the caller, from its Users and Readers.
+// Who may use a link is decided by the caller, with Admits.
 // See docs/guide/linked-buckets.md and journal/linked-buckets.md.
 package linked
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -40,6 +41,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/base/rightsfile"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
 )
@@ -73,19 +75,23 @@ type Config struct {
 
 // Set is a gateway's linked buckets. It is safe for concurrent use. A nil Set has none.
 type Set struct {
-	config    Config
-	listed    atomic.Pointer[Buckets] // see set.go
-	fileFault atomic.Pointer[error]
-	origins   origins
-	sealed    *lru.Cache[string, struct{}] // encoded origins; see young.go
+	config       Config
+	listed       atomic.Pointer[Buckets] // see set.go
+	file         *rightsfile.Follower[Link]
+	profileReads rightsfile.Reads
+	origins      origins
+	sealed       *lru.Cache[string, struct{}] // encoded origins; see young.go
 	// See outlast.go.
 	taken, spares *semaphore.Weighted
 }
 
 // Bucket is one linked bucket.
 type Bucket struct {
-	Link
-	hidden      atomic.Bool // see set.go
+	Link // without its users and readers
+	// See set.go.
+	admitted atomic.Pointer[Link]
+	hidden   atomic.Bool
+
 	set         *Set
 	onS3        bool    // see server.go
 	root        url.URL // of the bucket itself
@@ -120,17 +126,7 @@ type Bucket struct {
 	trouble       atomic.Pointer[error]
 }
 
-func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
-	if err := l.check(); err != nil {
-		return nil, err
-	}
-	if l.Bucket == s.config.OwnBucket {
-		return nil, ErrOwnBucket
-	}
-	onS3, err := l.checkServer()
-	if err != nil {
-		return nil, err
-	}
+func (s *Set) newBucket(ctx context.Context, l Link, onS3 bool) (*Bucket, error) {
 	place := s3.EndpointParameters{Bucket: &l.Bucket, Region: &l.Region}
 	if l.Endpoint != "" {
 		place.Endpoint = &l.Endpoint
@@ -144,21 +140,27 @@ func (s *Set) newBucket(ctx context.Context, l Link) (*Bucket, error) {
 	if l.AccessKey != "" || l.Anonymous {
 		return b, nil
 	}
-	found, err := awsconfig.Load(ctx, config.WithRegion(l.Region), config.WithSharedConfigProfile(l.Profile))
+	found, err := rightsfile.InTime(&s.profileReads, func() (aws.Config, error) {
+		return awsconfig.Load(ctx, config.WithRegion(l.Region), config.WithSharedConfigProfile(l.Profile))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("AWS's configuration: %w", err)
+	}
 	b.credentials = found.Credentials
-	return b, err
+	return b, nil
 }
 
 func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
 	b := &Bucket{
-		Link: l, set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, onS3: onS3,
+		Link: l.withoutNames(), set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, onS3: onS3,
 		vetted: make(chan struct{}), failed: make(chan struct{}, 1),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
 		batches: semaphore.NewWeighted(lockedAtOnce),
 	}
+	b.admitted.Store(&l)
 	b.spareTransport = newTransport(s.config.Dial)
 	b.spareTransport.DisableKeepAlives = true
 	b.declaration.Store(new(declaration))

@@ -2,22 +2,24 @@ package linked
 
 // This file keeps a gateway's links in step with its file.
 //
-// A link that has changed in any way becomes a new Bucket, which is checked anew. Requests that have begun go on with the
+// A link whose users or readers change stays the Bucket that it was, so that needs neither its bucket nor its credentials.
+// One that changes in any other way becomes a new Bucket, which is checked anew. Requests that have begun go on with the
 // old one. A link that is added is hidden until the gateway has reserved its name, since it would otherwise hide a bucket.
+//
+// Only a sound file removes a link. One that a broken or missing file does not vouch for is hidden, and
+// keeps its name, since its objects would otherwise seem not to exist.
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
-	"mayfly/internal/base/strictjson"
+	"mayfly/internal/base/rightsfile"
 	"mayfly/internal/stripe"
 )
 
@@ -49,10 +51,14 @@ func New(ctx context.Context, c Config) (*Set, error) {
 	for _, b := range s.Listed() { // a gateway that starts exits if a name is taken
 		b.Show()
 	}
+	s.file = rightsfile.NewFollower(c.Links, rightsfile.Rights[Link]{Replace: s.replace, Restrict: s.admitOnly, Suspend: func() { s.admitOnly(nil) }})
 	return s, nil
 }
 
-// Listed returns the links of the file, hidden or not.
+// File returns what keeps the set in step with the operator's file.
+func (s *Set) File() *rightsfile.Follower[Link] { return s.file }
+
+// Listed returns the links of the last sound file, hidden or not.
 func (s *Set) Listed() Buckets {
 	if s == nil {
 		return nil
@@ -63,7 +69,7 @@ func (s *Set) Listed() Buckets {
 // All returns the links that clients can use.
 func (s *Set) All() Buckets {
 	listed := s.Listed()
-	isHidden := func(b *Bucket) bool { return b.hidden.Load() }
+	isHidden := func(b *Bucket) bool { return b.hidden.Load() || b.admitted.Load() == nil }
 	if slices.ContainsFunc(listed, isHidden) {
 		return slices.DeleteFunc(slices.Clone(listed), isHidden)
 	}
@@ -82,26 +88,10 @@ func (b *Bucket) Close(why error) {
 	b.trouble.Store(&why)
 }
 
-// Follow takes in one reading of the file, and reports whether that is sound. A file that could not be read changes
-// nothing. Neither does a broken one, unless it is settled, and so is not being written. Follow must not be called concurrently.
-func (s *Set) Follow(ctx context.Context, text []byte, readErr error, settled bool) (sound bool) {
-	var links []Link
-	err := readErr
-	if err == nil {
-		err = strictjson.Unmarshal(text, &links)
-	}
-	if err == nil {
-		err = s.replace(ctx, links)
-	}
-	if err != nil && readErr == nil && settled {
-		var inForce []Link
-		for _, b := range s.Listed() {
-			inForce = append(inForce, b.Link)
-		}
-		err = errors.Join(err, s.replace(ctx, stillListed(inForce, text)))
-	}
-	s.fileFault.Store(&err)
-	return err == nil
+// Admits reports whether a user may now read, or with write, also change objects.
+func (b *Bucket) Admits(user string, write bool) bool {
+	l := b.admitted.Load()
+	return l != nil && l.Admits(user, write)
 }
 
 // replace changes nothing if it fails.
@@ -111,18 +101,49 @@ func (s *Set) replace(ctx context.Context, links []Link) error {
 		if buckets.Find(l.Bucket) != nil {
 			return fmt.Errorf("linked bucket %q: it is listed twice", l.Bucket)
 		}
-		l.Region = cmp.Or(l.Region, s.config.Region)
-		b := s.Listed().Find(l.Bucket)
-		if b == nil || !reflect.DeepEqual(b.Link, l) {
-			hidden := b == nil || b.hidden.Load()
-			var err error
-			if b, err = s.newBucket(ctx, l); err != nil {
-				return fmt.Errorf("linked bucket %q: %w", l.Bucket, err)
-			}
-			b.hidden.Store(hidden)
+		b, err := s.bucketFor(ctx, l)
+		if err != nil {
+			return fmt.Errorf("linked bucket %q: %w", l.Bucket, err)
 		}
 		buckets = append(buckets, b)
 	}
 	s.listed.Store(&buckets)
+	s.admitOnly(links)
 	return nil
+}
+
+// bucketFor checks a link, and returns the Bucket that it has already, or else a new one.
+func (s *Set) bucketFor(ctx context.Context, l Link) (*Bucket, error) {
+	l.Region = cmp.Or(l.Region, s.config.Region)
+	if err := l.check(); err != nil {
+		return nil, err
+	}
+	if l.Bucket == s.config.OwnBucket {
+		return nil, ErrOwnBucket
+	}
+	onS3, err := l.checkServer()
+	if err != nil {
+		return nil, err
+	}
+	old := s.Listed().Find(l.Bucket)
+	if old != nil && old.sameButForNames(l) {
+		return old, nil
+	}
+	b, err := s.newBucket(ctx, l, onS3)
+	if err != nil {
+		return nil, err
+	}
+	b.hidden.Store(old == nil || old.hidden.Load())
+	return b, nil
+}
+
+// admitOnly gives each bucket the users and readers that it has in links, and hides those that are not among them.
+func (s *Set) admitOnly(links []Link) {
+	byName := map[string]*Link{}
+	for _, l := range links {
+		byName[l.Bucket] = &l
+	}
+	for _, b := range s.Listed() {
+		b.admitted.Store(byName[b.Bucket])
+	}
 }

@@ -69,8 +69,8 @@ func (b *Bucket) noteFailure() {
 // Trouble names the links whose last check failed, with the reasons. It is empty if there are none.
 func (s *Set) Trouble() string {
 	var reasons []string
-	if fault := s.fileFault.Load(); fault != nil && *fault != nil {
-		reasons = append(reasons, fmt.Sprintf("the file of links is broken, and grants nothing new (%v)", *fault))
+	if fault := s.file.Err(); fault != nil {
+		reasons = append(reasons, fmt.Sprintf("the file of links is broken, and grants nothing new (%v)", fault))
 	}
 	for _, b := range s.Listed() {
 		if err := b.trouble.Load(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
@@ -142,7 +143,7 @@ func TestAChangeIsRefusedIfItsLinkDropsItsUserMeanwhile(t *testing.T) {
 	text, err := json.Marshal(config.Links)
 	must(t, err)
 	c.onRequest(func(http.ResponseWriter, *http.Request) bool {
-		c.links.Follow(t.Context(), text, nil, false)
+		c.links.File().Update(t.Context(), text, nil, time.Now())
 		return false
 	})
 	c.do("PUT /refs/k", "x").is("403 AccessDenied")

@@ -54,13 +54,11 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 	const eve = `{"name": "eve", "access_key": "eve", "secret_key": "eve-secret"}`
 	_, ada := withBucket(t)
 	for _, text := range []string{
-		`[{` + adaFields, `[{` + adaFields + `}] leftovers`, `[{` + adaFields + `, "role": []}]`, `[{` + adaFields + `},]`,
-		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
-		adaWithRole(`, "policy": null`), adaWithRole(`, "policy": {"Statement": []}`), adaWithRole(`}, {"name": "any"`),
+		`[{` + adaFields + `}] leftovers`, `[{` + adaFields + `},]`, `[{` + adaFields + `,}]`,
+		adaWithRole(`, "policy": {"Statement": []}`), adaWithRole(`}, {"name": "any"`),
 		adaWithRole(`, "issuer": "https://id.example", "audience": "a"`),
 		adaWithRole(`, "issuer": "http://id.example", "audience": "a", "subject": "*"`),
-		`[` + eve + ` {` + adaFields + `}]`, `[` + eve + `, ` + adaFields + `}]`, `{"users": [{` + adaFields + `}, ` + eve + `]}`,
-		`[{` + adaFields + `, "comment": "bob", "was": "bob-secret"}]`,
+		`[` + eve + ` {` + adaFields + `}]`, `{"users": [{` + adaFields + `}, ` + eve + `]}`,
 		`[{` + adaFields + "},\n// " + bobEntry + "\n]", `[{` + adaFields + "},\n# " + bobEntry + "\n]", `[/* ` + bobEntry + `, */ {` + adaFields + `}]`,
 		`[{` + adaFields + `}, {"name": "bob", "access_key": "bob", "secret_key": "rotated"},]`,
 		"\ufeff[{" + adaFields + "},\r\n]",
@@ -76,10 +74,21 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 			t.Errorf("%s is not reported", text)
 		}
 	}
-	for _, text := range []string{``, `null`} {
-		ada.reload(`[{` + adaFields + `}]`)
+	for _, text := range []string{ // nobody can say what these give to ada
+		``, `null`, `[{` + adaFields, `[` + eve + `, ` + adaFields + `}]`, `[{` + adaFields + `, "role": []}]`, `[{` + adaFields + `, "read_onyl": true}]`,
+		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
+		adaWithRole(`, "policy": null`), `[{` + adaFields + `, "comment": "bob", "was": "bob-secret"}]`,
+		`[{` + adaFields + `}, "read_only": true}]`, `[{` + adaFields + `}, {` + adaFields + `, "read_only": yes}]`, `[-- {` + adaFields + "}\n]",
+	} {
+		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
 		ada.settle(text)
-		ada.do("GET /", "").is("403 InvalidAccessKeyId")
+		t.Log(text)
+		for _, key := range []string{"ada", "bob", "eve"} {
+			ada.as(key).do("GET /", "").is("403 InvalidAccessKeyId")
+		}
+		if ada.server.Users().Err() == nil {
+			t.Errorf("%s is not reported", text)
+		}
 	}
 }
 
@@ -90,7 +99,9 @@ func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {
 		{``, `, "read_only": true`, "PUT /bkt/k", denied},
 		{``, `, "read_only": true`, "GET /bkt", "200"},
 		{`, "read_only": true`, ``, "PUT /bkt/k", denied},
-		{`, "read_only": true`, `}, "read_only": true`, "PUT /bkt/k", denied},
+		{`, "read_only": true`, `}, "read_only": true`, "PUT /bkt/k", "403 InvalidAccessKeyId"},
+		{``, ` "read_only": true`, "PUT /bkt/k", denied},
+		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt",]`, "GET /other", denied},
 		{`, "buckets": ["bkt"]`, ``, "GET /other", denied},
 		{`, "buckets": ["bkt"]`, `, "buckets": ["bkt", "other"]`, "GET /other", denied},
 		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt"]`, "GET /other", denied},
@@ -181,4 +192,13 @@ func TestALimitCannotBeLostToASecondMemberOfItsName(t *testing.T) {
 		ada.reload(`[{"name": "ada", "access_key": "new", "secret_key": "new-secret", ` + twice + `}]`)
 		ada.as("new").do("PUT /bkt/k", "").is("403 InvalidAccessKeyId")
 	}
+}
+
+func TestARoleEndsThoughItsCommaIsLeft(t *testing.T) {
+	_, ada := withBucket(t, issuesKeys)
+	ada.reload(`[{` + adaFields + `, "roles": [{"name": "task"}, {"name": "any"}]}]`)
+	issued := ada.assume("")
+	ada.settle(`[{` + adaFields + `, "roles": [{"name": "task"},]}]`)
+	issued.do("PUT /bkt/k", "").is("403 InvalidAccessKeyId")
+	ada.do("PUT /bkt/k", "").is("200")
 }

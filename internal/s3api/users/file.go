@@ -1,7 +1,6 @@
 package users
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,29 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/rightsfile"
 	"mayfly/internal/base/strictjson"
 	"mayfly/internal/stripe"
 )
 
-// checkInterval is how often the users file is read. Reading it, and not asking to be told of
-// changes, also works for a file on a network disk or behind a link that is swapped.
-const checkInterval = 2 * time.Second
-
-const (
-	readTimeout  = 5 * time.Second
-	maxHungReads = 1000
-	// settleTime is how long a file may be broken before it revokes. One that is being written looks broken too.
-	settleTime = 3 * time.Second
-	// unreadLimit is how long keys are accepted while the file cannot be read at all. It leaves
-	// an operator time to answer the alert, and bounds the life of a key that was removed meanwhile.
-	unreadLimit = 5 * time.Minute
-)
-
-var (
-	errNoUsers   = errors.New("no users: there is no default access key")
-	errReadHangs = errors.New("reading it hangs")
-)
+var errNoUsers = errors.New("no users: there is no default access key")
 
 // Load reads the users that a gateway starts with.
 func Load(path string) ([]User, error) {
@@ -40,9 +22,10 @@ func Load(path string) ([]User, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the users file: %w", err)
 	}
-	users, _, err := parseUsers(text)
-	if err == nil && len(users) == 0 {
-		err = errNoUsers
+	var users []User
+	err = strictjson.Unmarshal(text, &users)
+	if err == nil {
+		_, err = firstKeyring(users)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("users file %s: %w", path, err)
@@ -50,40 +33,30 @@ func Load(path string) ([]User, error) {
 	return users, nil
 }
 
-// parseUsers reads a JSON list of users.
-func parseUsers(text []byte) (users []User, _ *Keyring, _ error) {
-	if err := strictjson.Unmarshal(text, &users); err != nil {
-		return nil, nil, err
+// firstKeyring is newKeyring for a gateway that starts, which needs a key.
+func firstKeyring(users []User) (*Keyring, error) {
+	if len(users) == 0 {
+		return nil, errNoUsers
 	}
-	keys, err := newKeyring(users)
-	return users, keys, err
+	return newKeyring(users)
 }
 
 // File holds the keys that are in force, as the users file changes.
 type File struct {
-	logger  *slog.Logger
-	keyring atomic.Pointer[Keyring]
-	err     atomic.Pointer[error]
-
-	// Only Update touches these.
-	valid       []User    // of the last version without a fault
-	inForce     []byte    // the text of that version, or nil if the keyring has been narrowed since
-	faultySince time.Time // zero while the file is valid
-	lastRead    time.Time
+	logger   *slog.Logger
+	keyring  atomic.Pointer[Keyring]
+	follower *rightsfile.Follower[User]
 }
 
 // NewFile returns a File that starts with the given users.
 func NewFile(users []User, logger *slog.Logger) (*File, error) {
-	if len(users) == 0 {
-		return nil, errNoUsers
-	}
-	keys, err := newKeyring(users)
+	keys, err := firstKeyring(users)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{logger: logger, valid: users, lastRead: time.Now()}
+	f := &File{logger: logger}
 	f.keyring.Store(keys)
-	f.err.Store(new(error))
+	f.follower = rightsfile.NewFollower(users, rightsfile.Rights[User]{Replace: f.replace, Restrict: f.restrict, Suspend: f.suspend})
 	return f, nil
 }
 
@@ -92,80 +65,34 @@ func (f *File) Keyring() *Keyring { return f.keyring.Load() }
 
 // Watch follows the users file until ctx ends. An empty list revokes all keys.
 func (f *File) Watch(ctx context.Context, path string) error {
-	reads := make(chan struct{}, maxHungReads)
-	for {
-		text, err := readInTime(path, reads)
-		f.Update(text, err, time.Now())
-		if !sleep.For(ctx, checkInterval) {
-			return nil
-		}
-	}
+	f.follower.Watch(ctx, path, func() {})
+	return nil
 }
 
 // Update takes in one reading of the file. Calls must not overlap.
 func (f *File) Update(text []byte, readErr error, now time.Time) {
-	fault := readErr
-	if readErr == nil {
-		f.lastRead = now
-		fault = f.replace(text)
-	}
-	f.err.Store(&fault)
-	switch {
-	case fault == nil:
-		f.faultySince = time.Time{}
-	case f.faultySince.IsZero():
-		f.faultySince = now
-	case readErr == nil && now.Sub(f.faultySince) >= settleTime:
-		keys, _ := newKeyring(stillListed(f.valid, text)) // a subset of a valid list is valid
-		f.keyring.Store(keys)
-		f.inForce = nil
-	case now.Sub(f.lastRead) >= unreadLimit:
-		f.keyring.Store(&Keyring{unknown: true})
-		f.inForce = nil
-	}
+	f.follower.Update(context.Background(), text, readErr, now)
 }
 
-func (f *File) replace(text []byte) error {
-	if f.inForce != nil && bytes.Equal(text, f.inForce) {
-		return nil
-	}
-	users, keys, err := parseUsers(text)
+func (f *File) replace(_ context.Context, users []User) error {
+	keys, err := newKeyring(users)
 	if err != nil {
 		return err
 	}
 	f.keyring.Store(keys)
-	f.valid = users
-	f.inForce = text
 	f.logger.Info("read the users file", "keys", len(users))
 	return nil
 }
 
-// readInTime gives up on a read that hangs, as one does on a dead network disk. Such a read cannot
-// be ended, and keeps a thread and its place in reads.
-func readInTime(path string, reads chan struct{}) ([]byte, error) {
-	select {
-	case reads <- struct{}{}:
-	default:
-		return nil, errReadHangs
-	}
-	var text []byte
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		text, err = os.ReadFile(path)
-		<-reads
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return text, err
-	case <-time.After(readTimeout):
-		return nil, errReadHangs
-	}
+func (f *File) restrict(users []User) {
+	keys, _ := newKeyring(users) // a part of a valid list is valid
+	f.keyring.Store(keys)
 }
 
+func (f *File) suspend() { f.keyring.Store(&Keyring{unknown: true}) }
+
 // Err says why the users file could not be used when it was last read, or is nil.
-func (f *File) Err() error { return *f.err.Load() }
+func (f *File) Err() error { return f.follower.Err() }
 
 // HasAccount reports whether the users file has an account of that name.
 func (f *File) HasAccount(name string) bool { return f.Keyring().HasAccount(name) }

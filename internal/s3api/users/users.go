@@ -1,7 +1,7 @@
 // Package users reads the users file, and follows it while a gateway runs.
 //
 // A Keyring is one version of the file, and never changes. A File always has a current one. A version with a
-// mistake in it grants nothing new, but still revokes what it has visibly dropped (broken.go).
+// mistake in it grants nothing new, but still revokes (package rightsfile).
 package users
 
 import (
