@@ -11,7 +11,7 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server clients installation e2e clean
+.PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
 .PHONY: quick-unit quick-e2e stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
@@ -74,7 +74,7 @@ clusters:
 	+$(IN_TURN) before-e2e e2e
 # These take every core for moments, which could pass for a stall of the store.
 before-e2e:
-	+$(SIDE_BY_SIDE) lint clients installation stack s3server
+	+$(SIDE_BY_SIDE) lint clients installation stack s3server released
 
 tools: ## install the linters, Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
@@ -123,6 +123,13 @@ deploy/aws/node_modules: deploy/aws/package-lock.json
 s3server:
 	go tool -C test/testdata/versitygw -n versitygw
 
+# The last release, which tests upgrade from. A checkout without the project's history skips those.
+RELEASED := 505ead59
+released: $(if $(shell git cat-file -t $(RELEASED) 2>/dev/null),$(BIN)/$(RELEASED)/mayfly)
+$(BIN)/$(RELEASED)/mayfly:
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(RELEASED) | tar -x -C "$$source" && \
+		CGO_ENABLED=0 go build -C "$$source" -o $(abspath $@) ./cmd/mayfly
+
 E2E = env MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p 1 -timeout 75m
 
 clients: build ## the real S3 clients, and whatever else is in a folder of test/
@@ -131,7 +138,7 @@ clients: build ## the real S3 clients, and whatever else is in a folder of test/
 installation: build ## the README's commands, and its ways to install
 	nice $(E2E) ./test/install
 
-e2e: build s3server ## real clusters under faults, one for each five cores
+e2e: build s3server released ## real clusters under faults, one for each five cores
 	$(E2E) ./test
 
 large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -97,17 +98,23 @@ func (v *verdicts) awaitMore(t *testing.T, level string) {
 	})
 }
 
-// rollMembers replaces one member after another, each once the last votes again. So there is no rebuild.
-func (u *upgrade) rollMembers(program string) {
-	before := u.epochKeys()
-	for i := range 3 {
-		u.member(i, program)
+func (u *upgrade) awaitVotes(members ...int) {
+	for _, i := range members {
 		labtest.Eventually(u.t, patience, func() error {
 			if _, status := fetch(u.url(2380+i) + "/status"); !strings.Contains(status, `"led":true`) {
 				return fmt.Errorf("the member says %q", status)
 			}
 			return nil
 		})
+	}
+}
+
+// rollMembers replaces one member after another, each once the last votes again. So there is no rebuild.
+func (u *upgrade) rollMembers(program string) {
+	before := u.epochKeys()
+	for i := range 3 {
+		u.member(i, program)
+		u.awaitVotes(i)
 	}
 	if after := u.epochKeys(); len(after) != len(before) {
 		u.t.Errorf("the catalog has been rebuilt: %v", after)
@@ -157,7 +164,7 @@ func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 		if err := ways[0].put(t.Context(), "last", nil); err != nil {
 			return err
 		}
-		if level, err := levelOf(t.Context(), ways[0], "last"); level != "1" {
+		if level, err := levelOf(t.Context(), ways[0], "last"); level != fmt.Sprint(catalog.Level+1) {
 			return fmt.Errorf("the level is still %q: %v", level, err)
 		}
 		return nil

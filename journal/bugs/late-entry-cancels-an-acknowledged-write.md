@@ -3,7 +3,7 @@
 **State:** fixed. **Found by:** a tester of the catalog's members, who did not write the code.
 
 **How it showed.** A PUT got 200 and was read back. After the next rebuild its key had the version before. An acknowledged copy lost its bytes once its source was deleted, with no rebuild.
-It took two late requests to the log and a change of leader, or one leader whose entry got 403 while the next landed. 741 faults at random had missed it, as had 10,000 simulated seeds.
+It took two late requests to the log and a change of leader, or one leader whose entry got 403 while the next landed, as a tester of the core then showed. 741 faults at random had missed it, as had 10,000 simulated seeds.
 
 **Cause.** An entry held nothing of its judge.
 
@@ -29,7 +29,20 @@ Rule 3 of `catalog/intents.go`, "only the judge that staged an intent resolves i
 Writing that argument down showed [a second way](replaced-catalog-wins-a-mended-copy.md) in which equal bytes passed for one's own.
 The other callers of `history.Create` store void entries, empty objects, or bytes with a random part.
 
-**Test.** In `internal/metadata/commitlog/simulation`: `TestALateEntryOfADeadLeaderCancelsNothing`, `TestAnEntryBehindARefusedOneCancelsNothing`, and `TestLateSeeds`, which draws the two requests, how the judge
+**Stores that already have it.** Each case was made with the real programs of 505ead59, and then upgraded.
+
+| what is left | what the upgrade does | seen |
+| --- | --- | --- |
+| the tables, with a PUT that the log lacks | a checkpoint at once | the new version, also after a rebuild |
+| the tables, with a copy that is not counted | the new leader's `Recount` | the copy outlives its source |
+| only the log, with a PUT | the rebuild reports it, and keeps it as a candidate | the old version, and the new under `.salvaged/k/1` |
+| only the log, with a copy | the rebuild reports it | the report |
+
+The log alone cannot say whether the write was acknowledged: a gateway that died leaves the same two entries. To settle it would be a guess, and to put the key in doubt would fail reads that are nearly always right.
+A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
+Not covered: a checkpoint that was taken in the milliseconds between the intent's entry and its resolution, with the tables then lost. That write goes unreported.
+
+**Test.** `nameless_test.go` in `internal/metadata/commitlog` has those cases. In `internal/metadata/commitlog/simulation`: `TestALateEntryOfADeadLeaderCancelsNothing`, `TestAnEntryBehindARefusedOneCancelsNothing`, and `TestLateSeeds`, which draws the two requests, how the judge
 loses its place, and when each of its four objects lands. All three fail without the fix, the last at its 21st seed. `TestPlantedLateBugsAreCaught` takes the fix out, and sees that again.
 The case of the 403 passed at first, because a simulated member never noticed that a gateway had died, and so judged both commands again. `TestTwoJudgesNeverMakeTheSameEntry` is the unit test.
 

@@ -26,7 +26,8 @@ var excuses = []string{
 	"no -earlier programs were given",
 	"runs without the race detector only",
 
-	// It depends on the machine.
+	// It depends on the machine, or on the checkout.
+	"needs the project's history",
 	"partition_test.go:", // these filters need root
 	"and so root",
 	"this kernel ",

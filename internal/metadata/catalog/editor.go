@@ -125,7 +125,12 @@ func (e *Editor) recount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shares, err := countShares(ctx, s, 1+withBlobs/contentsAtOnce)
+	err = countCopies(ctx, s, withBlobs, func(copies map[stripe.ContentID]int) error {
+		for content, n := range copies {
+			counts = append(counts, Pair{shareKey(content), codec.Encode(n, codec.Number)})
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -134,14 +139,16 @@ func (e *Editor) recount(ctx context.Context) error {
 		return err
 	}
 	e.head = head
-	return e.write(ctx, append(counts, shares...))
+	return e.write(ctx, counts)
 }
 
-// contentsAtOnce is how many content ids countShares holds at a time, which takes 256 MiB.
+// contentsAtOnce is how many content ids countCopies holds at a time, which takes 256 MiB.
 const contentsAtOnce = 16 << 20
 
-// countShares returns the records that count copies. It scans the versions once for each piece of the contents, which bounds its memory.
-func countShares(ctx context.Context, s *Snapshot, pieces int) (shares []Pair, _ error) {
+// countCopies visits, for each content that has several versions, their number beyond the first. It scans the
+// versions, of which there are about so many, once for each piece of the contents, which bounds its memory.
+func countCopies(ctx context.Context, s *Snapshot, versions int, visit func(piece map[stripe.ContentID]int) error) error {
+	pieces := 1 + versions/contentsAtOnce
 	seed := maphash.MakeSeed()
 	for piece := range uint64(pieces) {
 		var contents []stripe.ContentID
@@ -152,7 +159,7 @@ func countShares(ctx context.Context, s *Snapshot, pieces int) (shares []Pair, _
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		slices.SortFunc(contents, func(a, b stripe.ContentID) int { return bytes.Compare(a[:], b[:]) })
 		copies := map[stripe.ContentID]int{}
@@ -161,11 +168,11 @@ func countShares(ctx context.Context, s *Snapshot, pieces int) (shares []Pair, _
 				copies[contents[i]]++
 			}
 		}
-		for content, n := range copies {
-			shares = append(shares, Pair{shareKey(content), codec.Encode(n, codec.Number)})
+		if err := visit(copies); err != nil {
+			return err
 		}
 	}
-	return shares, nil
+	return nil
 }
 
 // VersionChange gives a key a version, or deletes it if that is nil.

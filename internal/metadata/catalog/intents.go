@@ -280,7 +280,7 @@ func (s *state) settleIntents() {
 // candidates. A part is simply cancelled: a Complete names each part's ETag, so it cannot take the old one for the new.
 func (s *state) settleInDoubt(in *Intent) {
 	key := versionKey(in.Bucket, in.Key)
-	at := slices.IndexFunc(in.writes, func(p Pair) bool { return p.Key == key })
+	at := in.versionWrite()
 	if at < 0 {
 		return
 	}
@@ -293,13 +293,8 @@ func (s *state) settleInDoubt(in *Intent) {
 		in.dropped = nil
 	}
 	more.Objects = int64(len(candidates))
-	for n := 1; len(candidates) > 0 && s.err == nil; n++ {
-		if name := versionKey(in.Bucket, object.CandidatesOf(in.Key)+strconv.Itoa(n)); s.get(name) == nil {
-			candidates[0].ACL = ""
-			candidates[0].First = false
-			s.put(name, codec.Encode(*candidates[0], codeVersion))
-			candidates = candidates[1:]
-		}
+	for _, v := range candidates {
+		s.putCandidate(in.Bucket, in.Key, *v)
 	}
 	placeholder := object.Placeholder(in.Key, next.Modified)
 	placeholder.Stamp = next.Stamp
@@ -310,6 +305,23 @@ func (s *state) settleInDoubt(in *Intent) {
 	in.writes[at].Value = codec.Encode(placeholder, codeVersion)
 	in.First = CommandID{} // so that nobody is told that it has succeeded
 	s.settle(in)
+}
+
+// versionWrite returns the place among the intent's writes of its key's version, or -1 for a part.
+func (in *Intent) versionWrite() int {
+	return slices.IndexFunc(in.writes, func(p Pair) bool { return p.Key == versionKey(in.Bucket, in.Key) })
+}
+
+// putCandidate stores a private version under the first free name for a key's candidates, which it returns. It counts nothing.
+func (s *state) putCandidate(bucket, key string, v object.Version) string {
+	v.ACL = ""
+	v.First = false
+	for n := 1; ; n++ {
+		if name := object.CandidatesOf(key) + strconv.Itoa(n); s.get(versionKey(bucket, name)) == nil { // as after an error
+			s.put(versionKey(bucket, name), codec.Encode(v, codeVersion))
+			return name
+		}
+	}
 }
 
 func (s *state) settle(in *Intent) {

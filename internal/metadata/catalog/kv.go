@@ -85,6 +85,7 @@ const (
 	releaseKeys  = "g" // id
 	intentKeys   = "i" // command id; see intents.go
 	judgeKeys    = "j" // a judge's name; only ever deleted; see judge.go
+	recountsKey  = "k" // how many have taken effect, if any; see recount.go
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
 	versionKeys  = "o" // bucket / key

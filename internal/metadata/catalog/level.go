@@ -17,8 +17,8 @@ import (
 	"mayfly/internal/object"
 )
 
-// Level is the highest that this build can serve.
-const Level = 0
+// Level is the highest that this build can serve. From level 1 on, no nameless judge can lead (nameless.go).
+const Level = 1
 
 // ErrLaterLevel is the answer of a catalog whose level is above Level.
 var ErrLaterLevel = fmt.Errorf("%w: the store has been upgraded, and needs a later version of Mayfly than this one", object.ErrUnavailable)

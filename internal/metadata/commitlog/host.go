@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
 )
 
 // This file is a catalog member's half of a commit.
@@ -139,12 +139,19 @@ func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error)
 	return t.appender.append(ctx, offer)
 }
 
-// RaiseLevel gives the store this build's level, if this member leads the catalog that has had head.
-func (h *Host) RaiseLevel(ctx context.Context, head catalog.Head) error {
-	command := catalog.Command{ID: catalog.CommandID{Seen: head.Number}, Op: catalog.RaiseLevel{To: catalog.Level}}
-	rand.Read(command.ID.Nonce[:])
-	_, err := h.Append(ctx, Offer{Store: head.Store, Commands: []catalog.Command{command}})
-	return err
+// CommitOwn commits an op of this member's, if it leads the catalog that has had head.
+func (h *Host) CommitOwn(ctx context.Context, head catalog.Head, op catalog.Op) error {
+	command := catalog.Command{ID: catalog.NewCommandID(head.Number), Op: op}
+	outcome, err := h.Append(ctx, Offer{Store: head.Store, Looked: head.Opening, Commands: []catalog.Command{command}})
+	switch {
+	case err != nil:
+		return err
+	case outcome.Busy:
+		return object.ErrBusy
+	case outcome.Rebuilt:
+		return catalog.ErrNotReady
+	}
+	return outcome.Results[0].Err()
 }
 
 // Admit tells the Host which store its bucket holds, and that the bucket honours conditional writes.

@@ -23,8 +23,8 @@ type Appender struct {
 	Lead func(ctx context.Context, records catalog.KV, store identity.Store)
 	// Commit answers etcdclient.Client.Commit, on the client port.
 	Commit func(ctx context.Context, request []byte) ([]byte, error)
-	// RaiseLevel commits that op for this build's level, if this member leads the catalog that has had head.
-	RaiseLevel func(ctx context.Context, head catalog.Head) error
+	// CommitOwn commits an op of this member's, if it leads the catalog that has had head.
+	CommitOwn func(ctx context.Context, head catalog.Head, op catalog.Op) error
 	// Peers answers the other members' calls of package rpc, on the peer port.
 	Peers http.Handler
 }

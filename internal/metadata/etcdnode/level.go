@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -25,6 +26,9 @@ func (l *incarnation) watchLevel(ctx context.Context, s *server, appender *Appen
 	client := s.localClient()
 	defer client.Close()
 	records := catalog.New(s.records)
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	counting.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.keepRecounting(ctx, s, appender) }) })
 	for readySince := time.Now(); sleep.For(ctx, levelEvery); {
 		head, err := records.Head(ctx)
 		switch {
@@ -33,7 +37,15 @@ func (l *incarnation) watchLevel(ctx context.Context, s *server, appender *Appen
 		case err != nil, head.Level == catalog.Level, !s.leads(), !l.member.allKnowOurLevel(ctx, client):
 			readySince = time.Now()
 		case time.Since(readySince) >= levelSettles:
-			l.logger.Info("raising the store's level, which earlier versions will refuse", "level", catalog.Level, "error", appender.RaiseLevel(ctx, head))
+			err := l.recount(ctx, s, appender) // for the last time
+			if err == nil {
+				head, err = records.Head(ctx)
+			}
+			if err == nil {
+				err = appender.CommitOwn(ctx, head, catalog.RaiseLevel{To: catalog.Level})
+			}
+			l.logger.Info("raising the store's level, which earlier versions will refuse", "level", catalog.Level, "error", err)
+			readySince = time.Now()
 		}
 	}
 }

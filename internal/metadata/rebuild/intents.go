@@ -61,12 +61,15 @@ func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, f
 //
 // The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
 // has taken the key of that number's copy (history/takeover.go), and mends it when it reads the entry back.
-func (r recovery) logVerdicts(ctx context.Context, head catalog.Head) (goesOn bool, _ error) {
-	entry, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
+func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
+	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
+	if err == nil && data == nil {
+		data, err = r.keepAside(ctx, head, cancellations)
+	}
 	if err != nil || data == nil {
 		return false, err
 	}
-	return true, history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, entry.Number), data, history.MaxHedgeDelay)
+	return true, history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, head.Number+1), data, history.MaxHedgeDelay)
 }
 
 // verdicts decides, from the bucket alone, which intents take effect.

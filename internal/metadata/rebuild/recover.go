@@ -127,12 +127,12 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 				return err
 			}
 		}
-		return r.replay(ctx, r.headAt(newest.Position))
+		return r.replay(ctx, newest.Position, r.headAt(newest.Position))
 	case head.Epoch < r.epoch:
 		// An earlier round of Prove has left these records, which are those of some prefix of the log.
 		return r.catalog.Move(ctx, head, r.headAt(head.Position))
 	}
-	return r.replay(ctx, head)
+	return r.replay(ctx, newest.Position, head)
 }
 
 func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Manifest) error {
@@ -147,8 +147,12 @@ func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Mani
 
 // replay applies the log's entries after head, in batches whose size follows the bucket's speed, and then opens the
 // catalog. If a new checkpoint overtakes it, it returns nil without opening, and run starts again from that one.
-func (r recovery) replay(ctx context.Context, head catalog.Head) error {
+func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, head catalog.Head) error {
 	known, err := r.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	cancellations, err := r.cancellationsBetween(ctx, checkpointed, head.Number)
 	if err != nil {
 		return err
 	}
@@ -179,13 +183,16 @@ func (r recovery) replay(ctx context.Context, head catalog.Head) error {
 		if loss != nil {
 			return loss
 		}
+		if err := cancellations.Note(head.Position, entries); err != nil {
+			return err
+		}
 		applied, err := r.catalog.Apply(ctx, head, entries)
 		if err != nil {
 			return err
 		}
 		head = applied.Head
 		if ended && !r.trial {
-			goesOn, err := r.logVerdicts(ctx, head)
+			goesOn, err := r.logVerdicts(ctx, head, cancellations)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,126 @@
+package catalog
+
+// What the judges of level 0 may have left behind.
+//
+// Those of 505ead59 put no name in their entries. So one could resolve an intent, and answer its client, while another's
+// entry that cancels it was on its way. The tables then kept the write without counting it, and the log lacked it.
+//
+//   - While those tables last, a checkpoint saves the write (upkeep/nameless.go), and a Recount counts it (recount.go).
+//   - Once they are lost, nothing says whether the write was acknowledged. Cancellations finds those that may have been.
+
+import (
+	"context"
+	"slices"
+
+	"mayfly/internal/metadata/catalog/codec"
+	"mayfly/internal/object"
+)
+
+// Nameless reports whether the entry lacks its judge's name.
+func (e *Entry) Nameless() bool { return len(e.writesIn(under(judgeKeys))) == 0 }
+
+// Cancellations follows a replay, and finds the writes that a nameless judge cancelled although another may have resolved them.
+//
+// The judge had then not yet seen the intent's entry applied, and the writer was never heard of again. A write whose
+// records have been changed since no longer matters.
+type Cancellations struct {
+	open      map[string]*Intent // by their keys
+	cancelled []*Intent
+}
+
+// NewCancellations has seen no entry.
+func NewCancellations() *Cancellations { return &Cancellations{open: map[string]*Intent{}} }
+
+// Note takes the entries that follow a position.
+func (f *Cancellations) Note(at Position, entries []Entry) error {
+	for _, e := range entries {
+		if e.Previous == at.Hash {
+			if err := f.note(e); err != nil {
+				return err
+			}
+		}
+		at = at.After(e)
+	}
+	return nil
+}
+
+func (f *Cancellations) note(e Entry) error {
+	f.cancelled = slices.DeleteFunc(f.cancelled, func(in *Intent) bool { return e.changes(intentKey(in.ID)) }) // by KeepAside
+	for _, p := range e.writesIn(under(intentKeys)) {
+		in := f.open[p.Key]
+		switch {
+		case p.Value == nil:
+			delete(f.open, p.Key)
+			if in != nil && e.Nameless() && e.Applied < in.entry {
+				f.cancelled = append(f.cancelled, in)
+			}
+		case in == nil && e.Nameless():
+			staged, err := codec.Decode(slices.Clone(p.Value), codeIntent) // so as not to hold the whole entry
+			if err != nil {
+				return err
+			}
+			staged.entry = e.Number
+			f.open[p.Key] = &staged
+		}
+	}
+	// This also drops those that the entry has settled, and those that their writer has committed plainly.
+	f.cancelled = slices.DeleteFunc(f.cancelled, func(in *Intent) bool {
+		return slices.ContainsFunc(in.writes, func(p Pair) bool { return e.changes(p.Key) })
+	})
+	return nil
+}
+
+func (e *Entry) changes(key string) bool {
+	_, changed := e.lookup(key)
+	return changed
+}
+
+// KeptAside is a cancelled write that may have been acknowledged.
+type KeptAside struct {
+	Bucket, Key string
+	// Candidate is the key that now has its version. There is none for a copy, a Complete or a part, whose bytes
+	// are another key's or an upload's, nor for a PUT whose bytes are gone.
+	Candidate string
+}
+
+// KeepAside makes the next entry for a catalog that has no leader, or returns no bytes if no cancellation was found.
+// The entry deals with one: it leaves the key alone, and keeps the write as salvage keeps a candidate.
+func (f *Cancellations) KeepAside(ctx context.Context, c *Catalog, at Head, isWhole func(context.Context, *Intent) (bool, error)) (KeptAside, []byte, error) {
+	if len(f.cancelled) == 0 {
+		return KeptAside{}, nil, nil
+	}
+	in := f.cancelled[0]
+	whole, err := isWhole(ctx, in)
+	if err != nil {
+		return KeptAside{}, nil, err
+	}
+	kept := KeptAside{Bucket: in.Bucket, Key: in.Key}
+	_, data, err := c.NewJudge(at).Decide(ctx, []Command{{ID: NewCommandID(at.Number), Op: keepAside{in, whole, &kept}}})
+	return kept, data, err
+}
+
+// keepAside is never sent.
+type keepAside struct {
+	in    *Intent
+	whole bool
+	kept  *KeptAside
+}
+
+func (o keepAside) code(*codec.Coder) Op { return o }
+func (o keepAside) scope() scope         { return scope{} }
+
+func (o keepAside) apply(s *state) error {
+	in := o.in
+	s.put(intentKey(in.ID), nil) // so that no later replay finds it again
+	at := in.versionWrite()
+	if at < 0 || !in.Fresh || !o.whole || s.holders(in.Bucket) == nil || s.admit(in.Blobs, s.head.Horizon) != nil {
+		return nil
+	}
+	s.conclude(in.First, Result{Refusal: object.ErrSuperseded}) // or a writer that is still at work could give the bytes a second name
+	v := parse(s, in.writes[at], codeVersion)
+	o.kept.Candidate = s.putCandidate(in.Bucket, in.Key, *v)
+	s.head.Objects++
+	s.head.Bytes += v.Size
+	s.count(in.Bucket, amountOf(v))
+	return nil
+}

@@ -1,0 +1,262 @@
+package commitlog_test
+
+// These tests build what 505ead59 left when a late entry cancelled an acknowledged write. See catalog/nameless.go.
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
+)
+
+// oldStore has only nameless entries. Its bucket "b" starts with the keys "k" and "source".
+type oldStore struct {
+	t       *testing.T
+	catalog *catalog.Catalog
+	bucket  *backingtest.Fake
+	ref     object.BucketRef
+}
+
+func newOldStore(t *testing.T) *oldStore {
+	s := &oldStore{t: t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: object.BucketRef{Name: "b", Incarnation: 1}}
+	must(t, rebuild.Recover(t.Context(), quiet, s.catalog, s.bucket, 1))
+	s.commit(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: s.ref}})
+	s.commit(s.put("k", 5000))
+	s.commit(s.put("source", 6000))
+	return s
+}
+
+func (s *oldStore) head() catalog.Head {
+	head, err := s.catalog.Head(s.t.Context())
+	must(s.t, err)
+	return head
+}
+
+func (s *oldStore) put(key string, size int64) catalog.Put {
+	blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), size)
+	storetest.StoreZeros(s.bucket, blob)
+	return catalog.Put{Bucket: s.ref, Version: object.Version{Key: key, Content: blob.Content, Size: size, Blobs: []stripe.Blob{blob}}}
+}
+
+func (s *oldStore) copyOfSource() catalog.Op {
+	return catalog.Copy{Bucket: s.ref, Key: "copy", Source: object.Copy{From: s.ref, FromKey: "source"}}
+}
+
+func (s *oldStore) decide(judge *catalog.Judge, command catalog.Command) catalog.Entry {
+	e, _, err := judge.Decide(s.t.Context(), []catalog.Command{command})
+	must(s.t, err)
+	must(s.t, e.Verdicts[0].Result.Err())
+	return e
+}
+
+// log stores and applies an entry without its judge's name.
+func (s *oldStore) log(e catalog.Entry) {
+	e.Writes = slices.DeleteFunc(slices.Clone(e.Writes), func(p catalog.Pair) bool { return strings.HasPrefix(p.Key, "j") })
+	e.Previous = s.head().Hash
+	for _, key := range history.EntryKeys(e.Number) {
+		must(s.t, s.bucket.Put(s.t.Context(), key, backing.AnyEncryption, e.Seal()))
+	}
+	_, err := s.catalog.Apply(s.t.Context(), s.head(), []catalog.Entry{e})
+	must(s.t, err)
+}
+
+func (s *oldStore) plain(op catalog.Op) catalog.Command {
+	return catalog.Command{ID: catalog.NewCommandID(s.head().Number), Op: op}
+}
+
+func (s *oldStore) commit(op catalog.Op) { s.log(s.decide(s.catalog.NewJudge(s.head()), s.plain(op))) }
+
+// cancel stages op in one entry, and cancels it in the next, which is sealed before the first is applied.
+func (s *oldStore) cancel(op catalog.Op, resolved bool, edit func(cancelling *catalog.Entry)) catalog.Command {
+	judge := s.catalog.NewJudge(s.head())
+	staged := s.plain(op)
+	staged.First = staged.ID
+	staged.Stage = true
+	staged.Fence = &catalog.Fence{Began: s.head().Number, Wanted: s.head().Number}
+	rival := s.catalog.NewJudge(s.head())
+	s.decide(rival, staged)
+	staging := s.decide(judge, staged)
+	cancelling := s.decide(judge, s.plain(catalog.Withdraw{Intent: staged.ID}))
+	s.log(staging)
+	if resolved {
+		resolution, _ := rival.Resolve(staged.ID, staging.Number)
+		must(s.t, s.catalog.PublishResolutions(s.t.Context(), s.head(), []catalog.Resolution{resolution}))
+	}
+	edit(&cancelling)
+	s.log(cancelling)
+	return staged
+}
+
+func (s *oldStore) acknowledgeAndCancel(op catalog.Op) catalog.Command {
+	return s.cancel(op, true, func(*catalog.Entry) {})
+}
+
+func (s *oldStore) sizeOf(c *catalog.Catalog, key string) int64 {
+	found, err := c.Lookup(s.t.Context(), s.ref, key)
+	must(s.t, err)
+	if found.Version == nil {
+		return 0
+	}
+	return found.Version.Size
+}
+
+// rebuild goes on with c, and returns what it has reported.
+func (s *oldStore) rebuild(c *catalog.Catalog, epoch uint64) (string, error) {
+	var report strings.Builder
+	err := rebuild.Recover(s.t.Context(), slog.New(slog.NewTextHandler(&report, nil)), c, s.bucket, epoch)
+	return report.String(), err
+}
+
+func recountOf(t *testing.T, c *catalog.Catalog) catalog.Recount {
+	snapshot, err := c.Snapshot(t.Context())
+	must(t, err)
+	r, err := snapshot.Recount(t.Context())
+	must(t, err)
+	return r
+}
+
+func TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		storetest.StartLog(t, s.catalog, s.bucket)
+		time.Sleep(5 * time.Second)
+		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
+			t.Errorf("after a rebuild the key has %d bytes", size)
+		}
+	})
+}
+
+func TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		s.acknowledgeAndCancel(s.copyOfSource())
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		log := storetest.StartLog(t, s.catalog, s.bucket)
+		lacking := recountOf(t, s.catalog)
+		s.commit(lacking)
+		again, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{s.plain(lacking)})
+		if err != nil || again.Verdicts[0].Result.Err() == nil {
+			t.Errorf("a second leader's recount of the same lack was not refused: %v", err)
+		}
+
+		_, err = log.Commit(t.Context(), catalog.Delete{Bucket: s.ref, Key: "source"})
+		must(t, err)
+		if released, err := s.catalog.Released(t.Context(), 0, 10); err != nil || len(released) > 0 {
+			t.Errorf("the source's deletion has released %v: %v", released, err)
+		}
+		snapshot, err := s.catalog.Snapshot(t.Context())
+		must(t, err)
+		must(t, storetest.CheckAccounts(t.Context(), snapshot))
+		if head := snapshot.Head; head.Objects != 2 || head.Bytes != 13_000 || recountOf(t, s.catalog).Needed() {
+			t.Errorf("the head is %+v, and lacks %+v", head, recountOf(t, s.catalog))
+		}
+	})
+}
+
+func TestARecountFindsNothingLackingWhileWritesAreUnsettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), storetest.NewIn(t, true)
+		must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		b, err := r.Catalog.Bucket(ctx, "b")
+		must(t, err)
+		for _, step := range []struct{ key, from string }{{"a", ""}, {"b", "a"}, {"c", "a"}, {"c", "b"}, {"b", ""}, {"a", "b"}, {"c", ""}} {
+			if step.from == "" {
+				_, err = r.Put(ctx, b.BucketRef, step.key, object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 5000)))
+			} else {
+				_, err = r.Copy(ctx, b.BucketRef, step.key, object.Condition{}, object.Copy{From: b.BucketRef, FromKey: step.from})
+			}
+			must(t, err)
+			for _, moment := range []string{"resolved", "settled"} {
+				if lacking := recountOf(t, r.Catalog); lacking.Needed() {
+					t.Errorf("once %v is %s, the counts seem to lack %+v", step, moment, lacking)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
+
+func TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost(t *testing.T) {
+	for _, interrupted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOldStore(t)
+			write := s.acknowledgeAndCancel(s.put("k", 7000))
+			s.acknowledgeAndCancel(s.copyOfSource())
+			for range 400 {
+				s.commit(catalog.Collected{})
+			}
+			c := catalog.New(memkv.New())
+			if interrupted {
+				s.failToRead(s.head().Number)
+				if _, err := s.rebuild(c, 2); err == nil {
+					t.Fatal("the first try did not fail")
+				}
+				s.bucket.SetHook(nil)
+			}
+			report, err := s.rebuild(c, 2)
+			must(t, err)
+			if !strings.Contains(report, "key=k candidate=.salvaged/k/1") || !strings.Contains(report, `key=copy candidate=""`) {
+				t.Errorf("the rebuild reported %q", report)
+			}
+			if s.sizeOf(c, "k") != 5000 || s.sizeOf(c, ".salvaged/k/1") != 7000 || recountOf(t, c).Needed() {
+				t.Errorf("the key has %d bytes and its candidate %d, and the counts lack %+v", s.sizeOf(c, "k"), s.sizeOf(c, ".salvaged/k/1"), recountOf(t, c))
+			}
+
+			next := catalog.New(memkv.New())
+			if report, err := s.rebuild(next, 3); err != nil || report != "" {
+				t.Errorf("the next rebuild reported %q: %v", report, err)
+			}
+			s.catalog = next
+			write.ID = catalog.NewCommandID(s.head().Number)
+			write.Stage = false
+			e, _, err := next.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{write})
+			if err != nil || !errors.Is(e.Verdicts[0].Result.Err(), object.ErrSuperseded) {
+				t.Errorf("the writer could still commit the candidate's bytes: %v", err)
+			}
+		})
+	}
+}
+
+func (s *oldStore) failToRead(number uint64) {
+	s.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if keys := history.EntryKeys(number); slices.Contains(keys[:], c.Key) {
+			return backingtest.Fail
+		}
+		return backingtest.None
+	})
+}
+
+func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
+	for name, steps := range map[string]func(*oldStore){
+		"its judge had seen the intent applied": func(s *oldStore) {
+			s.cancel(s.put("k", 7000), false, func(e *catalog.Entry) { e.Applied = e.Number - 1 })
+		},
+		"the key has been deleted since": func(s *oldStore) {
+			s.acknowledgeAndCancel(s.put("k", 7000))
+			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOldStore(t)
+			steps(s)
+			c := catalog.New(memkv.New())
+			if report, err := s.rebuild(c, 2); err != nil || report != "" || s.sizeOf(c, ".salvaged/k/1") != 0 {
+				t.Errorf("although %s, the rebuild reported %q: %v", name, report, err)
+			}
+		})
+	}
+}
