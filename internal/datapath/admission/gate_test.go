@@ -34,7 +34,8 @@ type world struct {
 	uploads  int
 	finished map[string]float64 // bytes of whole objects, by client
 	refused  int
-	mostHeld int64
+	// A gate's memory bounds what its large clients hold. Those with an eighth of it at most may overdraw it by an eighth.
+	mostHeld, mostHeldByLarge int64
 }
 
 func newWorld(memory int64) *world {
@@ -45,6 +46,21 @@ func (w *world) with(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	change()
+}
+
+func (w *world) noteHeld(g *Gate) {
+	g.mu.Lock()
+	held, byLarge := g.queue.room.used, int64(0)
+	for _, bytes := range g.queue.room.clients {
+		if bytes > g.queue.memory/8 {
+			byLarge += bytes
+		}
+	}
+	g.mu.Unlock()
+	w.with(func() {
+		w.mostHeld = max(w.mostHeld, held)
+		w.mostHeldByLarge = max(w.mostHeldByLarge, byLarge)
+	})
 }
 
 func (w *world) upload(size int64) {
@@ -94,7 +110,7 @@ func (w *world) write(g *Gate, client, job string, l load) (err error) {
 		if err != nil {
 			return err
 		}
-		w.with(func() { w.mostHeld = max(w.mostHeld, g.Stats().HeldBytes) })
+		w.noteHeld(g)
 		time.Sleep(time.Duration(size*int64(time.Second)/l.speed) + rand.N(5*time.Millisecond))
 		if err := pass.AwaitTurn(context.Background()); err != nil {
 			pass.Leave()
@@ -177,8 +193,8 @@ func (w *world) stop(t *testing.T) {
 			if q.room.used != 0 || q.turns.used != 0 || len(g.jobs)+len(q.running) != 0 || q.limit(time.Now()) != min(q.memory, calmHeadroom) {
 				t.Errorf("not back to normal: %+v", *q)
 			}
-			if w.mostHeld > q.memory {
-				t.Errorf("%d bytes were held", w.mostHeld)
+			if w.mostHeldByLarge > q.memory || w.mostHeld > q.memory+q.memory/8 {
+				t.Errorf("%d bytes were held, and %d by large clients", w.mostHeld, w.mostHeldByLarge)
 			}
 		})
 	}

@@ -30,7 +30,7 @@ func (w *world) stall(t *testing.T, writer *Writer, size int64, resume <-chan st
 		t.Errorf("a sender was refused after it went on: %v", err)
 		return
 	}
-	w.with(func() { w.mostHeld = max(w.mostHeld, w.gates[0].Stats().HeldBytes) })
+	w.noteHeld(w.gates[0])
 	w.upload(size)
 	pass.Uploaded(true)
 }
