@@ -93,7 +93,7 @@ func (pt *pieceTable) follow(download string, asked, last stripe.ID) (done func(
 
 // isAwaited reports whether a piece that has no reader should stay for a download. The caller holds the table's lock.
 func (pt *pieceTable) isAwaited(p *piece) bool {
-	roomy := pt.used <= pt.budget/keptShare && pt.waiting.Len() == 0
+	roomy := pt.used <= pt.budget.Load()/keptShare && pt.waiting.Len() == 0
 	if p.private || !roomy || p.span != widen(p.span) || time.Since(p.origin.began) >= keptLife {
 		return false
 	}

@@ -34,7 +34,8 @@ const (
 
 // cache is guarded by the piece table's lock.
 type cache struct {
-	limit              int64
+	size               int64 // as configured
+	limit              int64 // which is lower while memory is short: see memory.go
 	own, guests, tails cacheQueue
 }
 
@@ -52,6 +53,9 @@ func (q *cacheQueue) oldest() *piece {
 }
 
 func (c *cache) bytes() int64 { return c.own.bytes + c.guests.bytes + c.tails.bytes }
+
+// excess is what the cache should give up, but cannot because it is being read.
+func (c *cache) excess() int64 { return max(0, c.bytes()-c.limit) }
 
 func (c *cache) queueOf(p *piece) *cacheQueue {
 	switch {
@@ -123,18 +127,48 @@ func (pt *pieceTable) tailBytes() int64 {
 func (pt *pieceTable) admit(p *piece) {
 	c := &pt.cache
 	size := footprint(p.columns)
-	if p.cached || p.private || size > c.limit {
+	if p.cached || p.private || size > c.size {
 		return
 	}
-	for c.bytes()+size > c.limit {
+	pt.fit()
+	if size > c.limit {
+		return
+	}
+	if fits := pt.evictFor(size); fits {
+		pt.setCached(p, true)
+	}
+}
+
+// evictFor evicts idle pieces until the cache has room for so many bytes, and reports whether it has.
+func (pt *pieceTable) evictFor(size int64) bool {
+	for c := &pt.cache; c.bytes()+size > c.limit; {
 		victim := c.victim()
 		if victim == nil {
-			return
+			return false
 		}
 		pt.evict(victim)
 	}
-	c.queueOf(p).bytes += size
-	p.cached = true
+	return true
+}
+
+func (pt *pieceTable) setCached(p *piece, cached bool) {
+	pt.tally(p, -1)
+	p.cached = cached
+	pt.tally(p, 1)
+}
+
+// tally adds a piece to the sums of what is cached and what is young, or with a sign of -1 takes it out.
+func (pt *pieceTable) tally(p *piece, sign int64) {
+	size := sign * footprint(p.columns)
+	if p.cached {
+		pt.cache.queueOf(p).bytes += size
+	}
+	if p.young {
+		pt.young += size
+	}
+	if p.young && p.cached {
+		pt.youngCached += size
+	}
 }
 
 // admitAll reports whether the cache has found room for all the pieces.
@@ -149,19 +183,17 @@ func (pt *pieceTable) admitAll(pieces []*piece) bool {
 	return all
 }
 
-// evict takes a piece out of the table and the cache. Readers that have it keep it.
+// evict takes a piece out of the table and the cache. Readers that have it keep it, out of their budget.
 func (pt *pieceTable) evict(p *piece) {
-	q := pt.cache.queueOf(p)
-	if p.cached {
-		q.bytes -= footprint(p.columns)
-	}
-	p.cached = false
+	pt.setCached(p, false)
 	p.private = true
 	pt.unlist(p)
-	if p.idle != nil {
-		q.idle.Remove(p.idle)
-		pt.discard(p)
+	if p.idle == nil {
+		pt.chargeIfUncounted(p)
+		return
 	}
+	pt.cache.queueOf(p).idle.Remove(p.idle)
+	pt.discard(p)
 }
 
 // insert takes over the buffers of a stripe that was written here. The caller must release the pieces.
@@ -188,9 +220,10 @@ func (pt *pieceTable) setYoung(pieces []*piece, young bool) {
 		pt.refund(p)
 		pt.cache.setTailUntil(p, time.Time{})
 		p.noted = time.Now() // placing a stripe counts as a use
-		if !young && !p.cached {
-			pt.charge(p)
-		}
+		pt.tally(p, -1)
+		p.young = young
+		pt.tally(p, 1)
+		pt.chargeIfUncounted(p)
 	}
 }
 

@@ -3,6 +3,8 @@ package datapath_test
 import (
 	"slices"
 	"testing"
+
+	"mayfly/internal/datapath"
 )
 
 func TestTheCacheCountsTheMemoryThatTinyObjectsTake(t *testing.T) {
@@ -38,4 +40,39 @@ func TestOtherHomesPiecesDoNotPushAGatewaysOwnOutOfItsCache(t *testing.T) {
 	r.breakBucket()
 	r.must(r.read(0, size))
 	r.must(r.read(guests*size, size))
+}
+
+func TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget(t *testing.T) {
+	const size = 8 << 20
+	o := usual()
+	o.slots, o.cache = 0, 2*size
+	r := newRig(t, o, size)
+	s, err := r.Open(t.Context(), r.blobs, 0, size, datapath.Intent{})
+	r.must(err)
+	r.EmptyCache()
+	if stats := r.Stats(); stats.ReadBuffers != size || stats.CachedBytes != 0 {
+		t.Errorf("readers are charged %d bytes, and the cache %d", stats.ReadBuffers, stats.CachedBytes)
+	}
+	s.Close()
+	r.settle()
+}
+
+func TestTheCacheAndIdleBuffersFollowTheAllowance(t *testing.T) {
+	const size, allowance = 24 << 20, 12 << 20
+	o := usual()
+	o.slots, o.cache = 0, 2*size
+	r := newRig(t, o, size)
+	r.AllowMemory(allowance)
+	for range 2 {
+		if held := r.HeldMemory(); held > allowance {
+			t.Errorf("%d bytes are held", held)
+		}
+		r.must(r.readAll())
+		r.settle()
+	}
+	r.AllowMemory(o.memory)
+	r.must(r.readAll())
+	r.settle()
+	r.breakBucket()
+	r.must(r.readAll())
 }

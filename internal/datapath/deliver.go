@@ -148,10 +148,10 @@ func (s *Stream) writePiece(w io.Writer) (n int64, err error) {
 	}
 	offered := time.Now()
 	size := int64(head.piece.span.Size())
-	direct := !s.slow && s.tier.directWrites.TryAcquire(size)
+	direct := !s.slow && s.tier.directWrites.tryTake(size)
 	if direct {
 		n, err = s.writeDirectly(w, cells)
-		s.tier.directWrites.Release(size)
+		s.tier.directWrites.used.Add(-size)
 	} else {
 		n, err = s.writeCopies(w, cells)
 	}
@@ -172,6 +172,7 @@ func (s *Stream) writeDirectly(w io.Writer, cells net.Buffers) (int64, error) {
 	n, err := buffer.Write(w, cells)
 	s.tier.pieces.release(head.piece)
 	s.mu.Lock()
+	clear(cells) // or a stream that waits would keep the columns from the collector, outside every budget
 	s.cells = cells
 	return n, err
 }
@@ -179,7 +180,7 @@ func (s *Stream) writeDirectly(w io.Writer, cells net.Buffers) (int64, error) {
 // writeCopies writes the head's cells a block at a time, until they end or are taken
 // away. It releases s.mu while it waits for the client.
 func (s *Stream) writeCopies(w io.Writer, cells net.Buffers) (total int64, err error) {
-	block := s.tier.buffers.Get(spool.BlockSize)
+	block := s.tier.buffers.Get(s.tier.blockSize())
 	defer s.tier.buffers.Put(block)
 	for len(cells) > 0 && len(s.ahead) > 0 && err == nil {
 		n, _ := cells.Read(block)
@@ -243,7 +244,7 @@ func (s *Stream) spoolAhead() {
 	defer s.shed(0)
 	clear(s.cells[:cap(s.cells)]) // or they would keep their columns from the collector
 
-	spooled := s.tier.cfg.Spool.NewBuffer()
+	spooled := s.tier.cfg.Spool.NewBufferOf(s.tier.blockSize())
 	parts, err := s.copyArrived(spooled)
 	if err != nil || parts == 0 {
 		spooled.Close()
@@ -288,7 +289,7 @@ func (t *Tier) fairTurn(spans []stripe.Span, firstRow int) []stripe.Span {
 	}
 	spans = slices.Clone(spans)
 	spans[0].From = firstRow
-	share := t.pieces.budget / max(1, t.openStreams())
+	share := t.pieces.budget.Load() / max(1, t.openStreams())
 	rows := max(1, int(share)/spans[0].Stripe.RowSize())
 	for i, span := range spans {
 		if span.To-span.From >= rows {

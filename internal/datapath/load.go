@@ -129,7 +129,7 @@ func (t *Tier) expectLoaded(s stripe.Stripe) bool {
 }
 
 // hasRoomForLoads leaves the last part of the room to this gateway's own writes.
-func (g *youngGeneration) hasRoomForLoads() bool { return g.usage() < g.limit*3/4 }
+func (g *youngGeneration) hasRoomForLoads() bool { return g.usage() < g.limit.Load()*3/4 }
 
 // sendLoaded takes over the pieces of a stripe, and reports whether they have joined the next batch.
 func (t *Tier) sendLoaded(ctx context.Context, pieces []*piece) bool {

@@ -34,6 +34,7 @@ type piece struct {
 	job       *job          // nil once ready
 	charge    int64         // against the readers' budget
 	cached    bool          // counted against the cache instead
+	young     bool          // counted against the young generation's budget, whether or not it is cached
 	idle      *list.Element // in the cache, with no reader
 }
 

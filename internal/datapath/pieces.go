@@ -3,8 +3,10 @@ package datapath
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/buffer"
@@ -27,7 +29,8 @@ const (
 // pieceTable holds all pieces, within a budget for readers and another for the cache.
 type pieceTable struct {
 	buffers *buffer.Pool
-	budget  int64
+	budget  atomic.Int64
+	written func() int64 // the bytes that writers hold
 
 	mu      sync.Mutex
 	pieces  map[stripe.ID][]*piece
@@ -37,13 +40,19 @@ type pieceTable struct {
 	waiting fair.Queue[*pieceRequest]
 	readers map[string]*reader // by user; see readshares.go
 	pruned  time.Time
+
+	allowance          int64 // see memory.go
+	young, youngCached int64 // the bytes of young pieces, and those of them that are in the cache
 }
 
 func newPieceTable(buffers *buffer.Pool, budget, cacheSize int64) *pieceTable {
-	return &pieceTable{
-		buffers: buffers, budget: budget, cache: cache{limit: cacheSize}, pieces: map[stripe.ID][]*piece{}, readers: map[string]*reader{},
+	pt := &pieceTable{
+		buffers: buffers, allowance: math.MaxInt64, written: func() int64 { return 0 },
+		cache: cache{size: cacheSize, limit: cacheSize}, pieces: map[stripe.ID][]*piece{}, readers: map[string]*reader{},
 		behind: behind{downloads: map[stripe.ContentID]map[string]*progress{}, kept: map[*piece]struct{}{}},
 	}
+	pt.budget.Store(budget)
+	return pt
 }
 
 // cut splits a span at multiples of rows.
@@ -136,7 +145,7 @@ func (pt *pieceTable) serveWaiting() {
 func (pt *pieceTable) scarce() bool {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
-	return pt.used > pt.budget/2 || pt.waiting.Len() > 0
+	return pt.used > pt.budget.Load()/2 || pt.cache.excess() > 0 || pt.waiting.Len() > 0
 }
 
 func (pt *pieceTable) hasWaiters() bool {
@@ -169,7 +178,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 			need += int64(span.Size())
 		}
 	}
-	if need > 0 && pt.used > 0 && pt.used+need > limit {
+	if need > 0 && pt.used > 0 && pt.used+pt.cache.excess()+need > limit {
 		return false
 	}
 
@@ -193,6 +202,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	}
 	j.wanted = len(j.pieces)
 	if j.wanted > 0 {
+		pt.fit()
 		var ctx context.Context
 		ctx, j.cancel = context.WithCancel(fair.WithUser(context.Background(), c.user))
 		c.start(ctx, j)
@@ -211,7 +221,7 @@ func (pt *pieceTable) addReader(p *piece) {
 }
 
 // aheadLimit keeps read-ahead from starving a reader that has nothing.
-func (pt *pieceTable) aheadLimit() int64 { return pt.budget * 3 / 4 }
+func (pt *pieceTable) aheadLimit() int64 { return pt.budget.Load() * 3 / 4 }
 
 // finish ends a piece's fetch, with its columns or an error.
 func (pt *pieceTable) finish(p *piece, columns [][]byte, err error) {
@@ -242,9 +252,11 @@ func (pt *pieceTable) release(pieces ...*piece) {
 	for _, p := range pieces {
 		p.readers--
 		if p.readers > 0 {
+			pt.chargeIfUncounted(p) // its writer may have left
 			continue
 		}
 		if p.job == nil && p.err == nil {
+			pt.refund(p) // first, or it would need room twice
 			pt.admit(p)
 		}
 		switch {
@@ -253,9 +265,9 @@ func (pt *pieceTable) release(pieces ...*piece) {
 			p.job.drop()
 		case p.err == nil && p.cached:
 			p.idle = pt.cache.queueOf(p).idle.PushFront(p)
-			pt.refund(p)
 		case p.err == nil && pt.isAwaited(p):
 			pt.behind.kept[p] = struct{}{}
+			pt.charge(p)
 		default:
 			pt.discard(p)
 		}

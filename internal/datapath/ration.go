@@ -72,7 +72,9 @@ var (
 
 // bucketLine gives turns at the bucket to the streams that it has held up.
 type bucketLine struct {
-	memory *turnMemory
+	// memory is that of the turns under way. A line that frees some need not wake the others that share it,
+	// since each line may always run one turn.
+	memory *portion
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
 	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
@@ -88,13 +90,6 @@ type bucketLine struct {
 	strained time.Time // when a turn last was slow, or was cut to the ration
 }
 
-// turnMemory bounds the memory of the turns under way. A line that frees some need not wake the others that share it,
-// since each line may always run one turn.
-type turnMemory struct {
-	limit int64
-	used  atomic.Int64
-}
-
 // turn is one fetch from the bucket. Streams that wait for the same rows share it.
 type turn struct {
 	span    stripe.Span // what is wanted, until it is cut to the ration
@@ -107,7 +102,7 @@ type turn struct {
 	watch   *time.Timer // calls review
 }
 
-func newBucketLine(memory *turnMemory, throttled func() bool) *bucketLine {
+func newBucketLine(memory *portion, throttled func() bool) *bucketLine {
 	return &bucketLine{memory: memory, throttled: throttled, byStart: map[stripe.Span]*turn{}}
 }
 
@@ -161,7 +156,7 @@ func (l *bucketLine) serve() {
 		if l.stuck > 0 && !l.bucketIsSlow() {
 			turns = mostTurns // only a try tells which of those in line are stuck too
 		}
-		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit {
+		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit.Load() {
 			return
 		}
 		l.waiting.Pop()
@@ -269,7 +264,7 @@ func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
 	if !s.ID.Linked() {
 		return t.bucketLine
 	}
-	line, _ := t.linkedLines.LoadOrStore(t.cfg.Linked.BucketOf(s.ID.Content), newBucketLine(t.linkedMemory, nil))
+	line, _ := t.linkedLines.LoadOrStore(t.cfg.Linked.BucketOf(s.ID.Content), newBucketLine(&t.linkedMemory, nil))
 	return line.(*bucketLine)
 }
 

@@ -78,9 +78,9 @@ func (pt *pieceTable) shareOf(r *reader) (bytes int64, _ standing) {
 		}
 	}
 	if others == 0 || r.user.Name == "" {
-		return pt.budget, alone
+		return pt.budget.Load(), alone
 	}
-	bytes = int64(float64(pt.budget) * own / (own + others))
+	bytes = int64(float64(pt.budget.Load()) * own / (own + others))
 	if r.held < bytes/2 {
 		return bytes, light
 	}
@@ -92,7 +92,7 @@ func (pt *pieceTable) limitInLine(s standing) int64 {
 	if s == heavy {
 		return pt.aheadLimit()
 	}
-	return pt.budget
+	return pt.budget.Load()
 }
 
 // limitAtOnce is limitInLine for a request that has just arrived. A limit of 0 still lets it share pieces that are in
@@ -102,7 +102,7 @@ func (pt *pieceTable) limitAtOnce(c *pieceRequest) int64 {
 	_, inLine := pt.waiting.Head(c.user)
 	switch {
 	case s == light && !inLine:
-		return pt.budget
+		return pt.budget.Load()
 	case pt.waiting.Len() > 0:
 		return 0
 	case c.wait:
@@ -116,6 +116,14 @@ func (pt *pieceTable) charge(p *piece) {
 	p.charge = int64(p.span.Size())
 	pt.used += p.charge
 	pt.readerOf(p.user).held += p.charge
+}
+
+// chargeIfUncounted keeps the rule that a piece which is in use counts somewhere: against the cache, against the young
+// generation, or else against the readers' budget. That may overdraw the budget, and slow streams then give their pieces back.
+func (pt *pieceTable) chargeIfUncounted(p *piece) {
+	if p.charge == 0 && !p.cached && !p.young && p.err == nil {
+		pt.charge(p)
+	}
 }
 
 func (pt *pieceTable) refund(p *piece) {

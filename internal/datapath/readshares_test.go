@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/stripe"
 )
@@ -21,10 +22,10 @@ func TestAFloodLeavesAnotherReaderRoomToReadAhead(t *testing.T) {
 			}
 		}
 	}
-	if got := take(newPieceTable(nil, 100<<20, 0), flood, true); got != 100 {
+	if got := take(newPieceTable(&buffer.Pool{}, 100<<20, 0), flood, true); got != 100 {
 		t.Errorf("a user who is alone got %d %% of the memory", got)
 	}
-	pt := newPieceTable(nil, 100<<20, 0)
+	pt := newPieceTable(&buffer.Pool{}, 100<<20, 0)
 	pt.readerOf(quiet)
 	if first, second := take(pt, flood, true), take(pt, quiet, false); first != 75 || second != 25 {
 		t.Errorf("the flood got %d %% of the memory, and the other user's read-ahead %d %%", first, second)

@@ -92,7 +92,7 @@ func (b countedBody) Read(p []byte) (int, error) {
 
 // spoolAhead receives the next bytes of the body on the scratch disk.
 func (w *write) spoolAhead(size int64) error {
-	w.ahead = w.cfg.Spool.NewBuffer()
+	w.ahead = w.cfg.Spool.NewBufferOf(w.blockSize())
 	w.ahead.JobSize = w.blob.Size
 	if err := spoolFrom(w.ctx, w.ahead, w.body, size); err != nil {
 		return err
@@ -179,6 +179,9 @@ func (in *intake) add(row stripe.Span, bytes []byte) error {
 		_, in.err = in.spooled.Write(bytes)
 		return in.err
 	}
+	if row.From == 0 {
+		in.tier.pieces.makeRoom()
+	}
 	if row.From%pieceRows == 0 {
 		piece := stripe.Span{Stripe: in.stripe, From: row.From, To: min(row.From+pieceRows, in.stripe.Rows())}
 		in.data = append(in.data, in.tier.newColumns(piece, int(in.stripe.Data)))
@@ -200,7 +203,7 @@ func (in *intake) evict() {
 	if in.ended {
 		return
 	}
-	in.spooled = in.tier.cfg.Spool.NewBuffer()
+	in.spooled = in.tier.cfg.Spool.NewBufferOf(in.tier.blockSize())
 	for i, span := range cut(stripe.Span{Stripe: in.stripe, To: in.rows}, pieceRows) {
 		if in.err == nil {
 			_, in.err = buffer.Write(in.spooled, span.Cells(nil, in.data[i], 0, span.Size()))

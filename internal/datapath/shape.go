@@ -55,7 +55,7 @@ func (t *Tier) AtHome(blob stripe.Blob) stripe.Blob {
 
 // PartShape returns the shape for a part of an upload.
 func (t *Tier) PartShape(number int, size int64) stripe.Shape {
-	shape := Shapes{Full: t.cfg.Shape, WideParts: t.cfg.WideParts, Largest: t.pieces.budget / 12}.Of(number, size)
+	shape := Shapes{Full: t.cfg.Shape, WideParts: t.cfg.WideParts, Largest: t.most.reads / 12}.Of(number, size)
 	shape.Key = t.cfg.Key.ID
 	return shape
 }

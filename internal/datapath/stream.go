@@ -227,7 +227,7 @@ func (s *Stream) advance(n int) {
 // that a fetch needs, within its share of the gateway's memory.
 func (s *Stream) readAheadSize() int64 {
 	whole := s.tier.cfg.Shape.StripeSize()
-	budget := s.tier.pieces.budget
+	budget := s.tier.pieces.budget.Load()
 	if s.slow {
 		return min(whole, budget/16, firstSkim+s.given-s.rampStart)
 	}

@@ -55,7 +55,7 @@ type Config struct {
 	// ZoneInstances is the most instances that this gateway's zone can have.
 	ZoneInstances int
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
-	// keep bytes between requests.
+	// keep bytes between requests. AllowMemory says how much of the limit is left for the tier.
 	MemoryLimit int64
 	CacheSize   int64
 	// LinkRate is the bytes a second that the gateway's link carries each way; 0 is no limit.
@@ -75,6 +75,7 @@ type Config struct {
 // Tier is one gateway's data path.
 type Tier struct {
 	cfg     Config
+	most    budgets // see memory.go
 	coder   stripe.Coder
 	buffers *buffer.Pool
 	pieces  *pieceTable
@@ -85,7 +86,7 @@ type Tier struct {
 	uploads           *admission.Gate
 	bucketLine        *bucketLine
 	linkedLines       sync.Map // a *bucketLine for each linked bucket, by name
-	linkedMemory      *turnMemory
+	linkedMemory      portion
 	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
 	restoring *semaphore.Weighted
 	refills   *semaphore.Weighted
@@ -95,12 +96,12 @@ type Tier struct {
 	unread    unreadLoads
 	usualWake atomic.Int64 // a moving average, in nanoseconds
 
-	streams             atomic.Int64
+	streams, writes     atomic.Int64
 	slowStreams         atomic.Int64
 	loads               loads
 	readRate, writeRate throughput
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
-	directWrites *semaphore.Weighted
+	directWrites portion
 
 	fromBucket     [misses]atomic.Int64
 	leftToRecovery atomic.Int64
@@ -137,34 +138,35 @@ type Stats struct {
 
 // New returns a tier.
 func New(cfg Config) *Tier {
-	// The rest is for parity, sockets, idle buffers and the collector's slack.
 	cfg.CacheSize = min(cfg.CacheSize, cfg.MemoryLimit/2)
 	memory := cfg.MemoryLimit - cfg.CacheSize
+	most := budgetsOf(memory)
 	buffers := cfg.Hub.Buffers()
-	buffers.Limit = memory * 35 / 100
-	readMemory := memory * 35 / 100
+	buffers.Limit = most.reads
 	cfg.Spool = cmp.Or(cfg.Spool, &spool.Disk{})
-	uploads := admission.NewGate(memory * 20 / 100)
+	uploads := admission.NewGate(most.writes)
 	uploads.DiskHasRoom = cfg.Spool.HasRoom
 	uploads.Gateways = cfg.Gateways
 	cores := cmp.Or(cfg.Cores, &turns.Line{})
 	t := &Tier{
-		cfg: cfg, buffers: buffers,
+		cfg: cfg, buffers: buffers, most: most,
 		inbound:   pace.New(usableShare*cfg.LinkRate, fetchBurst),
 		outbound:  pace.New(usableShare*cfg.LinkRate, sendBurst),
-		pieces:    newPieceTable(buffers, readMemory, cfg.CacheSize),
+		pieces:    newPieceTable(buffers, most.reads, cfg.CacheSize),
 		young:     youngGeneration{stripes: map[stripe.ID]*youngStripe{}},
 		entrance:  entrance.New(cores.Capacity, cores.Unordered),
 		uploads:   uploads,
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
 
-		bucketLine:   newBucketLine(&turnMemory{limit: readMemory / 2}, cfg.ReadsAreThrottled),
-		linkedMemory: &turnMemory{limit: readMemory / 4},
+		bucketLine:   newBucketLine(&portion{}, cfg.ReadsAreThrottled),
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
-		directWrites: semaphore.NewWeighted(readMemory / 4),
 	}
-	t.young.setLimits(cfg.CacheSize, memory)
+	t.pieces.written = uploads.Held
+	if cfg.CacheSize/2 >= most.young {
+		t.young.grace = cacheGrace
+	}
+	t.AllowMemory(cfg.MemoryLimit)
 	t.young.timer = time.AfterFunc(time.Hour, t.sendDueBatch)
 	t.young.timer.Stop()
 	loadMethod.Handle(cfg.Peers.Server, t.startLoad)

@@ -45,6 +45,8 @@ func (t *Tier) Write(ctx context.Context, blob stripe.Blob, by Writer, body io.R
 	w := &write{Tier: t, blob: blob, encryption: by.Encryption, body: countedBody{body, t.inbound}, unread: blob.Size, gate: t.uploads.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
+	t.writes.Add(1)
+	defer t.writes.Add(-1)
 
 	err := w.makeDurable()
 	if err == nil {

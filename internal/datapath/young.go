@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/bydue"
@@ -45,9 +46,9 @@ const (
 
 // youngGeneration is the young stripes of one gateway.
 type youngGeneration struct {
-	limit int64
+	limit atomic.Int64
 	// uncachedLimit is the lower one for stripes that find no room in the cache.
-	uncachedLimit int64
+	uncachedLimit atomic.Int64
 	grace         time.Duration
 
 	mu           sync.Mutex
@@ -59,14 +60,10 @@ type youngGeneration struct {
 	draining     bool // nothing waits for a batch any more
 }
 
-// setLimits sets the limits, given the cache and the rest of the gateway's memory.
-func (g *youngGeneration) setLimits(cache, memory int64) {
-	g.uncachedLimit = memory / 8
-	g.limit = g.uncachedLimit
-	if cache/2 >= g.limit {
-		g.limit = cache / 2
-		g.grace = cacheGrace
-	}
+// setLimits sets the limits, given how many bytes may be young outside the cache, and how many in it.
+func (g *youngGeneration) setLimits(uncached, cached int64) {
+	g.uncachedLimit.Store(uncached)
+	g.limit.Store(max(uncached, cached))
 }
 
 // youngStripe holds a stripe's pieces, as a reader would.
@@ -107,9 +104,9 @@ func (t *Tier) beginYoung(ctx context.Context, pieces []*piece, why fleet.Reason
 	g := &t.young
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	limit := g.limit
+	limit := g.limit.Load()
 	if cached := t.pieces.admitAll(pieces); !cached {
-		limit = g.uncachedLimit
+		limit = g.uncachedLimit.Load()
 	}
 	evicted := why == fleet.Loaded && t.pieces.wereEvicted(pieces)
 	if evicted || g.stripes[s.ID] != nil || g.bytes > 0 && g.bytes+weight(s) > limit {
@@ -160,7 +157,7 @@ func (t *Tier) sendDueBatch() {
 	}
 	now := time.Now()
 	waited := now.Sub(g.waiting[0].born)
-	if waited < BatchAge && !hurry && !g.draining && g.waitingBytes < g.limit/youngBatches {
+	if waited < BatchAge && !hurry && !g.draining && g.waitingBytes < g.limit.Load()/youngBatches {
 		g.timer.Reset(BatchAge - waited)
 		return
 	}

@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/ledger"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
@@ -101,6 +102,7 @@ type gateway struct {
 	hub    *link.Hub
 	keeper *directory.Keeper
 	tier   *datapath.Tier
+	memory *ledger.Ledger
 
 	// buildStore
 	catalog   *catalog.Catalog
@@ -228,6 +230,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
 	})
+	g.memory = ledger.New(int64(c.MemoryLimit), c.Clients.TLSCert != "", g.tier)
 	return nil
 }
 
@@ -274,7 +277,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: accounts, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		AllowWrite: g.lifecycle.AllowWrite, Admits: g.tier.Admits, Sheds: g.tier.Sheds, KMS: g.kms,
+		AllowWrite: g.lifecycle.AllowWrite, Memory: g.memory, Admits: g.tier.Admits, Sheds: g.tier.Sheds, KMS: g.kms,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})

@@ -6,7 +6,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath/ledger"
 )
 
 // A busy gateway's heap is mostly buffers, so it may grow by only a third between
@@ -35,20 +36,23 @@ func paceGoGC(ctx context.Context) {
 	}
 }
 
-// shedIdleBuffers keeps room for that slack under the memory limit. Idle buffers are live to the
-// collector. If they and a crowd of slow clients fill the heap, it runs without a pause, frees
-// nothing, and takes half the cores. See journal/slow-clients.md.
-func shedIdleBuffers(ctx context.Context, buffers *buffer.Pool) {
-	heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	for seen := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		metrics.Read(heap)
-		cycle := heap[0].Value.Uint64()
-		live := heap[1].Value.Uint64()
-		limit := heap[2].Value.Uint64()
-		most := limit / (100 + slackPercent) * 100
-		if cycle != seen && live > most {
-			buffers.Shed(int(live - most))
+// measureHeap tells the ledger, after each collection, how much memory it could not free.
+func measureHeap(ctx context.Context, memory *ledger.Ledger) {
+	samples := []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		// What the total has beyond these is stacks, gaps between objects, and the runtime's own.
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	for seen := uint64(0); sleep.For(ctx, 50*time.Millisecond); {
+		metrics.Read(samples)
+		if samples[0].Value.Uint64() == seen {
+			continue
 		}
-		seen = cycle
+		seen = samples[0].Value.Uint64()
+		live := samples[1].Value.Uint64() + samples[2].Value.Uint64()
+		for _, class := range samples[3:] {
+			live -= class.Value.Uint64()
+		}
+		memory.Measured(int64(live))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/datapath/ledger"
 )
 
 const handoverLimit = 10 * time.Second
@@ -35,8 +36,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 		ctx, cancel = untilSpotNotice(ctx, logger)
 		defer cancel()
 	}
-	// The collector's limit is soft, and leaves out the program's own image.
-	debug.SetMemoryLimit(int64(c.MemoryLimit) * 85 / 100)
+	debug.SetMemoryLimit(ledger.HeapLimit(int64(c.MemoryLimit)))
 	if os.Getenv("GOGC") == "" {
 		go paceGoGC(ctx)
 	}
@@ -47,7 +47,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	defer g.close()
 	go g.cores.FollowCores(ctx)
 	go g.tier.ReserveCache(ctx)
-	go shedIdleBuffers(ctx, g.hub.Buffers())
+	go measureHeap(ctx, g.memory)
 	l, err := g.listen()
 	defer l.close()
 	if err != nil {

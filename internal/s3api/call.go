@@ -15,6 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
@@ -67,6 +68,8 @@ type call struct {
 
 	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
 	guestNeeds acl.Permission
+	// counted is the user under whom Config.Memory counts the request, if it does.
+	counted *fair.User
 	// rulesLeftOut says that bucket lacks its lifecycle rules, which are too many to hold while a client is slow.
 	rulesLeftOut bool
 
@@ -115,11 +118,11 @@ func (c *call) run() error {
 		c.proveToEndedKey()
 		return err
 	}
-	if c.isAgentCall() {
-		return c.serveAgent()
-	}
 	if err := c.enter(); err != nil {
 		return err
+	}
+	if c.isAgentCall() {
+		return c.serveAgent()
 	}
 	if routeErr == nil {
 		routeErr = c.refuseUnknown(route)

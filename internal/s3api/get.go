@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
@@ -93,10 +94,9 @@ func (c *call) openForClient(reading *store.Reading, offset, length int64, inten
 func (c *call) sendBody(stream store.Stream, length int64) {
 	body := &watchedBody{Stream: stream}
 	var err error
-	if direct, ok := c.w.(io.ReaderFrom); ok && length > smallBody {
+	if length > smallBody {
 		defer network.ResendSoon(c.conn.Socket())()
-		_ = http.NewResponseController(c.w).Flush() // a dead connection fails the body too
-		c.served.BytesOut, err = direct.ReadFrom(body)
+		c.served.BytesOut, err = clientconn.SendBody(c.w, c.conn, body)
 	} else {
 		c.served.BytesOut, err = body.WriteTo(c.w)
 	}

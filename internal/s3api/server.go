@@ -35,6 +35,7 @@ import (
 	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/ledger"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
@@ -62,8 +63,10 @@ const (
 	maxConnections = 16 << 10
 	// hashingBudget bounds the bytes that all uploads together may have received ahead of their hashes.
 	hashingBudget = 64 << 20
-	// fixedMemory is about what a gateway needs beside a crowd of 1,000 uploads that have no blocks for hashing.
-	fixedMemory      = 224 << 20
+	// placesBudget bounds the blocks that uploads have of their own. Those that find none left are hashed in line.
+	placesBudget = 128 << 20
+	// defaultMemory is the limit for which the budgets are given.
+	defaultMemory    = 2e9
 	maxCachedBuckets = 10_000
 	maxCachedRules   = 20 // of one bucket
 )
@@ -73,8 +76,10 @@ type Config struct {
 	Store  *store.Store
 	Linked *linked.Set  // nil for none
 	Clock  *clock.Clock // nil for this machine's alone
-	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds the requests that are passed on to linked buckets.
+	// MemoryLimit is that of the whole process, and 2 GB if zero. It bounds hashing, documents, and the requests that are passed on to linked buckets.
 	MemoryLimit int64
+	// Memory, if set, counts connections and requests, and bounds them.
+	Memory *ledger.Ledger
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
 	// Admits, if set, is asked before each request of a client, and may wait. See datapath.Tier.Admits.
@@ -188,6 +193,9 @@ func New(config Config) (*Server, error) {
 	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
 	config.Domains = append([]string{"localhost"}, config.Domains...)
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemory)
+	scale := float64(config.MemoryLimit) / defaultMemory
+	shrunk := func(budget float64) int64 { return int64(budget * min(1, scale)) }
 	s := &Server{
 		buckets:    buckets,
 		ownKMS:     kmscheck.New(),
@@ -197,16 +205,16 @@ func New(config Config) (*Server, error) {
 		users:      usersFile,
 		routes:     routes(),
 		vocabulary: newVocabulary(),
-		documents:  semaphore.NewWeighted(documentBudget),
-		replies:    semaphore.NewWeighted(replyBudget),
+		documents:  semaphore.NewWeighted(max(documentBudget/4, shrunk(documentBudget))),
+		replies:    semaphore.NewWeighted(max(replyBudget/4, shrunk(replyBudget))),
 		listings:   newListingTurns(),
 		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
-		hashing:    payload.NewHeadroom(hashingBudget),
-		hashPlaces: payload.NewPlaces(max(hashingBudget/4, cmp.Or(config.MemoryLimit, 2e9)-fixedMemory)),
+		hashing:    payload.NewHeadroom(int(shrunk(hashingBudget))),
+		hashPlaces: payload.NewPlaces(int64(placesBudget * scale)),
 		md5s:       md5lanes.Pool{Cores: config.Cores},
 
 		linkedHeaders: newLinkedHeaders(),
-		passing:       semaphore.NewWeighted(cmp.Or(config.MemoryLimit, 2e9) / memoryPerPlace),
+		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),
 	}
 	s.webRefusals.Interval = time.Second
 	return s, nil
@@ -218,7 +226,13 @@ func (s *Server) Users() *users.File { return s.users }
 // Serve answers requests on l until ctx ends. It then closes l, lets running
 // requests finish for up to 30 s, and returns nil.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	l = clientconn.Listen(l, clientconn.Config{StallLimit: s.config.StallLimit, Downloads: &s.downloads, TLS: s.config.TLS, Logger: s.config.Logger})
+	connections := clientconn.Config{StallLimit: s.config.StallLimit, Downloads: &s.downloads, TLS: s.config.TLS, Logger: s.config.Logger}
+	most := maxConnections
+	if memory := s.config.Memory; memory != nil {
+		connections.Count = memory.CountConnections
+		most = min(most, memory.MostConnections())
+	}
+	l = clientconn.Listen(l, connections)
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.handle),
 		ReadHeaderTimeout: s.config.StallLimit,
@@ -227,7 +241,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-	cutOff, err := connlimit.Run(ctx, server, l, maxConnections, drainLimit)
+	cutOff, err := connlimit.Run(ctx, server, l, most, drainLimit)
 	if cutOff {
 		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")
 	}
@@ -236,6 +250,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	c := s.newCall(w, r)
+	defer c.leave()
 	defer c.report()
 	if err := c.run(); err != nil {
 		c.fail(err)

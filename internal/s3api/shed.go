@@ -6,6 +6,8 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/fair"
+	"mayfly/internal/cluster/network/connlimit"
 )
 
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
@@ -16,11 +18,42 @@ var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrS
 
 // enter waits for the request's turn, or answers SlowDown at once.
 func (c *call) enter() error {
+	if c.isAgentCall() {
+		if c.r.URL.Path != protocol.ResumePath {
+			return nil // an agent must stay in touch with a full gateway
+		}
+		return c.takeMemory(true)
+	}
 	begun := c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
+	if err := c.takeMemory(begun); err != nil {
+		return err
+	}
 	if c.config.Admits != nil && !c.config.Admits(c.ctx, begun) {
 		return errShed
 	}
 	return nil
+}
+
+// takeMemory counts the request against the memory limit until leave, or answers SlowDown.
+func (c *call) takeMemory(begun bool) error {
+	memory := c.config.Memory
+	if memory == nil {
+		return nil
+	}
+	user := fair.UserOf(c.ctx)
+	if admitted := memory.Enter(user, begun); !admitted {
+		connlimit.DropStalled(c.r)   // so that the retry finds room
+		c.set("Connection", "close") // which takes memory too
+		return errShed
+	}
+	c.counted = &user
+	return nil
+}
+
+func (c *call) leave() {
+	if c.counted != nil {
+		c.config.Memory.Leave(*c.counted)
+	}
 }
 
 // shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.

@@ -26,6 +26,7 @@ type Pool struct {
 	classes  [(32 - smallest) << steps]shelf
 	reserve  reserve
 	idle     int64
+	withheld int64 // of Limit, by Fit
 	trimming bool
 }
 
@@ -76,13 +77,20 @@ func (p *Pool) giveWay(size int) {
 	p.drop(size, p.Limit/4)
 }
 
-// Shed leaves about so many idle bytes to the collector, or all if there are fewer. The reserve goes first.
-func (p *Pool) Shed(size int) {
+// Idle is the bytes that lie unused, with the reserve.
+func (p *Pool) Idle() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	reserved := int(min(int64(size), p.reserve.bytes()))
-	p.reserve.shrink(reserved)
-	p.drop(size-reserved, 0)
+	return p.idle + p.reserve.bytes()
+}
+
+// Fit keeps Idle within room until the next call. What is too much is left to the collector, the reserve first.
+func (p *Pool) Fit(room int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.withheld = max(0, p.Limit-room)
+	p.reserve.shrink(int(max(0, p.reserve.left+p.idle-room)))
+	p.drop(int(p.idle-room), 0)
 }
 
 // drop forgets size bytes of idle slices, the largest first, unless no more than floor are idle.
@@ -99,7 +107,7 @@ func (p *Pool) Put(slices ...[]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, b := range slices {
-		if index, size := class(cap(b)); size == cap(b) && p.idle+int64(size) <= p.Limit {
+		if index, size := class(cap(b)); size == cap(b) && p.idle+int64(size) <= p.Limit-p.withheld {
 			p.classes[index].slices = append(p.classes[index].slices, b)
 			p.idle += int64(size)
 		}

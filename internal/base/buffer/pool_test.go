@@ -19,7 +19,7 @@ func TestSheddingDropsOnlyWhatWasAskedFor(t *testing.T) {
 	p := &Pool{Limit: 8 * size}
 	slices := [][]byte{p.Get(size), p.Get(size), p.Get(size)}
 	p.Put(slices...)
-	p.Shed(2 * size)
+	p.Fit(p.Idle() - 2*size)
 	if p.idle != int64(cap(slices[0])) {
 		t.Errorf("%d bytes are still idle", p.idle)
 	}

@@ -7,7 +7,7 @@ func TestTheReserveGivesWayToAnyOtherUseOfMemory(t *testing.T) {
 	for name, use := range map[string]func(*Pool){
 		"slices of its size": func(p *Pool) { p.Get(n) },
 		"small slices":       func(p *Pool) { p.Get(n / 2) },
-		"the collector":      func(p *Pool) { p.Shed(n) },
+		"the collector":      func(p *Pool) { p.Fit(p.reserve.left - n) },
 	} {
 		p := &Pool{}
 		p.Reserve(t.Context(), n, total)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/fair"
@@ -53,6 +54,8 @@ type Gate struct {
 	// Gateways, if set, says how many gates share the bucket. Set it before the first use.
 	Gateways func() int
 
+	memory, held atomic.Int64 // the queue's, for those who must not wait for the lock
+
 	mu      sync.Mutex
 	queue   *queue
 	jobs    map[string]*job
@@ -71,6 +74,16 @@ type Stats struct {
 func NewGate(memory int64) *Gate {
 	return &Gate{DiskHasRoom: func() bool { return true }, queue: newQueue(memory), jobs: map[string]*job{}}
 }
+
+// SetMemory changes how many bytes writers may hold. Those who hold more keep it until they leave.
+func (g *Gate) SetMemory(memory int64) {
+	if before := g.memory.Swap(memory); before != memory {
+		g.update(func(q *queue) { q.memory = g.memory.Load() })
+	}
+}
+
+// Held is Stats().HeldBytes, and never waits.
+func (g *Gate) Held() int64 { return g.held.Load() }
 
 // Stats returns the state now.
 func (g *Gate) Stats() Stats {
@@ -141,7 +154,9 @@ func (g *Gate) update(change func(*queue)) {
 	change(g.queue)
 	g.queue.diskHasRoom = g.DiskHasRoom()
 	now := time.Now()
-	for _, p := range g.queue.grant(now) {
+	granted := g.queue.grant(now)
+	g.held.Store(g.queue.room.used)
+	for _, p := range granted {
 		p.verdict <- nil
 	}
 	holders, waiters := g.queue.evict(now)

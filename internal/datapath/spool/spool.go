@@ -98,10 +98,11 @@ type Buffer struct {
 	// write, those of like size share their turns. Leave it zero for writes that free memory.
 	JobSize int64
 
-	disk     *Disk
-	file     *os.File
-	sums     []uint32 // of the blocks in the file, of which only the last may be short
-	fileSize int64
+	disk      *Disk
+	blockSize int
+	file      *os.File
+	sums      []uint32 // of the blocks in the file, of which only the last may be short
+	fileSize  int64
 
 	block   []byte // being filled, or being read
 	reading bool
@@ -111,14 +112,17 @@ type Buffer struct {
 }
 
 // NewBuffer returns an empty buffer. Close it when done.
-func (d *Disk) NewBuffer() *Buffer { return &Buffer{disk: d} }
+func (d *Disk) NewBuffer() *Buffer { return d.NewBufferOf(BlockSize) }
+
+// NewBufferOf is NewBuffer with a smaller block, which saves memory and takes more system calls.
+func (d *Disk) NewBufferOf(blockSize int) *Buffer { return &Buffer{disk: d, blockSize: blockSize} }
 
 // Len is the number of bytes that have been written and not yet read.
 func (b *Buffer) Len() int64 { return b.length }
 
 // Write implements io.Writer.
 func (b *Buffer) Write(p []byte) (int, error) {
-	if len(b.block)+len(p) <= BlockSize {
+	if len(b.block)+len(p) <= b.blockSize {
 		return b.write(p)
 	}
 	b.disk.writers.Enter(b.JobSize)
@@ -142,12 +146,12 @@ func (b *Buffer) WriteBuffers(buffers *net.Buffers) (written int64, err error) {
 
 func (b *Buffer) write(p []byte) (written int, err error) {
 	for written < len(p) {
-		if len(b.block) == BlockSize {
+		if len(b.block) == b.blockSize {
 			if err := b.store(); err != nil {
 				return written, err
 			}
 		}
-		n := min(len(p)-written, BlockSize-len(b.block))
+		n := min(len(p)-written, b.blockSize-len(b.block))
 		b.block = append(b.block, p[written:][:n]...)
 		b.length += int64(n)
 		written += n
@@ -158,18 +162,18 @@ func (b *Buffer) write(p []byte) (written int, err error) {
 // Extend makes the buffer longer by up to most bytes, and returns them. The caller must fill
 // them before its next call.
 func (b *Buffer) Extend(most int64) ([]byte, error) {
-	if len(b.block) == BlockSize {
+	if len(b.block) == b.blockSize {
 		b.disk.writers.Enter(b.JobSize)
 		defer b.disk.writers.Leave()
 		if err := b.store(); err != nil {
 			return nil, err
 		}
 	}
-	if cap(b.block) < BlockSize {
-		b.block = append(make([]byte, 0, BlockSize), b.block...)
+	if cap(b.block) < b.blockSize {
+		b.block = append(make([]byte, 0, b.blockSize), b.block...)
 	}
 	from := len(b.block)
-	b.block = b.block[:min(BlockSize, int64(from)+most)]
+	b.block = b.block[:min(int64(b.blockSize), int64(from)+most)]
 	b.length += int64(len(b.block) - from)
 	return b.block[from:], nil
 }
@@ -216,7 +220,9 @@ func (b *Buffer) Seal() error {
 		b.unread = b.block
 		return nil
 	}
-	return b.store()
+	err := b.store()
+	b.block = nil // the first read may be a long time coming
+	return err
 }
 
 // Read implements io.Reader.
@@ -261,7 +267,10 @@ func (b *Buffer) load() error {
 	if len(b.unread) > 0 {
 		return nil
 	}
-	file, block, offset := b.file, b.block[:min(BlockSize, b.length)], int64(b.loaded)*BlockSize
+	if b.block == nil {
+		b.block = make([]byte, b.blockSize)
+	}
+	file, block, offset := b.file, b.block[:min(int64(b.blockSize), b.length)], int64(b.loaded)*int64(b.blockSize)
 	err := b.disk.call(func() error {
 		_, err := file.ReadAt(block, offset)
 		return err
@@ -283,7 +292,7 @@ func (b *Buffer) Close() {
 		b.disk.discard(b.file)
 	}
 	b.disk.used.Add(-b.fileSize)
-	*b = Buffer{disk: b.disk}
+	*b = Buffer{disk: b.disk, blockSize: b.blockSize}
 }
 
 func (d *Disk) failure(cause error) error {

@@ -92,7 +92,7 @@ func (b *Body) timedRead(p []byte) (n int, err error) {
 
 // Discard reads the rest of the body, until the deadline.
 func (b *Body) Discard(deadline time.Time) {
-	scratch := make([]byte, 32<<10)
+	scratch := make([]byte, 8<<10) // small, since a full gateway does this for a crowd
 	for b.err == nil && time.Now().Before(deadline) {
 		_, _ = b.Read(scratch) // the error is kept in b.err
 	}

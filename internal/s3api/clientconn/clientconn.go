@@ -7,6 +7,7 @@ package clientconn
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,13 +23,15 @@ type Config struct {
 	StallLimit time.Duration
 	// Downloads counts the GETs under way on all connections. The caller keeps it up to date.
 	Downloads *atomic.Int64
-	TLS       *tls.Config // nil for plain HTTP
-	Logger    *slog.Logger
+	// Count, if set, is called with 1 for each connection that is accepted, and with -1 when it is closed.
+	Count  func(change int64)
+	TLS    *tls.Config // nil for plain HTTP
+	Logger *slog.Logger
 }
 
 // Listen returns a listener whose connections implement Conn. Its server must have WithConn as its ConnContext.
 func Listen(l net.Listener, cfg Config) net.Listener {
-	l = watchedListener{Listener: l, stall: readerStalls * cfg.StallLimit, downloads: cfg.Downloads}
+	l = watchedListener{Listener: l, stall: readerStalls * cfg.StallLimit, downloads: cfg.Downloads, count: cfg.Count}
 	if cfg.TLS != nil {
 		l = newSecureListener(l, cfg.TLS, cfg.Logger)
 	}
@@ -37,6 +40,7 @@ func Listen(l net.Listener, cfg Config) net.Listener {
 
 // Conn is a client's connection, with or without TLS.
 type Conn interface {
+	io.ReaderFrom
 	// ExpectReply returns a channel that is closed when the agent's reply arrives.
 	ExpectReply() <-chan struct{}
 	// Socket returns the TCP connection underneath.

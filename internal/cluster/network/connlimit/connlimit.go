@@ -104,6 +104,7 @@ type listener struct {
 	// These two lines are of *conn, the longest wait first. A connection with a request under way is in neither.
 	waiting   list.List // for a request
 	dismissed list.List
+	searched  time.Time // when DropStalled last found nothing
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -141,7 +142,7 @@ func (l *listener) admit(c *conn) (loser *conn) {
 		loser = first.Value.(*conn)
 	}
 	if loser == c {
-		loser = cmp.Or(l.longestSilent(), c)
+		loser = cmp.Or(l.longestSilent(leastSilence), c)
 	}
 	l.forget(loser)
 	return loser

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"cmp"
+	"net/http"
 	"sync/atomic"
 	"time"
 )
@@ -9,6 +10,9 @@ import (
 const (
 	// leastSilence is how long a client must have kept a request waiting before it loses its place.
 	leastSilence = 2 * time.Second
+	// stalledAfter is the same for DropStalled, which looks at every connection, and so rests after a search in vain.
+	stalledAfter = 10 * time.Second
+	searchRest   = 100 * time.Millisecond
 	// leastProgress ends a sender's silence. A trickle does not.
 	leastProgress = 4 << 10
 )
@@ -56,10 +60,10 @@ func (c *conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// longestSilent returns the request that has waited longest for its client, if that is long enough.
-func (l *listener) longestSilent() (found *conn) {
+// longestSilent returns the request that has waited longest for its client, if that is longer than least.
+func (l *listener) longestSilent(least time.Duration) (found *conn) {
 	now := time.Now()
-	longest := leastSilence
+	longest := least
 	for c := range l.open {
 		silence := max(lasted(c.reading.since.Load(), now), lasted(c.writing.since.Load(), now))
 		if silence > longest {
@@ -68,4 +72,27 @@ func (l *listener) longestSilent() (found *conn) {
 		}
 	}
 	return found
+}
+
+// DropStalled closes the connection of one request whose client has stalled, if r's server has any. It is for a server
+// that has room for r's connection, but not for r.
+func DropStalled(r *http.Request) {
+	if loser := connOf(r).listener.forgetStalled(); loser != nil {
+		loser.socket().Close()
+	}
+}
+
+func (l *listener) forgetStalled() (loser *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.searched) < searchRest {
+		return nil
+	}
+	loser = l.longestSilent(stalledAfter)
+	if loser == nil {
+		l.searched = time.Now()
+		return nil
+	}
+	l.forget(loser)
+	return loser
 }

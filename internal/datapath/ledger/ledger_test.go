@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"testing"
+
+	"mayfly/internal/base/fair"
+)
+
+const leastLimit, floor = 256 << 20, 44 << 20
+
+type holder struct{ allowance, held int64 }
+
+func (*holder) LeastMemory() int64        { return floor }
+func (h *holder) HeldMemory() int64       { return h.held }
+func (h *holder) AllowMemory(bytes int64) { h.allowance = bytes }
+
+// flood makes requests, each on a connection of its own, until one is refused.
+func flood(l *Ledger, u fair.User) (admitted int) {
+	for ; ; admitted++ {
+		l.CountConnections(1)
+		if entered := l.Enter(u, false); !entered {
+			l.CountConnections(-1)
+			return admitted
+		}
+	}
+}
+
+func TestClientsTakeTheAllowanceDownToItsFloorAndGiveItBack(t *testing.T) {
+	h, user := &holder{}, fair.User{Name: "a"}
+	l := New(leastLimit, false, h)
+	whole := h.allowance
+	admitted := flood(l, user)
+	if admitted < 1100 || h.allowance < floor || h.allowance > floor*5/4 {
+		t.Errorf("%d requests have left %d bytes", admitted, h.allowance)
+	}
+	for range admitted {
+		l.Leave(user)
+		l.CountConnections(-1)
+	}
+	if h.allowance <= whole-step {
+		t.Errorf("%d bytes of %d came back", h.allowance, whole)
+	}
+}
+
+func TestWhatHasNoPriceCountsOnceItIsMeasured(t *testing.T) {
+	const unpriced = prepaid + 30<<20
+	h := &holder{held: 50 << 20}
+	l := New(leastLimit, false, h)
+	whole := h.allowance
+	l.Measured(idleSize + h.held + unpriced)
+	if h.allowance != whole+prepaid-unpriced {
+		t.Errorf("%d bytes of %d are left", h.allowance, whole)
+	}
+}
+
+func TestAFloodLeavesRoomForOtherUsersAndForWorkThatHasBegun(t *testing.T) {
+	l, greedy := New(leastLimit, false, &holder{}), fair.User{Name: "greedy"}
+	flood(l, greedy)
+	if entered := l.Enter(greedy, true); !entered {
+		t.Error("work that has begun was refused")
+	}
+	l.CountConnections(1000)
+	if admitted := flood(l, fair.User{Name: "modest"}); admitted < 50 || admitted > 200 {
+		t.Errorf("another user had room for %d requests", admitted)
+	}
+}
