@@ -1,0 +1,27 @@
+# A gateway passes its memory limit
+
+**State:** fixed. **Found by:** testers of reads and of overload, who did not write the code, and by `.ci/run`, in which `TestThePromisesHoldBesideSlowClients` once saw 506 MB of 500.
+
+**How it showed.** Evictions beside slow downloads took a gateway of 2 GB to 2.4. One of 500 MB took 576 under 24 readers and 24 writers, and 743 beside 1,000 slow clients.
+
+**Causes.** The budgets were shares of the whole limit, and these counted against none:
+
+- The program's image (47 MB resident) and an idle gateway's heap (15 MB). At 256 MiB, the collector's own limit and the image were already too much.
+- Connections and requests: 55 KiB for one that waits, and up to 150 for a slow reader.
+- Parity, and blocks for hashing, of which a gateway of 500 MB allowed 330 MB.
+- A cached piece that was evicted while it had readers.
+- The columns that a stream had last sent. Its list of cells kept them from the collector while it waited.
+
+**Fix.** Package `ledger` takes the fixed costs off the limit, then a price for each connection and request, and then whatever else the last collection found. The data path gets the rest. Its cache and idle buffers give way to
+work at once, and its budgets shrink to 40 % at the least. Requests beyond that get SlowDown, by shares. A piece that is in use always counts against the cache, the young generation or the readers.
+
+A slow client also holds less. In a crowd its block has 16 KiB and not 64, and a reader no longer holds a second block or net/http's unused 32 KiB.
+
+**Options and wrong guesses.** Smaller fixed shares would not do: 1,000 slow clients need half of the least gateway's heap, which would then lie idle at all other times. Measuring alone was not tried, since 3,000 clients come
+within a collection or two. With a crowd that never reads, the peak was still 254 MB. I blamed its sudden arrival, and set 48 MiB aside in advance, which gained under 10 MB. The stale list of cells was the cause.
+
+**Cost.** One more lock for each request and connection. At 256 MiB a gateway takes about 1,200 requests at once and 3,700 connections, and its cache gets about 90 MB at most. At 500 MB it takes about 2,900 requests, and at 2 GB
+11,000. With TLS they are a third fewer. These are by arithmetic. A default gateway hashes in line if its uploads' own blocks pass 128 MiB.
+
+**Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
+`TestTheCacheAndIdleBuffersFollowTheAllowance` are in `internal/datapath`, and the ledger has its own.
