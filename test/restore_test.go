@@ -1,6 +1,8 @@
 package test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +17,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/lineage"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
@@ -61,12 +65,25 @@ func flagValue(args []string, name string) string {
 	return ""
 }
 
-func (s notedStore) awaitNotes() {
-	last := slices.Max(storedKeys(s.t, s.c, s.c.Backing.Bucket, "log/"))
-	want := fmt.Sprintf(`"entry":%s,`, strings.TrimLeft(strings.TrimPrefix(last, "log/"), "0"))
-	for _, file := range s.notes {
-		s.awaitText(file, want)
+func (s notedStore) lastEntry() (last uint64) {
+	for _, key := range storedKeys(s.t, s.c, s.c.Backing.Bucket, history.LogPrefix) {
+		number, _ := history.NumberIn(key, history.LogPrefix)
+		last = max(last, number)
 	}
+	return last
+}
+
+// awaitNotes lists the log at each try, since a gateway that has refused a request may add an entry of its own.
+func (s notedStore) awaitNotes() {
+	labtest.Eventually(s.t, patience, func() error {
+		want := s.lastEntry()
+		for _, file := range s.notes {
+			if got := notedEntry(file); got != want {
+				return fmt.Errorf("%s has entry %d, and the log ends at %d", file, got, want)
+			}
+		}
+		return nil
+	})
 }
 
 func (s notedStore) awaitText(file, want string) {
@@ -207,6 +224,86 @@ func TestAMemberThatComesTooLateKeepsItsNoteAndExits(t *testing.T) {
 	must(t, os.WriteFile(s.notes[2], note, 0o600))
 	member.expectExit(t, nil, "has seen store", "mayfly restore")
 	s.awaitText(s.notes[2], string(note))
+}
+
+func TestMembersThatAreKilledRightAfterAWriteRememberIt(t *testing.T) {
+	s := newNotedStore(t)
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, "later", []byte("later"))
+	for i := range 20 { // a note that follows by the clock would now and then be up to date after one
+		want := s.lastEntry() + 1
+		must(t, s.e.put(t.Context(), fmt.Sprint(i), nil))
+		if !slices.ContainsFunc(s.notes, func(file string) bool { return notedEntry(file+".latest") >= want }) {
+			t.Fatalf("entry %d was acknowledged before any member had noted it", want)
+		}
+	}
+	before := storedKeys(t, s.c, s.c.Backing.Bucket, "")
+	must(t, s.e.put(t.Context(), "last", nil))
+	s.killAll()
+	s.putBack(before)
+	must(t, s.c.API.Heal(t.Context()))
+	s.awaitObjection()
+	s.expectRefusals()
+}
+
+// notedEntry returns 0 unless the file holds a note.
+func notedEntry(file string) uint64 {
+	var note lineage.Note
+	text, _ := os.ReadFile(file)
+	_ = json.NewDecoder(bytes.NewReader(text)).Decode(&note)
+	return note.Number
+}
+
+func TestTheRestoreOfOneFailoverAdmitsNoSecond(t *testing.T) {
+	s := newNotedStore(t)
+	serveAfterRestore := func(use func() error) {
+		restoreOnPurpose(t, s.c)
+		must(t, s.c.API.Heal(t.Context()))
+		labtest.Eventually(t, patience, use)
+		s.awaitNotes()
+		s.killAll()
+	}
+	original := s.putBack(nil)
+	serveAfterRestore(func() error {
+		_, err := s.e.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(bucket)})
+		return err
+	})
+	other := s.putBack(nil)
+	original()
+	serveAfterRestore(func() error { return s.e.put(t.Context(), "back", nil) })
+	s.putBack(nil)
+	other()
+	must(t, s.c.API.Heal(t.Context()))
+	s.awaitText(filepath.Join(s.dir, "logs", "catalog-0.log"), "mayfly restore")
+	s.expectRefusals()
+}
+
+func TestMembersRefuseACopyThatHasGoneItsOwnWayBeyondACheckpoint(t *testing.T) {
+	s := newNotedStore(t)
+	note, err := os.ReadFile(s.notes[0])
+	must(t, err)
+	for _, file := range s.notes {
+		must(t, os.Remove(file))
+	}
+	s.putBack(s.earlier)
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, "earlier", []byte("earlier"))
+	for range 5 {
+		must(t, s.e.put(t.Context(), "drill", nil))
+	}
+	lose(t, s.c, history.Numbered(history.CopyPrefix, s.lastEntry()))
+	labtest.Eventually(t, patience, func() error { return direct(t, s.c, s.c.Etcd, new(any), "fsck", "--repair") })
+	if len(storedKeys(t, s.c, s.c.Backing.Bucket, history.ManifestPrefix)) == 0 {
+		t.Fatal("the repair has written no checkpoint")
+	}
+	s.killAll()
+	for _, file := range s.notes {
+		must(t, os.RemoveAll(file+".latest"))
+		must(t, os.WriteFile(file, note, 0o600))
+	}
+	must(t, s.c.API.Heal(t.Context()))
+	s.awaitObjection()
+	s.expectRefusals()
 }
 
 func TestAKeyInDoubtIsRefusedUntilItsOwnerPicks(t *testing.T) {

@@ -21,7 +21,6 @@ import (
 	"mayfly/internal/metadata/etcdnode"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/rebuild"
 )
 
 type catalogCommand struct {
@@ -137,11 +136,7 @@ func (c *catalogCommand) rebuildAsMember(
 	if err != nil {
 		return err
 	}
-	var noted []rebuild.Noted
-	for _, n := range notes {
-		noted = append(noted, rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash})
-	}
-	return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), bucket, epoch, noted))
+	return adviseOnLoss(c.rebuild(ctx, logger, catalogIn(records, store), bucket, epoch, notes))
 }
 
 // appender connects the commit log's part of this process to the member.

@@ -18,7 +18,6 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/salvage"
 	"mayfly/internal/object"
@@ -42,7 +41,6 @@ func acceptLoss(t *testing.T, bucket backing.Bucket) {
 	must(t, err)
 	defer left.Close()
 	must(t, left.Accept(t.Context(), func() error { return nil }))
-	must(t, identity.RecordRestore(t.Context(), bucket))
 }
 
 func TestABucketThatHasGoneBackAndOnDoesNotReplaceItsBackup(t *testing.T) {

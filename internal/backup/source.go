@@ -10,6 +10,7 @@ package backup
 // Traces are never deleted, since a copy of any earlier backup may be brought up to date.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
@@ -27,25 +29,69 @@ import (
 var errWentBack = fmt.Errorf("%w: the store has gone back to an earlier state, or been salvaged, "+
 	"and the last backup may hold what it has lost, so back it up to an empty bucket", ErrRefused)
 
-func traceOf(m checkpoint.Manifest) string { return "backed-up/" + path.Base(m.Folder) }
+var errUntraced = fmt.Errorf("%w: its last backup has lost its checkpoint, "+
+	"and may hold bytes that the store has lost too, so back the store up to an empty bucket", ErrRefused)
+
+func traceOf(folder string) string { return "backed-up/" + path.Base(folder) }
 
 // leaveTrace stores the trace of the next backup, unless the store has lost anything since the last.
 func (r *run) leaveTrace(ctx context.Context, next checkpoint.Manifest) error {
-	epochs, err := identity.ListEpochs(ctx, r.Source)
+	restores, err := r.restoresUpTo(ctx, next.Position.Number-r.target.run)
 	if err != nil {
 		return err
 	}
-	restores := strings.Join(epochs.Restores, "\n")
-	if r.last.Exists() {
-		then, err := r.Source.Get(ctx, traceOf(r.last))
-		if errors.Is(err, backing.ErrNotFound) || err == nil && string(then) != restores {
-			return errWentBack
-		}
-		if err != nil {
-			return err
+	if err := r.checkLastTrace(ctx, restores); err != nil {
+		return err
+	}
+	return r.Source.Put(ctx, traceOf(next.Folder), backing.AnyEncryption, []byte(restores))
+}
+
+// restoresUpTo names the restores of the history that ends at an entry. A salvage that lies beyond it is left out,
+// whether it was never published, or only after this run had read the store.
+func (r *run) restoresUpTo(ctx context.Context, last uint64) (string, error) {
+	epochs, err := identity.ListEpochs(ctx, r.Source)
+	var names []string
+	for _, restore := range epochs.Restores {
+		if restore.From() <= last {
+			names = append(names, string(restore))
 		}
 	}
-	return r.Source.Put(ctx, traceOf(next), backing.AnyEncryption, []byte(restores))
+	return strings.Join(names, "\n"), err
+}
+
+// checkLastTrace fails if the target has a finished backup, unless the store has its trace, with these restores.
+func (r *run) checkLastTrace(ctx context.Context, restores string) error {
+	folder := r.last.Folder
+	finished, err := r.lastFinished(ctx)
+	if err != nil || finished == 0 {
+		return err
+	}
+	if finished != r.last.Position.Number { // its manifest is lost or damaged, but its tables and bytes may be all there
+		parts, err := keysUnder(ctx, r.target, history.Numbered(partPrefix, finished), func(key string) bool {
+			_, _, ours := checkpoint.FolderOf(key)
+			return ours
+		})
+		if err != nil || len(parts) == 0 {
+			return cmp.Or(err, errUntraced)
+		}
+		folder, _, _ = checkpoint.FolderOf(parts[0])
+	}
+	then, err := r.Source.Get(ctx, traceOf(folder))
+	if errors.Is(err, backing.ErrNotFound) || err == nil && string(then) != restores {
+		return errWentBack
+	}
+	return err
+}
+
+// lastFinished returns the number of the target's last backup, as far as a mark or a manifest's key shows it, or 0.
+func (r *run) lastFinished(ctx context.Context) (uint64, error) {
+	mark, err := history.NewestMark(ctx, r.target)
+	if err != nil {
+		return 0, err
+	}
+	key, err := history.NewestKey(ctx, r.target)
+	number, _ := history.NumberIn(key, history.ManifestPrefix)
+	return max(mark.Number, number), err
 }
 
 // checkOutside fails if the target is one of the store's own buckets, reached through a gateway. The store then has the run's record as an object.

@@ -19,7 +19,7 @@ import (
 const (
 	compactionCheckEvery = 200 * time.Millisecond
 	// History is dropped once it is this old, and lasts twice as long at most.
-	history = 15 * time.Second
+	keptHistory = 15 * time.Second
 	// leastQuota holds a few of the largest batches.
 	leastQuota = 8 << 20
 )
@@ -31,7 +31,7 @@ func (l *incarnation) dropHistory(ctx context.Context, s *server) {
 	// Each compaction goes as far as the one before could have gone.
 	next, since := s.etcd.KV().Rev(), time.Now()
 	for sleep.For(ctx, compactionCheckEvery) {
-		if time.Since(since) < history && s.etcd.Backend().SizeInUse() < limit {
+		if time.Since(since) < keptHistory && s.etcd.Backend().SizeInUse() < limit {
 			continue
 		}
 		if s.compact(ctx, next) == nil {

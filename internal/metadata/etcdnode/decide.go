@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/lineage"
 )
 
 // How long each kind of trouble must last before a member acts on it. These
@@ -51,7 +52,7 @@ type Status struct {
 	Delay time.Duration `json:"delay"`
 	Slow  bool          `json:"slow,omitempty"`
 	// Note is the last that it has seen of the store's history, if it has.
-	Note *Note `json:"note,omitempty"`
+	Note *lineage.Note `json:"note,omitempty"`
 	// Space is set if it has caught up, and has tables.
 	Space *Space `json:"space,omitempty"`
 	// Record is set if it is a founder of its epoch.

@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/lineage"
 )
 
 const (
@@ -45,6 +46,8 @@ type incarnation struct {
 	server atomic.Pointer[server]
 	cancel context.CancelFunc
 	done   chan struct{}
+	// successor is set once the member's note may pass on to this catalog.
+	successor atomic.Pointer[lineage.Successor]
 }
 
 func (l *incarnation) start(ctx context.Context, m *Member) {

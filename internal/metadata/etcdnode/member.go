@@ -50,6 +50,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/lineage"
 )
 
 const (
@@ -120,8 +121,8 @@ type Member struct {
 	pollErrors    sync.Map               // of the last poll of each other member, by name; nil if it answered
 	inOtherWords  sync.Map               // the last process of each other member that noteOtherWords has named
 	proofs        proofs
-	note          atomic.Pointer[Note]
-	heardNotes    sync.Map                  // the *Note of each other member, by name
+	notebook      *lineage.Notebook
+	heardNotes    sync.Map                  // the *lineage.Note of each other member, by name
 	polled        atomic.Pointer[[]Status]  // the peers that answered last
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
 	speed         slowness.Watch
@@ -158,6 +159,7 @@ func New(cfg Config) (*Member, error) {
 	}
 	polls := &http.Transport{DialContext: cfg.Network.Dial, TLSClientConfig: cfg.Network.ClientTLS()}
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
+	m.notebook = lineage.NewNotebook(cfg.Dir)
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
 	m.peerCalls = m.newPeerCalls()
 	copyCall.Handle(m.peerCalls, m.sendTables)
@@ -183,7 +185,10 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 		return err
 	}
 	defer unlock()
-	m.loadNote()
+	if err := m.notebook.Open(m.cfg.Name, m.cfg.Logger); err != nil {
+		return err
+	}
+	defer m.notebook.Close()
 
 	server := m.peerServer()
 	defer server.Close()
@@ -195,6 +200,7 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 	background.Go(func() { m.checkServersIfAlone(ctx) })
 	background.Go(func() { m.watchDisk(ctx) })
 	background.Go(func() { m.watchSpeed(ctx) })
+	background.Go(func() { m.saveNotes(ctx) })
 
 	m.steer(ctx)
 	m.retire()
@@ -210,7 +216,7 @@ func (m *Member) Status() Status {
 	s.Format = identity.StoreFormat
 	s.Level = catalog.Level
 	s.Setup = m.cfg.setup()
-	s.Note = m.note.Load()
+	s.Note = m.notebook.Note()
 	s.BucketTrouble = *m.bucketTrouble.Load()
 	s.Delay = m.speed.Delay()
 	s.Slow = m.slow.Load()
@@ -271,7 +277,11 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	if err := holdsTheirStore(epochs, founders); err != nil {
 		return nil, err
 	}
-	if err := m.checkNotedStore(epochs); err != nil {
+	notes, err := m.restores(epochs).InForce(ctx, m.notes())
+	if err != nil {
+		return nil, err
+	}
+	if err := m.checkNotedStore(notes, epochs.Last.Store); err != nil {
 		return nil, err
 	}
 	if err := m.checkServers(ctx, epochs.Last.Store); err != nil {

@@ -1,39 +1,26 @@
 package etcdnode
 
-// A bucket that was emptied, or put back to an earlier state, looks whole. Only somebody who saw the later
-// state can tell, so each member keeps one small file across its restarts: a note of the store's id,
-// and of the last entry that it saw applied. The members tell each other their notes, and one is enough:
+// Each member keeps a note of the last entry that it saw applied, by which package lineage knows a bucket with another
+// history. The members tell each other their notes, and one is enough:
 //
 //   - No epoch is founded in a bucket that lacks the store of a note.
-//   - A rebuild does not end before it has reached the entry of each note (see Notes).
+//   - A rebuild does not end unless the bucket extends each note (see Notes).
 //   - A member that comes too late for that, and finds a catalog serving without its entry, exits.
-//
-// A note never makes anything count as saved. It only refuses, and only for what was once in the bucket. So a
-// disk that is old, empty or damaged can cost an alarm, but cannot raise a false one.
-//
-// The operator gives a history up by recording a restore in the bucket (identity.RecordRestore). That voids
-// the notes that were written before it, also those on a disk that comes back much later.
-// See journal/members-note.md.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/pkg/v3/ioutil"
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/lineage"
+	"mayfly/internal/metadata/rebuild"
 )
 
 const (
@@ -42,74 +29,9 @@ const (
 	restoresEvery = time.Minute
 )
 
-// Note says that a store's log was applied up to an entry.
-type Note struct {
-	Member  string          `json:"member"`
-	Store   string          `json:"store"`
-	Number  uint64          `json:"entry"`
-	Hash    catalog.Hash    `json:"hash"`
-	Opening catalog.Opening `json:"opening"` // of the catalog that showed it
-	// Restores are those that had been recorded by then.
-	Restores []string `json:"restores,omitempty"`
-}
-
-// voidedBy reports whether one of a bucket's restores was recorded after the note was written.
-func (n Note) voidedBy(restores []string) bool {
-	return slices.ContainsFunc(restores, func(r string) bool { return !slices.Contains(n.Restores, r) })
-}
-
-// lackedBy reports whether the catalog that next describes was built without the noted entry.
-func (n Note) lackedBy(next Note) bool {
-	return n.Store != next.Store || next.Opening.Lacks(catalog.Sighting{Opening: n.Opening, Number: n.Number})
-}
-
-func (n Note) rollbackError(fact string) error {
+func rollbackError(n lineage.Note, fact string) error {
 	return fmt.Errorf("member %s has seen store %s up to entry %d, but %s: put the right bucket back, or see mayfly restore --help",
 		n.Member, n.Store, n.Number, fact)
-}
-
-func (n Note) marshal() []byte {
-	fields, _ := json.Marshal(n) // only numbers and strings
-	return withChecksum(fields)
-}
-
-func withChecksum(fields []byte) []byte {
-	return fmt.Appendf(nil, "%s\n%08x\n", fields, crc32.ChecksumIEEE(fields))
-}
-
-func parseNote(data []byte) (n Note, err error) {
-	fields, _, _ := bytes.Cut(data, []byte("\n"))
-	if !bytes.Equal(data, withChecksum(fields)) {
-		return n, errors.New("it fails its checksum")
-	}
-	err = json.Unmarshal(fields, &n)
-	return n, err
-}
-
-func (m *Member) notePath() string { return filepath.Join(m.cfg.Dir, "history") }
-
-// loadNote takes up the note that an earlier process left.
-func (m *Member) loadNote() {
-	var n Note
-	data, err := os.ReadFile(m.notePath())
-	if err == nil {
-		n, err = parseNote(data)
-	}
-	if err == nil {
-		n.Member = m.cfg.Name
-		m.note.Store(&n)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		m.cfg.Logger.Warn("this member's note of the store's history is damaged, and counts as none", "file", m.notePath(), "error", err)
-	}
-}
-
-// saveNote leaves either the old note or the new one, whenever the power fails.
-func (m *Member) saveNote(n Note) error {
-	draft := m.notePath() + ".new"
-	if err := ioutil.WriteAndSyncFile(draft, n.marshal(), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(draft, m.notePath())
 }
 
 // hearNotes remembers the others' notes, so that a rebuild does not get past one while its member is silent.
@@ -119,90 +41,174 @@ func (m *Member) hearNotes(others []Status) {
 	}
 }
 
-// notesInForce returns the notes of this member and its peers that no restore has voided, the furthest first.
-func (m *Member) notesInForce(epochs identity.Epochs) (notes []Note) {
-	add := func(n *Note) {
-		if n != nil && !n.voidedBy(epochs.Restores) {
+// notes returns those of this member and its peers, the furthest first.
+func (m *Member) notes() (notes []lineage.Note) {
+	add := func(n *lineage.Note) {
+		if n != nil {
 			notes = append(notes, *n)
 		}
 	}
-	add(m.note.Load())
+	add(m.notebook.Note())
 	m.heardNotes.Range(func(_, n any) bool {
-		add(n.(*Note))
+		add(n.(*lineage.Note))
 		return true
 	})
-	slices.SortFunc(notes, func(a, b Note) int { return cmp.Or(cmp.Compare(b.Number, a.Number), cmp.Compare(a.Member, b.Member)) })
+	slices.SortFunc(notes, func(a, b lineage.Note) int {
+		return cmp.Or(cmp.Compare(b.Number, a.Number), cmp.Compare(a.Member, b.Member))
+	})
 	return notes
 }
 
-// checkNotedStore fails unless the bucket holds the store of every note.
-func (m *Member) checkNotedStore(epochs identity.Epochs) error {
-	for _, n := range m.notesInForce(epochs) {
-		if n.Store != epochs.Last.Store {
+func (m *Member) restores(epochs identity.Epochs) lineage.Restores {
+	return lineage.Restores{Bucket: m.bucket(), Listed: epochs.Restores, Majority: quorum(len(m.cfg.Members))}
+}
+
+// checkNotedStore fails unless every note is of the store that the bucket holds.
+func (m *Member) checkNotedStore(notes []lineage.Note, id string) error {
+	for _, n := range notes {
+		if n.Store != id {
 			found := m.cfg.Store
-			found.ID = epochs.Last.Store
-			return n.rollbackError(fmt.Sprintf("it is not in %v", found))
+			found.ID = id
+			return rollbackError(n, fmt.Sprintf("it is not in %v", found))
 		}
 	}
 	return nil
 }
 
 // Notes returns what the members have noted of the store's history. Config.Rebuild must reach each of these entries.
-func (m *Member) Notes(ctx context.Context) ([]Note, error) {
-	m.pollPeers(ctx)
+func (m *Member) Notes(ctx context.Context) ([]rebuild.Noted, error) {
+	l := m.incarnation.Load()
+	s := l.running()
+	if s == nil {
+		return nil, errStopped
+	}
 	epochs, err := m.readEpochs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return m.notesInForce(epochs), m.checkNotedStore(epochs)
+	r, err := l.review(ctx, s, epochs, epochs.Last.Store)
+	if err != nil {
+		return nil, err
+	}
+	return r.noted, m.checkNotedStore(r.inForce, epochs.Last.Store)
 }
 
-// keepNote follows the catalog's head for as long as this member votes.
-func (l *incarnation) keepNote(ctx context.Context, s *server) {
+// review is how a bucket compares with the members' notes.
+type review struct {
+	inForce []lineage.Note
+	noted   []rebuild.Noted // of the same notes
+	own     int             // the index of this member's, or -1
+	head    catalog.Head    // as it was afterwards
+}
+
+// review compares the bucket, which holds that store, with the notes. Unless this member's objects, it lets that follow the catalog.
+func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epochs, store string) (r review, err error) {
 	m := l.member
+	m.pollPeers(ctx)
+	notes, restores := m.notes(), m.restores(epochs)
+	if r.inForce, err = restores.Use(ctx, notes); err != nil {
+		return r, err
+	}
+	blank := lineage.Note{Member: m.cfg.Name, Store: store, Epoch: l.epoch, Restores: restores.Known(notes)}
+	var requests errgroup.Group
+	requests.Go(func() (err error) {
+		blank.Founders, err = identity.FoundersOf(ctx, m.bucket(), l.epoch)
+		return err
+	})
+	r.noted = make([]rebuild.Noted, len(r.inForce))
+	for i, n := range r.inForce {
+		requests.Go(func() error {
+			parting, err := n.Parting(ctx, m.bucket(), epochs.Opened)
+			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: parting}
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return r, err
+	}
+	// This read shows that the catalog was alive after the restores were listed. Without it, a member that was paused
+	// would note a history that has been given up since, along with the very restore that should void the note.
+	if r.head, err = catalog.New(s.records).Head(ctx); err != nil {
+		return r, err
+	}
+	r.own = slices.IndexFunc(r.inForce, func(n lineage.Note) bool { return n.Member == m.cfg.Name })
+	if r.objection(store) == nil {
+		l.successor.Store(&lineage.Successor{Blank: blank, GivenUp: r.own < 0})
+		l.see(r.head)
+	}
+	return r, nil
+}
+
+// objection is that of this member's note to a catalog of the store, if it has one.
+func (r review) objection(store string) error {
+	if r.own < 0 {
+		return nil
+	}
+	n := r.inForce[r.own]
+	switch parting := r.noted[r.own].Parting; {
+	case n.Opening == r.head.Opening:
+	case n.Store != store, r.head.Ready && n.LackedBy(r.head.Opening):
+		return rollbackError(n, fmt.Sprintf("the other members serve store %s as it was at entry %d", store, r.head.Opening.Number))
+	case parting != "":
+		return rollbackError(n, "the other members serve a bucket with another history, for "+parting)
+	}
+	return nil
+}
+
+// see is called before a head is acknowledged or read.
+func (l *incarnation) see(head catalog.Head) { l.member.notebook.See(head, l.successor.Load()) }
+
+// keepNote reviews the bucket as soon as this member votes, again when the catalog serves, and then whenever a restore is recorded.
+func (l *incarnation) keepNote(ctx context.Context, s *server) {
 	client := s.localClient()
 	defer client.Close()
-	live := catalog.New(s.records)
 	store, known := awaitStore(ctx, client)
-	var restores []string
-	var listed time.Time
-	var saved []byte
-	for ; known; known = sleep.For(ctx, noteEvery) {
-		// The restores are read before the head. The other way round, a member that was paused in between
-		// would write a note of a history that has been given up since, and that no restore voids.
-		if time.Since(listed) > restoresEvery {
-			if found, err := m.listRestores(ctx); err == nil {
-				restores = found
-				listed = time.Now()
-			}
-		}
-		head, err := live.Head(ctx)
-		if err != nil || !head.Ready || listed.IsZero() {
+	var reviewed *identity.Epochs // beside the catalog that serves
+	for pause := noteEvery; known; known = sleep.For(ctx, pause) {
+		pause = noteEvery
+		// The head comes first, so that the listing has any restore that let the catalog open.
+		head, err := catalog.New(s.records).Head(ctx)
+		if err != nil || !head.Ready && l.successor.Load() != nil {
 			continue
 		}
-		next := Note{Member: m.cfg.Name, Store: store.ID, Number: head.Number, Hash: head.Hash, Opening: head.Opening, Restores: restores}
-		if last := m.note.Load(); last != nil && last.lackedBy(next) && !last.voidedBy(restores) {
-			// The restore that let this catalog open may be younger than our listing.
-			if now, err := m.listRestores(ctx); err == nil && !last.voidedBy(now) {
-				m.fail(last.rollbackError(fmt.Sprintf("the other members serve %v as it was at entry %d", store, head.Opening.Number)))
-			}
-			listed = time.Time{}
-			continue
+		epochs, err := identity.ListEpochs(ctx, l.member.bucket())
+		if err == nil && (reviewed == nil || !slices.Equal(epochs.Restores, reviewed.Restores)) {
+			err = l.reviewAsVoter(ctx, s, epochs, store.ID, head.Ready)
 		}
-		m.note.Store(&next)
-		m.heardNotes.Clear()
-		if data := next.marshal(); !bytes.Equal(data, saved) {
-			saved = data
-			if err := m.saveNote(next); err != nil {
-				l.logger.Warn("cannot note the store's history", "error", err)
-			}
+		if err == nil && head.Ready {
+			reviewed = &epochs
+			pause = restoresEvery
 		}
 	}
 }
 
-func (m *Member) listRestores(ctx context.Context) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	epochs, err := identity.ListEpochs(ctx, m.cfg.Bucket)
-	return epochs.Restores, err
+func (l *incarnation) reviewAsVoter(ctx context.Context, s *server, epochs identity.Epochs, store string, serves bool) error {
+	r, err := l.review(ctx, s, epochs, store)
+	if err != nil || !serves {
+		return err
+	}
+	if objection := r.objection(store); objection != nil {
+		l.member.fail(objection)
+		return objection
+	}
+	l.member.heardNotes.Clear() // this member's own note now stands for them
+	return l.member.restores(epochs).DropCalledOff(ctx, r.head.Opening)
+}
+
+// saveNotes syncs the note now and then, and at once when it passes to another catalog.
+func (m *Member) saveNotes(ctx context.Context) {
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-m.notebook.Begun:
+		case <-time.After(noteEvery):
+		case <-ctx.Done():
+		}
+		err := m.notebook.Save()
+		if err != nil && !failing {
+			m.cfg.Logger.Warn("cannot note the store's history", "error", err)
+		}
+		if failing = err != nil; failing {
+			sleep.For(ctx, noteEvery)
+		}
+	}
 }

@@ -46,7 +46,7 @@ func (l *incarnation) newReplica(ctx context.Context, s *server) *replica.Replic
 	var copies atomic.Int32 // that were begun; if one fails, the next is from another member
 	return replica.New(ctx, replica.Config{
 		Etcd: s.etcd, Dir: s.etcd.Cfg.DataDir + ".tables", Space: l.member.leastRoom, Logger: l.logger,
-		Bucket: l.member.checkpointBucket(),
+		Bucket: l.member.checkpointBucket(), See: l.see,
 		Source: func(whole bool) (func(context.Context, tables.Request) (io.ReadCloser, error), bool) {
 			others := slices.DeleteFunc(l.withTables(*l.member.polled.Load()), func(o Status) bool { return whole && o.Space.Missing > 0 })
 			if len(others) == 0 {

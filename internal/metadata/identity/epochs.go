@@ -65,7 +65,7 @@ type Epochs struct {
 	// Challenges are the keys that would-be founders have left for a live catalog to delete.
 	Challenges []string
 	// Restores name the times that the operator has accepted the bucket as it was. See RecordRestore.
-	Restores []string
+	Restores []Restore
 
 	lastKey string
 	records []string // the keys of all records and their copies, the newest first
@@ -87,7 +87,7 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 			continue
 		}
 		if name, ok := strings.CutPrefix(entry.Key, restorePrefix); ok {
-			e.Restores = append(e.Restores, name)
+			e.Restores = append(e.Restores, Restore(name))
 			continue
 		}
 		name, opened := strings.CutSuffix(strings.TrimPrefix(entry.Key, epochPrefix), openedSuffix)
@@ -207,11 +207,6 @@ func MarkOpened(ctx context.Context, bucket backing.Bucket, epoch uint64) (recor
 func Challenge(ctx context.Context, bucket backing.Bucket) (key string, err error) {
 	key = challengePrefix + rand.Text()
 	return key, bucket.Create(ctx, key, []byte("A catalog that is alive deletes this object.\n"))
-}
-
-// RecordRestore makes the members accept the bucket as it is, whatever they have noted of a later state.
-func RecordRestore(ctx context.Context, bucket backing.Bucket) error {
-	return bucket.Put(ctx, restorePrefix+rand.Text(), backing.AnyEncryption, []byte("The operator has accepted this bucket as it was, and given up any later state.\n"))
 }
 
 func create(ctx context.Context, bucket backing.Bucket, key string, record EpochRecord) error {

@@ -13,6 +13,8 @@ type Noted struct {
 	Member string
 	Number uint64
 	Hash   catalog.Hash
+	// Parting says what else shows that the bucket has another history, if anything does. See package lineage.
+	Parting string
 }
 
 const lacksNoted = "the bucket has gone back to an earlier state"
@@ -24,12 +26,15 @@ var ErrLacksNoted = fmt.Errorf("%w: %s", ErrIncomplete, lacksNoted)
 func IsLacksNoted(obstacle string) bool { return strings.Contains(obstacle, lacksNoted) }
 
 // checkNoted fails if entries, applied from a position, pass a noted entry with another hash, or end the log before it.
-// A note that the checkpoint has left behind cannot be compared, and passes.
+// A note that the checkpoint has left behind cannot be compared, and fails only by its Parting.
 func checkNoted(notes []Noted, from catalog.Position, entries []catalog.Entry, ended bool) error {
 	last := from.Number + uint64(len(entries))
 	for _, n := range notes {
 		if ended && last < n.Number {
 			return fmt.Errorf("%w: its log ends at entry %d, but member %s has seen entry %d", ErrLacksNoted, last, n.Member, n.Number)
+		}
+		if n.Number < from.Number && n.Parting != "" {
+			return fmt.Errorf("%w, and on from there: member %s has seen entry %d, but %s", ErrLacksNoted, n.Member, n.Number, n.Parting)
 		}
 		if n.Number == from.Number && n.Hash != from.Hash || (history.Mark{Number: n.Number, Hash: n.Hash}).Contradicts(from, entries) != nil {
 			return fmt.Errorf("%w, and on from there: its entry %d is not the one that member %s has seen", ErrLacksNoted, n.Number, n.Member)

@@ -273,7 +273,7 @@ func (r recovery) secure(ctx context.Context, run history.Fetched, known history
 		requests.Go(func() error { return history.StopOlderAppenders(ctx, r.bucket, last+1) })
 	}
 	requests.Go(func() error {
-		return history.Create(ctx, r.bucket, history.Numbered(history.StartPrefix, last+1), nil, history.MaxHedgeDelay)
+		return history.Start{Number: last + 1, Epoch: r.epoch}.Write(ctx, r.bucket)
 	})
 	return requests.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/identity"
 )
 
 // Accept stores the salvaged catalog as the newest checkpoint, from which every rebuild then
@@ -43,6 +44,10 @@ func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 		return err
 	}
 	if err := stillStuck(); err != nil {
+		return err
+	}
+	// The manifest commits the salvage, so all that must know of it is told first.
+	if err := identity.RecordSalvage(ctx, s.bucket, at.Number); err != nil {
 		return err
 	}
 	if err := history.Create(ctx, s.bucket, history.Numbered(history.ManifestPrefix, at.Number), m.Marshal(), history.MaxHedgeDelay); err != nil {

@@ -67,7 +67,9 @@ type Config struct {
 	// Bucket holds the checkpoints.
 	Bucket backing.Bucket
 	// Space is the room that the catalog has, for Usage.
-	Space  func() (used, quota int64)
+	Space func() (used, quota int64)
+	// See is told of each head before a read shows it, or the Write that has published it returns. Heads may come out of order.
+	See    func(catalog.Head)
 	Logger *slog.Logger
 }
 
@@ -105,8 +107,15 @@ func (r *Replica) announce(t *tables.Tables) {
 	next := &state{tables: t, replaced: make(chan struct{})}
 	if t != nil {
 		next.Position, next.head = t.Latest()
+		r.see(next.head)
 	}
 	close(r.state.Swap(next).replaced)
+}
+
+func (r *Replica) see(record []byte) {
+	if head, err := catalog.ParseHead(record); err == nil { // or else nobody can read it
+		r.cfg.See(head)
+	}
 }
 
 // HasTables is false while the member copies them.
@@ -272,6 +281,7 @@ func (r *Replica) Write(ctx context.Context, b catalog.Batch) error {
 			}
 			if err == nil {
 				r.published.Store(reply.Header.Revision)
+				r.see(headAfter(b))
 			}
 			// All that fills etcd is history, which its member drops within a moment.
 			if !errors.Is(err, etcderrors.ErrNoSpace) || !sleep.For(ctx, retryPause) {
@@ -284,11 +294,7 @@ func (r *Replica) Write(ctx context.Context, b catalog.Batch) error {
 // publication returns the transaction, and the outcome of its comparison with which it publishes the batch.
 // It puts the head even if that stays the same, so that the head's revision is always the last batch's.
 func publication(b catalog.Batch) (txn *pb.TxnRequest, wanted bool) {
-	head := b.If.Value
-	if i := slices.IndexFunc(b.Writes, func(p catalog.Pair) bool { return p.Key == catalog.HeadKey }); i >= 0 {
-		head = b.Writes[i].Value
-	}
-	puts := []*pb.RequestOp{put(headKey, head), put(batchKey, remotekv.EncodeBatch(b))}
+	puts := []*pb.RequestOp{put(headKey, headAfter(b)), put(batchKey, remotekv.EncodeBatch(b))}
 	compare := &pb.Compare{Key: []byte(headKey), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: b.If.Value}}
 	if b.If.Value == nil {
 		// No head is an absent key or an empty one, and every comparison with an absent key's value fails.
@@ -296,6 +302,13 @@ func publication(b catalog.Batch) (txn *pb.TxnRequest, wanted bool) {
 		return &pb.TxnRequest{Compare: []*pb.Compare{compare}, Failure: puts}, false
 	}
 	return &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: puts}, true
+}
+
+func headAfter(b catalog.Batch) []byte {
+	if i := slices.IndexFunc(b.Writes, func(p catalog.Pair) bool { return p.Key == catalog.HeadKey }); i >= 0 {
+		return b.Writes[i].Value
+	}
+	return b.If.Value
 }
 
 func put(key string, value []byte) *pb.RequestOp {

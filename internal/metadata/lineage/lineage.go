@@ -1,0 +1,119 @@
+// Package lineage says whether a bucket's history extends one that somebody has seen.
+//
+// A bucket that was emptied, put back to an earlier state, or replaced by a copy that has gone its own way, looks whole.
+// Only somebody who saw the other state can tell. So each member keeps a Note of the last entry that it saw applied
+// (notebook.go), and no catalog opens unless, for each note,
+//
+//   - the bucket holds the note's store,
+//   - its log reaches the note's entry with the note's hash, which the rebuild finds out as it replays, and
+//   - where a checkpoint has replaced that entry, no other catalog has gone on from an earlier one (Note.Parting).
+//
+// A note never makes anything count as saved. It only refuses, and only for what was once in the bucket. So a
+// disk that is old, empty or damaged can cost an alarm, but cannot raise a false one.
+//
+// The operator gives a history up with a restore or a salvage, each of which is good for one use (restores.go).
+// See journal/members-note.md.
+package lineage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/identity"
+)
+
+// Note says that a store's log was applied up to an entry.
+type Note struct {
+	Member  string          `json:"member"`
+	Store   string          `json:"store"`
+	Number  uint64          `json:"entry"`
+	Hash    catalog.Hash    `json:"hash"`
+	Opening catalog.Opening `json:"opening"` // of the catalog that showed it
+	// Epoch and Founders are that catalog's too. The notes of earlier releases lack them.
+	Epoch    uint64 `json:"epoch,omitempty"`
+	Founders string `json:"founders,omitempty"`
+	// Restores are known to have been recorded by then, in whichever bucket.
+	Restores []identity.Restore `json:"restores,omitempty"`
+}
+
+// LackedBy reports whether the catalog with that opening was built without the noted entry.
+func (n Note) LackedBy(o catalog.Opening) bool {
+	return o.Lacks(catalog.Sighting{Opening: n.Opening, Number: n.Number})
+}
+
+// Parting says what shows that the bucket's history has left the note's before the noted entry, or returns "".
+// opened is the newest epoch that the bucket has opened.
+//
+// A copy of a bucket goes its own way only under a catalog of its own. If it was made before the note's epoch, it has
+// another record of that epoch, or none. If it was made during it, a later epoch began there before the noted entry.
+// Truncation deletes neither of these traces.
+func (n Note) Parting(ctx context.Context, bucket backing.Bucket, opened uint64) (string, error) {
+	var founders string
+	var starts []history.Start
+	var requests errgroup.Group
+	if n.Founders != "" {
+		requests.Go(func() (err error) {
+			founders, err = identity.FoundersOf(ctx, bucket, n.Epoch)
+			return err
+		})
+	}
+	requests.Go(func() (err error) {
+		starts, err = history.ListStarts(ctx, bucket)
+		return err
+	})
+	if err := requests.Wait(); err != nil {
+		return "", err
+	}
+	var trace string
+	switch early := slices.IndexFunc(starts, n.cutShortBy); {
+	case opened < n.Epoch, founders != "" && founders != n.Founders:
+		trace = fmt.Sprintf("it never had the member's catalog of epoch %d", n.Epoch)
+	case early >= 0:
+		trace = fmt.Sprintf("another catalog has gone on there from entry %d", starts[early].Number-1)
+	default:
+		return "", nil
+	}
+	// The traces stay if the operator has since copied the right log over the wrong one.
+	if held, err := n.entryHeldBy(ctx, bucket); held || err != nil {
+		return "", err
+	}
+	return trace, nil
+}
+
+// cutShortBy reports whether a later catalog than the note's has found the log without the noted entry.
+func (n Note) cutShortBy(s history.Start) bool {
+	if s.Number > n.Number {
+		return false
+	}
+	if n.Epoch == 0 {
+		return s.Number > n.Opening.Number+1
+	}
+	return s.Number > n.Opening.Number && s.Epoch > n.Epoch
+}
+
+// entryHeldBy reports whether the log or the newest checkpoint still shows the noted hash. That is the hash of the
+// last entry that was not void, so it may lie a few numbers back.
+func (n Note) entryHeldBy(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	m, err := history.NewestCheckpoint(ctx, bucket)
+	for number := n.Number; err == nil && number > m.Position.Number && n.Number-number <= history.MaxDepth; number-- {
+		var e *catalog.Entry
+		if e, err = history.FetchOne(ctx, bucket, number, n.Number); e == nil {
+			break
+		}
+		if e.Hash == n.Hash {
+			return true, nil
+		}
+	}
+	if errors.Is(err, checkpoint.ErrIncomplete) { // which the rebuild reports
+		return false, nil
+	}
+	return m.Position.Number == n.Number && m.Position.Hash == n.Hash, err
+}

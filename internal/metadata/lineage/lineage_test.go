@@ -1,0 +1,59 @@
+package lineage
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/identity"
+)
+
+// serve leaves the traces of a catalog that opens after one entry, and returns its note of another.
+func serve(t *testing.T, bucket *backingtest.Fake, opening, last uint64) Note {
+	ctx := t.Context()
+	epochs, err := identity.ReadEpochs(ctx, bucket)
+	must(t, err)
+	record, err := epochs.Append(ctx, bucket, identity.EpochRecord{Founders: map[string]string{"a": rand.Text()}})
+	must(t, err)
+	_, err = identity.MarkOpened(ctx, bucket, record.Epoch)
+	must(t, err)
+	must(t, history.Start{Number: opening + 1, Epoch: record.Epoch}.Write(ctx, bucket))
+	founders, err := identity.FoundersOf(ctx, bucket, record.Epoch)
+	must(t, err)
+	return Note{Store: record.Store, Epoch: record.Epoch, Founders: founders, Opening: catalog.Opening{Number: opening}, Number: last, Hash: catalog.Hash{1}}
+}
+
+func expectParted(t *testing.T, bucket *backingtest.Fake, want bool, notes ...Note) {
+	t.Helper()
+	epochs, err := identity.ListEpochs(t.Context(), bucket)
+	must(t, err)
+	for _, n := range notes {
+		if trace, err := n.Parting(t.Context(), bucket, epochs.Opened); err != nil || (trace != "") != want {
+			t.Errorf("for entry %d of epoch %d, the bucket shows %q (%v)", n.Number, n.Epoch, trace, err)
+		}
+	}
+}
+
+func TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog(t *testing.T) {
+	bucket := backingtest.New()
+	first := serve(t, bucket, 0, 10)
+	putBack := bucket.Snapshot()
+	beforeTheCopy := first
+	beforeTheCopy.Number = 9
+	former := Note{Store: first.Store, Number: first.Number, Hash: first.Hash}
+	second, third := serve(t, bucket, 10, 20), serve(t, bucket, 20, 30)
+	serve(t, bucket, 30, 40)
+	expectParted(t, bucket, false, beforeTheCopy, first, former, second, third)
+
+	putBack()
+	serve(t, bucket, 9, 99)
+	expectParted(t, bucket, false, beforeTheCopy)
+	expectParted(t, bucket, true, first, former, second, third)
+
+	right := catalog.Entry{Number: first.Number}
+	must(t, bucket.Create(t.Context(), history.Numbered(history.LogPrefix, right.Number), right.Seal()))
+	first.Hash = right.Hash
+	expectParted(t, bucket, false, first)
+}

@@ -1,0 +1,96 @@
+package lineage
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/identity"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestANoteWithAnyDamageCountsAsNone(t *testing.T) {
+	want := Note{Member: "a", Store: "S", Number: 7, Hash: catalog.Hash{1}, Opening: catalog.Opening{Number: 3, Nonce: 1 << 63}, Restores: []identity.Restore{"R"}}
+	data := marshal(want)
+	var got Note
+	if err := parse(data, &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	for bit := range 8 * len(data) {
+		flipped := slices.Clone(data)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		for _, damaged := range [][]byte{flipped, data[:bit/8]} {
+			if parse(damaged, new(Note)) == nil {
+				t.Fatalf("%q passes for a note", damaged)
+			}
+		}
+	}
+}
+
+// opened is the notebook of a new process. Earlier ones are left as if they had been killed.
+func opened(t *testing.T, dir string) *Notebook {
+	b := NewNotebook(dir)
+	must(t, b.Open("a", slog.New(slog.DiscardHandler)))
+	t.Cleanup(func() { must(t, b.latest.Close()) })
+	return b
+}
+
+func headAt(opening catalog.Opening, number uint64) catalog.Head {
+	return catalog.Head{Ready: true, Opening: opening, Position: catalog.Position{Number: number}}
+}
+
+func TestANoteOutlastsItsProcessAtAnyMoment(t *testing.T) {
+	dir := t.TempDir()
+	b, next := opened(t, dir), &Successor{Blank: Note{Store: "S"}}
+	first, second := catalog.Opening{Nonce: 1 << 60}, catalog.Opening{Number: 2, Nonce: 2}
+	for _, head := range []catalog.Head{headAt(first, 1), headAt(first, 2), headAt(second, 3), headAt(second, 4)} {
+		expect := func(when string) {
+			if got := opened(t, dir).Note(); got == nil || got.Number != head.Number {
+				t.Fatalf("%s entry %d was saved, the next process finds %+v", when, head.Number, got)
+			}
+		}
+		b.See(head, next)
+		expect("before")
+		must(t, b.Save())
+		expect("after")
+	}
+	must(t, os.Remove(filepath.Join(dir, "history")))
+	if got := opened(t, dir).Note(); got != nil {
+		t.Errorf("a note that was removed comes back as %+v", got)
+	}
+}
+
+func TestANotePassesOnlyToACatalogThatExtendsIt(t *testing.T) {
+	b, next := opened(t, t.TempDir()), &Successor{Blank: Note{Store: "S"}}
+	b.See(headAt(catalog.Opening{Nonce: 1}, 5), next)
+	b.See(headAt(catalog.Opening{Nonce: 1}, 4), next)
+	b.See(headAt(catalog.Opening{Number: 5, Nonce: 2}, 6), nil)
+	shorter := headAt(catalog.Opening{Number: 4, Nonce: 3}, 7)
+	if b.See(shorter, next); b.Note().Number != 5 {
+		t.Errorf("the note has become %+v", b.Note())
+	}
+	next.GivenUp = true
+	if b.See(shorter, next); b.Note().Number != 7 {
+		t.Errorf("a note that was given up stays %+v", b.Note())
+	}
+}
+
+func TestTheNoteOfAnEarlierReleaseIsRead(t *testing.T) {
+	dir := t.TempDir()
+	const fields = `{"member":"b","store":"S","entry":7,"hash":[1,0,0,0,0,0,0,0,0,0,0,0,0,0,0,0],"opening":{"Number":3,"Nonce":9},"restores":["R"]}`
+	must(t, os.WriteFile(filepath.Join(dir, "history"), withChecksum([]byte(fields)), 0o600))
+	want := &Note{Member: "a", Store: "S", Number: 7, Hash: catalog.Hash{1}, Opening: catalog.Opening{Number: 3, Nonce: 9}, Restores: []identity.Restore{"R"}}
+	if got := opened(t, dir).Note(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}

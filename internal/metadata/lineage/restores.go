@@ -1,0 +1,146 @@
+package lineage
+
+// A restore voids the notes that were written before it, and no later one. It is recorded while the members are stopped,
+// so it cannot name them, and no clock says which came first. Instead it is good for one use:
+//
+//  1. Before members rebuild from a bucket with a new restore, they record there which notes it replaces.
+//  2. From then on it voids only those, and others of the same or an earlier catalog.
+//  3. A note lists every restore that its member or a peer has known, in any bucket. None of those voids it, even if
+//     the bucket is put back to before rule 1.
+//  4. If most members' notes list a restore, they have served the history that it began. A note that lacks it
+//     is then from a disk that has come back late, and is void.
+//
+// For example, a site fails over to its backup with restore A, and goes back with restore B. If it is later started
+// on the backup by mistake, A is still there, but has been used, and the notes of the time since stop the store.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/identity"
+)
+
+// Restores are those that a bucket lists, as seen by members of whom Majority make a catalog.
+type Restores struct {
+	Bucket   backing.Bucket
+	Listed   []identity.Restore
+	Majority int
+}
+
+// InForce returns the notes that no restore voids. It changes nothing.
+func (rs Restores) InForce(ctx context.Context, notes []Note) ([]Note, error) {
+	return rs.sift(ctx, notes, func(identity.Restore, []Note) error { return nil })
+}
+
+// Use is InForce for members that are about to serve the bucket, and follows rule 1.
+func (rs Restores) Use(ctx context.Context, notes []Note) ([]Note, error) {
+	return rs.sift(ctx, notes, func(r identity.Restore, replaced []Note) error {
+		record, _ := json.Marshal(replaced) // only numbers and strings
+		if err := rs.Bucket.Create(ctx, r.UsedKey(), record); !errors.Is(err, backing.ErrExists) {
+			return err
+		}
+		return nil // another member has just done so, and these notes were written before that too
+	})
+}
+
+// sift calls unused for each restore that has not been used, with the notes that it voids.
+func (rs Restores) sift(ctx context.Context, notes []Note, unused func(identity.Restore, []Note) error) ([]Note, error) {
+	void := make([][]Note, len(rs.Listed))
+	var requests errgroup.Group
+	for i, r := range rs.Listed {
+		requests.Go(func() (err error) {
+			void[i], err = rs.voidedBy(ctx, r, notes, unused)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(notes), func(n Note) bool {
+		return slices.ContainsFunc(slices.Concat(void...), func(v Note) bool { return v.Member == n.Member })
+	}), nil
+}
+
+func (rs Restores) voidedBy(ctx context.Context, r identity.Restore, notes []Note, unused func(identity.Restore, []Note) error) ([]Note, error) {
+	if r.From() > 0 {
+		if published, err := history.Covered(ctx, rs.Bucket, r.From()); !published || err != nil {
+			return nil, err
+		}
+	}
+	unaware := slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return slices.Contains(n.Restores, r) })
+	replaced, used, err := rs.readUse(ctx, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case !used:
+		return unaware, unused(r, unaware)
+	case len(notes)-len(unaware) >= rs.Majority:
+		return unaware, nil
+	}
+	return slices.DeleteFunc(unaware, func(n Note) bool { return !slices.ContainsFunc(replaced, n.goesWith) }), nil
+}
+
+// goesWith reports whether n is given up when another note is. The members of one catalog may stop some entries apart.
+func (n Note) goesWith(replaced Note) bool {
+	earlier := n.Number <= replaced.Opening.Number && n.Epoch <= replaced.Epoch
+	return n.Store == replaced.Store && (n.Opening == replaced.Opening || earlier)
+}
+
+func (rs Restores) readUse(ctx context.Context, r identity.Restore) (replaced []Note, used bool, _ error) {
+	record, err := rs.Bucket.Get(ctx, r.UsedKey())
+	switch {
+	case errors.Is(err, backing.ErrNotFound) && r.IsFormer():
+		used, err = rs.rebuiltSince(ctx, r)
+		return nil, used, err
+	case errors.Is(err, backing.ErrNotFound):
+		return nil, false, nil
+	case err != nil, json.Unmarshal(record, &replaced) != nil: // a damaged record names no note
+		return nil, true, err
+	}
+	return replaced, true, nil
+}
+
+// rebuiltSince goes by the bucket's dates, which are all that shows an earlier release's use of a restore. They can only
+// keep a note in force. If a copy of the bucket has changed them, the operator has to record the restore again.
+func (rs Restores) rebuiltSince(ctx context.Context, r identity.Restore) (bool, error) {
+	recorded, _, err := backing.Find(ctx, rs.Bucket, r.Key())
+	if err != nil {
+		return false, err
+	}
+	starts, err := history.ListStarts(ctx, rs.Bucket)
+	return slices.ContainsFunc(starts, func(s history.Start) bool { return s.Noted.After(recorded.Modified) }), err
+}
+
+// DropCalledOff deletes the records of salvages that will never be published. A catalog with that opening must have served
+// after they were listed. It has then applied their claims, which calls them off (history/claims.go).
+func (rs Restores) DropCalledOff(ctx context.Context, serving catalog.Opening) error {
+	for _, r := range rs.Listed {
+		if r.From() <= serving.Number {
+			continue
+		}
+		if err := rs.Bucket.Delete(ctx, r.Key()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Known is rule 3.
+func (rs Restores) Known(notes []Note) []identity.Restore {
+	known := rs.Listed
+	for _, n := range notes {
+		known = union(known, n.Restores)
+	}
+	return known
+}
+
+func union(a, b []identity.Restore) []identity.Restore {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}

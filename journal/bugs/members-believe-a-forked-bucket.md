@@ -1,0 +1,21 @@
+# Members believed a copy of the bucket that had gone its own way
+
+**State:** fixed. **Found by:** the project's own page of limits, which called it impossible to fix. A tester of the members, who did not write the code, showed it.
+
+**How it showed.** A snapshot of the bucket was opened for a drill, and took writes and a checkpoint. The original's members, with their disks, then served it: an acknowledged object was gone, and a deleted one was back.
+
+**Cause.** A note was compared only by its entry's hash, and passed if a checkpoint had replaced that entry.
+
+**Fix.** A copy goes its own way only under a catalog of its own, and truncation keeps the traces of catalogs. A note now names its epoch and that epoch's founders, and a rebuild notes its epoch beside the number at which it began.
+A bucket is refused if it has another record of the note's epoch, or if a later epoch began there before the noted entry. A member that joins a serving catalog makes the same test.
+
+**Options.** The numbers under `epoch-starts/` alone would do, but a deposed leader that wakes in its rebuild can leave one in the middle of its own epoch, which would be a false alarm. They are used only for a note of an earlier release.
+A chain of hashes in the manifest would be dropped by any member of an earlier release that saves a checkpoint.
+
+**A wrong guess.** The first draft also put the store's tag into the trace. That depends on the bucket's name, so the trace never matched.
+
+**What is left.** If only members of an earlier release have served the copy, its start names no epoch, and a new note of the same epoch passes.
+
+**Cost.** One more empty object for each rebuild.
+
+**Tests.** `TestMembersRefuseACopyThatHasGoneItsOwnWayBeyondACheckpoint` in `test`, and `TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog` in `internal/metadata/lineage`.
