@@ -90,10 +90,10 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 		return caller{}, s3err.GetAPIError(s3err.ErrInvalidToken)
 	}
 	c.served.AccessKey = accessKey // we issued it, so even a refusal may name it
-	if !c.start.Before(s.Expires) {
+	from, stands := c.keys.Find(s.Grantor, true)
+	if !c.start.Before(s.EndUnder(from.Role.MaxSeconds)) {
 		return caller{}, apierr.New(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
-	from, stands := c.keys.Find(s.Grantor, true)
 	if !stands {
 		return caller{}, s3err.GetInvalidAccessKeyIdErr(accessKey)
 	}

@@ -18,7 +18,8 @@ var errRightsEnded = errors.New("its key has expired, or has lost rights that it
 // checkRights reports whether a change is still allowed. It errs towards refusing, since the
 // client gets 503, and its next try is judged afresh.
 func (c *call) checkRights() error {
-	if c.session != nil && !time.Now().Before(c.session.Expires) {
+	role := c.users.Keyring().Grantor(c.grantor).Role
+	if c.session != nil && !time.Now().Before(c.session.EndUnder(role.MaxSeconds)) {
 		return errRightsEnded
 	}
 	buckets := []string{c.bucketName}

@@ -207,7 +207,8 @@ func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (ou
 		return out, errValidation("DurationSeconds must be from 1 to 43200.")
 	}
 	seconds = min(seconds, cmp.Or(from.Role.MaxSeconds, seconds))
-	s.Expires = time.Now().Add(time.Duration(seconds) * time.Second)
+	s.Issued = time.Now().Unix()
+	s.Expires = time.Unix(s.Issued+seconds, 0)
 	if form.Has("Policy") {
 		s.Policy = form.Get("Policy")
 		if len(s.Policy) > maxPolicyBytes {

@@ -203,7 +203,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"an expiry that is ignored", bug{"internal/s3api/caller.go",
-			"if !c.start.Before(s.Expires) {", "if false {"},
+			"if !c.start.Before(s.EndUnder(from.Role.MaxSeconds)) {", "if false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"a revoked key that goes on working", bug{"internal/s3api/users/file.go",
 			"f.keyring.Store(keys)\n\tf.logger", "for id, g := range f.keyring.Load().grantors { keys.grantors[id] = g }; f.keyring.Store(keys)\n\tf.logger"},

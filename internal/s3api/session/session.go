@@ -36,6 +36,16 @@ type Session struct {
 	// Expires is in whole seconds.
 	Expires   time.Time `cbor:"6,keyasint"`
 	SecretKey string    `cbor:"7,keyasint"`
+	// Issued is in Unix seconds. It is 0 in the token of a release that did not record it.
+	Issued int64 `cbor:"8,keyasint"`
+}
+
+// EndUnder returns when the key expires, if its role now allows so many seconds. 0 is no limit.
+func (s *Session) EndUnder(maxSeconds int64) time.Time {
+	if s.Issued == 0 || maxSeconds == 0 || s.Expires.Unix()-s.Issued <= maxSeconds {
+		return s.Expires
+	}
+	return time.Unix(s.Issued+maxSeconds, 0)
 }
 
 // Credentials are an expiring key, with the fields that STS gives it.
