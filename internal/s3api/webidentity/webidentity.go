@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	fetchGap   = time.Second
 	fetchBurst = 4
 )
+
+// fetchFailed begins the library's error if it could not get the keys. It has no type, and wraps nothing.
+const fetchFailed = "failed to verify signature: fetching keys"
 
 // The reasons for which a token is refused, apart from being invalid.
 var (
@@ -58,6 +62,9 @@ func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience strin
 	}
 	signatureOnly := &oidc.Config{SkipIssuerCheck: true, SkipClientIDCheck: true, SkipExpiryCheck: true} // see claims.go
 	verified, err := provider.Verifier(signatureOnly).Verify(ctx, token)
+	if err != nil && strings.HasPrefix(err.Error(), fetchFailed) {
+		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -130,3 +130,13 @@ func TestOnlyAClaimOfTheExactNameCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenIsNotCalledInvalidIfItsIssuersKeysAreAway(t *testing.T) {
+	p := newProvider(t)
+	away := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer away.Close()
+	p.keysURL.Store(&away.URL)
+	if _, err := new(Verifier).Subject(t.Context(), p.token, p.url, "mayfly"); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("got %v", err)
+	}
+}
