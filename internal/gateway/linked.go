@@ -15,11 +15,17 @@ import (
 // askOrigin asks a gateway where a linked object is.
 const askOrigin rpc.Method[stripe.ContentID, string] = "LinkedOrigin"
 
+// askRemembered asks a gateway what a linked bucket has said of an immutable object.
+const askRemembered rpc.Method[linked.Recollection, linked.Recalled] = "LinkedRemembered"
+
 // buildLinks makes the clients for the linked buckets, if there are any.
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
 		Region: g.config.Bucket.Region, OwnBucket: g.config.Bucket.BackingBucket, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
 		Spool: g.spool,
+		Recall: func(ctx context.Context, r linked.Recollection) linked.Recalled {
+			return askAll(ctx, g, askRemembered, r)
+		},
 		Join: func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
 			return keylock.Join(ctx, g.etcd, names, effect, canGetOn)
 		},
@@ -42,6 +48,9 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	askRemembered.Handle(g.peerServer, func(_ context.Context, r *linked.Recollection) (*linked.Recalled, error) {
+		return new(g.linked.Recall(*r)), nil
+	})
 	askReach.Handle(g.peerServer, g.tellReach)
 	askOrigin.Handle(g.peerServer, func(_ context.Context, content *stripe.ContentID) (*string, error) {
 		return new(g.linked.Origin(*content)), nil

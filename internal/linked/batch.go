@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 // DeleteMany returns a Refusal or nil for each deletion, or object.ErrBusy for one that was not begun by the
 // deadline. It sends each by itself, with a condition of its own. They share one
 // lock, and one question to the client. If one fails, those that are under way are still waited for.
+// The outcomes come with an error too, unless nothing has been sent.
 func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, client Client, deadline time.Time) ([]error, error) {
 	outcomes := make([]error, len(deletions))
 	changes := make([]*change, len(deletions)) // nil if it is refused here
@@ -77,14 +79,17 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 			outcomes[i] = object.ErrBusy
 		default:
 			changes[i].hold.Store(&hold)
-			_, outcomes[i] = changes[i].run(sending)
+			outcomes[i] = changes[i].stopJoins(sending)
+			if outcomes[i] == nil {
+				_, outcomes[i] = changes[i].run(sending)
+			}
 			if statusOf(outcomes[i]) == 0 {
 				return outcomes[i]
 			}
 		}
 		return nil
 	})
-	return outcomes, err
+	return outcomes, cmp.Or(err, b.CheckPlace())
 }
 
 // enterBatch waits until so many more keys may be locked. A small batch costs no more than single deletes would, and does not wait.

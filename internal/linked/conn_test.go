@@ -167,6 +167,7 @@ func linkTo(t *testing.T, endpoint string, dial func(context.Context, string, st
 	}
 	b := set.Find("refs")
 	b.transport.TLSClientConfig = trust
+	b.storeLookedAt.Store(new(time.Now())) // these tests' servers cannot list
 	if err := b.Vet(t.Context(), "epochs/1", "STORE-ID"); err != nil {
 		t.Fatal(err)
 	}
@@ -177,6 +178,7 @@ type idleHold struct{}
 
 func (idleHold) Await(context.Context, ...string) error { return nil }
 func (idleHold) Delayed(time.Duration)                  {}
+func (idleHold) PassedAnother() bool                    { return false }
 func (idleHold) Good() bool                             { return true }
 func (idleHold) Release([]string)                       {}
 

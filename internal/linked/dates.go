@@ -16,20 +16,17 @@ package linked
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
 )
 
-const (
-	// publishTime is how long a bucket may take to show a version that it has dated.
-	publishTime = 200 * time.Millisecond
-	// A request should be answered within promisedTime, so one that still can be spends no more than datingTime in all.
-	promisedTime = 3 * time.Second
-	datingTime   = 2300 * time.Millisecond
-)
+// publishTime is how long a bucket may take to show a version that it has dated.
+const publishTime = 200 * time.Millisecond
 
 // AskDated is Ask for a GET or a HEAD of an object, whose date a client will be told.
 func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error) {
@@ -47,42 +44,35 @@ func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error
 	return second, err
 }
 
-// DateOfWritten returns a date for the version that a request has just written, which no later version has. That is the
-// version's own, unless it was replaced within its second, or the bucket does not tell in time. It is then an earlier one.
-func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string, requested time.Time) time.Time {
+// DateOfWritten returns the date of the version that a request has just written, once no later version can get it.
+// A version that has been replaced too soon for that is told an earlier date, on which no condition will pass.
+// An error wraps object.ErrUnavailable.
+func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string) (time.Time, error) {
 	earlier := b.clock.now().Add(-settleTime)
-	deadline := requested.Add(datingTime)
-	if time.Since(requested) > promisedTime { // a long copy
-		deadline = time.Now().Add(datingTime)
-	}
-	ctx, cancel := context.WithCancel(ctx) // a deadline would be reported as the bucket's fault
-	defer cancel()
-	defer time.AfterFunc(time.Until(deadline), cancel).Stop()
 	var seen time.Time // the version's own date
-	for range 2 {
+	for {
 		answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: key})
-		if err != nil {
-			return earlier
+		if statusOf(err) == http.StatusNotFound {
+			return earlier, nil
+		}
+		if err != nil { // not a Refusal, which would say that nothing was written
+			return time.Time{}, fmt.Errorf("%w: the date of what was written is not known: %v", object.ErrUnavailable, err)
 		}
 		answer.Body.Close()
-		date, rest := dateOf(answer.Header), b.restOfSecond(answer.Header)
-		waited := !seen.IsZero()
+		date, waited := dateOf(answer.Header), !seen.IsZero()
 		switch {
 		case date.IsZero():
-			return earlier
+			return earlier, nil
 		case waited && date.After(seen):
-			return seen
+			return seen, nil
 		case answer.Header.Get("ETag") != etag:
-			return minTime(earlier, date.Add(-time.Second))
+			return minTime(earlier, date.Add(-time.Second)), nil
 		case waited, !b.Unsealed(key, answer.Header):
-			return date
-		case rest > time.Until(deadline):
-			return date.Add(-time.Second)
+			return date, nil
 		}
 		seen = date
-		sleep.For(ctx, rest)
+		sleep.For(ctx, b.restOfSecond(answer.Header))
 	}
-	return earlier
 }
 
 func minTime(a, b time.Time) time.Time {

@@ -2,6 +2,7 @@ package linked
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -91,16 +93,14 @@ func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
 func TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt(t *testing.T) {
 	const never = time.Hour
 	for name, c := range map[string]struct {
-		spent, replaced, silent time.Duration
-		own                     bool
+		replaced, silent time.Duration
+		own              bool
 	}{
-		"left alone":               {0, never, never, true},
-		"replaced at once":         {0, 0, never, false},
-		"replaced in its second":   {0, 800 * time.Millisecond, never, false},
-		"replaced in the next":     {0, 950 * time.Millisecond, never, true},
-		"the bucket falls silent":  {0, never, time.Second / 2, false},
-		"a wait would miss 3 s":    {2 * time.Second, never, never, false},
-		"a long copy is past that": {time.Minute, never, never, true},
+		"left alone":              {never, never, true},
+		"replaced at once":        {0, never, false},
+		"replaced in its second":  {800 * time.Millisecond, never, false},
+		"replaced in the next":    {950 * time.Millisecond, never, true},
+		"the bucket falls silent": {never, time.Second / 2, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			second := time.Now()
@@ -119,8 +119,12 @@ func TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt(t *testing.T) {
 				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %s\r\nConnection: close\r\n\r\n",
 					time.Now().UTC().Format(http.TimeFormat), written.UTC().Format(http.TimeFormat), etag)
 			}), nil)
-			told := b.DateOfWritten(t.Context(), "k", "ours", start.Add(-c.spent))
-			if told.After(second) || told.Equal(second) != c.own || c.spent%time.Minute+time.Since(start) > datingTime {
+			told, err := b.DateOfWritten(t.Context(), "k", "ours")
+			if c.silent != never {
+				if !errors.Is(err, object.ErrUnavailable) || time.Since(start) > outageTime {
+					t.Errorf("%s: it was told %v (%v), after %v", name, told, err, time.Since(start))
+				}
+			} else if err != nil || told.After(second) || told.Equal(second) != c.own || time.Since(start) > time.Second+publishTime {
 				t.Errorf("%s: a version of %v was told %v, after %v", name, second, told, time.Since(start))
 			}
 		})

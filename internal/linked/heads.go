@@ -36,8 +36,8 @@ type sharedHead struct {
 	err   error
 }
 
-// lookAfresh returns what the bucket held under a key at some moment during the call.
-func (b *Bucket) lookAfresh(ctx context.Context, key string) (*Object, error) {
+// LookAfresh returns what the bucket held under a key at some moment during the call.
+func (b *Bucket) LookAfresh(ctx context.Context, key string) (*Object, error) {
 	h := b.heads.join(key, func() (*Object, error) { return b.sendHead(context.WithoutCancel(ctx), key) })
 	select {
 	case <-h.done:

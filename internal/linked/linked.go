@@ -14,7 +14,7 @@
 //   - a change that failed undoes no later one (order.go), and nothing more of it is sent once it has been given up (conn.go);
 //   - no key or parameter reaches outside its bucket, or changes an immutable object, however it is spelt (paths.go);
 //   - no object is changed unless a client asked for it. The collector has no way into this package;
-//   - a bucket is used only once it is known not to be Mayfly's own (vet.go);
+//   - a bucket is used only once it is known not to be Mayfly's own (vet.go), and not changed if it is another store's (stores.go);
 //   - no answer that is passed on tells a client of the link's credentials (send.go).
 //
 // Who may use a link is decided by the caller, with Admits.
@@ -60,6 +60,8 @@ type Config struct {
 	Pace func(ctx context.Context, bytes int64)
 	// AskOthers returns what Set.Origin returns on any other gateway.
 	AskOthers func(ctx context.Context, content stripe.ContentID) string
+	// Recall returns what Set.Recall returns on any other gateway. Without it, there is taken to be none.
+	Recall func(context.Context, Recollection) Recalled
 	// Join is keylock.Join.
 	Join func(ctx context.Context, names []string, effect string, canGetOn func() bool) (Hold, error)
 	// Note and SetNote keep a text under a name in the catalog. No other text replaces it.
@@ -116,6 +118,10 @@ type Bucket struct {
 	// See turn.go.
 	heard  atomic.Pointer[time.Time]
 	probes rate.Sometimes
+
+	// See stores.go.
+	holdsStore    atomic.Bool
+	storeLookedAt atomic.Pointer[time.Time]
 
 	// See vet.go.
 	vetted        chan struct{}

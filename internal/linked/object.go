@@ -53,35 +53,20 @@ func (o *Object) Remembered() bool { return o.under != nil }
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
-	var lastsUnder *declaration
-	var complete string // the note of one that may be at work. It is read first, since that may end during the HEAD
-	if b.covers(key) {
-		now, err := b.declared(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
-			return known, nil
-		}
-		if b.lastsUnder(now, key) {
-			lastsUnder = now
-			if complete, err = b.set.config.Note(ctx, b.completeNote(key)); err != nil {
-				return nil, err
-			}
-		}
+	if !b.covers(key) {
+		return b.LookAfresh(ctx, key)
 	}
-	asked := time.Now()
-	found, err := b.lookAfresh(ctx, key)
+	now, err := b.declared(ctx)
 	if err != nil {
 		return nil, err
 	}
-	settled := !found.Young && !found.Archived() && asked.After(b.settlesAt(found.origin))
-	if lastsUnder != nil && settled && !mayBeReplaced(complete, found.Version.ETag) {
-		found = new(*found) // other readers have it too
-		found.under = lastsUnder
-		b.remembered.Add(found.Version.Key, found)
+	if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
+		return known, nil
 	}
-	return found, nil
+	if !b.lastsUnder(now, key) {
+		return b.LookAfresh(ctx, key)
+	}
+	return b.lookUpLasting(ctx, key, now)
 }
 
 func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
@@ -134,7 +119,14 @@ func (b *Bucket) Tags(ctx context.Context, key string) (map[string]string, error
 }
 
 func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {
-	answer, err := b.Ask(ctx, r)
+	return b.decodeAnswer(ctx, b.Ask, r, document)
+}
+
+// asker is Bucket.Ask, or Bucket.ask for a link that may not be open yet.
+type asker func(context.Context, Request) (*http.Response, error)
+
+func (b *Bucket) decodeAnswer(ctx context.Context, ask asker, r Request, document any) error {
+	answer, err := ask(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -148,7 +140,7 @@ func (b *Bucket) askXML(ctx context.Context, r Request, document any) error {
 // Versions returns a page of objects with their blobs, for warming them. A listing lacks some of
 // a version's marks, so each object is looked up as well. It ignores the query's delimiter.
 func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page[object.Version], err error) {
-	keys, truncated, err := b.listKeys(ctx, q)
+	keys, truncated, err := b.listKeys(ctx, q, b.Ask)
 	if err != nil {
 		return page, err
 	}
@@ -174,7 +166,7 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 }
 
 // listKeys returns at least one key, unless there are no more.
-func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, truncated bool, err error) {
+func (b *Bucket) listKeys(ctx context.Context, q object.Query, ask asker) (keys []string, truncated bool, err error) {
 	var listing struct {
 		IsTruncated           *bool
 		NextContinuationToken string
@@ -187,7 +179,7 @@ func (b *Bucket) listKeys(ctx context.Context, q object.Query) (keys []string, t
 	}
 	for more := true; more; more = truncated && len(listing.Keys) == 0 { // as happens among delete markers
 		listing.IsTruncated = nil
-		if err := b.askXML(ctx, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
+		if err := b.decodeAnswer(ctx, ask, Request{Method: http.MethodGet, Query: query}, &listing); err != nil {
 			return nil, false, err
 		}
 		if listing.IsTruncated == nil {

@@ -15,6 +15,8 @@ package linked
 //  3. A condition (pin.go): the key must still have the ETag that it had, or still be absent. That is a second
 //     guard, and the only one against programs that write directly. It cannot see that a key has changed, and has changed back.
 //
+// A Complete can outlast the first two, and has a guard of its own (joins.go).
+//
 // None of the three is ever left out. If the bucket objects to one, the change fails.
 //
 // The condition is ours, so the client must not hear that it failed. The change is then sent again under
@@ -50,6 +52,8 @@ const (
 
 var errOvertaken = fmt.Errorf("%w: the key was changed by others while this change was being sent", object.ErrBusy)
 
+var errPartInDoubt = fmt.Errorf("%w: an earlier try of this part may still replace it, and change its ETag", object.ErrBusy)
+
 // change is one change on its way to the bucket, which may take several requests.
 type change struct {
 	*Bucket
@@ -71,6 +75,8 @@ type change struct {
 
 	// note is a Complete's, once it has been made in place of earlierNote. See prefixes.go.
 	note, earlierNote string
+	// joins are those that stand for this Complete alone. See joins.go.
+	joins []join
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -110,8 +116,9 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer c.unlock()
 	answer, err := c.run(sending)
 	c.forgetComplete(sending, err)
+	c.forgetJoins(sending, err)
 	if err == nil || statusOf(err) != 0 { // the client will take either for the outcome of its call
-		if err := recorded.wait(sending); err != nil {
+		if err := cmp.Or(recorded.wait(sending), b.CheckPlace()); err != nil {
 			return nil, err
 		}
 	}
@@ -128,7 +135,10 @@ func (b *Bucket) admitChange(ctx context.Context, r Request) error {
 	if slices.ContainsFunc(r.Header.Values("If-Match"), func(etag string) bool { return strings.Trim(etag, `", `) == "" }) { // a server may take it for none
 		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "No object has an empty ETag."}
 	}
-	return b.admit(ctx, r)
+	if err := b.admit(ctx, r); err != nil {
+		return err
+	}
+	return b.checkNoStore()
 }
 
 func (r Request) completes() bool { return r.Method == http.MethodPost && r.Query.Has("uploadId") }
@@ -212,7 +222,10 @@ func (c *change) prepareKey(ctx context.Context) error {
 	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
 		return err
 	}
-	return c.client.Check()
+	if err := c.client.Check(); err != nil {
+		return err
+	}
+	return c.stopJoins(ctx)
 }
 
 func (c *change) unlock() {
@@ -282,6 +295,9 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		if err != nil {
 			return "", err
 		}
+		if err := c.noteJoin(ctx, r.Header); err != nil {
+			return "", err
+		}
 		return trailer, c.noteComplete(ctx, r.Header)
 	})
 	x := c.newChange(ctx, c.mustStop)
@@ -294,8 +310,16 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, errOvertaken
 	case pinned && (x.cutOff() || c.lostRace(err)):
 		return nil, errOvertaken
+	case err == nil && c.etagMayNotLast(answer):
+		return nil, errPartInDoubt
 	}
 	return answer, err
+}
+
+// etagMayNotLast reports whether an earlier try of a part could still replace it under another ETag. A part has
+// no condition to stop that. The same bytes get the same ETag only if that is their MD5, which under KMS it is not.
+func (c *change) etagMayNotLast(answer *http.Response) bool {
+	return c.request.Query.Has("partNumber") && (*c.hold.Load()).PassedAnother() && strings.Trim(answer.Header.Get("ETag"), `"`) != c.body.Digest()
 }
 
 // deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.

@@ -20,6 +20,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -50,6 +51,36 @@ func (b *Bucket) declarationNote() string { return catalog.PrefixesNote + b.Buck
 // replacedNote is set before any declaration is removed, and stays. So it does not matter who makes the next, or when.
 func (b *Bucket) replacedNote() string { return b.declarationNote() + "/replaced" }
 
+// handoverNote has the id of a declaration that has stood for handoverTime, so that a gateway which starts later need not wait again.
+func (b *Bucket) handoverNote() string { return b.declarationNote() + "/handed-over" }
+
+// keepHandover returns once the declaration that the link was opened under needs no more waiting for, or ctx has ended.
+func (b *Bucket) keepHandover(ctx context.Context) {
+	for len(b.ImmutablePrefixes) > 0 && sleep.For(ctx, vetWait) {
+		if !b.isOpen() {
+			continue
+		}
+		if err := b.noteHandover(ctx); err == nil {
+			return
+		}
+	}
+}
+
+func (b *Bucket) noteHandover(ctx context.Context) error {
+	d, err := b.declared(ctx)
+	if err != nil || !d.replaces {
+		return err
+	}
+	if !sleep.For(ctx, handoverTime-time.Since(d.seen)) {
+		return ctx.Err()
+	}
+	old, err := b.set.config.Note(ctx, b.handoverNote())
+	if err != nil {
+		return err
+	}
+	return b.set.config.ReplaceNote(ctx, b.handoverNote(), old, d.ID)
+}
+
 // declared returns the declaration that stands now.
 func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
 	text, err := b.set.config.Note(ctx, b.declarationNote())
@@ -65,7 +96,11 @@ func (b *Bucket) declared(ctx context.Context) (*declaration, error) {
 	if err != nil {
 		return nil, err
 	}
-	now.replaces = replaced != ""
+	handedOver, err := b.set.config.Note(ctx, b.handoverNote())
+	if err != nil {
+		return nil, err
+	}
+	now.replaces = replaced != "" && handedOver != now.ID
 	b.declaration.Store(now)
 	return now, nil
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/base/rightsfile"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -38,6 +39,9 @@ func (buckets Buckets) Find(name string) *Bucket {
 
 // New checks the links, without contacting any bucket.
 func New(ctx context.Context, c Config) (*Set, error) {
+	if c.Recall == nil {
+		c.Recall = func(context.Context, Recollection) Recalled { return Recalled{} }
+	}
 	s := &Set{
 		config: c, origins: origins{held: map[stripe.ContentID]*heldOrigin{}},
 		taken: semaphore.NewWeighted(takenAtOnce), spares: semaphore.NewWeighted(maxSpares),
@@ -92,6 +96,14 @@ func (b *Bucket) Close(why error) {
 func (b *Bucket) Admits(user string, write bool) bool {
 	l := b.admitted.Load()
 	return l != nil && l.Admits(user, write)
+}
+
+// CheckPlace fails if the link's name now leads to another endpoint, where a change of this bucket would not be seen.
+func (b *Bucket) CheckPlace() error {
+	if now := b.set.Listed().Find(b.Bucket); now != nil && now.root.String() != b.root.String() {
+		return fmt.Errorf("%w: linked bucket %s has been pointed elsewhere", object.ErrUnavailable, b.Bucket)
+	}
+	return nil
 }
 
 // replace changes nothing if it fails.

@@ -32,7 +32,7 @@ func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length in
 
 // CheckUnchanged fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.
 func (b *Bucket) CheckUnchanged(ctx context.Context, found *Object) error {
-	now, err := b.Lookup(ctx, found.Version.Key)
+	now, err := b.LookAfresh(ctx, found.Version.Key)
 	if errors.Is(err, object.ErrNoSuchKey) {
 		return object.ErrChanged
 	}

@@ -44,6 +44,7 @@ type Hold interface {
 	Await(ctx context.Context, after ...string) error
 	Delayed(lost time.Duration)
 	Good() bool
+	PassedAnother() bool
 	Release(inDoubt []string)
 }
 

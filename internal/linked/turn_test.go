@@ -34,8 +34,9 @@ func (h *watchedHold) Await(ctx context.Context, _ ...string) error {
 
 func (h *watchedHold) Delayed(lost time.Duration) { h.lost = lost }
 
-func (h *watchedHold) Good() bool       { return !h.released.Load() }
-func (h *watchedHold) Release([]string) { h.released.Store(true) }
+func (*watchedHold) PassedAnother() bool { return false }
+func (h *watchedHold) Good() bool        { return !h.released.Load() }
+func (h *watchedHold) Release([]string)  { h.released.Store(true) }
 
 // turnRig is a link whose bucket takes a while over each change, and can be cut off.
 type turnRig struct {

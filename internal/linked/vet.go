@@ -28,6 +28,8 @@ const (
 	vetGap = time.Second
 	// shutOutTime is how long a denial is still put down to the link, since the check may come just after it was let in again.
 	shutOutTime = 5 * time.Second
+	// payerProofs allows for a denial that comes and goes while a new policy spreads through S3.
+	payerProofs = 4
 	// maxRecord is far more than the record that holds the store's id.
 	maxRecord = 1 << 20
 )
@@ -40,6 +42,9 @@ var errShutOut = errors.New("it denies this gateway everything")
 // Watch calls Vet until it succeeds, and again after any request has failed. A link that works
 // costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
 func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go b.keepHandover(ctx)
 	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
 		err := b.Vet(ctx, key, storeID)
 		if errors.Is(err, ErrOwnBucket) {
@@ -76,6 +81,9 @@ func (s *Set) Trouble() string {
 		if err := b.trouble.Load(); err != nil {
 			reasons = append(reasons, fmt.Sprintf("%s (%v)", b.Bucket, *err))
 		}
+		if l := b.admitted.Load(); l != nil && len(l.Users) > 0 && b.holdsStore.Load() {
+			reasons = append(reasons, b.Bucket+` (it holds a store or a backup of Mayfly's, so move its "users" to "readers")`)
+		}
 	}
 	return strings.Join(reasons, ", ")
 }
@@ -95,11 +103,7 @@ func (b *Bucket) Reaches(ctx context.Context) bool {
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
 // to say might be the store's own, and stays closed. Vet must not be called concurrently.
 func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
-	record, err := b.readRecord(ctx, Request{Key: key, unpaid: true})
-	pays := statusOf(err) == http.StatusForbidden && !b.Anonymous
-	if pays {
-		record, err = b.readRecord(ctx, Request{Key: key, Header: http.Header{PayerHeader: {requester}}})
-	}
+	record, pays, err := b.readOrPay(ctx, key)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", key, err)
 	}
@@ -108,6 +112,9 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 		return ErrOwnBucket
 	}
 	b.vettedBy.Store(&key)
+	if err := b.lookForStore(ctx); err != nil {
+		return fmt.Errorf("looking for a store's data: %w", err)
+	}
 	if b.isOpen() {
 		return nil
 	}
@@ -116,6 +123,22 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 	}
 	close(b.vetted)
 	return nil
+}
+
+// readOrPay is readRecord, and also reports whether the bucket answers only a request that offers to pay. A denial that
+// ends between two requests looks the same. So unless the bucket is known for that, it must do so again and again.
+func (b *Bucket) readOrPay(ctx context.Context, key string) (record []byte, pays bool, err error) {
+	for range payerProofs {
+		record, err = b.readRecord(ctx, Request{Key: key, unpaid: true})
+		if statusOf(err) != http.StatusForbidden {
+			return record, false, err
+		}
+		record, err = b.readRecord(ctx, Request{Key: key, Header: http.Header{PayerHeader: {requester}}})
+		if err != nil || b.requesterPays.Load() {
+			break
+		}
+	}
+	return record, true, err
 }
 
 // PayerHeader is how a request accepts the charges of a Requester Pays bucket.

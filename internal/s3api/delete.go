@@ -94,7 +94,7 @@ func (c *call) deleteObjects() error {
 	}
 	failures, err := c.deleteEach(request.Object)
 	for i, o := range request.Object {
-		if err == nil && failures[i] == nil {
+		if failures != nil && failures[i] == nil {
 			c.served.Deleted = append(c.served.Deleted, o.Key)
 		} else {
 			c.served.Attempted = append(c.served.Attempted, o.Key[:min(len(o.Key), maxKeyBytes)])

@@ -106,6 +106,14 @@ func (*memoryHold) Delayed(time.Duration) {}
 
 func (h *memoryHold) Good() bool { return !h.lapsed.Load() }
 
+func (h *memoryHold) PassedAnother() bool {
+	h.locks.mu.Lock()
+	defer h.locks.mu.Unlock()
+	return slices.ContainsFunc(h.locks.holds[:slices.Index(h.locks.holds, h)], func(other *memoryHold) bool {
+		return slices.Equal(other.names, h.names) && !other.lapsed.Load()
+	})
+}
+
 func (h *memoryHold) Release(inDoubt []string) {
 	h.locks.mu.Lock()
 	defer h.locks.mu.Unlock()

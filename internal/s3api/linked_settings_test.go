@@ -160,3 +160,47 @@ func TestAPublicBucketIsLinkedWithoutCredentials(t *testing.T) {
 	c.do("GET /refs/absent", "").is("403 AccessDenied")
 	c.as("eve").do("GET /refs/genome.fa", "").is("403 AccessDenied")
 }
+
+func TestADenialThatEndsIsNotTakenForRequesterPays(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var over atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		denied := !over.Swap(true)
+		if denied {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+		}
+		return denied
+	})
+	must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
+	c.do("PUT /refs/k", "x").is("200")
+}
+
+func TestABackupOrAnotherStoreCannotBeChangedThroughALink(t *testing.T) {
+	t.Parallel()
+	for key, want := range map[string]string{
+		"epochs/4294967294": denied, "backups/00000000000000000007": denied, "probe/server-ABCDEFGHIJKLMNOPQRSTUVWXYZ-1": denied,
+		"epochs/429/weights.pt": "204", "backups/2027-01-01.tar": "204",
+	} {
+		c := newUnvettedLinkRig(t)
+		c.direct.do("PUT /refs/"+key, "{}").is("200")
+		must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
+		c.do("GET /refs/"+key, "").is("200")
+		c.do("DELETE /refs/"+key, "").is(want)
+		if trouble := c.links.Trouble(); (trouble != "") != (want == denied) {
+			t.Errorf("with %s the trouble is %q", key, trouble)
+		}
+	}
+}
+
+func TestACopyHasTagsThatItsImmutableSourceGotSinceItWasRead(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	c.do("GET /refs/fixed/k", "").is("200")
+	c.direct.do("PUT /refs/fixed/k?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("200")
+	for _, to := range []string{"/bkt/copy", "/refs/copy"} {
+		c.do("PUT "+to, "", "X-Amz-Copy-Source: /refs/fixed/k").is("200")
+		c.do("GET "+to+"?tagging", "").says("Key: a")
+	}
+}

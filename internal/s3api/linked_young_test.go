@@ -129,3 +129,19 @@ func TestNoConditionPassesOnTheDateOfALinkedUploadInParts(t *testing.T) {
 	c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ObjectSize", `If-Match: "cc-2"`).is("200").holds(`"cc-2"`)
 	c.do("GET /refs/fixed/k", "", "If-Unmodified-Since: "+told).is("200")
 }
+
+func TestASlowLinkedCopyTellsItsObjectsDate(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /bkt/k", "bytes").is("200")
+	c.fresh.Store(true)
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			time.Sleep(2200 * time.Millisecond)
+		}
+		return false
+	})
+	told, err := time.Parse(time.RFC3339, c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/k").is("200").all("LastModified"))
+	must(t, err)
+	c.direct.do("HEAD /refs/k", "").has("Last-Modified: " + told.Format(http.TimeFormat))
+}

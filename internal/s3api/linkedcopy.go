@@ -42,7 +42,7 @@ func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm
 	}
 	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
 	return c.copyToLinked(source, wanted, algorithm, client, func(etag string) (time.Time, error) {
-		return c.link.DateOfWritten(c.ctx, c.key, etag, c.start), nil
+		return c.link.DateOfWritten(c.ctx, c.key, etag)
 	})
 }
 

@@ -200,7 +200,12 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	if err := link.CheckPayer(c.ctx, c.r.Header); err != nil {
 		return nil, err
 	}
-	found, err := link.Lookup(c.ctx, key)
+	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
+	lookUp := link.Lookup
+	if copiesTags { // which may change even under an immutable prefix
+		lookUp = link.LookAfresh
+	}
+	found, err := lookUp(c.ctx, key)
 	if err == nil && c.agentSecures() && found.Version.Size >= protocol.LeastPlanned {
 		found, err = link.AwaitSealed(c.ctx, found)
 	}
@@ -219,7 +224,6 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	v.Metadata, _ = metadataOf(found.Header)
 	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for checkKMS
 	c.reportLinkedHeaders(found)
-	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
 	if copiesTags && found.Header.Get(linked.TagCount) != "" {
 		v.Tags, err = tagsOfVersion(c.ctx, link, key, found)
 		if err != nil {

@@ -81,12 +81,12 @@ func (c *call) linkedClient() linked.Client {
 	}
 }
 
-// checkStillLinked fails if the link has dropped the caller, or has been removed, since the request came.
+// checkStillLinked fails if the link has dropped the caller, or has been removed or pointed elsewhere, since the request came.
 func (c *call) checkStillLinked() error {
 	if now := c.config.Linked.Find(c.bucketName); now == nil || !now.Admits(c.user.Name, true) {
 		return apierr.AccessDenied()
 	}
-	return nil
+	return c.link.CheckPlace()
 }
 
 // unlessWanted turns a doubt that the client still wants a change into a 503, as the store does, so that the client may
@@ -129,7 +129,7 @@ func contentMD5(text []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
-// deleteMany deletes from the request's bucket, of either kind.
+// deleteMany deletes from the request's bucket, of either kind. If it fails halfway, it returns the outcomes too.
 func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	if c.link == nil {
 		outcomes, err := c.change.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
@@ -140,7 +140,7 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 	}
 	allowed := slices.DeleteFunc(slices.Clone(deletions), func(d object.Deletion) bool { return d.Refusal != nil })
 	outcomes, err := c.deleteManyLinked(allowed)
-	if err != nil {
+	if outcomes == nil {
 		return nil, err
 	}
 	for i, d := range deletions {
@@ -148,7 +148,7 @@ func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
 			outcomes = slices.Insert(outcomes, i, d.Refusal)
 		}
 	}
-	return outcomes, nil
+	return outcomes, err
 }
 
 func (c *call) deleteManyLinked(deletions []object.Deletion) ([]error, error) {

@@ -85,6 +85,7 @@ type Hold struct {
 	strayJoins atomic.Int64
 	joinTime   time.Duration // how long joining took, with any Delayed, until Await has counted it
 	forgone    []string      // the names that were stuck
+	passed     bool          // see PassedAnother
 }
 
 // Join takes a place in the lines of up to 1,000 names. Changes with the same effect, unless that is
@@ -110,6 +111,9 @@ func (h *Hold) Delayed(lost time.Duration) { h.joinTime += lost }
 
 // Good reports whether bytes may still be sent, once Await has succeeded. It does not block.
 func (h *Hold) Good() bool { return time.Since(*h.renewed.Load()) < goodTime }
+
+// PassedAnother reports whether Await left an earlier change with the same effect in line, which may yet land after this one.
+func (h *Hold) PassedAnother() bool { return h.passed }
 
 // Release gives up all names but those in doubt, which are left to lapse. Nothing more may be sent.
 // If the catalog is out of reach, it keeps trying in the background for as long as the entries can last.
@@ -316,10 +320,12 @@ func (h *Hold) ahead(ctx context.Context, after []string, limit time.Duration) (
 		}
 		joined = max(joined, lines[i+1][own].CreateRevision)
 	}
-	others := slices.DeleteFunc(slices.Concat(lines[1:]...), func(e *mvccpb.KeyValue) bool {
-		alike := h.effect != "" && string(e.Value) == h.effect
-		return alike || e.CreateRevision >= joined || path.Base(string(e.Key)) == h.id
+	earlier := slices.DeleteFunc(slices.Concat(lines[1:]...), func(e *mvccpb.KeyValue) bool {
+		return e.CreateRevision >= joined || path.Base(string(e.Key)) == h.id
 	})
+	isAlike := func(e *mvccpb.KeyValue) bool { return h.effect != "" && string(e.Value) == h.effect }
+	h.passed = slices.ContainsFunc(earlier, isAlike)
+	others := slices.DeleteFunc(earlier, isAlike)
 	return slices.Concat(lines[0], others), nil
 }
 

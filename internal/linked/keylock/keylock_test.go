@@ -155,7 +155,13 @@ func TestANameInDoubtAdmitsOnlyTheSameEffectUntilItLapses(t *testing.T) {
 	}
 	mustTake(t, etcd, "put", names...).Release([]string{"k"})
 	mustTake(t, etcd, "delete", "other").Release(nil)
-	mustTake(t, etcd, "put", "k").Release(nil)
+	for name, passes := range map[string]bool{"k": true, "other": false} {
+		repeat := mustTake(t, etcd, "put", name)
+		if repeat.PassedAnother() != passes {
+			t.Errorf("the repeat of %q has passed another change: %v", name, !passes)
+		}
+		repeat.Release(nil)
+	}
 	sweepAt(t, etcd, func() {}, lapseTime-time.Millisecond)
 	mustBeRefused(t, etcd, "delete", "k")
 	sweepAt(t, etcd, func() {}, lapseTime)

@@ -1,0 +1,84 @@
+package linked
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/object"
+	"mayfly/internal/stripe"
+)
+
+// immutableSite returns how to start a gateway's link. All share one catalog, and a bucket that can be away.
+func immutableSite(t *testing.T, away *atomic.Bool) (start func(prefixes ...string) *Bucket) {
+	server := pipeTo(func(conn net.Conn) {
+		defer conn.Close()
+		if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && !away.Load() {
+			fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nX-Amz-Meta-Name: caf\xe9\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+		}
+	})
+	first := linkTo(t, "http://bucket", server, nil)
+	keepNotes(first)
+	first.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+	return func(prefixes ...string) *Bucket {
+		b := linkTo(t, "http://bucket", server, nil)
+		b.set.config = first.set.config
+		b.ImmutablePrefixes = prefixes
+		if err := b.declare(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return b
+	}
+}
+
+func TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		start := immutableSite(t, &away)
+		warmer, other := start("ref/"), start("ref/")
+		other.set.config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
+		warmed, err := warmer.Lookup(t.Context(), "ref/a")
+		_, errB := warmer.Lookup(t.Context(), "ref/b")
+		if err != nil || errB != nil {
+			t.Fatal(err, errB)
+		}
+		away.Store(true)
+		found, err := other.Lookup(t.Context(), "ref/a")
+		if err != nil || found.Origin != warmed.Origin || found.Header.Get("X-Amz-Meta-Name") != "caf\xe9" {
+			t.Errorf("got %+v, %v", found, err)
+		}
+
+		away.Store(false)
+		start() // so the key may have been written
+		start("ref/")
+		away.Store(true)
+		for range 2 {
+			if _, err := other.Lookup(t.Context(), "ref/b"); !errors.Is(err, object.ErrUnavailable) {
+				t.Errorf("what was remembered under an earlier declaration gives %v", err)
+			}
+			time.Sleep(handoverTime)
+		}
+	})
+}
+
+func TestARestartDoesNotBeginTheHandoverOfPrefixesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := immutableSite(t, new(atomic.Bool))
+		start("old/")
+		changed := start("ref/")
+		go func() { _ = changed.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+		for _, over := range []bool{false, true} {
+			time.Sleep(handoverTime * 2 / 3)
+			if found, err := start("ref/").Lookup(t.Context(), "ref/a"); err != nil || found.Remembered() != over {
+				t.Errorf("the handover is over: %v. A new gateway gets %+v, %v", over, found, err)
+			}
+		}
+	})
+}

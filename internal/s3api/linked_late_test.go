@@ -1,0 +1,166 @@
+package s3api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
+	"mayfly/internal/s3api"
+)
+
+// loseComplete has a Complete of "refs/k" fail, and outlast its lock. finish is when the bucket ends its work.
+func (rig *linkRig) loseComplete() (upload string, finish func() int) {
+	upload = "/refs/k?uploadId=" + rig.do("POST /refs/k?uploads", "").all("UploadId")
+	rig.do("PUT "+upload+"&partNumber=1", "part").is("200")
+	finish = rig.holdBack(http.MethodPost)
+	rig.do("POST "+upload, onePart(etagOf("part"))).is("503 ServiceUnavailable")
+	rig.locks.lapse()
+	return upload, finish
+}
+
+func TestACompleteThatOutlastsItsLockRevivesNoDeletedKey(t *testing.T) {
+	t.Parallel()
+	for name, remove := range map[string]func(c *linkRig, upload string){
+		"alone": func(c *linkRig, _ string) { c.do("DELETE /refs/k", "").is("204") },
+		"in a batch": func(c *linkRig, _ string) {
+			c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("200")
+		},
+		"after a write": func(c *linkRig, _ string) {
+			c.do("PUT /refs/k", "later").is("200")
+			c.do("DELETE /refs/k", "").is("204")
+		},
+		"after a refused repeat": func(c *linkRig, upload string) {
+			c.do("POST "+upload, onePart(etagOf("another"))).is("400 InvalidPart")
+			c.do("DELETE /refs/k", "").is("204")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newLinkRig(t)
+			upload, finish := c.loseComplete()
+			remove(c, upload)
+			finish()
+			c.direct.do("HEAD /refs/k", "").is("404")
+		})
+	}
+}
+
+func TestACompleteThatOutlastsItsLockUndoesNoChangeThatKeepsTheETag(t *testing.T) {
+	t.Parallel()
+	for line, body := range map[string]string{
+		"PUT /refs/k":         "old",
+		"PUT /refs/k?tagging": "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>",
+	} {
+		c := newLinkRig(t)
+		c.do("PUT /refs/k", "old").is("200")
+		_, finish := c.loseComplete()
+		c.do(line, body).is("200")
+		finish()
+		c.direct.do("GET /refs/k", "").holds("old")
+	}
+}
+
+func TestAFailedCompleteCanBeRepeatedAfterAnotherWrite(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	upload, _ := c.loseComplete()
+	c.do("PUT /refs/k", "later").is("200")
+	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
+	c.direct.do("GET /refs/k", "").holds("part")
+	if note, err := c.site.store.LinkedSource(t.Context(), "completing\x00refs/k"); note != "" || err != nil {
+		t.Errorf("the note %q is left, or %v", note, err)
+	}
+}
+
+func TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.holdBack(http.MethodPut)
+	c.do(part, "part").is("503 ServiceUnavailable")
+	c.do(part, "part").is("200") // its ETag is its MD5, whichever try lands last
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", etagOf("as under KMS"))
+		return true
+	})
+	c.do(part, "part").is("503 SlowDown")
+	c.locks.lapse()
+	c.do(part, "part").is("200")
+}
+
+func TestAChangeIsNotAcknowledgedOnceItsLinkLeadsElsewhere(t *testing.T) {
+	t.Parallel()
+	for movesAt, atTheOldPlace := range map[string]string{http.MethodHead: "404", http.MethodPut: "200"} {
+		var moved linked.Link
+		c := newLinkRig(t, func(c *linked.Config) { moved = c.Links[0] })
+		moved.Endpoint = c.direct.url
+		text, err := json.Marshal([]linked.Link{moved})
+		must(t, err)
+		var done atomic.Bool
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == movesAt && !done.Swap(true) {
+				c.links.File().Update(t.Context(), text, nil, time.Now())
+			}
+			return false
+		})
+		c.do("PUT /refs/k", "x").is("503 ServiceUnavailable")
+		c.direct.do("HEAD /refs/k", "").is(atTheOldPlace)
+	}
+}
+
+func TestALinkedBatchThatFailsHalfwayLogsWhatItDeleted(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	logs, lineOf := audited()
+	logged := c.site.gateway(logs, func(config *s3api.Config) { config.Linked = c.links })
+	var batch strings.Builder
+	var keys []string
+	for i := range linked.ParallelKeys + 1 { // so the last begins once another has ended
+		keys = append(keys, fmt.Sprint(i))
+		c.direct.do("PUT /refs/"+keys[i], "x").is("200")
+		fmt.Fprintf(&batch, "<Object><Key>%d</Key></Object>", i)
+	}
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		fails := r.Method == http.MethodDelete && r.URL.Path == "/refs/"+keys[linked.ParallelKeys]
+		if fails {
+			refuse(w, http.StatusInternalServerError, "InternalError")
+		}
+		return fails
+	})
+	line := lineOf(logged.do("POST /refs?delete", "<Delete>"+batch.String()+"</Delete>").is("503 ServiceUnavailable"))
+	gone := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return c.direct.do("HEAD /refs/"+key, "").status == http.StatusOK })
+	if len(gone) == 0 || !slices.Equal(line.Deleted, gone) {
+		t.Errorf("%v are gone, and the log has %v", gone, line.Deleted)
+	}
+}
+
+// As on S3, only a Complete with a condition can conflict, and its upload is then of no more use.
+func TestALinkedCompleteWithoutAConditionGetsNoConflict(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "part").is("200")
+	var spoilt atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		conflicts := r.Method == http.MethodPost && (spoilt.Load() || r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != "")
+		if conflicts {
+			spoilt.Store(true)
+			refuse(w, http.StatusConflict, "ConditionalRequestConflict")
+		}
+		return conflicts
+	})
+	var failure error
+	if got := c.do("POST "+upload, onePart(etagOf("part"))); got.status != http.StatusOK {
+		got.is("409 ConditionalRequestConflict")
+		failure = fmt.Errorf("a Complete without a condition got %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/linked-complete-conflicts.md", failure)
+}

@@ -1,0 +1,14 @@
+# Warm reads under an immutable prefix did not outlast an outage
+
+**State:** fixed. **Found by:** two testers who did not write the code.
+
+**How it showed.** They got 503 on any gateway but the one that had warmed the object, and after a reader had been added. By reading, so they did for six minutes after each restart, once the prefixes had ever been changed.
+
+**Cause.** Each gateway knew only the HEADs that it had sent itself. Any edit of a link forgot them. And each gateway timed the handover of prefixes from its own start.
+
+**Fix.** A gateway that gets no answer from the bucket asks the others, who answer for the same endpoint and declaration only (`linked/remembered.go`). Telling all gateways at `warm` would miss those that start later, and objects that reads have warmed.
+[Readers change in place](links-file-stops-revoking.md). A finished handover is noted in the catalog. A gateway that starts during the outage still cannot open the link, since it cannot tell the bucket from the store's own.
+
+**Cost.** Up to 0.4 s more for a read that fails anyway.
+
+**Test.** `TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother` and `TestARestartDoesNotBeginTheHandoverOfPrefixesAgain` in `internal/linked` fail without the fix.
