@@ -12,7 +12,7 @@ import (
 const sharedSecond = 999 * time.Millisecond
 
 // DateAfter returns the date of a version whose writer proposed one, given the date
-// of the key's previous version. The result is never in an earlier second than either.
+// of the key's previous version. The result is never in an earlier second than either, nor in a later one than both.
 func DateAfter(previous, proposed time.Time) time.Time {
 	if proposed.Unix() <= previous.Unix() {
 		return previous.Truncate(time.Second).Add(sharedSecond)
@@ -21,18 +21,6 @@ func DateAfter(previous, proposed time.Time) time.Time {
 		return proposed.Add(-time.Millisecond)
 	}
 	return proposed
-}
-
-// DistinctDateAfter is DateAfter, but moves on to the start of the next second rather than share one.
-// So that dates do not run ahead, it does that only from the proposal's own second, or from a date
-// that a clock gave, which is one that is neither marked nor at the start of its second.
-func DistinctDateAfter(previous, proposed time.Time) time.Time {
-	date := DateAfter(previous, proposed)
-	fromAClock := !marked(previous) && previous.Nanosecond() != 0
-	if marked(date) && (fromAClock || proposed.Unix() == previous.Unix()) {
-		return NextSecond(date)
-	}
-	return date
 }
 
 // NextSecond returns the start of the second after a date's.

@@ -8,9 +8,11 @@ import (
 
 func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) {
 	_, c := withBucket(t)
-	for _, key := range []string{"first", "replaced", "replaced", "again"} {
+	for _, key := range []string{"first", "replaced", "again"} {
 		c.do("PUT /bkt/"+key, "bytes").is("200")
 	}
+	time.Sleep(time.Second) // so that each version has a second of its own
+	c.do("PUT /bkt/replaced", "bytes").is("200")
 	c.do("DELETE /bkt/again", "").is("204")
 	c.do("PUT /bkt/again", "bytes").is("200")
 

@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -43,6 +45,7 @@ func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result
 //
 // Dates have whole seconds. If two versions of a key share a second, a condition that names that second could mean
 // either, so it is refused. Once the version has a second of its own, a client that reads it again can succeed.
+// No date may lie in the future, so the call waits for that second to begin, unless a wrong clock has put it further off.
 func (s *Store) RedateIfRefused(ctx context.Context, outcome error, b object.BucketRef, key string, c object.Condition) {
 	byDate := !c.UnmodifiedSince.IsZero() || !c.ModifiedAt.IsZero()
 	if !byDate || !errors.Is(outcome, object.ErrPreconditionFailed) {
@@ -54,8 +57,8 @@ func (s *Store) RedateIfRefused(ctx context.Context, outcome error, b object.Buc
 		return
 	}
 	named := v.DatedAt(c.UnmodifiedSince) || v.DatedAt(c.ModifiedAt)
-	begun := v.Modified.Unix() <= s.now().Unix() // or the dates of a busy key could run ahead without bound
-	if named && begun {
+	rest := object.NextSecond(v.Modified).Sub(s.now())
+	if named && rest <= time.Second && sleep.For(ctx, rest) {
 		s.log.CommitInBackground(catalog.Redate{Bucket: b, Key: key, Modified: v.Modified})
 	}
 }

@@ -49,7 +49,7 @@ func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
 					earlier = dateOf(t, s)
 					must(t, putting("k", 3)(s.Write, s))
 				}
-				if ahead := time.Until(dateOf(t, s)); ahead > time.Second {
+				if ahead := time.Until(dateOf(t, s)); ahead > 0 {
 					t.Errorf("after %d overwrites the date is %v ahead", overwrites, ahead)
 				}
 				time.Sleep(time.Second)
@@ -67,11 +67,20 @@ func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
 	}
 }
 
-func TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce(t *testing.T) {
+func TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		must(t, putting("k", 3)(s.Write, s))
-		must(t, byDate(t, s)["delete"](dateOf(t, s)))
+		for _, want := range []error{object.ErrPreconditionFailed, nil} {
+			date := dateOf(t, s)
+			if date.After(time.Now()) {
+				t.Errorf("the date is %v ahead", time.Until(date))
+			}
+			if err := byDate(t, s)["delete"](date); err != want {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }
 

@@ -16,12 +16,11 @@ import (
 //
 //	previous    proposed    settled
 //	12:00:05.3  12:00:07.1  12:00:07.1    a later second stands
-//	12:00:05.3  12:00:05.8  12:00:06.0    the same second: moved on to the next
-//	12:00:05.3  11:50:00.0  12:00:06.0    a slow clock: likewise
-//	12:00:06.0  12:00:05.9  12:00:06.999  but not again: marked as shared
+//	12:00:05.3  12:00:05.8  12:00:05.999  the same second: marked as shared
+//	12:00:05.3  11:50:00.0  12:00:05.999  a slow clock: likewise
 //
-// So dates are never more than one second beyond the fastest clock's, however often a
-// key is written. object.Version.SharesSecond reads the mark. No condition by date accepts such a
+// So a version is never dated in a second that no writer's clock has reached, and a tool that compares dates does not take it
+// for newer than a later edit of its file. object.Version.SharesSecond reads the mark. No condition by date accepts such a
 // version for its own second, since the client may hold the other. Redate ends that.
 //
 // A deleted key has no record, so its date is kept in one of a fixed number of slots,
@@ -93,6 +92,15 @@ func (d deletions) mayInclude(name [8]byte, after uint64) bool {
 	return forgetsTooSoon || slices.ContainsFunc(d.recent, func(d deletion) bool { return d.name == name })
 }
 
+// lastDateOf returns the latest date that an absent key may have had. If that is in the present second, its deletion was
+// made just now, and so by a release that notes names. A slot that has forgotten none then shows whether it was this key's.
+func (d deletions) lastDateOf(name [8]byte, now time.Time) time.Time {
+	if d.latest.Unix() == now.Unix() && len(d.recent) > 0 && !d.mayInclude(name, 0) {
+		return time.Time{}
+	}
+	return d.latest
+}
+
 // date settles the date of next, which replaces old, or remembers old's if next is nil.
 func (s *state) date(bucket, key string, old, next *object.Version) {
 	switch {
@@ -101,10 +109,10 @@ func (s *state) date(bucket, key string, old, next *object.Version) {
 		return
 	case old == nil:
 		deleted := s.deletions(bucket, key)
-		next.Modified = object.DistinctDateAfter(deleted.latest, next.Modified)
+		next.Modified = object.DateAfter(deleted.lastDateOf(deletedName(bucket, key), next.Modified), next.Modified)
 		next.First = s.datedAfter != 0 && !deleted.mayInclude(deletedName(bucket, key), s.datedAfter)
 	default:
-		next.Modified = object.DistinctDateAfter(old.Modified, next.Modified)
+		next.Modified = object.DateAfter(old.Modified, next.Modified)
 		next.First = false // a copy has its source's
 	}
 	s.dated = next.Modified

@@ -59,8 +59,8 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 			if told := applied.Results[last.ID].Modified; !told.Equal(v.Modified) {
 				t.Fatalf("%s: the writer was told %v, and a reader %v", name, told, v.Modified)
 			}
-			if second := v.Modified.Unix(); second < clock.Unix() || second > now.Add(skews[min(1, len(skews)-1)]).Unix()+1 {
-				t.Fatalf("%s: dated %v at %v: before its writer's clock, or over a second after the fastest", name, v.Modified, now)
+			if second := v.Modified.Unix(); second < clock.Unix() || second > now.Add(skews[min(1, len(skews)-1)]).Unix() {
+				t.Fatalf("%s: dated %v at %v: before its writer's clock, or after the fastest", name, v.Modified, now)
 			}
 			for _, earlier := range dates[key] {
 				if v.Modified.Before(earlier) || (object.Condition{ModifiedSince: earlier}).Check(v) != nil {
@@ -135,4 +135,29 @@ func TestAVersionIsFirstUnlessItsKeyMayHaveBeenDeletedSinceItWasDated(t *testing
 		apply(put(key))
 		demandFirst(key, true)
 	}
+}
+
+func TestAFirstVersionIsNotDatedAheadForAnotherKeysDeletion(t *testing.T) {
+	log := newChain(t)
+	now := time.Unix(1_800_000_000, 5e8)
+	put := func(key string) catalog.Command {
+		return log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: key, Modified: now}})
+	}
+	const keys = 300 // so that about 20 share a slot
+	for i := range keys {
+		key := fmt.Sprint("scratch/", i*i)
+		log.add(put(key), log.command(catalog.Delete{Bucket: bucket, Key: key}))
+	}
+	for i := range keys {
+		log.add(put(fmt.Sprint("result/", i)))
+	}
+	c, head := readyCatalog(t, memkv.New())
+	_, err := c.Apply(t.Context(), head, log.entries)
+	must(t, err)
+	must(t, c.Versions(t.Context(), bucket.Name, "", func(v object.Version) error {
+		if !v.Modified.Equal(now) {
+			t.Errorf("%s is dated %v late", v.Key, v.Modified.Sub(now))
+		}
+		return nil
+	}))
 }
