@@ -80,7 +80,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		c.close()
 		// The repeat of a copy has to move all the bytes again, however long that takes. But if the first try
 		// was refused, the bucket may be gone, and the deadline stays.
-		if !isRepeat && u.r.Header.Get("X-Amz-Copy-Source") != "" && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !isRepeat && isCopy(u.r) && !errors.Is(err, os.ErrDeadlineExceeded) {
 			u.arrived.Store(nil)
 		}
 		if u.mayRepeat(c.address, a.monitor.view()) {
@@ -361,4 +361,9 @@ func (u *upload) discardRest() {
 		_ = u.control.SetReadDeadline(time.Now().Add(discardLimit))
 		_, _ = io.Copy(io.Discard, u.r.Body) // the connection closes either way
 	}
+}
+
+// isCopy also knows a presigned copy, whose source may be in its URL.
+func isCopy(r *http.Request) bool {
+	return r.Header.Get("X-Amz-Copy-Source") != "" || strings.Contains(strings.ToLower("&"+r.URL.RawQuery), "&x-amz-copy-source=")
 }

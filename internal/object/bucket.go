@@ -51,6 +51,9 @@ func (r Rule) Selects(v Version) bool {
 	if r.Disabled || !strings.HasPrefix(v.Key, r.Prefix) {
 		return false
 	}
+	if v.InDoubt() && (r.AtLeast > 0 || r.SmallerThan > 0) { // a placeholder's size is not the object's
+		return false
+	}
 	if v.Size < r.AtLeast || r.SmallerThan > 0 && v.Size >= r.SmallerThan {
 		return false
 	}
@@ -60,6 +63,11 @@ func (r Rule) Selects(v Version) bool {
 		}
 	}
 	return true
+}
+
+// Aborts reports whether the rule will abort an upload that stays open.
+func (r Rule) Aborts(u Upload) bool {
+	return !r.Disabled && r.AbortAfterDays > 0 && strings.HasPrefix(u.Key, r.Prefix)
 }
 
 // Settings is a change to a bucket or a version. Nil fields stay as they are.

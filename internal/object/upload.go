@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"time"
 
 	"mayfly/internal/stripe"
@@ -64,6 +65,12 @@ const uploadTimeDigits = 12
 // the order in which S3 lists the uploads of one key.
 func NewUploadID(initiated time.Time, content stripe.ContentID) string {
 	return fmt.Sprintf("%0*x%s", uploadTimeDigits, initiated.UnixMilli(), content)
+}
+
+// UploadTime returns the time that NewUploadID was given.
+func UploadTime(id string) time.Time {
+	milliseconds, _ := strconv.ParseInt(id[:min(len(id), uploadTimeDigits)], 16, 64)
+	return time.UnixMilli(milliseconds)
 }
 
 // UploadContent returns the content that an upload id names, or false if the id is malformed.

@@ -136,3 +136,39 @@ func TestARuleThatWasStoredWithoutAFilterCanBeWrittenBack(t *testing.T) {
 		c.do("PUT /bkt?lifecycle", read).is("200")
 	}
 }
+
+func TestEveryWayToWriteTellsWhatTheRulesWillDo(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt?lifecycle", `<LifecycleConfiguration>
+		<Rule><ID>tagged</ID><Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter><Status>Enabled</Status>
+			<Expiration><Date>2100-01-01T00:00:00Z</Date></Expiration></Rule>
+		<Rule><ID>open</ID><Prefix>k</Prefix><Status>Enabled</Status>
+			<AbortIncompleteMultipartUpload><DaysAfterInitiation>2</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule>
+		</LifecycleConfiguration>`).is("200")
+	const expires = `x-amz-expiration: expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="tagged"`
+
+	created := c.do("POST /bkt/k?uploads", "", "X-Amz-Tagging: a=b")
+	began, err := time.Parse(time.RFC3339, c.do("GET /bkt?uploads", "").all("Initiated"))
+	must(t, err)
+	upload := "/bkt/k?uploadId=" + created.all("UploadId")
+	for _, told := range []answer{created, c.do("GET "+upload, "")} {
+		told.has("x-amz-abort-rule-id: open", "x-amz-abort-date: "+began.AddDate(0, 0, 3).Format("Mon, 02 Jan 2006")+" 00:00:00 GMT")
+	}
+	c.do("POST /bkt/other?uploads", "").has("x-amz-abort-date")
+
+	c.do("PUT "+upload+"&partNumber=1", "x").is("200")
+	c.do("POST "+upload, chosen(1, "x")).has(expires)
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k").has(expires)
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Tagging-Directive: REPLACE").is("200").has("x-amz-expiration")
+}
+
+func TestNoTagCanHaveAReservedName(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "", "X-Amz-Tagging: aws:x=1").is("400 InvalidTag")
+	c.do("PUT /bkt/k", "", "X-Amz-Tagging: aws=aws:x").is("200")
+	for _, target := range []string{"/bkt", "/bkt/k"} {
+		c.do("PUT "+target+"?tagging", "<Tagging><TagSet><Tag><Key>aws:x</Key><Value>1</Value></Tag></TagSet></Tagging>").is("400 InvalidTag")
+	}
+}

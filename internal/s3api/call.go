@@ -105,6 +105,7 @@ func (c *call) run() error {
 		return c.serveSTS()
 	}
 	route, routeErr := c.findRoute()
+	err := c.authenticate("") // this comes first, since it turns a presigned URL's parameters into headers
 	if routeErr == nil {
 		c.served.Operation = route.operation(c.r.Header)
 	}
@@ -114,7 +115,7 @@ func (c *call) run() error {
 	if c.isCopy() {
 		c.recordCopySource()
 	}
-	if err := c.authenticate(""); err != nil {
+	if err != nil {
 		c.proveToEndedKey()
 		return err
 	}
@@ -160,7 +161,7 @@ func (c *call) beginChange() error {
 // serveRoute runs the request's operation.
 func (c *call) serveRoute(route route) error {
 	err := c.serveInScope(route)
-	// Only a copy or a GetObjectAttributes fails in this way, when its linked object is replaced under it. It has then changed nothing.
+	// Only a copy or a GetObjectAttributes fails in this way, when its object is replaced under it. It has then changed nothing.
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
 		err = c.serveInScope(route)
 	}

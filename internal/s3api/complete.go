@@ -52,6 +52,7 @@ func (c *call) completeUpload() error {
 	if !asked.describes(v) { // another Complete came first
 		return object.ErrNoSuchUpload
 	}
+	c.setExpirationOfWritten(v)
 	return c.replyXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
 		Key              syntax.KeyText `xml:",omitempty"`

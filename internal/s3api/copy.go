@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -137,7 +136,7 @@ func (c *call) copyObject() error {
 	}
 	mayRewrite := algorithm != "" || c.header(object.EncryptionHeader) != ""
 	if from.bucket.Name == c.bucketName && from.key == c.key && !order.ReplaceMetadata && !mayRewrite &&
-		c.header("X-Amz-Storage-Class") == "" {
+		c.header("X-Amz-Storage-Class") == "" && c.header(redirectHeader) == "" {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	if c.link != nil {
@@ -155,6 +154,7 @@ func (c *call) copyObject() error {
 		return err
 	}
 	c.setEncryption(order.Attributes)
+	c.setExpirationOfWritten(v)
 	return c.replyXML("CopyObjectResult", copyResult{syntax.XMLTime(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
@@ -198,7 +198,7 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 }
 
 // copyAfterLooking copies a source whose ACL, tags or checksum has to be seen first, or that is to be encrypted.
-// It copies the very version that it saw, or nothing.
+// It copies the very version that it saw. If that is gone it fails with object.ErrChanged, and serveRoute begins again.
 func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)
 	if err != nil {
@@ -220,7 +220,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
-			err = apierr.New(http.StatusConflict, "ConditionalRequestConflict", "The source changed while it was being copied. Try again.")
+			err = object.ErrChanged
 		}
 	}
 	return v, err
@@ -229,18 +229,10 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 // rewrite copies by reading and writing the bytes.
 func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	old := reading.Version
-	attributes := order.Attributes
 	if old.Size > maxUpload {
 		return object.Version{}, s3err.GetCopySourceObjectTooLargeErr(maxUpload)
 	}
-	if !order.ReplaceMetadata {
-		attributes.Headers = old.Headers
-		attributes.Metadata = old.Metadata
-		attributes = attributes.WithEncryption(order.Attributes.Encryption()) // the source's is that of its own bytes
-	}
-	if !order.ReplaceTags {
-		attributes.Tags = old.Tags
-	}
+	attributes := order.AttributesFrom(old.Attributes).WithEncryption(order.Attributes.Encryption()) // the source's is that of its own bytes
 	when := c.writeCondition()
 	if order.From.Name == c.bucketName && order.FromKey == c.key {
 		// A copy onto itself must not undo a write or a delete that lands while its bytes are moved.

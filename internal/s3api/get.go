@@ -332,15 +332,16 @@ func (c *call) partsOf(v object.Version) (*partsAttribute, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range v.Parts {
-		if p.Number <= page.PartNumberMarker {
+	for i, p := range v.Parts {
+		number := i + 1 // as in spanOfPart: gaps between the uploaded numbers are closed
+		if number <= page.PartNumberMarker {
 			continue
 		}
 		page.IsTruncated = len(page.Part) == page.MaxParts
 		if page.IsTruncated {
 			break
 		}
-		page.add(listedPart{PartNumber: p.Number, Size: p.Size, Checksum: checksumElement(p.Checksum)})
+		page.add(listedPart{PartNumber: number, Size: p.Size, Checksum: checksumElement(p.Checksum)})
 	}
 	return &partsAttribute{len(v.Parts), page}, nil
 }

@@ -16,7 +16,7 @@ import (
 const (
 	metadataPrefix     = "x-amz-meta-"
 	maxMetadataBytes   = 2 << 10
-	redirectHeader     = "X-Amz-Website-Redirect-Location"
+	redirectHeader     = object.RedirectHeader
 	defaultContentType = "binary/octet-stream"
 )
 

@@ -3,6 +3,7 @@ package s3api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"mayfly/internal/object"
@@ -63,5 +64,28 @@ func (c *call) setExpiration(rules []object.Rule, v object.Version) {
 	for _, rule := range lifecycle.SoonestRule(rules, v) {
 		id := strings.ReplaceAll(strings.ReplaceAll(rule.ID, "%", "%25"), `"`, "%22") // S3 documents it as URL-encoded
 		c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, syntax.HTTPTime(lifecycle.Expiry(rule, v)), id))
+	}
+}
+
+// setExpirationOfWritten is for a copy or a Complete, whose commit does not tell the version's tags. The write has succeeded,
+// so it is answered without the header if the catalog fails now, or the key has been written again.
+func (c *call) setExpirationOfWritten(v object.Version) {
+	rules, _ := c.allRules()
+	if slices.ContainsFunc(rules, func(r object.Rule) bool { return len(r.Tags) > 0 }) {
+		now, err := c.store.Head(c.ctx, c.bucket.BucketRef, c.key)
+		if err != nil || now.ETag != v.ETag || !now.DatedAt(v.Modified) {
+			return
+		}
+		v = now
+	}
+	c.setExpiration(rules, v)
+}
+
+// setAbortDate tells when the rules will abort an upload.
+func (c *call) setAbortDate(u object.Upload) {
+	rules, _ := c.allRules() // the request is answered without them if need be
+	if id, at := lifecycle.Abort(rules, u); !at.IsZero() {
+		c.set("x-amz-abort-date", syntax.HTTPTime(at))
+		c.set("x-amz-abort-rule-id", id)
 	}
 }

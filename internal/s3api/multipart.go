@@ -33,6 +33,8 @@ func (c *call) createUpload() (err error) {
 	if err != nil {
 		return err
 	}
+	u.Initiated = object.UploadTime(id)
+	c.setAbortDate(u)
 	c.set("x-amz-checksum-algorithm", u.Checksum.Algorithm)
 	c.set("x-amz-checksum-type", u.Checksum.Type)
 	c.setEncryption(u.Attributes)
@@ -166,6 +168,7 @@ func (c *call) listParts() error {
 	if err != nil {
 		return err
 	}
+	c.setAbortDate(u)
 	page.IsTruncated = truncated
 	for _, p := range parts {
 		page.add(listedPart{p.Number, syntax.XMLTime(p.Modified), quoted(p.ETag), p.Size, checksumElement(p.Checksum)})

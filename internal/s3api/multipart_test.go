@@ -195,3 +195,25 @@ func TestARepeatedCompleteMustDescribeTheObjectThatWasMade(t *testing.T) {
 	c.do("POST "+upload, chosen(1, "theirs"), "X-Amz-Mp-Object-Size: 4").is("404 NoSuchUpload")
 	c.do("POST "+upload, chosen(1, "theirs"), "X-Amz-Checksum-Crc32: "+checksum(payload.CRC32, "mine")).is("404 NoSuchUpload")
 }
+
+func TestAListedPartIsTheOneThatItsNumberReads(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	upload, first := c.begin(), strings.Repeat("a", object.MinPartSize)
+	c.do("PUT "+upload+"&partNumber=2", first).is("200")
+	c.do("PUT "+upload+"&partNumber=7", "end").is("200")
+	c.do("POST "+upload, chosen(2, first, 7, "end")).is("200")
+	c.do("GET /bkt/k?attributes", "", "X-Amz-Object-Attributes: ObjectParts", "X-Amz-Part-Number-Marker: 1").says("PartNumber: 2", "Size: 3")
+	c.do("GET /bkt/k?partNumber=2", "").holds("end")
+}
+
+func TestANulInAKeyDoesNotConfuseAListingOfUploads(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	for _, key := range []string{"u", "u%00x"} {
+		c.do("POST /bkt/"+key+"?uploads", "").is("200")
+	}
+	for _, query := range []string{"prefix=u%00", "key-marker=u", "key-marker=u%00"} {
+		c.do("GET /bkt?uploads&encoding-type=url&"+query, "").says("Key: u%00x")
+	}
+}

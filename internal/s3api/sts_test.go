@@ -267,12 +267,11 @@ func TestOnlyKeysWithTheSameLimitsShareTickets(t *testing.T) {
 	withoutAda.as("bob").do(resume, bobs, fromTheStart).is(denied)
 }
 
-// A presigned URL's parameters become headers only after its operation has been named.
 func TestACopySourceInAPresignedURLDoesNotEscapeThePolicy(t *testing.T) {
 	_, ada := withBucket(t, issuesKeys)
 	ada.do("PUT /bkt/private", "bytes").is("200")
 	c := ada.assume(runOnly)
-	c.send(c.presign("PUT /bkt/run/k?X-Amz-Expires=60&x-amz-copy-source=bkt/private", "s3")).is("501 NotImplemented")
+	c.send(c.presign("PUT /bkt/run/k?X-Amz-Expires=60&x-amz-copy-source=bkt/private", "s3")).is(denied)
 	c.do("GET /bkt/run/k", "").is("404 NoSuchKey")
 }
 

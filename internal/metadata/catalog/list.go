@@ -30,13 +30,9 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 
 // ListUploads returns a page of a bucket's open uploads, by key and then by age.
 func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Upload], error) {
-	after := q.AfterUpload
-	if after == "" {
-		after = "\xff"
-	}
 	return listing[object.Upload]{
 		base: uploadsOf(b.Name),
-		from: uploadKey(b.Name, q.After, after) + "\x00",
+		from: uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
 		name: func(key string) (string, string) {
 			i := strings.LastIndexByte(key, 0)
 			return key[:i], key[i+1:]
@@ -78,6 +74,10 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
 		name, upload := l.name(p.Key[len(l.base):])
+		// The range is only a bound for uploads, whose names run on into their ids.
+		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name <= q.After {
+			continue
+		}
 		group, grouped := commonPrefix(name, q)
 		if grouped {
 			keys.seek(under(l.base + group).To)

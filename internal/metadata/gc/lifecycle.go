@@ -18,9 +18,9 @@ type calendar struct {
 }
 
 // passed reports whether days have gone by since t. As on S3, the count is
-// rounded up to the next midnight, UTC.
+// rounded up to the next midnight, UTC, even from a midnight.
 func (c calendar) passed(t time.Time, days int) bool {
-	return days > 0 && int64(c.now.Truncate(c.day).Sub(t)/c.day) >= int64(days)
+	return days > 0 && int64(c.now.Truncate(c.day).Sub(t.Truncate(c.day))/c.day) > int64(days)
 }
 
 func (c calendar) hour() time.Duration { return c.day / 24 }
@@ -39,7 +39,7 @@ func (c calendar) expires(rules []object.Rule, v object.Version) bool {
 
 func (c calendar) aborts(rules []object.Rule, u object.Upload) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
-		return !r.Disabled && strings.HasPrefix(u.Key, r.Prefix) && c.passed(u.Initiated, r.AbortAfterDays)
+		return r.Aborts(u) && c.passed(u.Initiated, r.AbortAfterDays)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/lifecycle"
 	"mayfly/internal/store/storetest"
 )
 
@@ -141,5 +142,25 @@ func TestAnAbortDoesNotOutliveItsRule(t *testing.T) {
 	}
 	if _, _, _, err := r.Parts(t.Context(), r.bucket, "key", id, 0, 10); err != nil {
 		t.Errorf("a part that was acknowledged after the rule's removal is gone: %v", err)
+	}
+}
+
+func TestAVersionExpiresJustWhenItsHeaderSays(t *testing.T) {
+	rule := object.Rule{ExpireAfterDays: 2}
+	midnight := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, offset := range []time.Duration{-time.Millisecond, 0, time.Millisecond} {
+		v := object.Version{Modified: midnight.Add(offset)}
+		told := lifecycle.Expiry(rule, v)
+		expiredAt := func(now time.Time) bool { return calendar{now, 24 * time.Hour}.expires([]object.Rule{rule}, v) }
+		if expiredAt(told.Add(-time.Millisecond)) || !expiredAt(told) {
+			t.Errorf("a version of %v does not expire at %v", v.Modified, told)
+		}
+	}
+}
+
+func TestNoRuleGoesByThePlaceholdersSize(t *testing.T) {
+	small := []object.Rule{{SmallerThan: 100, ExpireAfterDays: 1}}
+	if (calendar{time.Now(), 24 * time.Hour}).expires(small, object.Placeholder("k", time.Now().AddDate(0, 0, -9))) {
+		t.Error("a key in doubt, which may be of any size, expires under a rule for small objects")
 	}
 }

@@ -191,7 +191,7 @@ func (t conditionsXML) apply(r *object.Rule) (err error) {
 			return apierr.InvalidArgument("ObjectSizeLessThan", fmt.Sprint(*under), "The size must be positive, and above ObjectSizeGreaterThan")
 		}
 	}
-	r.Tags, err = syntax.TagMap(t.Tag, syntax.MaxObjectTags)
+	r.Tags, err = syntax.FilterTags(t.Tag, syntax.MaxObjectTags)
 	return err
 }
 
@@ -231,9 +231,24 @@ func Expiry(rule object.Rule, v object.Version) time.Time {
 		return v.Modified.Add(time.Duration(hours) * time.Hour)
 	}
 	if rule.ExpireAfterDays > 0 {
-		return v.Modified.UTC().AddDate(0, 0, rule.ExpireAfterDays+1).Truncate(day)
+		return midnightAfter(v.Modified, rule.ExpireAfterDays)
 	}
 	return rule.ExpireOn
+}
+
+func midnightAfter(t time.Time, days int) time.Time {
+	return t.UTC().AddDate(0, 0, days+1).Truncate(day)
+}
+
+// Abort returns which rule will abort an upload, and when. The time is zero if none will.
+func Abort(rules []object.Rule, u object.Upload) (id string, soonest time.Time) {
+	for _, rule := range rules {
+		if at := midnightAfter(u.Initiated, rule.AbortAfterDays); rule.Aborts(u) && (soonest.IsZero() || at.Before(soonest)) {
+			id = rule.ID
+			soonest = at
+		}
+	}
+	return id, soonest
 }
 
 // SoonestRule returns, in a list of its own, the rule that will expire v, if any does.

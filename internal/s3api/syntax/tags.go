@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -28,8 +29,16 @@ const (
 // Tag is one tag, as a document has it.
 type Tag struct{ Key, Value string }
 
-// TagMap checks tags against S3's rules. It returns nil for none.
+// TagMap checks tags that a client sets against S3's rules. It returns nil for none.
 func TagMap(tags []Tag, limit int) (map[string]string, error) {
+	if slices.ContainsFunc(tags, func(t Tag) bool { return strings.HasPrefix(t.Key, "aws:") }) {
+		return nil, apierr.New(http.StatusBadRequest, "InvalidTag", "Your TagKey cannot be prefixed with aws:")
+	}
+	return FilterTags(tags, limit)
+}
+
+// FilterTags is TagMap for tags that are only looked for, and so may have a reserved name.
+func FilterTags(tags []Tag, limit int) (map[string]string, error) {
 	if len(tags) > limit {
 		return nil, apierr.New(http.StatusBadRequest, "InvalidTag", fmt.Sprintf("There cannot be more than %d tags", limit))
 	}

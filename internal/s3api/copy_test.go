@@ -1,0 +1,55 @@
+package s3api_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/stripe"
+)
+
+func TestACopyHasTheRedirectOfItsRequest(t *testing.T) {
+	const redirect = "X-Amz-Website-Redirect-Location: "
+	forEachWay(t, func(t *testing.T, c client, source, target string) {
+		for _, way := range []string{"X-Amz-Metadata-Directive: COPY", "X-Amz-Checksum-Algorithm: SHA256"} {
+			c.do("PUT "+source, "x", redirect+"/old", "X-Amz-Meta-A: b", "Content-Type: text/x").is("200")
+			for _, to := range []string{target, source} {
+				c.do("HEAD "+source, "").has(redirect + "/old")
+				c.do("PUT "+to, "", "X-Amz-Copy-Source: "+source, redirect+"/new", way).is("200")
+				c.do("HEAD "+to, "").has(redirect+"/new", "X-Amz-Meta-A: b", "Content-Type: text/x")
+			}
+		}
+	})
+}
+
+func TestAGuestsCopyIsJudgedAnewIfItsSourceIsReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for grant, want := range map[string]string{"X-Amz-Grant-Read: id=bob": "200", "X-Amz-Acl: private": denied} {
+		s, c := withBucket(t)
+		c.as("bob").do("PUT /bobs", "").is("200")
+		c.do("PUT /bkt/k", strings.Repeat("old", 10_000), "X-Amz-Grant-Read: id=bob").is("200")
+		replace := sync.OnceFunc(func() { c.do("PUT /bkt/k", "new", grant).is("200") })
+		s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+			if _, isSegment := stripe.ParseSegmentKey(call.Key); isSegment && call.Op == "head" { // the copy looks for the source's bytes
+				replace()
+			}
+			return backingtest.None
+		})
+		if got := c.as("bob").do("PUT /bobs/copy", "", "X-Amz-Copy-Source: bkt/k").is(want); want == "200" {
+			got.says("ETag: " + etagOf("new"))
+		}
+	}
+}
+
+func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {
+	forEachWay(t, func(t *testing.T, c client, source, target string) {
+		c.do("PUT "+source, "bytes").is("200")
+		c.expiring = aws.Credentials{AccessKeyID: "ada", SecretAccessKey: "ada-secret"}
+		for _, line := range []string{target + "?", c.beginCopy(target).upload + "&partNumber=1&"} {
+			c.send(c.presign("PUT "+line+"X-Amz-Expires=600&x-amz-copy-source="+source, "s3")).is("200").says("ETag: " + etagOf("bytes"))
+		}
+	})
+}
