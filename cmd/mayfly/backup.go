@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backup"
 	"mayfly/internal/base/bytesize"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
 )
@@ -123,7 +124,7 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 	return backup.Run(ctx, cfg)
 }
 
-// provenPosition waits out an election, and fails on a copy of the store's bucket.
+// provenPosition waits out an election or a rebuild, and fails on a copy of the store's bucket.
 // That would lack the latest writes, and the collector would not see a hold there.
 func (s durableStore) provenPosition(ctx context.Context, logger *slog.Logger) (catalog.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
@@ -132,8 +133,23 @@ func (s durableStore) provenPosition(ctx context.Context, logger *slog.Logger) (
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return catalog.Position{}, fmt.Errorf("prove that the bucket is the catalog's: %w", err)
 	}
-	head, err := backing.Insist(ctx, time.Second, s.catalog.Head)
-	return head.Position, err
+	return readyPosition(ctx, s.catalog)
+}
+
+// readyPosition waits for a catalog that has all that was acknowledged. One whose rebuild is stuck may be refusing this very bucket.
+func readyPosition(ctx context.Context, c *catalog.Catalog) (catalog.Position, error) {
+	for {
+		head, err := backing.Insist(ctx, time.Second, c.Head)
+		if err != nil || head.Ready {
+			return head.Position, err
+		}
+		if obstacle, _ := c.Obstacle(ctx); obstacle != "" { // after an error, the next round asks again
+			return catalog.Position{}, fmt.Errorf("the members refuse the store's bucket: %s", obstacle)
+		}
+		if !sleep.For(ctx, time.Second/4) {
+			return catalog.Position{}, catalog.ErrNotReady
+		}
+	}
 }
 
 // prepare holds the target to what members will ask of it on the day of a restore.

@@ -60,6 +60,9 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 		return c.list(ctx, cfg, out)
 	}
 	cfg.Report = func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) }
+	cfg.Presumed = func(key string) {
+		logger.Warn("the store has stopped amid a write, which is exported as its next start would decide it", "key", key)
+	}
 	if !strings.Contains(*c.Destination, "://") && !strings.HasPrefix(*c.Destination, "s3:") { // s3:/name is a slip, and not a folder
 		return c.exportToFolder(ctx, cfg, *c.Destination, out)
 	}

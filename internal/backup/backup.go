@@ -3,7 +3,8 @@
 // A backup is a checkpoint, the segments that it names, and a mark. It has no log and no epoch record,
 // so members that open it draw a new store id. The package guarantees that
 //
-//   - a finished backup has all that was acknowledged before it began, and every segment was found in it;
+//   - a finished backup has all that was acknowledged before it began, and no write that the log has not made;
+//   - every segment of a finished backup was found in it;
 //   - an unfinished one never opens, and leaves the last finished one whole (target.go);
 //   - a store that has lost history or records does not replace its backup (source.go);
 //   - no backup replaces the catalog, or deletes the bytes, of a target that has been opened as a store.
@@ -40,6 +41,8 @@ const (
 	// blobsAtOnce take about 200 bytes each.
 	blobsAtOnce = 4 << 20
 )
+
+var errUndecided = errors.New("the store's log stands still, with writes that it has yet to decide: see mayfly status")
 
 // Config says what to back up, and where to.
 type Config struct {
@@ -139,7 +142,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 }
 
 // copyState takes a later moment if the store has deleted something that it needs. That may be
-// a table, the bytes of a write that failed after all, or any bytes if the hold has run out.
+// a table, or any bytes if the hold has run out.
 func (r *run) copyState(ctx context.Context) (*draft, error) {
 	release, err := gc.Hold(ctx, r.Source, r.Reached)
 	if err != nil {
@@ -195,6 +198,9 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 	at.Number = view.LastEntry() + r.target.run
 	if at.Number <= r.last.Position.Number || view.LastEntry() < r.target.reached {
 		return nil, errWentBack
+	}
+	if view.Guess() != nil {
+		return nil, errUndecided
 	}
 	m := checkpoint.New(partPrefix, at)
 	m.Backup = true

@@ -178,6 +178,12 @@ func (p *pausing) step() {
 	}
 }
 
+func (p *pausing) hasPaused() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.left < 0
+}
+
 func (p *pausing) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	p.step()
 	return p.Bucket.Put(ctx, key, required, body...)
@@ -219,7 +225,9 @@ func atEachStep(t *testing.T, story func(t *testing.T, pause func(Config) (resum
 					_, err := Run(t.Context(), cfg)
 					ended <- err
 				}()
-				time.Sleep(100 * time.Millisecond)
+				for len(ended) == 0 && !p.hasPaused() { // it may wait for the log first
+					time.Sleep(100 * time.Millisecond)
+				}
 				reached = len(ended) == 0
 				resume := sync.OnceValue(func() error {
 					close(p.resumed)

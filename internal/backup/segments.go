@@ -218,8 +218,7 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 
 // discardSurplus deletes the segments that a draft, which has been published, does not name, and that no later one can.
 //
-// The draft alone does not show the latter. It has settled the staged writes whose bytes were there, and the store may
-// yet cancel one, and keep the version before. A write that was cancelled may also be committed again.
+// The draft alone does not show the latter. It leaves out the writes that were under way, which the store may yet commit.
 // So a segment goes only if the log has released it, or the store's bucket has deleted it. Others wait for the next run.
 func (r *run) discardSurplus(ctx context.Context, d *draft) error {
 	for _, p := range d.untidy {

@@ -84,6 +84,8 @@ type Config struct {
 	Progress       *Progress
 	// Report is told of each key that is left out, one at a time.
 	Report func(key string, reason error)
+	// Presumed is told of each key whose write was under way when the store stopped. It gets the version that the store's next start gives it.
+	Presumed func(key string)
 }
 
 // export is one call of Run.
@@ -105,10 +107,15 @@ func Run(ctx context.Context, cfg Config) error {
 	keys := lookahead{visit: func(v object.Version, hasKeysBelow bool) {
 		objects.Go(func() error { return e.note(ctx, v.Key, e.object(ctx, v, hasKeysBelow)) })
 	}}
-	err := Objects(ctx, e.Store, e.Bucket, e.Prefix, func(v object.Version) error {
+	err := objectsOf(ctx, e.Store, e.Bucket, e.Prefix, func(v object.Version) error {
 		keys.add(v)
 		return ctx.Err()
-	})
+	}, e.Presumed)
+	if undecided, some := errors.AsType[UndecidedError](err); some {
+		for _, key := range undecided.Keys {
+			err = e.note(ctx, key, errUndecided)
+		}
+	}
 	if err == nil {
 		keys.reach("")
 	}

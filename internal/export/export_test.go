@@ -2,7 +2,6 @@ package export
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -36,15 +35,22 @@ type rig struct {
 	t   *testing.T
 	ref object.BucketRef
 	dir string
+	// source is the bucket that is exported.
+	source *backingtest.Fake
 }
 
 func newRig(t *testing.T) rig {
 	t.Parallel()
+	return startRig(t)
+}
+
+func startRig(t *testing.T) rig {
 	r := rig{Rig: storetest.New(t), t: t, dir: filepath.Join(t.TempDir(), "out")}
 	must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
 	b, err := r.Bucket(t.Context(), "b")
 	must(t, err)
 	r.ref = b.BucketRef
+	r.source = r.Backing
 	return r
 }
 
@@ -61,12 +67,13 @@ func (r rig) export(prefix string) (_ *Progress, reported []string) {
 	r.t.Helper()
 	folder, err := OpenFolder(r.dir, prefix)
 	must(r.t, err)
-	cfg := Config{Store: r.Backing, Bucket: "b", Prefix: prefix, Target: folder, Progress: &Progress{}, Report: func(key string, reason error) {
+	cfg := Config{Store: r.source, Bucket: "b", Prefix: prefix, Target: folder, Progress: &Progress{}, Report: func(key string, reason error) {
 		if !errors.Is(reason, ErrKey) {
 			r.t.Errorf("%q counts as a failure of the whole export: %v", key, reason)
 		}
 		reported = append(reported, key)
 	}}
+	cfg.Presumed = func(string) {}
 	must(r.t, errors.Join(Run(r.t.Context(), cfg), folder.Close()))
 	slices.Sort(reported)
 	return cfg.Progress, reported
@@ -182,21 +189,14 @@ func TestAnUnknownBucketIsAnErrorAndAnEmptyPrefixIsNot(t *testing.T) {
 
 func TestAScanFollowsTheStoreToALaterCheckpointButNotPastALoss(t *testing.T) {
 	t.Parallel()
-	const count = 5 * recordsPerPage
-	records := func(_ context.Context, visit func(catalog.Pair) error) (err error) {
-		for i := 0; i < count && err == nil; i++ {
-			err = visit(catalog.VersionRecord("b", object.Version{Key: fmt.Sprintf("%06d", i), Size: 26, Inline: []byte(rand.Text())}))
-		}
-		return err
-	}
 	for _, replaced := range []bool{true, false} {
 		ctx, bucket, next := t.Context(), backingtest.New(), 0
-		must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 1}, records))
+		must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 1}, manyRecords))
 		must(t, history.Mark{Number: 1}.Write(ctx, bucket))
 		tables := slices.DeleteFunc(bucket.Keys(), func(key string) bool { return !strings.Contains(key, "-parts/") })
 		err := Objects(ctx, bucket, "b", "", func(v object.Version) error {
 			if next == 0 && replaced {
-				must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 2}, records))
+				must(t, history.WriteCheckpoint(ctx, bucket, catalog.Position{Number: 2}, manyRecords))
 			}
 			if next == 0 {
 				must(t, bucket.Delete(ctx, tables...))
@@ -207,7 +207,7 @@ func TestAScanFollowsTheStoreToALaterCheckpointButNotPastALoss(t *testing.T) {
 			next++
 			return nil
 		})
-		if replaced && (err != nil || next != count) || !replaced && !errors.Is(err, rebuild.ErrIncomplete) {
+		if replaced && (err != nil || next != many) || !replaced && !errors.Is(err, rebuild.ErrIncomplete) {
 			t.Errorf("replaced: %v; the scan ends after %d keys with %v", replaced, next, err)
 		}
 	}

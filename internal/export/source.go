@@ -22,18 +22,17 @@ import (
 const recordsPerPage = 10_000
 
 // check fails unless a bucket holds a store or a finished backup, and has all of its servers.
-func check(ctx context.Context, bare backing.Bucket) error {
+// It reports whether members have ever opened it.
+func check(ctx context.Context, bare backing.Bucket) (opened bool, _ error) {
 	bucket := backing.EachWithRetry(bare)
 	epochs, err := identity.ReadEpochs(ctx, bucket)
+	if err == nil && !epochs.Exist() {
+		err = CheckHasHistory(ctx, bucket)
+	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	if !epochs.Exist() {
-		if err := CheckHasHistory(ctx, bucket); err != nil {
-			return err
-		}
-	}
-	return identity.CheckServers(ctx, bucket, epochs.Last.Store)
+	return epochs.Exist(), identity.CheckServers(ctx, bucket, epochs.Last.Store)
 }
 
 // ErrNoStore means that members would start a new store in a bucket.
@@ -52,19 +51,34 @@ func CheckHasHistory(ctx context.Context, bucket backing.Bucket) error {
 	return ErrNoStore
 }
 
+// ErrBackupReplaced ends the export of a backup, which is of one moment or fails.
+var ErrBackupReplaced = errors.New("the backup has been replaced while it was read: for the state of one moment, export it again, to an empty place")
+
+// UndecidedError names the keys that were left out because only the store can tell which version they have. All others were visited.
+type UndecidedError struct{ Keys []string }
+
+var errUndecided = fmt.Errorf("%w: the store is running, but its log has not decided a write of it: start the members, or stop the gateways", ErrKey)
+
+func (e UndecidedError) Error() string { return fmt.Sprintf("each of %q %v", e.Keys, errUndecided) }
+
 // Buckets visits the store's buckets, by name. Here and below, store is a bucket as Flags.Open returned it.
 func Buckets(ctx context.Context, store backing.Bucket, visit func(object.Bucket) error) error {
-	return scan(ctx, store, catalog.BucketRecords(), catalog.AsBuckets(visit))
+	return scan(ctx, store, catalog.BucketRecords(), catalog.AsBuckets(visit), func(string) {})
 }
 
 // Objects visits those whose keys start with prefix, in order. Beside a running store it visits
 // every key that exists throughout, with a version that the key had during the call.
 func Objects(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error) error {
+	return objectsOf(ctx, store, bucket, prefix, visit, func(string) {})
+}
+
+// objectsOf also tells presumed what Config.Presumed is told.
+func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error, presumed func(key string)) error {
 	exists := false
 	err := scan(ctx, store, catalog.VersionRecords(bucket, prefix), catalog.AsVersions(bucket, func(v object.Version) error {
 		exists = true
 		return visit(v)
-	}))
+	}), presumed)
 	if err != nil || exists {
 		return err
 	}
@@ -78,14 +92,17 @@ func Objects(ctx context.Context, store backing.Bucket, bucket, prefix string, v
 	return err
 }
 
-func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(catalog.Pair) error) error {
+func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(catalog.Pair) error, presumed func(key string)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // which closes the view
 	store := backing.WithLongRetry(bare)
 	// Each of the three takes several trips to the bucket.
-	opened := begin(ctx, store, rebuild.OpenView)
+	opened := begin(ctx, store, func(ctx context.Context, b backing.Bucket) (*rebuild.View, error) {
+		return rebuild.OpenViewOf(ctx, b, r)
+	})
 	isOld := begin(ctx, store, migration.IsOld)
-	if err := check(ctx, bare); err != nil {
+	isStore, err := check(ctx, bare)
+	if err != nil {
 		return fmt.Errorf("--backing-bucket: %w", err)
 	}
 	switch old, err := isOld(); {
@@ -98,9 +115,30 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 	if err != nil {
 		return err
 	}
+	return source{View: view, isBackup: !isStore && view.Tables().Base().Backup, presumed: presumed}.scan(ctx, r, visit)
+}
+
+// source is a store or a backup of the present format.
+type source struct {
+	*rebuild.View
+	isBackup bool
+	presumed func(key string)
+}
+
+func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pair) error) error {
+	var leftOut []string
 	for r.From < r.To {
-		page, end, err := nextPage(ctx, view, r)
+		page, end, err := s.nextPage(ctx, r)
+		undecided := s.undecided()
 		for i := 0; i < len(page) && err == nil; i++ {
+			key, isUndecided := undecided[page[i].Key]
+			if isUndecided && !s.Guess().Stopped {
+				leftOut = append(leftOut, key)
+				continue
+			}
+			if isUndecided {
+				s.presumed(key)
+			}
 			err = visit(page[i])
 		}
 		if err != nil {
@@ -108,20 +146,41 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 		}
 		r.From = end
 	}
+	if leftOut != nil {
+		return UndecidedError{leftOut}
+	}
 	return nil
+}
+
+// undecided returns, by their records' keys, the keys whose versions the log has not decided.
+func (s source) undecided() map[string]string {
+	keys := map[string]string{}
+	if guess := s.Guess(); guess != nil {
+		for _, in := range guess.Writes {
+			for _, record := range in.Written() {
+				keys[record] = in.Key
+			}
+		}
+	}
+	return keys
 }
 
 // begin starts a read, and returns a function that waits for its result.
 func begin[T any](ctx context.Context, store backing.Bucket, read func(context.Context, backing.Bucket) (T, error)) func() (T, error) {
-	result := sync.OnceValues(func() (T, error) { return read(ctx, store) })
-	go result()
-	return result
+	var result T
+	var err error
+	var reading sync.WaitGroup
+	reading.Go(func() { result, err = read(ctx, store) })
+	return func() (T, error) {
+		reading.Wait()
+		return result, err
+	}
 }
 
 // nextPage follows a running store to a later checkpoint, if that has deleted the tables of the view's.
-func nextPage(ctx context.Context, view *rebuild.View, r catalog.Range) ([]catalog.Pair, string, error) {
+func (s source) nextPage(ctx context.Context, r catalog.Range) ([]catalog.Pair, string, error) {
 	for {
-		snapshot, err := view.Snapshot(ctx)
+		snapshot, err := s.Snapshot(ctx)
 		if err != nil {
 			return nil, "", err
 		}
@@ -129,12 +188,15 @@ func nextPage(ctx context.Context, view *rebuild.View, r catalog.Range) ([]catal
 		if !errors.Is(lost, rebuild.ErrIncomplete) {
 			return page, end, lost
 		}
-		before := view.Tables().Base().Folder
-		if err := view.Advance(ctx); err != nil {
+		before := s.Tables().Base().Folder
+		if err := s.Advance(ctx); err != nil {
 			return nil, "", err
 		}
-		if view.Tables().Base().Folder == before {
+		if s.Tables().Base().Folder == before {
 			return nil, "", lost
+		}
+		if s.isBackup {
+			return nil, "", ErrBackupReplaced
 		}
 	}
 }

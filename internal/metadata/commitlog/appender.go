@@ -45,6 +45,8 @@ type appender struct {
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
 	judge *catalog.Judge
+	// owesEntry makes it send an entry even without commands. See followsAnother.
+	owesEntry bool
 
 	// These are for the direct way: see confirm.go.
 	direct    bool
@@ -160,6 +162,7 @@ func (a *appender) run(ctx context.Context) {
 		case <-time.After(a.intentsDueIn()):
 		case <-time.After(idleCheckEvery):
 			a.dropOutdatedJudge(ctx)
+			a.owesEntry = a.followsAnother()
 		case <-ctx.Done():
 			return
 		}
@@ -175,6 +178,14 @@ func (a *appender) dropOutdatedJudge(ctx context.Context) {
 	if a.judge != nil && a.judge.Outdated(ctx) {
 		a.judge = nil
 	}
+}
+
+// followsAnother reports whether the log still ends with an earlier leader's entry.
+//
+// That leader's next entry, or only its copy, may land at any time. In an idle log it would stay undecided for good, and
+// a reader of the bucket would take the store for stopped (rebuild/undecided.go). An entry of this leader's decides it.
+func (a *appender) followsAnother() bool {
+	return a.judge != nil && a.lastOwn == 0 && a.judge.Head().Number != a.judge.Head().Opening.Number
 }
 
 // drain returns once the log is applied to its end, even if nobody waits any more.
@@ -312,9 +323,9 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 	if len(p.flights) > 0 && (p.judging != nil || len(p.flights) >= p.depth) {
 		return nil
 	}
-	forIntents := len(p.flights) == 0 && a.intentsDueIn() <= 0
+	unasked := len(p.flights) == 0 && (a.intentsDueIn() <= 0 || a.owesEntry)
 	need := a.need()
-	if forIntents {
+	if unasked {
 		need = max(need, patient)
 	}
 	switch wait := a.pace.wait(time.Now(), need, len(p.flights) > 0); {
@@ -323,7 +334,8 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 	case wait > 0:
 		return time.After(wait)
 	}
-	if requests := a.take(history.MaxCommands, maxBatchBytes); forIntents || len(requests) > 0 {
+	if requests := a.take(history.MaxCommands, maxBatchBytes); unasked || len(requests) > 0 {
+		a.owesEntry = false
 		p.judging = a.launch(ctx, p, requests)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
@@ -74,11 +75,13 @@ func TestAViewDoesNotTakeACollectedWriteForAFailedOne(t *testing.T) {
 			put(1)
 			acknowledged := put(2 * object.MaxInline) // which is still an intent
 			var later object.Version
-			paused := &pausedAtHead{Bucket: r.Backing, meanwhile: sync.OnceFunc(func() {
+			paused := &pausedAtHead{Bucket: without(t, r)} // the store stands still until the view looks for bytes
+			paused.meanwhile = sync.OnceFunc(func() {
 				later = put(3 * object.MaxInline)
 				time.Sleep(time.Second)
 				must(t, r.Backing.Delete(t.Context(), acknowledged.Blobs[0].SegmentKeys()...)) // as the collector would
-			})}
+				paused.Bucket = r.Backing
+			})
 
 			view, err := rebuild.OpenView(t.Context(), paused)
 			must(t, err)
@@ -165,4 +168,37 @@ func (o *overtaken) Get(ctx context.Context, key string) ([]byte, error) {
 		return o.Bucket.Get(ctx, key)
 	}
 	return o.earlier.Get(ctx, key)
+}
+
+func TestAViewOfAnIdleStoreHasNoLateEntryOfAnEarlierLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), storetest.New(t)
+		must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		storetest.StartLog(t, r.Catalog, r.Backing) // the next leader
+		time.Sleep(time.Second)
+		head, err := r.Catalog.Head(ctx)
+		late := catalog.Entry{Number: head.Number + 1, Previous: head.Hash, Clears: []catalog.Range{catalog.BucketRecords()}}
+		must(t, errors.Join(err, r.Backing.Create(ctx, history.Numbered(history.CopyPrefix, late.Number), late.Seal())))
+
+		view, err := rebuild.OpenView(ctx, r.Backing)
+		must(t, err)
+		defer view.Close()
+		if _, err := view.Bucket(ctx, "b"); err != nil || view.Guess() != nil {
+			t.Errorf("%v, after the guess %+v", err, view.Guess())
+		}
+	})
+}
+
+func TestAViewOfAStoppedStoreHasAnUnmarkedEntryThatHasLostItsOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), storetest.New(t)
+		must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		stopped := without(t, r, "marks/")
+		head, err := r.Catalog.Head(ctx)
+		must(t, errors.Join(err, stopped.Delete(ctx, history.Numbered(history.LogPrefix, head.Number))))
+		view, err := rebuild.OpenView(ctx, stopped)
+		must(t, err)
+		_, err = view.Bucket(ctx, "b")
+		must(t, errors.Join(err, view.Close()))
+	})
 }

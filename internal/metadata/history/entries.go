@@ -213,6 +213,15 @@ func Fetch(ctx context.Context, bucket backing.Bucket, first uint64, count int, 
 	return run, nil
 }
 
+// BeforeLoneCopy counts the entries before the first that has only its copy, and so may yet lose its number to a rival.
+// The log is known to have been applied up to the given number.
+func (f Fetched) BeforeLoneCopy(applied uint64) int {
+	if at := slices.IndexFunc(f.pairs, func(p Pair) bool { return !p.original.exists && p.Number > applied }); at >= 0 {
+		return at
+	}
+	return len(f.pairs)
+}
+
 // upToLastEntry stops at a pair that could not be read.
 func upToLastEntry(pairs []Pair, errs []error) []Pair {
 	count := 0

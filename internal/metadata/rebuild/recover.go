@@ -95,6 +95,8 @@ type recovery struct {
 	logger  *slog.Logger // a trial needs none
 	last    uint64       // the entry after which to stop, if the log goes further
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
+	// stopsAtLoneCopy, if set, is called where a trial ends before an entry that a rebuild would first have to mend.
+	stopsAtLoneCopy func()
 }
 
 // isView reports whether it reads to the end of a log that may still be growing.
@@ -182,6 +184,11 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 		}
 		if loss != nil {
 			return loss
+		}
+		if certain := run.BeforeLoneCopy(known.Number); certain < len(entries) && r.stopsAtLoneCopy != nil {
+			r.stopsAtLoneCopy()
+			entries = entries[:certain]
+			ended = true
 		}
 		if err := cancellations.Note(head.Position, entries); err != nil {
 			return err

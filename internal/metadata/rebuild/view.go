@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -23,18 +24,28 @@ type View struct {
 	*catalog.Catalog
 	kv        *tables.Scratch
 	bucket    backing.Bucket
+	wanted    catalog.Range
 	rounds    uint64
 	lastEntry uint64
-	// judged is the head after verdicts of the view's own, which the log may not share. It is zero if there were none.
-	judged catalog.Head
+	// atLoneCopy says that lastEntry is followed by an entry's copy, whose number a rival may still win.
+	atLoneCopy bool
+	// private says that the view has entries which the log may not share.
+	private bool
+	guess   *Guess
 }
 
 // OpenView returns a view of all that was acknowledged before the call. It works until ctx ends, and must be closed.
 func OpenView(ctx context.Context, bucket backing.Bucket) (*View, error) {
+	return OpenViewOf(ctx, bucket, catalog.AllRecords())
+}
+
+// OpenViewOf is OpenView for a reader of some buckets' or versions' records. It waits for no write of others, which may thus be out of date.
+func OpenViewOf(ctx context.Context, bucket backing.Bucket, wanted catalog.Range) (*View, error) {
 	v, err := newView(ctx, bucket)
 	if err != nil {
 		return nil, err
 	}
+	v.wanted = wanted
 	if err := v.Advance(ctx); err != nil {
 		return nil, errors.Join(err, v.Close())
 	}
@@ -47,17 +58,58 @@ func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 }
 
 // Advance moves the view to the present end of the log. Earlier snapshots of it can no longer be read.
-// Like a rebuild, it commits each staged write whose bytes are in the bucket, since that may have been acknowledged.
-//
-// A read of the log is given up after a few seconds, which suits a member, since it is called again. Advance goes on from there by itself.
+// It waits for the log to decide the writes that are under way: see undecided.go.
 func (v *View) Advance(ctx context.Context) error {
-	reached, progressed := uint64(0), time.Now()
-	for {
-		err := v.tryAdvance(ctx)
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+	if v.private {
+		if err := v.startOver(ctx); err != nil {
 			return err
 		}
-		if head, _ := v.Head(ctx); head.Number > reached { // without a head there is no progress
+	}
+	v.guess = nil
+	v.private = true // if it fails
+	fates, err := v.awaitVerdicts(ctx)
+	if err != nil {
+		return err
+	}
+	head, err := v.Head(ctx)
+	if err != nil {
+		return err
+	}
+	settled, err := SettleIntents(ctx, v.Catalog, head, fates)
+	v.private = settled != head || v.guess != nil
+	return err
+}
+
+// startOver makes the next read of the log begin at its checkpoint.
+func (v *View) startOver(ctx context.Context) error {
+	head, err := v.Head(ctx)
+	if err != nil {
+		return err
+	}
+	return v.Move(ctx, head, catalog.Head{Loading: "nothing yet"})
+}
+
+// longestOutage is how long a view may go without progress.
+const longestOutage = time.Minute
+
+// reachEnd reads the log as far as it goes, or else up to a lone copy.
+//
+// A read of the log is given up after a few seconds, which suits a member, since it is called again. A view goes on from there by itself.
+func (v *View) reachEnd(ctx context.Context, withLoneCopies bool) error {
+	v.atLoneCopy = false
+	reached, progressed := uint64(0), time.Now()
+	for {
+		r := v.nextRound(math.MaxUint64)
+		if !withLoneCopies {
+			r.stopsAtLoneCopy = func() { v.atLoneCopy = true }
+		}
+		err := r.run(ctx)
+		head, headErr := v.Head(ctx)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			v.lastEntry = head.Number
+			return cmp.Or(err, headErr)
+		}
+		if head.Number > reached {
 			reached = head.Number
 			progressed = time.Now()
 		}
@@ -67,68 +119,15 @@ func (v *View) Advance(ctx context.Context) error {
 	}
 }
 
-// longestOutage is how long a view may go without progress.
-const longestOutage = time.Minute
-
-func (v *View) tryAdvance(ctx context.Context) error {
-	if v.judged != (catalog.Head{}) {
-		if err := v.Move(ctx, v.judged, catalog.Head{Loading: "nothing yet"}); err != nil { // so the rebuild starts over
-			return err
-		}
-		v.judged = catalog.Head{}
-	}
-	head, fates, err := v.reachEnd(ctx)
-	firstEnd := head.Number
-	for earlier := (Fates{}); err == nil && fates.needAnotherLook(earlier, firstEnd); {
-		earlier = fates
-		head, fates, err = v.reachEnd(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	v.lastEntry = head.Number
-	settled, err := SettleIntents(ctx, v.Catalog, head, fates)
-	if settled != head {
-		v.judged = settled
-	}
-	return err
-}
-
-func (v *View) reachEnd(ctx context.Context) (catalog.Head, Fates, error) {
-	if err := v.advanceTo(ctx, math.MaxUint64); err != nil {
-		return catalog.Head{}, nil, err
-	}
-	head, err := v.Head(ctx)
-	if err != nil {
-		return head, nil, err
-	}
-	fates, err := FindFates(ctx, v.Catalog, head, v.bucket)
-	return head, fates, err
-}
-
-// needAnotherLook reports whether the log must be read again before these fates can be believed.
-//
-// Beside a running store, an intent's bytes may be missing because its write has succeeded, been replaced and
-// been collected since the log was read. That is ruled out if the log still has the intent after they were missed.
-// One from beyond firstEnd may be cancelled at once, since nobody was told of its success before the view began.
-func (f Fates) needAnotherLook(earlier Fates, firstEnd uint64) bool {
-	for id, fate := range f {
-		harmless := fate == catalog.Resolved || fate == catalog.Open && id.Seen >= firstEnd
-		before, seenBefore := earlier[id]
-		if !harmless && (!seenBefore || before != fate) {
-			return true
-		}
-	}
-	return false
-}
-
 // LastEntry returns the number at which the log ended. The view's head may be beyond it.
 func (v *View) LastEntry() uint64 { return v.lastEntry }
 
 // advanceTo stops after the entry last, unless a checkpoint is beyond that.
-func (v *View) advanceTo(ctx context.Context, last uint64) error {
+func (v *View) advanceTo(ctx context.Context, last uint64) error { return v.nextRound(last).run(ctx) }
+
+func (v *View) nextRound(last uint64) recovery {
 	v.rounds++
-	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true}.run(ctx)
+	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true}
 }
 
 // Tables returns what holds the view's records.

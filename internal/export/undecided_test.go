@@ -1,0 +1,95 @@
+package export
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/object"
+)
+
+// stopLog makes the source a bucket whose log never settles the last write.
+func (r *rig) stopLog() {
+	r.source = backingtest.New()
+	for _, key := range r.Backing.Keys() {
+		data, err := r.Backing.Get(r.t.Context(), key)
+		must(r.t, errors.Join(err, r.source.Put(r.t.Context(), key, backing.AnyEncryption, data)))
+	}
+}
+
+func TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		r.put("k", 1)
+		last, _ := r.put("k", 70_000)
+		r.stopLog()
+		if _, reported := r.export(""); reported != nil {
+			t.Errorf("reported %q", reported)
+		}
+		r.expectFiles(map[string][]byte{"k": last})
+	})
+}
+
+func TestAWriteThatARunningStoreMayYetCancelIsLeftOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		decided, _ := r.put("decided", 1)
+		r.put("undecided", 70_000)
+		r.stopLog()
+		go func() {
+			for sleep.For(t.Context(), 2*time.Second) {
+				r.source.Put(t.Context(), "gateways/a-b=cut-off", backing.AnyEncryption)
+			}
+		}()
+		began := time.Now()
+		if r.export("decided"); time.Since(began) > time.Second {
+			t.Errorf("the export of another key took %v", time.Since(began))
+		}
+		if _, reported := r.export(""); !slices.Equal(reported, []string{"undecided"}) {
+			t.Errorf("reported %q", reported)
+		}
+		r.expectFiles(map[string][]byte{"decided": decided})
+	})
+}
+
+func TestAScanOfABackupDoesNotGoOnInTheNext(t *testing.T) {
+	t.Parallel()
+	ctx, bucket := t.Context(), backingtest.New()
+	backUp := func(number uint64) {
+		earlier := slices.DeleteFunc(bucket.Keys(), func(key string) bool { return !strings.Contains(key, "-parts/") })
+		m, err := history.PrepareCheckpoint(ctx, bucket, checkpoint.SalvagePrefix, catalog.Position{Number: number}, manyRecords)
+		m.Backup = true
+		must(t, errors.Join(err, m.WriteDraft(ctx, bucket), m.Publish(ctx, bucket), history.Mark{Number: number}.Write(ctx, bucket), bucket.Delete(ctx, earlier...)))
+	}
+	backUp(1)
+	err := Objects(ctx, bucket, "b", "", func(v object.Version) error {
+		if v.Key == "000000" {
+			backUp(2)
+		}
+		return nil
+	})
+	if !errors.Is(err, ErrBackupReplaced) {
+		t.Errorf("the scan ends with %v", err)
+	}
+}
+
+const many = 5 * recordsPerPage
+
+func manyRecords(_ context.Context, visit func(catalog.Pair) error) (err error) {
+	for i := 0; i < many && err == nil; i++ {
+		err = visit(catalog.VersionRecord("b", object.Version{Key: fmt.Sprintf("%06d", i), Size: 26, Inline: []byte(rand.Text())}))
+	}
+	return err
+}
