@@ -28,7 +28,7 @@ type warmCommand struct {
 }
 
 func (*warmCommand) Help() string {
-	return `Waits until the objects are in memory, and fails if some are not. Warming again without --pin ends a pin.
+	return `Waits until the objects are in the memory of every zone, and fails if some are not. Warming again without --pin ends a pin.
 
 Examples:
 
@@ -102,6 +102,9 @@ func (s *selection) do(ctx context.Context, out io.Writer, request residency.Req
 func printResidency(w io.Writer, r residency.Result) {
 	fmt.Fprintf(w, "Objects\t%d, %v\n", r.Objects, size(r.Bytes))
 	fmt.Fprintf(w, "In memory\t%v (%d %%), %v pinned\n", size(r.BytesInMemory), 100*r.BytesInMemory/max(1, r.Bytes), size(r.BytesPinned))
+	for _, zone := range slices.Sorted(maps.Keys(r.LackingByZone)) {
+		fmt.Fprintf(w, "Lacking\t%v in the zone %s\n", size(r.LackingByZone[zone]), zone)
+	}
 	for _, spare := range slices.Sorted(maps.Keys(r.StripesBySpare)) {
 		fmt.Fprintf(w, "Redundancy\t%d stripes stay in memory if any %d instances are lost\n", r.StripesBySpare[spare], spare)
 	}

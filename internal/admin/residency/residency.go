@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +29,7 @@ const (
 var (
 	errNotLoaded   = errors.New("did not reach memory in time")
 	errStillPinned = errors.New("a longer pin is still on record: try again")
+	errPinUnsaved  = errors.New("its pin is not on record yet, so a restart would end it: try again")
 	errBack        = errors.New("is in memory again: evict it once nobody reads or writes it")
 )
 
@@ -38,7 +41,8 @@ type Catalog interface {
 
 // Memory is the cluster's directory of stripes.
 type Memory interface {
-	Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error)
+	// StatZones describes the stripe in each zone, by name. A fleet without zones has one, whose name is empty.
+	StatZones(ctx context.Context, s stripe.Stripe) (map[string]pool.StripeState, error)
 	Pin(ctx context.Context, s stripe.Stripe, d time.Duration) error
 	Evict(ctx context.Context, s stripe.Stripe) error
 }
@@ -62,12 +66,14 @@ type Request struct {
 }
 
 // Result describes the selected objects as the action left them. Tiny objects
-// live in the catalog, and count as in memory.
+// live in the catalog, and count as in memory. A stripe counts as it is in the zone that has least of it.
 type Result struct {
 	Objects       int   `json:"objects"`
 	Bytes         int64 `json:"bytes"`
 	BytesInMemory int64 `json:"bytes_in_memory"`
 	BytesPinned   int64 `json:"bytes_pinned"`
+	// LackingByZone has the bytes that are not in each zone's memory, if there are zones.
+	LackingByZone map[string]int64 `json:"bytes_lacking_by_zone,omitempty"`
 	// StripesBySpare[n] counts the stripes in memory that can lose n more instances.
 	StripesBySpare map[int]int `json:"stripes_by_spare_chunks"`
 	FailedStripes  int         `json:"failed_stripes"`
@@ -84,7 +90,7 @@ type Service struct {
 // Do performs r, and calls progress, one call at a time, with the object bytes
 // dealt with so far. A stripe that fails is reported in the result, not as an error.
 func (s Service) Do(ctx context.Context, r Request, progress func(bytes int64)) (Result, error) {
-	t := &tally{Result: Result{StripesBySpare: map[int]int{}, Failures: map[string]string{}}, progress: progress}
+	t := &tally{Result: Result{LackingByZone: map[string]int64{}, StripesBySpare: map[int]int{}, Failures: map[string]string{}}, progress: progress}
 	var err error
 	switch r.Action {
 	case Stat:
@@ -100,8 +106,8 @@ func (s Service) Do(ctx context.Context, r Request, progress func(bytes int64)) 
 	}
 	// A second pass, because warming more than fits pushes out what came first.
 	err = s.walk(ctx, r, t.object, func(ctx context.Context, key string, st stripe.Stripe) {
-		state, err := s.checkOutcome(ctx, r, st)
-		t.found(st, state)
+		states, err := s.checkOutcome(ctx, r, st)
+		t.found(st, states)
 		t.finished(key, st, err, r.Action == Stat)
 	})
 	return t.Result, err
@@ -109,22 +115,47 @@ func (s Service) Do(ctx context.Context, r Request, progress func(bytes int64)) 
 
 // checkOutcome describes a stripe, and fails if it is not as the action should have left it.
 // It is here that a warm waits for the pins' record, so that one save serves all its stripes.
-func (s Service) checkOutcome(ctx context.Context, r Request, st stripe.Stripe) (pool.StripeState, error) {
+func (s Service) checkOutcome(ctx context.Context, r Request, st stripe.Stripe) (byZone, error) {
 	for start := time.Now(); ; time.Sleep(loadPoll) {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		state, err := s.Memory.Stat(call, st)
+		states, err := s.Memory.StatZones(call, st)
 		cancel()
-		switch {
-		case err != nil:
-			return state, err
-		case r.Action == Evict && state.Columns > 0:
-			return state, errBack
-		case r.Action != Warm || state.PinnedFor <= max(0, r.Pin):
-			return state, nil
-		case time.Since(start) > loadTimeout || ctx.Err() != nil:
-			return state, errStillPinned
+		if err != nil {
+			return states, err
+		}
+		err = checkEach(states, r.checkDone)
+		if err == nil || r.Action != Warm || time.Since(start) > loadTimeout || ctx.Err() != nil {
+			return states, err
 		}
 	}
+}
+
+func (r Request) checkDone(state pool.StripeState) error {
+	switch {
+	case r.Action == Evict && state.Columns > 0:
+		return errBack
+	case r.Action == Warm && state.PinnedFor > max(0, r.Pin):
+		return errStillPinned
+	case r.Action == Warm && state.PinUnsaved:
+		return errPinUnsaved
+	}
+	return nil
+}
+
+type byZone = map[string]pool.StripeState
+
+// checkEach returns the first zone's failure, with that zone's name.
+func checkEach(states byZone, check func(pool.StripeState) error) error {
+	for _, zone := range slices.Sorted(maps.Keys(states)) {
+		err := check(states[zone])
+		if err != nil && zone != "" {
+			return fmt.Errorf("in %s: %w", zone, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s Service) act(ctx context.Context, r Request, t *tally, do func(context.Context, stripe.Stripe) error) error {
@@ -141,15 +172,19 @@ func (s Service) warm(ctx context.Context, st stripe.Stripe, pin time.Duration) 
 		return err
 	}
 	for start := time.Now(); ; time.Sleep(loadPoll) {
-		state, err := s.Memory.Stat(ctx, st)
-		late := time.Since(start) > loadTimeout
-		switch {
-		case err != nil:
+		states, err := s.Memory.StatZones(ctx, st)
+		if err != nil {
 			return err
-		case state.Columns >= state.Full, late && state.Columns >= int(st.Data):
-			return nil
-		case late:
+		}
+		late := time.Since(start) > loadTimeout
+		err = checkEach(states, func(state pool.StripeState) error {
+			if state.Columns >= state.Full || late && state.Columns >= int(st.Data) {
+				return nil
+			}
 			return errNotLoaded
+		})
+		if err == nil || late {
+			return err
 		}
 	}
 }
@@ -207,14 +242,23 @@ func (t *tally) object(v object.Version) {
 	}
 }
 
-func (t *tally) found(s stripe.Stripe, state pool.StripeState) {
+func (t *tally) found(s stripe.Stripe, states byZone) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if spare := state.Columns - int(s.Data); spare >= 0 {
+	var spares []int
+	pinned := true
+	for zone, state := range states {
+		spares = append(spares, state.Columns-int(s.Data))
+		pinned = pinned && state.PinnedFor > 0
+		if zone != "" && state.Columns < int(s.Data) {
+			t.LackingByZone[zone] += int64(s.Size)
+		}
+	}
+	if spare := slices.Min(spares); spare >= 0 {
 		t.BytesInMemory += int64(s.Size)
 		t.StripesBySpare[spare]++
 	}
-	if state.PinnedFor > 0 {
+	if pinned {
 		t.BytesPinned += int64(s.Size)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -42,11 +43,11 @@ type memory struct {
 	load   func(stripe.Stripe) (columns int, err error)
 }
 
-func (m *memory) Stat(_ context.Context, s stripe.Stripe) (pool.StripeState, error) {
+func (m *memory) StatZones(_ context.Context, s stripe.Stripe) (map[string]pool.StripeState, error) {
 	if state, found := m.states.Load(s.ID); found {
-		return state.(pool.StripeState), nil
+		return map[string]pool.StripeState{"": state.(pool.StripeState)}, nil
 	}
-	return pool.StripeState{Full: 14}, nil
+	return map[string]pool.StripeState{"": {Full: 14}}, nil
 }
 
 func (m *memory) Pin(_ context.Context, s stripe.Stripe, d time.Duration) error {
@@ -119,12 +120,13 @@ type slowRecord struct {
 	saved time.Time
 }
 
-func (m slowRecord) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
-	state, err := m.memory.Stat(ctx, s)
-	if time.Now().Before(m.saved) {
+func (m slowRecord) StatZones(ctx context.Context, s stripe.Stripe) (map[string]pool.StripeState, error) {
+	states, err := m.memory.StatZones(ctx, s)
+	if state := states[""]; time.Now().Before(m.saved) {
 		state.PinnedFor = 6 * time.Hour
+		states[""] = state
 	}
-	return state, err
+	return states, err
 }
 
 func TestWarmWaitsUntilALongerPinIsOffTheRecord(t *testing.T) {
@@ -139,5 +141,36 @@ func TestWarmWaitsUntilALongerPinIsOffTheRecord(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// twoZones is a memory whose second zone stays as it is.
+type twoZones struct {
+	*memory
+	second pool.StripeState
+}
+
+func (m twoZones) StatZones(ctx context.Context, s stripe.Stripe) (map[string]pool.StripeState, error) {
+	states, err := m.memory.StatZones(ctx, s)
+	return map[string]pool.StripeState{"one": states[""], "two": m.second}, err
+}
+
+func TestAnActionFailsUnlessItIsDoneInEveryZone(t *testing.T) {
+	for _, c := range []struct {
+		request residency.Request
+		second  pool.StripeState
+		failure string
+	}{
+		{residency.Request{Action: residency.Warm}, pool.StripeState{Full: 14}, "in two: did not reach memory"},
+		{residency.Request{Action: residency.Warm, Pin: time.Hour}, pool.StripeState{Columns: 14, Full: 14, PinUnsaved: true}, "in two: its pin is not on record"},
+		{residency.Request{Action: residency.Evict}, pool.StripeState{Columns: 1, Full: 14}, "in two: is in memory again"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := residency.Service{Catalog: newCatalog(2), Memory: twoZones{&memory{load: loadsAll}, c.second}}
+			r, err := service.Do(t.Context(), c.request, func(int64) {})
+			if err != nil || !strings.HasPrefix(r.Failures["1"], c.failure) || (r.LackingByZone["two"] == 0) != c.second.PinUnsaved {
+				t.Errorf("%+v: %+v, %v", c.request, r, err)
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,6 +104,21 @@ func (k *Keeper) Place(ctx context.Context, s stripe.Stripe, why fleet.Reason) (
 // ended or shortened still counts while the next owner would inherit it.
 func (k *Keeper) Stat(ctx context.Context, s stripe.Stripe) (pool.StripeState, error) {
 	return k.calls.stat.call(ctx, k.shardOf(s.ID), s)
+}
+
+// StatZones is Stat in every zone, by their names. One that fails holds nothing.
+func (k *Keeper) StatZones(ctx context.Context, s stripe.Stripe) (map[string]pool.StripeState, error) {
+	var mu sync.Mutex
+	states := map[string]pool.StripeState{}
+	err := k.inEveryZone(s.ID, func(shard int) error {
+		state, err := k.calls.stat.call(ctx, shard, s)
+		zone, _ := k.cfg.Fleet.Split(shard)
+		mu.Lock()
+		defer mu.Unlock()
+		states[k.cfg.Fleet.ZoneName(zone)] = state
+		return err
+	})
+	return states, err
 }
 
 // Pin has a stripe brought into the memory of every zone, in the background, and kept there for d.
@@ -224,6 +240,7 @@ func (s *shard) stat(ctx context.Context, st stripe.Stripe) (state pool.StripeSt
 		s.with(func(p *pool.Pool, now time.Duration) {
 			state = p.Stat(now, st)
 			state.PinnedFor = max(state.PinnedFor, s.recordedPins[st.ID]-now)
+			_, state.PinUnsaved = s.unsavedPins[st.ID]
 			arriving = p.Arriving(st.ID)
 		})
 		if !arriving || time.Now().After(deadline) || !sleep.For(ctx, tickEvery/4) {
@@ -236,7 +253,12 @@ func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {
 	if !r.Stripe.Valid() {
 		return false, errBadStripe
 	}
-	s.with(func(p *pool.Pool, now time.Duration) { ok = p.Pin(now, r.Stripe, r.For) })
+	s.with(func(p *pool.Pool, now time.Duration) {
+		ok = p.Pin(now, r.Stripe, r.For)
+		if ok && r.For > 0 {
+			s.unsavedPins[r.Stripe.ID] = now
+		}
+	})
 	return ok, nil
 }
 

@@ -4,6 +4,7 @@ package directory
 
 import (
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -31,7 +32,9 @@ func (s *shard) recordPins() {
 		var pins []pool.Pin
 		var version [2]int
 		var ends pinEnds
+		var taken time.Duration
 		s.with(func(p *pool.Pool, now time.Duration) {
+			taken = now
 			version = p.PinsVersion()
 			if version != saved {
 				pins = p.Pins(now, mostSavedPins)
@@ -51,6 +54,7 @@ func (s *shard) recordPins() {
 			s.mu.Lock()
 			s.recordedPins = ends
 			s.savedPins = true
+			maps.DeleteFunc(s.unsavedPins, func(_ stripe.ID, made time.Duration) bool { return made <= taken })
 			s.mu.Unlock()
 		}
 	}

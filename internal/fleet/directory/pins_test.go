@@ -88,6 +88,18 @@ func TestAStripeCountsAsPinnedUntilItsPinIsOffTheRecord(t *testing.T) {
 	}
 }
 
+func TestAPinCountsAsUnsavedUntilItIsOnTheRecord(t *testing.T) {
+	c, a, pinned := manyPins(t)
+	c.must(a.Pin(t.Context(), c.blob.Stripe(0), time.Hour))
+	c.eventually("the pin is saved", func() bool {
+		state, err := a.Stat(t.Context(), c.blob.Stripe(0))
+		return err == nil && !state.PinUnsaved
+	})
+	if n := c.pinsOnRecord(); n != len(pinned)+1 {
+		t.Fatalf("%d of %d pins are on record", n, len(pinned)+1)
+	}
+}
+
 func TestEvictReturnsOnceThePinIsOffTheRecord(t *testing.T) {
 	c, a, pinned := manyPins(t)
 	for i, s := range pinned[:4] {

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
 )
 
 // See journal/recovery-source.md for recoveringFor.
@@ -41,6 +42,8 @@ type shard struct {
 	// recordedPins has the pins that the catalog's record may name. Until this owner has saved one, it has those inherited.
 	recordedPins pinEnds
 	savedPins    bool
+	// unsavedPins says when those pins were made that no save has taken in yet.
+	unsavedPins map[stripe.ID]time.Duration
 }
 
 func newShard(k *Keeper, index int, claim, previous ownership.Claim, handoff pool.Handoff) *shard {
@@ -48,7 +51,7 @@ func newShard(k *Keeper, index int, claim, previous ownership.Claim, handoff poo
 		k: k, index: index, claim: claim, previous: previous, start: time.Now(), urgent: make(chan struct{}, 1),
 		pool: pool.New(k.cfg.Fleet.Shard(index), claim.Generation(), handoff, rand.Uint64()),
 
-		recordedPins: endsOf(handoff.Pins, 0),
+		recordedPins: endsOf(handoff.Pins, 0), unsavedPins: map[stripe.ID]time.Duration{},
 	}
 	s.ctx, s.stop = context.WithCancel(k.ctx)
 	return s

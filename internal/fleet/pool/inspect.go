@@ -117,6 +117,8 @@ type StripeState struct {
 	// Columns counts the distinct columns stored, and Full those at full redundancy.
 	Columns, Full int
 	PinnedFor     time.Duration
+	// PinUnsaved is for the pool's owner to set, while its successor would not know of the pin yet.
+	PinUnsaved bool
 }
 
 // Stat describes a stripe without counting as a use of it.
