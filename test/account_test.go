@@ -160,6 +160,7 @@ func TestProvisionTagsItsFunctionsAndDeletesNoOthers(t *testing.T) {
 	expect(apply+" --max-instances 4", "mayfly-0-3: it has neither the tag")
 	expect(apply+" --max-instances 1 --function-prefix mayfly-test", "1 functions created")
 
+	expect("--delete --max-instances 2 --zones a,b", "nothing was deleted: 2 of the 2 functions to keep do not exist")
 	expect("--delete --max-instances 2", "1 functions deleted; 2 more")
 	expect(apply+" --max-instances 2", "0 functions created, 0 updated, 2 unchanged")
 	expect("--delete --max-instances 0", "2 functions deleted; 2 more")

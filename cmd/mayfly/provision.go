@@ -94,14 +94,18 @@ func (c *provisionCommand) delete(ctx context.Context, clients []*lambda.Client,
 		return errors.New("--max-instances must not be negative")
 	}
 	t := provisionTally{outcomes: map[provision.Outcome]int{}, line: newProgressLine()}
+	surplus := map[*provision.Provisioner][]string{}
 	for i, keep := range c.names(c.Fleet().Slots(), len(clients)) {
 		p := provision.New(clients[i], provision.Spec{Prefix: c.FunctionPrefix}, c.Rate)
-		surplus, err := p.Surplus(ctx, keep)
+		names, err := p.Surplus(ctx, keep)
 		if err != nil {
-			return t.stopped(err)
+			return fmt.Errorf("nothing was deleted: %w", err)
 		}
-		t.total += len(surplus)
-		if err := p.Delete(ctx, surplus, t.count); err != nil {
+		surplus[p] = names
+		t.total += len(names)
+	}
+	for p, names := range surplus {
+		if err := p.Delete(ctx, names, t.count); err != nil {
 			return t.stopped(err)
 		}
 	}

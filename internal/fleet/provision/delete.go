@@ -13,7 +13,23 @@ import (
 
 // Surplus lists the functions that have the fleet's prefix and are not in keep. A listing shows
 // no tags, so some of them may be someone else's.
-func (p *Provisioner) Surplus(ctx context.Context, keep []string) (names []string, err error) {
+//
+// It fails unless all of keep exist. Names depend on the fleet's zones and size, so the functions that the
+// operator means to keep would otherwise be among the surplus.
+func (p *Provisioner) Surplus(ctx context.Context, keep []string) ([]string, error) {
+	names, err := p.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	missing := slices.DeleteFunc(slices.Clone(keep), func(name string) bool { return slices.Contains(names, name) })
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("%d of the %d functions to keep do not exist, such as %s: give the fleet's --zones, or first run this without --delete",
+			len(missing), len(keep), missing[0])
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(keep, name) }), nil
+}
+
+func (p *Provisioner) list(ctx context.Context) (names []string, err error) {
 	var request lambda.ListFunctionsInput
 	for {
 		page, err := call(ctx, p, p.api.ListFunctions, &request)
@@ -22,7 +38,7 @@ func (p *Provisioner) Surplus(ctx context.Context, keep []string) (names []strin
 		}
 		for _, function := range page.Functions {
 			name := aws.ToString(function.FunctionName)
-			if strings.HasPrefix(name, p.spec.Prefix+"-") && !slices.Contains(keep, name) {
+			if strings.HasPrefix(name, p.spec.Prefix+"-") {
 				names = append(names, name)
 			}
 		}
