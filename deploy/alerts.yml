@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: A catalog member does not answer, or cannot use the bucket.
 
+      - alert: MayflyGatewaysApart
+        expr: max by (problem) (mayfly_problem{problem=~"gateway-unreachable|gateways-disagree"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway does not answer the others, or has another --max-instances or --zones. `mayfly status` names it.
+
       - alert: MayflyNodeSlow
         expr: max by (problem) (mayfly_problem{problem=~"gateway-slow|member-slow"}) > 0
         for: 2m

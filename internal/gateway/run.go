@@ -88,6 +88,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.tier.WatchLoad(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
+	parts.Go(func() error { return g.survey.Watch(ctx) })
 	parts.Go(func() error { return g.runAudit(ctx) })
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 

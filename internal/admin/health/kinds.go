@@ -61,6 +61,7 @@ func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
+		GatewayUnreachable, GatewaysDisagree,
 		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, RequestsFailing, Recovering,
 	}
 }
@@ -70,11 +71,11 @@ func OfFunctions() []Kind {
 	return []Kind{FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked}
 }
 
-// GatewayUnreachable is found by the gateway that collects the others' reports.
-const GatewayUnreachable Kind = "gateway-unreachable"
-
-// GatewaysDisagree is found by that gateway too.
-const GatewaysDisagree Kind = "gateways-disagree"
+// The kinds that only a gateway finds which collects the others' reports.
+const (
+	GatewayUnreachable Kind = "gateway-unreachable"
+	GatewaysDisagree   Kind = "gateways-disagree"
+)
 
 // The kinds that only a trial finds.
 const (

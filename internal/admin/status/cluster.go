@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
@@ -127,6 +128,20 @@ func (s *Survey) local(context.Context, *struct{}) (*Report, error) {
 	report := s.monitor.report()
 	report.Version = version.String()
 	return &report, nil
+}
+
+const watchPeriod = 5 * time.Second
+
+// Watch has the first gateway take surveys until ctx ends, so that what they find reaches its log and its metrics.
+func (s *Survey) Watch(ctx context.Context) error {
+	for sleep.For(ctx, watchPeriod) {
+		var found Cluster
+		if s.roster.First() {
+			found = s.Take(ctx)
+		}
+		s.monitor.noteSurvey(found.Problems)
+	}
+	return nil
 }
 
 // Take asks every gateway for its state. One that does not answer is shown as unreachable.

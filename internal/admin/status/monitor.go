@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,6 +88,7 @@ type Monitor struct {
 	samples     []Activity
 	latest      Vitals
 	problems    []health.Problem // as of the last sample
+	surveyed    []health.Problem // of the others, if this gateway watches them
 	notReadyFor time.Duration
 	foreignZone string // of the latest agent in another zone
 }
@@ -147,11 +149,13 @@ func isRead(s s3api.Served) bool { return s.IsRead() && s.Status/100 == 2 }
 func (m *Monitor) Run(ctx context.Context, logger *slog.Logger) error {
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
+	var logged []health.Problem
 	for last := time.Now(); ; {
 		now := time.Now()
-		before := m.currentProblems()
 		m.sample(m.vitals(), now.Sub(last))
-		logChanges(logger, before, m.currentProblems())
+		problems := m.currentProblems()
+		logChanges(logger, logged, problems)
+		logged = problems
 		last = now
 		select {
 		case <-ticker.C:
@@ -199,7 +203,16 @@ func (m *Monitor) observations() health.Observations {
 func (m *Monitor) currentProblems() []health.Problem {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.problems
+	return slices.Concat(m.problems, m.surveyed)
+}
+
+// noteSurvey keeps those of the cluster's problems that no gateway reports of itself.
+func (m *Monitor) noteSurvey(problems []health.Problem) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.surveyed = slices.DeleteFunc(problems, func(p health.Problem) bool {
+		return p.Kind != health.GatewayUnreachable && p.Kind != health.GatewaysDisagree
+	})
 }
 
 // logChanges leaves out notices, which come and go all day.
