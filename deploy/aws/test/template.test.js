@@ -180,6 +180,14 @@ test('linked buckets and a KMS key add only their own rights', () => {
   assert.throws(() => synth({ linkedBuckets: [{ bucket: 'b', secret_key: 'secret' }] }), /readable in the template/);
 });
 
+test('gateways have the rights that links and backups rely on', { todo: 'expected failure (journal/bugs/stack-lacks-rights.md)' }, () => {
+  const granted = synth({ linkedBuckets: [{ bucket: 'results', users: ['a'] }] }).statements('gatewayrole');
+  for (const action of ['s3:PutObjectAcl', 's3:GetObjectAttributes']) {
+    assert.ok(rights(granted, 's3').includes(`${action} arn:partition:s3:::results/*`), action);
+  }
+  assert.ok(granted.some((s) => [s.Action].flat().includes('kms:Decrypt') && JSON.stringify(s).includes(':::results')), "the link's KMS key");
+});
+
 test('nodes can read what an earlier KMS key holds, but only through S3 and in their own bucket', () => {
   for (const role of ['gatewayrole', 'memberrole']) {
     assert.deepEqual(rights(statements(role), 'kms'), ['kms:Decrypt arn:partition:kms:us-east-1:*:key/*']);
