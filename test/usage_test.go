@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +42,40 @@ func TestUsageIsSummedByBucketAndPrefixWithWhatIsStored(t *testing.T) {
 	})
 	if table := o.run(usage + " --by prefix"); !regexp.MustCompile(`(?m)^"pipeline/odd\\n/" +1 `).MatchString(table) {
 		t.Errorf("the table is:\n%s", table)
+	}
+}
+
+func TestTheBillLeavesOutTheBytesThatCopiesShare(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--max-instances=0")
+	o, e := newOperator(t, c), gateway(c, 0)
+	e.makeBucket(t)
+	must(t, e.put(t.Context(), "result", randomBytes(mb)))
+	for i := range 9 {
+		_, err := e.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new(fmt.Sprint(i)), CopySource: new(bucket + "/result")})
+		must(t, err)
+	}
+	logs, err := filepath.Glob(filepath.Join(c.Dir, "logs", "access-*"))
+	must(t, err)
+	withCopies := regexp.MustCompile(fmt.Sprintf(`.*"bytes":%d,"spared_bytes":%d.*\n`, 10*mb, 9*mb))
+	var line []byte
+	labtest.Eventually(t, patience, func() error {
+		for _, path := range logs {
+			text, err := os.ReadFile(path)
+			if line = withCopies.Find(text); err != nil || line != nil {
+				return err
+			}
+		}
+		return errors.New("no line says what the copies spare")
+	})
+	var period struct {
+		Seconds float64 `json:"stored_for_s"`
+	}
+	var r audit.Report
+	must(t, errors.Join(json.Unmarshal(line, &period), os.WriteFile(filepath.Join(o.dir, "line"), line, 0o600)))
+	must(t, json.Unmarshal([]byte(o.run("usage --json line")), &r))
+	if want := period.Seconds * bill.Storage(mb, time.Second).GBMonths; math.Abs(r.Total.GBMonths/want-1) > 0.01 {
+		t.Errorf("ten names of one megabyte are billed as %.1f", r.Total.GBMonths/want)
 	}
 }
 

@@ -2,17 +2,21 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"mayfly/internal/admin/audit"
 	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -33,6 +37,8 @@ type auditTrail struct {
 	meter   *audit.Meter
 	log     *audit.Log
 	file    *lumberjack.Logger // nil unless the log goes to a file
+	// spared is what copies spare each bucket, or nil if this gateway does not know.
+	spared atomic.Pointer[map[string]int64]
 }
 
 func (g *gateway) openAuditTrail() (*auditTrail, error) {
@@ -61,6 +67,7 @@ func (g *gateway) openAuditTrail() (*auditTrail, error) {
 func (g *gateway) runAudit(ctx context.Context) error {
 	logsStored := func() bool { return g.config.Operators.AccessLog != "" && g.roster.First() }
 	biller := audit.Biller{Log: g.audit.log, Take: g.takeBill, Leads: logsStored, Stored: g.stored}
+	go g.watchCopies(ctx, logsStored)
 	billing, billed := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer billed()
@@ -73,6 +80,28 @@ func (g *gateway) takeBill() audit.Spent {
 	return audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
 }
 
+// watchCopies keeps audit.spared fresh while that is needed. A look can read the whole catalog, so it rests a hundred times as long.
+func (g *gateway) watchCopies(ctx context.Context, needed func() bool) {
+	var looked catalog.Position
+	for rest := time.Second; sleep.For(ctx, max(rest, time.Second)); {
+		rest = 0
+		if !needed() {
+			g.audit.spared.Store(nil)
+			continue
+		}
+		snapshot, err := g.catalog.Snapshot(ctx)
+		if err != nil || snapshot.Head.Position == looked && g.audit.spared.Load() != nil {
+			continue
+		}
+		began := time.Now()
+		if spared, err := snapshot.SparedByCopies(ctx); err == nil {
+			g.audit.spared.Store(&spared)
+			looked = snapshot.Head.Position
+			rest = 100 * time.Since(began)
+		}
+	}
+}
+
 // stored leaves out the buckets that are empty.
 func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
 	snapshot, err := g.catalog.Snapshot(ctx)
@@ -83,13 +112,17 @@ func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	spared := g.audit.spared.Load()
+	if spared == nil {
+		return nil, errors.New("the copies have not been looked at yet")
+	}
 	used := map[string]catalog.Amount{}
 	for _, a := range accounts {
 		used[a.Bucket] = a.Used
 	}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		if u := used[b.Name]; u != (catalog.Amount{}) {
-			all = append(all, audit.Stored{Bucket: b.Name, Owner: b.Owner, Objects: u.Objects, Bytes: u.Bytes})
+			all = append(all, audit.Stored{Bucket: b.Name, Owner: b.Owner, Objects: u.Objects, Bytes: u.Bytes, Spared: min((*spared)[b.Name], u.Bytes)})
 		}
 		return nil
 	})

@@ -39,6 +39,8 @@ type Stored struct {
 	Owner   string `json:"owner"`
 	Objects int64  `json:"objects"`
 	Bytes   int64  `json:"bytes"`
+	// Spared is those of them that take no room, because copies share their bytes.
+	Spared int64 `json:"spared_bytes,omitempty"`
 }
 
 // billLine has either what was spent since the last such line, or what has been stored for some seconds.

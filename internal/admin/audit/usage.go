@@ -204,7 +204,7 @@ func (r *Report) addStorage(at time.Time, c charges) {
 	}
 	for _, stored := range c.Stored {
 		s := r.storageOf(holder{stored.Owner, stored.Bucket})
-		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes, time.Second).GBMonths
+		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes-stored.Spared, time.Second).GBMonths
 		if at.After(s.at) {
 			s.at = at
 			s.latest = stored

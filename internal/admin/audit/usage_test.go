@@ -65,8 +65,8 @@ func TestStorageIsPaidForAsLongAsItWasHeld(t *testing.T) {
 	const gb, halfMonth = 1 << 30, 365 * 3600
 	day := time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC)
 	lines := []any{
-		billLine{Time: day.AddDate(0, 0, 15), charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 2, 4 * gb}}}},
-		billLine{Time: day, charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 1, 2 * gb}, {"gone", "bob", 9, 10 * gb}}}},
+		billLine{Time: day.AddDate(0, 0, 15), charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 2, 4 * gb, 0}}}},
+		billLine{Time: day, charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 1, 2 * gb, 0}, {"gone", "bob", 9, 10 * gb, 0}}}},
 	}
 	r := reportOf(t, lines...)
 	r.Finish()
@@ -99,7 +99,7 @@ func TestTheLogGetsTheWholeBillInFewLines(t *testing.T) {
 			if time.Since(began) < 40*time.Minute {
 				return nil, errors.New("the catalog is down")
 			}
-			return []Stored{{"b", "ada", 1, 1 << 40}}, nil
+			return []Stored{{"b", "ada", 1, 1 << 40, 0}}, nil
 		}
 		ctx, stop := context.WithTimeout(t.Context(), time.Hour+time.Millisecond)
 		defer stop()

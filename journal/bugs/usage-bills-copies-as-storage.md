@@ -1,0 +1,13 @@
+# `usage` billed copies as storage
+
+**State:** fixed. **Found by:** a tester of the operator's tools, who did not write the code.
+
+**How it showed.** One object was copied 19 times. `usage` gave 20 times the storage that the bucket held.
+
+**Cause.** Gateways logged the quotas' accounts, in which a copy counts in full.
+
+**Fix.** The leading gateway also logs what copies spare each bucket, and the bill leaves that out. The versions of one content bear it in equal parts. The figure comes from a scan. A count that the judge keeps would be exact at every moment, but needs a new record, and a scan of every existing store all the same.
+
+**Test.** `TestTheBillLeavesOutTheBytesThatCopiesShare` in `test`, which fails without the fix.
+
+**Cost.** With an access log and any copy, a scan for a hundredth of the time. So in a large catalog new copies are billed in full until the next scan. Logs of 505ead59 still overstate.
