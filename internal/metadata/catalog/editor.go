@@ -47,6 +47,13 @@ func (e *Editor) Version(ctx context.Context, bucket, key string) (*object.Versi
 	return v, s.err
 }
 
+// Account returns what a bucket or a user stores, and may store.
+func (e *Editor) Account(ctx context.Context, h Holder) (Account, error) {
+	s := e.state(ctx)
+	a := s.account(h)
+	return a, s.err
+}
+
 // SetVersion sets or deletes a key's version. The counts are wrong until Finish.
 func (e *Editor) SetVersion(ctx context.Context, c VersionChange) error {
 	record := Pair{Key: versionKey(c.Bucket, c.Key)}
@@ -212,6 +219,18 @@ func versionChanges(records []Pair) (changes []VersionChange, _ error) {
 		}
 	}
 	return changes, nil
+}
+
+// AccountChanges returns what the entry leaves of each account that it changes.
+func (e *Entry) AccountChanges() (accounts []Account, _ error) {
+	for _, p := range e.writesIn(under(accountKeys)) {
+		a, err := parseAccount(p)
+		if err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, a)
+	}
+	return accounts, nil
 }
 
 // BucketChanges returns, by name, what the entry leaves of each bucket that it changes, without the settings. A deleted one is nil.

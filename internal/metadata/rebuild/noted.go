@@ -1,7 +1,10 @@
 package rebuild
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"mayfly/internal/metadata/catalog"
@@ -24,6 +27,29 @@ var ErrLacksNoted = fmt.Errorf("%w: %s", ErrIncomplete, lacksNoted)
 
 // IsLacksNoted reports whether a catalog's obstacle is ErrLacksNoted.
 func IsLacksNoted(obstacle string) bool { return strings.Contains(obstacle, lacksNoted) }
+
+// hasSeen comes before the number of a noted entry in every obstacle.
+const hasSeen = " has seen entry "
+
+// SeenIn returns the noted entry that a catalog's obstacle names, or 0.
+func SeenIn(obstacle string) (number uint64) {
+	_, rest, _ := strings.Cut(obstacle, hasSeen)
+	_, _ = fmt.Sscanf(rest, "%d", &number) // or else it names none
+	return number
+}
+
+// withNotes adds to a loss what the members have noted. The replay has not got as far as comparing
+// that, and the operator must not take an earlier copy of the bucket for one that lacks a single object.
+func withNotes(loss error, notes []Noted) error {
+	if len(notes) == 0 || errors.Is(loss, ErrLacksNoted) {
+		return loss
+	}
+	n := slices.MaxFunc(notes, func(a, b Noted) int { return cmp.Compare(a.Number, b.Number) })
+	if n.Parting != "" {
+		return fmt.Errorf("%w (member %s"+hasSeen+"%d, and %s, for %s)", loss, n.Member, n.Number, lacksNoted, n.Parting)
+	}
+	return fmt.Errorf("%w (member %s"+hasSeen+"%d)", loss, n.Member, n.Number)
+}
 
 // checkNoted fails if entries, applied from a position, pass a noted entry with another hash, or end the log before it.
 // A note that the checkpoint has left behind cannot be compared, and fails only by its Parting.

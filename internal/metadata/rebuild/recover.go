@@ -65,7 +65,7 @@ func (r recovery) run(ctx context.Context) error {
 		}
 		err = r.step(ctx, head)
 		if errors.Is(err, ErrIncomplete) {
-			err = r.refuse(ctx, err)
+			err = r.refuse(ctx, withNotes(err, r.notes))
 		}
 		if err != nil && !history.Contended(err) {
 			return err

@@ -43,14 +43,20 @@ type salvager struct {
 	askers map[string][]string
 	// unsettled are the buckets whose record such an entry changes.
 	unsettled map[string]bool
+	// quotas describe the changes of quotas that such entries show.
+	quotas map[string]bool
+	// owners are by a bucket's name. origins has the incarnations to which each candidate and key in doubt belongs. See owners.go.
+	owners  map[string]owners
+	origins map[suspectKey][]uint64
 }
 
 type suspectKey struct{ bucket, key string }
 
 // suspect is a key that such an entry changes.
 type suspect struct {
-	candidates []*object.Version // the oldest first
-	deleted    bool              // by the last entry that changes it
+	candidates []*object.Version          // the oldest first
+	origins    map[*object.Version]uint64 // the incarnation of each
+	deleted    bool                       // by the last entry that changes it
 }
 
 // Findings is what the operator must be told.
@@ -59,6 +65,7 @@ type Findings struct {
 	// Dropped says which settings have to be made again.
 	Dropped   []string    `json:"dropped"`
 	Ownerless []Ownerless `json:"ownerless_buckets"`
+	Moved     []Moved     `json:"moved,omitempty"`
 }
 
 // Doubt is a key that answers with object.ErrInDoubt until it is written or deleted.
@@ -85,6 +92,7 @@ func newSalvager(ctx context.Context, c *catalog.Catalog) (*salvager, error) {
 	r := &salvager{
 		Editor: editor, catalog: c, suspects: map[suspectKey]*suspect{}, versions: map[string]*object.Version{},
 		ownerless: map[string]bool{}, askers: map[string][]string{}, unsettled: map[string]bool{},
+		quotas: map[string]bool{}, owners: map[string]owners{}, origins: map[suspectKey][]uint64{},
 	}
 	// Each intent may have been acknowledged, or have been cancelled by an entry that is lost.
 	intended, err := editor.IntendedChanges(ctx)
@@ -98,11 +106,12 @@ func newSalvager(ctx context.Context, c *catalog.Catalog) (*salvager, error) {
 func (r *salvager) distrust(ctx context.Context, e catalog.Entry) error {
 	buckets, bucketsErr := e.BucketChanges()
 	versions, versionsErr := e.VersionChanges()
-	if err := cmp.Or(catalog.CheckLevel(e.Totals.Level), bucketsErr, versionsErr); err != nil {
+	if err := cmp.Or(catalog.CheckLevel(e.Totals.Level), bucketsErr, versionsErr, r.noteQuotas(ctx, e)); err != nil {
 		return err
 	}
 	for _, ref := range e.Buckets {
-		known, err := r.Bucket(ctx, ref.Name)
+		r.noteOwner(ref, "")
+		known, err := r.trusted(ctx, ref.Name)
 		if err != nil {
 			return err
 		}
@@ -111,18 +120,37 @@ func (r *salvager) distrust(ctx context.Context, e catalog.Entry) error {
 		}
 	}
 	for name, b := range buckets {
-		known, err := r.Bucket(ctx, name)
+		known, err := r.trusted(ctx, name)
 		if err != nil {
 			return err
 		}
 		if b != nil && (known == nil || known.BucketRef != b.BucketRef || known.Owner != b.Owner) {
 			r.ownerless[name] = true
+			r.noteOwner(b.BucketRef, b.Owner)
 			r.askers[name] = append(r.askers[name], b.Owner)
 		} else {
 			r.unsettled[name] = true
 		}
 	}
 	return r.suspect(ctx, versions)
+}
+
+// trusted returns the bucket that the catalog has under a name, or nil, and notes its owner.
+func (r *salvager) trusted(ctx context.Context, name string) (*object.Bucket, error) {
+	b, err := r.Bucket(ctx, name)
+	if b != nil {
+		r.noteOwner(b.BucketRef, b.Owner)
+	}
+	return b, err
+}
+
+// incarnationOf returns that of the trusted bucket, or 0.
+func (r *salvager) incarnationOf(ctx context.Context, name string) (uint64, error) {
+	b, err := r.trusted(ctx, name)
+	if b == nil {
+		return 0, err
+	}
+	return b.Incarnation, err
 }
 
 // suspect adds to what keys may have held.
@@ -134,22 +162,31 @@ func (r *salvager) suspect(ctx context.Context, changes []catalog.VersionChange)
 			if err != nil {
 				return err
 			}
-			r.suspects[name] = &suspect{}
-			r.add(r.suspects[name], held)
+			incarnation, err := r.incarnationOf(ctx, c.Bucket)
+			if err != nil {
+				return err
+			}
+			r.suspects[name] = &suspect{origins: map[*object.Version]uint64{}}
+			r.add(r.suspects[name], held, incarnation)
 		}
-		r.add(r.suspects[name], c.Version)
+		var incarnation uint64
+		if c.Version != nil {
+			incarnation = r.owners[c.Bucket].at(c.Version.Stamp)
+		}
+		r.add(r.suspects[name], c.Version, incarnation)
 	}
 	return nil
 }
 
 // add takes nil for a deletion.
-func (r *salvager) add(k *suspect, v *object.Version) {
+func (r *salvager) add(k *suspect, v *object.Version, incarnation uint64) {
 	k.deleted = v == nil
 	if v == nil {
 		return
 	}
 	if candidate := r.candidate(*v); !slices.Contains(k.candidates, candidate) {
 		k.candidates = append(k.candidates, candidate)
+		k.origins[candidate] = incarnation
 	}
 }
 
@@ -197,6 +234,9 @@ func (r *salvager) putInDoubt(ctx context.Context, bucket backing.Bucket, now ti
 		change := catalog.VersionChange{Bucket: name.bucket, Key: name.key}
 		if !k.deleted || len(left) > 0 { // or else there is nothing to pick but the deletion
 			change.Version = r.candidate(object.Placeholder(name.key, now))
+			if !k.deleted {
+				r.origins[name] = []uint64{k.origins[k.candidates[len(k.candidates)-1]]}
+			}
 			keys, err := r.keep(ctx, name, left)
 			if err != nil {
 				return nil, err
@@ -219,6 +259,9 @@ func (r *salvager) keep(ctx context.Context, of suspectKey, candidates []*object
 		taken, err := r.Version(ctx, of.bucket, key)
 		if err == nil && taken == nil && r.suspects[suspectKey{of.bucket, key}] == nil {
 			err = r.SetVersion(ctx, catalog.VersionChange{Bucket: of.bucket, Key: key, Version: candidates[len(keys)]})
+			origin := r.suspects[of].origins[candidates[len(keys)]]
+			r.origins[suspectKey{of.bucket, key}] = []uint64{origin}
+			r.origins[of] = append(r.origins[of], origin)
 			keys = append(keys, key)
 		}
 		if err != nil {
@@ -248,26 +291,6 @@ func (r *salvager) stillStored(ctx context.Context, bucket backing.Bucket) (map[
 		whole[v] = found[i]
 	}
 	return whole, err
-}
-
-// dropSettings removes every lifecycle rule, since a lost entry may have narrowed it, and makes the unsettled buckets private.
-func (r *salvager) dropSettings(ctx context.Context) (dropped []string, _ error) {
-	s, err := r.catalog.Snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = s.Buckets(ctx, func(b object.Bucket) error {
-		for _, rule := range b.Lifecycle {
-			dropped = append(dropped, fmt.Sprintf("a lifecycle rule of %q: %s", b.Name, rule.Source))
-		}
-		b.Lifecycle = nil
-		if r.unsettled[b.Name] {
-			dropped = append(dropped, fmt.Sprintf("the ACL of %q, and later requests to change its settings, delete it or take its name", b.Name))
-			b.ACL = ""
-		}
-		return r.SetBucket(ctx, b)
-	})
-	return dropped, err
 }
 
 // findOwnerless adds the buckets that have versions and no record, as after the loss of a checkpoint's part.

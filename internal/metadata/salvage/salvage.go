@@ -19,7 +19,6 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
-	"mayfly/internal/object"
 )
 
 const parallelReads = 256
@@ -124,22 +123,12 @@ func (s *Salvaged) putInDoubt(ctx context.Context, entries []catalog.Entry) (err
 // Catalog returns the salvaged catalog, to be read.
 func (s *Salvaged) Catalog() *catalog.Catalog { return s.catalog }
 
-// GiveBuckets gives each Ownerless bucket to the account that owner names for it, unless that is "". It is then private, and has no settings.
-func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) string) error {
-	// No bucket may have had the incarnation, or a gateway that has run on would still admit the owner that it remembers.
-	// This lies beyond the old history's stamps, and not beyond the one that the new history begins after.
-	incarnation := history.SalvagedAt(s.number+1) * history.MaxCommands
-	var left []Ownerless
-	for _, b := range s.Ownerless {
-		anew := object.Bucket{BucketRef: object.BucketRef{Name: b.Bucket, Incarnation: incarnation}, Stamp: incarnation, Owner: owner(b.Bucket), Created: time.Now()}
-		if anew.Owner == "" {
-			left = append(left, b)
-		} else if err := s.salvager.SetBucket(ctx, anew); err != nil {
-			return err
-		}
+// AddSeen adds to Lost the entries up to one that a member has seen, if the bucket has no trace of that.
+func (s *Salvaged) AddSeen(number uint64) {
+	if number > s.number {
+		s.noteLostUpTo(number)
+		s.Lost[len(s.Lost)-1] += ", which only a member remembers: this may be an earlier copy of the bucket"
 	}
-	s.Ownerless = left
-	return nil
 }
 
 // Close frees the catalog's memory. So does the end of the context that Read was given.

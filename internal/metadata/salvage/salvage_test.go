@@ -38,6 +38,7 @@ type history struct {
 	serial  int
 	states  []map[string]string // the contents before entry n are at n-1
 	fenced  bool
+	heir    string // of the ownerless buckets
 }
 
 // step is a command, and what the test needs to know about it. A name is "bucket/key", or "bucket/".
@@ -55,7 +56,7 @@ type upload struct {
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}}
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}, heir: "heir"}
 	h.head = catalog.Head{Epoch: 1, Ready: true}
 	must(t, h.catalog.Move(t.Context(), catalog.Head{}, h.head))
 	return h
@@ -241,6 +242,7 @@ func (h *history) endUpload(u upload, parts []object.Part) {
 
 // run makes a history. Without races, each command is applied before the next is thought of.
 func (h *history) run(entries int, races bool) {
+	h.heir = "owner" // another would not get what earlier incarnations held
 	for len(h.entries) < entries {
 		if races || len(h.waiting) == 0 {
 			h.request()
@@ -276,15 +278,13 @@ func (h *history) examine(lost ...uint64) (*salvage.Salvaged, *backingtest.Fake)
 	return salvaged, bucket
 }
 
-func toHeir(string) string { return "heir" }
-
 // salvage accepts that loss, and returns the report and the catalog that is rebuilt.
 func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	ctx := h.t.Context()
 	salvaged, bucket := h.examine(lost...)
 	defer salvaged.Close()
 	report := *salvaged
-	must(h.t, salvaged.GiveBuckets(ctx, toHeir))
+	must(h.t, salvaged.GiveBuckets(ctx, func(string) string { return h.heir }))
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
 	c := catalog.New(memkv.New())
 	must(h.t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, bucket, 1))
@@ -421,7 +421,7 @@ func (o outcome) expectNoGuess(excused ...string) {
 // reportsBucket reports whether the operator has picked a bucket's owner, or been told that it outlives a request to delete it.
 func (o outcome) reportsBucket(name, owner string) bool {
 	if slices.ContainsFunc(o.report.Ownerless, func(b salvage.Ownerless) bool { return b.Bucket == name }) {
-		return owner == "heir"
+		return owner == o.heir
 	}
 	return o.want[name+"/"] == "" && strings.Contains(fmt.Sprint(o.report.Dropped), fmt.Sprintf("the ACL of %q", name))
 }
