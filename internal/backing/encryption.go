@@ -27,7 +27,7 @@ func meets(stored, required object.Encryption) bool {
 	return required.Algorithm == "" || stored == required
 }
 
-// answerKey leads from a context to where DefaultEncryption wants its answer. If a wrapper lost
+// answerKey leads from a context to where encryptionIn wants its answer. If a wrapper lost
 // it, the answer would be "none", and writes that ask for encryption would be refused.
 type answerKey struct{}
 
@@ -37,13 +37,18 @@ func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.En
 
 // DefaultEncryption writes a few bytes, and returns what the bucket says that it applied to them.
 func DefaultEncryption(ctx context.Context, b Bucket) (object.Encryption, error) {
+	return encryptionIn(ctx, func(ctx context.Context) error { return b.Put(ctx, reachKey, AnyEncryption, []byte("reached")) })
+}
+
+// encryptionIn returns the encryption that the bucket names in its answer to a Put or a GetRange.
+func encryptionIn(ctx context.Context, request func(context.Context) error) (object.Encryption, error) {
 	var answer atomic.Pointer[object.Encryption] // a hedged request has two attempts
 	answer.Store(&object.Encryption{})
-	err := b.Put(context.WithValue(ctx, answerKey{}, &answer), reachKey, AnyEncryption, []byte("reached"))
+	err := request(context.WithValue(ctx, answerKey{}, &answer))
 	return *answer.Load(), err
 }
 
-// noteEncryption hands the bucket's answer to DefaultEncryption, if that is who asked.
+// noteEncryption hands the bucket's answer to encryptionIn, if that is who asked.
 func noteEncryption(ctx context.Context, applied object.Encryption) {
 	if answer, asked := ctx.Value(answerKey{}).(*atomic.Pointer[object.Encryption]); asked {
 		answer.Store(&applied)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/internal/object"
 )
 
 const (
@@ -168,7 +170,7 @@ func (c *storeChecker) check(began time.Time, client *S3) {
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
 	err := c.recognise(ctx, WithRetry(conditionalReader{client, &c.seen}))
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, object.ErrKeyRefused) {
 		err = errors.New(err.Error()) // or a request would take it for its own answer
 	}
 

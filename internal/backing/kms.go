@@ -46,7 +46,7 @@ func TryRead(ctx context.Context, b Bucket, keys ...string) error {
 		}
 		keys = []string{reachKey}
 	}
-	keys = slices.Compact(slices.Clone(keys))
+	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	errs := make([]error, len(keys))
 	var reads sync.WaitGroup
 	for i, key := range keys {
@@ -54,6 +54,12 @@ func TryRead(ctx context.Context, b Bucket, keys ...string) error {
 	}
 	reads.Wait()
 	return errors.Join(errs...)
+}
+
+// KMSKeyOf is TryRead for one object, and returns the id of its key, if it has one.
+func KMSKeyOf(ctx context.Context, b Bucket, key string) (string, error) {
+	stored, err := encryptionIn(ctx, func(ctx context.Context) error { return readFirstByte(ctx, b, key) })
+	return stored.KeyID, err
 }
 
 func readFirstByte(ctx context.Context, b Bucket, key string) error {

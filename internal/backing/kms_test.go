@@ -1,6 +1,7 @@
 package backing_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -56,4 +57,23 @@ func TestABucketsDefaultShowsThatKMSIsInUse(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARefusedKeyOfTheStoresRecordIsNotTakenForAnObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bare := serve(t, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+		bucket := backing.WithGuard(bare, func(context.Context, int, backing.Bucket) error { return object.ErrKeyRefused })
+		if err := backing.TryRead(t.Context(), bucket); err == nil || errors.Is(err, object.ErrKeyRefused) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAReadTellsItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(object.EncryptionKeyHeader, "old") })
+		if key, err := backing.KMSKeyOf(t.Context(), backing.WithRetry(bucket), "segment"); key != "old" || err != nil {
+			t.Errorf("got %q, %v", key, err)
+		}
+	})
 }

@@ -175,7 +175,9 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 	if err != nil {
 		return nil, b.noteRefusal(Classify("get", key, err))
 	}
-	b.noteKMS(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId))
+	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	noteEncryption(ctx, stored)
+	b.noteKMS(stored)
 	return out.Body, nil
 }
 

@@ -30,6 +30,10 @@ func (k *kmsUse) TryRead(ctx context.Context, segments ...string) error {
 	return backing.TryRead(ctx, k.bucket, segments...)
 }
 
+func (k *kmsUse) KeyOf(ctx context.Context, segment string) (string, error) {
+	return backing.KMSKeyOf(ctx, k.bucket, segment)
+}
+
 // shareKMSUse returns once the catalog has the note. After any error it tries again.
 func (g *gateway) shareKMSUse(ctx context.Context) error {
 	for {

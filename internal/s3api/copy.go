@@ -113,7 +113,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		reading.Close()
 		return nil, err
 	}
-	if err := c.checkKMS(reading); err != nil {
+	if err := c.checkKMS(reading, span{}); err != nil {
 		reading.Close()
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
 	if c.config.KMS.InUse() {
 		source, err := c.store.Head(c.ctx, order.From, order.FromKey)
 		if err == nil {
-			err = c.checkOwnKMS(source, unknownAge)
+			err = c.checkOwnKMS(source, unknownAge, span{})
 		}
 		if err != nil {
 			return object.Version{}, err
@@ -255,6 +255,9 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 // openSource opens bytes that will be stored again. A read outwaits a silent bucket, but a
 // copy is a write, and must be refused within 10 s.
 func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, error) {
+	if err := c.checkKMS(reading, wanted); err != nil {
+		return nil, err
+	}
 	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
 	defer time.AfterFunc(c.config.StallLimit/4, giveUp).Stop()
 	return reading.Open(ctx, wanted.offset, wanted.length, store.Intent{Stored: true})

@@ -45,7 +45,7 @@ func (c *call) getObject() error {
 	if err := c.shedRead(part); err != nil {
 		return err
 	}
-	if err := c.checkKMS(reading); err != nil {
+	if err := c.checkKMS(reading, part); err != nil {
 		return err
 	}
 	planned, err := c.offerTicket(reading, part)

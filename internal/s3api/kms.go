@@ -5,7 +5,9 @@ package s3api
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/http"
+	"slices"
 	"time"
 
 	"mayfly/internal/linked"
@@ -21,13 +23,15 @@ type KMS interface {
 	InUse() bool
 	// TryRead reads a byte of each segment from the bucket. Without any, it tries the bucket's default key.
 	TryRead(ctx context.Context, segments ...string) error
+	// KeyOf is a kmscheck.KeyOf.
+	KeyOf(ctx context.Context, segment string) (string, error)
 }
 
 // unknownAge is for the source of a copy. That shares its bytes under a new date, so a chain of copies would stay young.
 const unknownAge = kmscheck.Bound
 
-// checkKMS is called before a version's bytes are served or copied.
-func (c *call) checkKMS(reading *store.Reading) error {
+// checkKMS is called before a version's bytes are served or copied. wanted is empty if they are only shared.
+func (c *call) checkKMS(reading *store.Reading, wanted span) error {
 	v := reading.Version
 	age := c.ageOf(v.Modified)
 	if link := c.links.Find(reading.Bucket.Name); link != nil {
@@ -36,14 +40,26 @@ func (c *call) checkKMS(reading *store.Reading) error {
 	if c.served.Operation == "CopyObject" {
 		age = unknownAge
 	}
-	return c.checkOwnKMS(v, age)
+	return c.checkOwnKMS(v, max(age, c.ageOfContent(v)), wanted)
 }
 
 func (c *call) ageOf(date time.Time) time.Duration { return c.config.Clock.Now().Sub(date).Abs() }
 
-// checkOwnKMS asks about a version's first and last segment, which differ in their key if the bucket's default changed
-// during the upload. The bytes of all tiny objects are in the log, and count as one content.
-func (c *call) checkOwnKMS(v object.Version, age time.Duration) error {
+// ageOfContent goes by the minute in a content's id, since a Complete and a copy give old bytes a new date. An upload's
+// parts may be from the start of that minute. Other bytes count from its end, so that a PUT's own date decides.
+func (c *call) ageOfContent(v object.Version) time.Duration {
+	now := c.config.Clock.Now()
+	minutes := int64(stripe.MinuteAt(now)) - int64(v.Content.Minute())
+	age := (time.Duration(minutes)*time.Minute + now.Sub(now.Truncate(time.Minute))).Abs()
+	if len(v.Parts) == 0 {
+		age -= time.Minute
+	}
+	return age
+}
+
+// checkOwnKMS asks about a version's first and last segment, and about every other key that the wanted bytes, or those
+// of earlier reads, are under. The bytes of all tiny objects that are in the log count as one content.
+func (c *call) checkOwnKMS(v object.Version, age time.Duration, wanted span) error {
 	kms := c.config.KMS
 	if !kms.InUse() || v.Size == 0 {
 		return nil
@@ -51,23 +67,66 @@ func (c *call) checkOwnKMS(v object.Version, age time.Duration) error {
 	if len(v.Blobs) == 0 {
 		return c.ownKMS.Check(c.ctx, stripe.ContentID{}, age, func(ctx context.Context) error { return kms.TryRead(ctx) })
 	}
-	first, last := v.Blobs[0], v.Blobs[len(v.Blobs)-1]
-	return c.ownKMS.Check(c.ctx, v.Content, age, func(ctx context.Context) error {
-		return kms.TryRead(ctx, first.Stripe(0).Segments()[0].Key, last.Stripe(last.Stripes() - 1).Segments()[0].Key)
+	content, ends := v.Content, endsOf(v.Blobs)
+	hasMiddle := len(v.Blobs) > 1 || v.Blobs[0].Stripes() > 1 || len(v.Blobs[0].Segments()) > len(ends)
+	if age >= kmscheck.Bound && hasMiddle {
+		c.ownKMS.Survey(c.ctx, content, stripesIn(v.Blobs, wanted), kms.KeyOf)
+	}
+	return c.ownKMS.Check(c.ctx, content, age, func(ctx context.Context) error {
+		return kms.TryRead(ctx, slices.Concat(ends, c.ownKMS.Samples(content))...)
 	})
 }
 
-// checkPartsKMS is for a Complete, which gives bytes a new date although they may be old.
-func (c *call) checkPartsKMS(parts []object.Part) error {
-	v := object.Version{Modified: parts[0].Modified}
-	for _, p := range parts {
-		if p.Blob.Size > 0 {
-			v.Content = p.Blob.Content
-			v.Blobs = append(v.Blobs, p.Blob)
-			v.Size += p.Size
+func endsOf(blobs []stripe.Blob) []string {
+	last := blobs[len(blobs)-1]
+	segments := last.Stripe(last.Stripes() - 1).Segments()
+	return []string{blobs[0].Stripe(0).Segments()[0].Key, segments[len(segments)-1].Key}
+}
+
+// stripesIn yields the stripes that hold a span of some blobs, each with its place among them all.
+func stripesIn(blobs []stripe.Blob, wanted span) iter.Seq2[int, stripe.Stripe] {
+	return func(yield func(int, stripe.Stripe) bool) {
+		place := 0
+		offset := int64(0)
+		for _, blob := range blobs {
+			for i := range blob.Stripes() {
+				if offset >= wanted.offset+wanted.length {
+					return
+				}
+				s := blob.Stripe(i)
+				offset += int64(s.Size)
+				if offset > wanted.offset && !yield(place, s) {
+					return
+				}
+				place++
+			}
 		}
 	}
-	return c.checkOwnKMS(v, c.ageOf(v.Modified))
+}
+
+// checkPartsKMS keeps a Complete from replacing an object with one that cannot be read. It asks about the oldest part,
+// whose key is the likeliest to have been retired. Reads find any other.
+func (c *call) checkPartsKMS(parts []object.Part) error {
+	if !c.config.KMS.InUse() {
+		return nil
+	}
+	stored := slices.DeleteFunc(slices.Clone(parts), func(p object.Part) bool { return p.Blob.Size == 0 })
+	if len(stored) == 0 {
+		return nil
+	}
+	oldest := slices.MinFunc(stored, func(a, b object.Part) int { return a.Modified.Compare(b.Modified) })
+	// The answer is not about the upload's whole content, so it is not remembered as that.
+	part := object.Version{Content: stripe.NewContentID(), Size: oldest.Size, Blobs: []stripe.Blob{oldest.Blob}}
+	return c.checkOwnKMS(part, c.ageOf(oldest.Modified), span{})
+}
+
+// kmsOfLink returns the Checker of one link, so that another's outage excuses none of its reads.
+func (s *Server) kmsOfLink(name string) *kmscheck.Checker {
+	checker, found := s.linkedKMS.Load(name)
+	if !found {
+		checker, _ = s.linkedKMS.LoadOrStore(name, kmscheck.New())
+	}
+	return checker.(*kmscheck.Checker)
 }
 
 // checkLinkedKMS is needed although most linked reads begin with a HEAD, because a HEAD does not use the key.
@@ -76,7 +135,7 @@ func (c *call) checkLinkedKMS(link *linked.Bucket, v object.Version, age time.Du
 		return nil
 	}
 	key := v.Key
-	return c.linkedKMS.Check(c.ctx, v.Content, age, func(ctx context.Context) error {
+	return c.kmsOfLink(link.Bucket).Check(c.ctx, v.Content, age, func(ctx context.Context) error {
 		answer, err := link.Ask(ctx, linked.Request{Method: http.MethodGet, Key: key, Header: http.Header{"Range": {"bytes=0-0"}}})
 		if err == nil {
 			return answer.Body.Close()

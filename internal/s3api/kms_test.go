@@ -2,16 +2,21 @@ package s3api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
+	"mayfly/internal/store"
 )
 
 // oneKey is a bucket that has everything under one KMS key.
@@ -25,6 +30,83 @@ func (*oneKey) InUse() bool { return true }
 func (k *oneKey) TryRead(context.Context, ...string) error {
 	k.asked.Add(1)
 	return k.answer
+}
+
+func (k *oneKey) KeyOf(ctx context.Context, segment string) (string, error) {
+	return "one", k.TryRead(ctx, segment)
+}
+
+// twoKeys is a bucket whose default key is "old" only during underOld.
+type twoKeys struct {
+	old      sync.Map // its segments
+	disabled atomic.Bool
+}
+
+func (*twoKeys) InUse() bool { return true }
+
+func (k *twoKeys) KeyOf(_ context.Context, segment string) (string, error) {
+	if _, old := k.old.Load(segment); !old {
+		return "new", nil
+	}
+	if k.disabled.Load() {
+		return "", object.ErrKeyRefused
+	}
+	return "old", nil
+}
+
+func (k *twoKeys) TryRead(ctx context.Context, segments ...string) error {
+	for _, segment := range segments {
+		if _, err := k.KeyOf(ctx, segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *twoKeys) underOld(s *site, write func()) {
+	before := s.bucket.Keys()
+	write()
+	for _, key := range s.bucket.Keys() {
+		if !slices.Contains(before, key) {
+			k.old.Store(key, true)
+		}
+	}
+}
+
+func TestNoBytesOutlastAnEarlierDefaultKey(t *testing.T) {
+	t.Parallel()
+	keys := &twoKeys{}
+	underKeys := func(c *s3api.Config) { c.KMS = keys }
+	s, c := withBucket(t, underKeys)
+	part := strings.Repeat("x", object.MinPartSize)
+	send := func(p partCopy, number int) {
+		c.do(fmt.Sprint("PUT ", p.upload, "&partNumber=", number), part).is("200")
+	}
+	middle, resumed, between := c.beginCopy("/bkt/middle"), c.beginCopy("/bkt/resumed"), c.beginCopy("/bkt/between")
+	send(between, 1)
+	keys.underOld(s, func() {
+		c.do("PUT /bkt/tiny", "x").is("200")
+		for _, p := range []partCopy{resumed, middle, between} {
+			send(p, 2)
+		}
+	})
+	send(middle, 1)
+	send(middle, 3)
+	send(resumed, 1)
+	send(between, 3)
+	middle.complete(part, part, part).is("200")
+	keys.disabled.Store(true)
+
+	later := s.gateway(underKeys, minutesLater(t), func(config *s3api.Config) {
+		config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: s.tier, Clock: config.Clock})
+	})
+	resumed.client, between.client = later, later
+	resumed.complete(part, part).is(denied)
+	between.complete(part, part, part)
+	later.beginCopy("/bkt/copy").copyRange(1, "/bkt/middle", len(part), 1).is(denied)
+	for _, read := range []string{"middle?partNumber=2", "between?partNumber=2", "tiny"} {
+		later.do("GET /bkt/"+read, "").is(denied)
+	}
 }
 
 func minutesLater(t *testing.T) func(*s3api.Config) {

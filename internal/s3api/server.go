@@ -151,25 +151,26 @@ func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation
 
 // Server is an S3 endpoint.
 type Server struct {
-	config            Config
-	store             *store.Store
-	users             *users.File
-	routes            []route
-	vocabulary        vocabulary
-	buckets           *lru.Cache[string, object.Bucket] // each as it was last seen
-	documents         *semaphore.Weighted               // bytes of large XML bodies being held
-	replies           *semaphore.Weighted               // and of large answers
-	listings          *listingTurns
-	scans             sharedScans
-	expensiveBatch    sync.Mutex // only one at a time is served
-	hashing           payload.Headroom
-	hashPlaces        payload.Headroom
-	md5s              md5lanes.Pool
-	downloads         atomic.Int64 // GETs under way
-	demand            demand
-	relays            *relay.Home
-	encryption        atomic.Pointer[seenEncryption]
-	ownKMS, linkedKMS *kmscheck.Checker
+	config         Config
+	store          *store.Store
+	users          *users.File
+	routes         []route
+	vocabulary     vocabulary
+	buckets        *lru.Cache[string, object.Bucket] // each as it was last seen
+	documents      *semaphore.Weighted               // bytes of large XML bodies being held
+	replies        *semaphore.Weighted               // and of large answers
+	listings       *listingTurns
+	scans          sharedScans
+	expensiveBatch sync.Mutex // only one at a time is served
+	hashing        payload.Headroom
+	hashPlaces     payload.Headroom
+	md5s           md5lanes.Pool
+	downloads      atomic.Int64 // GETs under way
+	demand         demand
+	relays         *relay.Home
+	encryption     atomic.Pointer[seenEncryption]
+	ownKMS         *kmscheck.Checker
+	linkedKMS      sync.Map // of those, by bucket
 
 	linkedHeaders linkedHeaders
 	passing       *semaphore.Weighted // requests being passed on to linked buckets
@@ -199,7 +200,6 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		buckets:    buckets,
 		ownKMS:     kmscheck.New(),
-		linkedKMS:  kmscheck.New(),
 		config:     config,
 		store:      config.Store,
 		users:      usersFile,

@@ -26,6 +26,8 @@ type Body struct {
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption
+	// UnderKMS also gives a tiny body a segment, which stays under today's key, and so is refused when that is.
+	UnderKMS bool
 	// SourceStamp is for a part that is copied from its upload's own key. See object.Part.
 	SourceStamp uint64
 	// Copied is for a part too.
@@ -88,7 +90,7 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 	}
 	part.Size = body.Size
 	// A tiny first part can be inline too. It is below the least size of a part, so no other can follow it.
-	if body.Size == 0 || body.Size <= object.MaxInline && part.Number <= 1 && body.Encryption.Algorithm == "" {
+	if body.Size == 0 || body.Size <= object.MaxInline && part.Number <= 1 && body.Encryption.Algorithm == "" && !body.UnderKMS {
 		part.Blob = stripe.Blob{}
 	} else if body.Spread {
 		// Make this gateway the first stripe's home, since the bytes are here anyway. That is done only for senders

@@ -23,7 +23,7 @@ in the background after one minute, and before the read after two. Only a refusa
 | Ask only in the background | Each gateway serves each object once more, however long ago its key was disabled. |
 | Ask at every read | A trip for the main job. |
 
-An upload that spans two changes of the default could have a key in its middle that neither end has. That one is not asked about.
+An upload that spans two changes of the default could have a key in its middle that neither end has. [That has been mended since](middle-part-outlasts-its-key.md).
 
 **Test.** `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` and `TestNoLinkedBytesAreServedOnceTheirKeyIsRefused` in `internal/s3api`, which fail without the check, and the tests of `kmscheck` on a fake clock.
 

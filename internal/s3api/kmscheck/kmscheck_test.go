@@ -108,3 +108,13 @@ func TestInAnOutageTheBucketsLastAnswerStands(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSilentObjectExcusesNoOther(t *testing.T) {
+	run(t, func(b *bucket) {
+		time.Sleep(time.Hour)
+		b.answer.Store(&errSilent)
+		b.demand(1, 2*time.Second, nil)
+		b.answer.Store(&object.ErrKeyRefused)
+		b.demand(2, trip, object.ErrKeyRefused)
+	})
+}

@@ -268,5 +268,8 @@ type NoKMS struct{}
 // InUse is always false.
 func (NoKMS) InUse() bool { return false }
 
+// KeyOf finds no key.
+func (NoKMS) KeyOf(context.Context, string) (string, error) { return "", nil }
+
 // TryRead always succeeds.
 func (NoKMS) TryRead(context.Context, ...string) error { return nil }
