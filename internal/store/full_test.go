@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,5 +136,30 @@ func TestRequestsDoNotEachHoldABucketsRules(t *testing.T) {
 		if buckets[0].Owner != "me" || len(buckets[0].Lifecycle) > 0 {
 			t.Errorf("a listing has the owner %q, and %d rules", buckets[0].Owner, len(buckets[0].Lifecycle))
 		}
+	})
+}
+
+func TestAFullCatalogLetsGrantsTagsAndRulesBeTakenAway(t *testing.T) {
+	run(t, func(f fixture) {
+		set := func(count int, want error) {
+			tags := map[string]string{}
+			for i := range count {
+				tags[fmt.Sprint("tag", i)] = "value"
+			}
+			for _, s := range []object.Settings{{ACL: new(strings.Repeat("a grant,", count))}, {Tags: &tags}} {
+				f.want(f.SetObject(f.t.Context(), f.b, "k", object.Condition{}, s), want)
+				f.want(f.SetBucket(f.t.Context(), f.b, s), want)
+			}
+			f.want(f.SetBucket(f.t.Context(), f.b, object.Settings{Lifecycle: new(make([]object.Rule, count))}), want)
+		}
+		f.write("k", []byte("x"))
+		set(2, nil)
+		f.KV.SetQuota(1)
+		time.Sleep(time.Second)
+		set(3, object.ErrCatalogFull)
+		f.KV.SetQuota(1 << 20) // there is room, but the last measurement stands for a second
+		set(1, nil)
+		set(0, nil)
+		set(1, object.ErrCatalogFull)
 	})
 }

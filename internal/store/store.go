@@ -134,7 +134,12 @@ func (s *Store) Buckets(ctx context.Context) ([]object.Bucket, error) {
 
 // SetBucket changes a bucket's settings.
 func (w *Write) SetBucket(ctx context.Context, b object.BucketRef, settings object.Settings) error {
-	return w.commit(ctx, catalog.SetBucket{Bucket: b, Settings: settings})
+	op := catalog.SetBucket{Bucket: b, Settings: settings}
+	if w.store.catalog.Full(ctx) {
+		now, err := w.store.Bucket(ctx, b.Name)
+		op.NoLarger = err == nil && catalog.Fits(settings, object.Settings{ACL: &now.ACL, Tags: &now.Tags, Lifecycle: &now.Lifecycle})
+	}
+	return w.commit(ctx, op)
 }
 
 // DeleteBucket removes a bucket that has no objects. As on S3, open uploads do not

@@ -227,7 +227,12 @@ func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 
 // SetObject changes the tags or ACL of a key's version, if c holds of it.
 func (w *Write) SetObject(ctx context.Context, b object.BucketRef, key string, c object.Condition, settings object.Settings) error {
-	return w.commit(ctx, catalog.SetObject{Bucket: b, Key: key, Settings: settings, If: c})
+	op := catalog.SetObject{Bucket: b, Key: key, Settings: settings, If: c}
+	if w.store.catalog.Full(ctx) {
+		now, err := w.store.Head(ctx, b, key)
+		op.NoLarger = err == nil && catalog.Fits(settings, object.Settings{ACL: &now.ACL, Tags: &now.Tags})
+	}
+	return w.commit(ctx, op)
 }
 
 // Delete removes a key. An absent key counts as deleted, whatever the condition.

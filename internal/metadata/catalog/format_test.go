@@ -57,7 +57,7 @@ func everyOp() (commands []Command) {
 	part.Copied = object.CopiedRange{Key: 1 << 63, Version: 5, FromStart: true, MayCut: true}
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, Stamp: 1}},
-		SetBucket{ref, settings}, SetObject{ref, "k", settings, when},
+		SetBucket{ref, settings, false}, SetObject{ref, "k", settings, when, false},
 		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4}},
 		PutPart{ref, "k", id, part, 8},
 		Abort{ref, "k", id},

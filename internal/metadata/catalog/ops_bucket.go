@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
@@ -49,6 +51,8 @@ func (o CreateBucket) apply(s *state) error {
 type SetBucket struct {
 	Bucket   object.BucketRef
 	Settings object.Settings
+	// NoLarger is not sent. It says that the sender has seen settings that these fit into, so a full catalog may take them.
+	NoLarger bool
 }
 
 func (o SetBucket) code(c *codec.Coder) Op {
@@ -60,7 +64,7 @@ func (o SetBucket) code(c *codec.Coder) Op {
 func (o SetBucket) scope() scope {
 	sc := bucketScope(o.Bucket.Name)
 	sc.changes = sc.reads // a guest's intent rests on the ACL
-	sc.grows = addsAnything(o.Settings)
+	sc.grows = addsAnything(o.Settings) && !o.NoLarger
 	return sc
 }
 
@@ -70,6 +74,12 @@ func addsAnything(s object.Settings) bool {
 	tags := s.Tags != nil && len(*s.Tags) > 0
 	rules := s.Lifecycle != nil && len(*s.Lifecycle) > 0
 	return acl || tags || rules
+}
+
+// Fits reports whether a change leaves settings no larger than they are.
+func Fits(next, present object.Settings) bool {
+	after := object.Settings{ACL: cmp.Or(next.ACL, present.ACL), Tags: cmp.Or(next.Tags, present.Tags), Lifecycle: cmp.Or(next.Lifecycle, present.Lifecycle)}
+	return len(codec.Encode(after, codeSettings)) <= len(codec.Encode(present, codeSettings))
 }
 
 func (o SetBucket) apply(s *state) error {
