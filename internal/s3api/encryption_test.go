@@ -119,3 +119,17 @@ func TestARememberedLinkedObjectClaimsNoEncryption(t *testing.T) {
 		c.do("HEAD /refs/"+key, "").is("200").has(sse + claim)
 	}
 }
+
+func TestARememberedLinkedObjectStillSaysWhyItsETagIsNoMD5(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(object.EncryptionHeader, "aws:kms")
+		w.Header().Set(object.EncryptionKeyHeader, "a key")
+		return false
+	})
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	for range 2 {
+		c.do("HEAD /refs/fixed/k", "").is("200").has(sse+"aws:kms", object.EncryptionKeyHeader)
+	}
+}

@@ -47,7 +47,7 @@ func newLinkedHeaders() linkedHeaders {
 	return linkedHeaders{
 		sent: namesIn(content, "x-amz-server-side-encryption* x-amz-storage-class x-amz-tagging x-amz-checksum-* content-md5",
 			"range if-match if-none-match if-modified-since if-unmodified-since x-amz-if-match-* x-amz-mp-object-size",
-			"x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker x-amz-request-payer"),
+			"x-amz-object-attributes x-amz-optional-object-attributes x-amz-max-parts x-amz-part-number-marker x-amz-request-payer"),
 		// A key that the customer provides is not among them: memory would serve the object without it.
 		judged: namesIn("x-amz-storage-class x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id",
 			"x-amz-server-side-encryption-context x-amz-server-side-encryption-bucket-key-enabled"),

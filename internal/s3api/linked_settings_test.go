@@ -204,3 +204,16 @@ func TestACopyHasTagsThatItsImmutableSourceGotSinceItWasRead(t *testing.T) {
 		c.do("GET "+to+"?tagging", "").says("Key: a")
 	}
 }
+
+func TestALinkedListingAsksForTheAttributesThatItsClientWants(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		asked := r.Header.Get("X-Amz-Optional-Object-Attributes") == "RestoreStatus"
+		if asked {
+			io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>restored</Key></Contents></ListBucketResult>")
+		}
+		return asked
+	})
+	c.do("GET /refs?list-type=2", "", "X-Amz-Optional-Object-Attributes: RestoreStatus").says("Key: restored")
+}

@@ -249,7 +249,9 @@ func (c *call) reportLinkedHeaders(found *linked.Object) {
 	}
 	if found.Remembered() { // the bucket has not just reported its encryption
 		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
-			return strings.HasPrefix(http.CanonicalHeaderKey(name), object.EncryptionHeader)
+			name = http.CanonicalHeaderKey(name)
+			explainsETag := name == object.EncryptionHeader && object.Encryption{Algorithm: found.Header.Get(name)}.UsesKMS() // which is then no MD5
+			return strings.HasPrefix(name, object.EncryptionHeader) && !explainsETag
 		})
 	}
 }
