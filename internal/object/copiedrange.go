@@ -34,8 +34,8 @@ type CopiedRange struct {
 	MayCut bool
 }
 
-// NewCopiedRange describes a range of a bucket's version. ontoItself says whether the upload is for that same key.
-func NewCopiedRange(bucket string, source Version, offset, length int64, ontoItself bool) CopiedRange {
+// NewCopiedRange describes a range of a bucket's version. only says that the client cannot have meant another.
+func NewCopiedRange(bucket string, source Version, offset, length int64, only bool) CopiedRange {
 	hash := func(text string) uint64 {
 		sum := sha256.Sum256([]byte(text))
 		return binary.BigEndian.Uint64(sum[:])
@@ -44,8 +44,7 @@ func NewCopiedRange(bucket string, source Version, offset, length int64, ontoIts
 		Key:       hash(bucket + "/" + source.Key),
 		Version:   hash(cmp.Or(source.ETag, source.Content.String())), // a linked file may have no ETag
 		FromStart: offset == 0,
-		// First forgets a deletion in the end, which is not good enough where bytes would be lost.
-		MayCut: offset+length < source.Size && (ontoItself || !source.First),
+		MayCut:    offset+length < source.Size && !only,
 	}
 }
 

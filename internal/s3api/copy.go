@@ -291,11 +291,15 @@ func (c *call) namesSource() bool {
 }
 
 // copiedRange is zero for a part that names its source or takes all of it, since its client then gets what it asked for.
-func (c *call) copiedRange(source *store.Reading, wanted span) object.CopiedRange {
+func (c *call) copiedRange(source *store.Reading, wanted span) (_ object.CopiedRange, err error) {
 	if c.header(copySourceHeader+"-Range") == "" || c.namesSource() {
-		return object.CopiedRange{}
+		return object.CopiedRange{}, nil
 	}
-	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, c.isOwnKey(source))
+	only := source.Version.First && !c.isOwnKey(source)
+	if only { // First speaks only of the time since the version's date, and a client may have read a size hours before
+		only, err = c.store.NeverDeleted(c.ctx, source.Bucket.Name, source.Version.Key)
+	}
+	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, only), err
 }
 
 func (c *call) copyPart(u object.Upload, number int) error {
@@ -307,6 +311,10 @@ func (c *call) copyPart(u object.Upload, number int) error {
 		return err
 	}
 	defer reading.Close()
+	copied, err := c.copiedRange(reading, wanted)
+	if err != nil {
+		return err
+	}
 	stream, err := c.openSource(reading, wanted)
 	if err != nil {
 		return err
@@ -317,7 +325,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	if c.isOwnKey(reading) {
 		body.SourceStamp = u.RequiredStamp(reading.Version.Stamp)
 	}
-	body.Copied = c.copiedRange(reading, wanted)
+	body.Copied = copied
 	stop := c.keepAlive()
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()

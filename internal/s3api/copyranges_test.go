@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"sync"
 	"testing"
@@ -177,5 +178,27 @@ func TestARefusedCopyThatSetNoConditionIsNotToldThatOneFailed(t *testing.T) {
 		c.do("POST "+p.upload, chosen(1, "first"), "If-None-Match: *").is("412 PreconditionFailed")
 		p.complete("first").is("412 ConditionalRequestConflict")
 		c.do("GET "+key, "").holds("second")
+	}
+}
+
+func TestACopyInPartsIsNotCutOnceTheSourcesDeletionIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t).client
+	slot := func(key string) uint32 { return crc32.ChecksumIEEE([]byte("obkt/"+key)) % 4096 }
+	keys := []string{"source"}
+	for i := 0; len(keys) < 5; i++ { // a slot names four deleted keys
+		if key := fmt.Sprint("tmp-", i); slot(key) == slot("source") {
+			keys = append(keys, key)
+		}
+	}
+	for _, key := range keys {
+		c.do("PUT /bkt/"+key, "old").is("200")
+		c.do("DELETE /bkt/"+key, "").is("204")
+	}
+	c.do("PUT /bkt/source", "longer").is("200")
+	for _, target := range []string{"/bkt/target", "/refs/target"} {
+		copying := c.beginCopy(target)
+		copying.copyRange(1, "/bkt/source", 0, len("old")).is("200")
+		copying.complete("lon").is("412 ConditionalRequestConflict")
 	}
 }

@@ -57,7 +57,11 @@ func (c *call) copyPartToLinked(number int) error {
 		return err
 	}
 	notes := c.uploadNotes(c.query.Get("uploadId"))
-	part := uploadnotes.Part{Number: number, Range: c.copiedRange(source, wanted)}
+	part := uploadnotes.Part{Number: number}
+	part.Range, err = c.copiedRange(source, wanted)
+	if err != nil {
+		return err
+	}
 	if c.isOwnKey(source) {
 		part.OwnKey = source.Version.ETag
 	}

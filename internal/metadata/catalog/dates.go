@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -95,11 +96,24 @@ func (d deletions) mayInclude(name [8]byte, after uint64) bool {
 // lastDateOf returns the latest date that an absent key may have had. If that is in the present second, its deletion was
 // made just now, and so by a release that notes names. A slot that has forgotten none then shows whether it was this key's.
 func (d deletions) lastDateOf(name [8]byte, now time.Time) time.Time {
-	if d.latest.Unix() == now.Unix() && len(d.recent) > 0 && !d.mayInclude(name, 0) {
+	if d.latest.Unix() == now.Unix() && d.excludes(name) {
 		return time.Time{}
 	}
 	return d.latest
 }
+
+// NeverDeleted reports whether a key is known never to have been deleted. Its slot must not have forgotten any name.
+func (c *Catalog) NeverDeleted(ctx context.Context, bucket, key string) (bool, error) {
+	_, values, err := c.read(ctx, deletedKey(bucket, key))
+	if err != nil || values[0] == nil {
+		return err == nil, err
+	}
+	d, err := codec.Decode(values[0], codeDeletions)
+	return err == nil && d.excludes(deletedName(bucket, key)), err
+}
+
+// excludes is false of a slot without names, which an earlier format has left.
+func (d deletions) excludes(name [8]byte) bool { return len(d.recent) > 0 && !d.mayInclude(name, 0) }
 
 // date settles the date of next, which replaces old, or remembers old's if next is nil.
 func (s *state) date(bucket, key string, old, next *object.Version) {

@@ -1,0 +1,15 @@
+# A copy in parts cut its source short once the catalog had forgotten a delete
+
+**State:** fixed. **Found by:** a tester of the core, who did not write the code.
+
+**How it showed.** `aws s3 mv` 2.9 had read a size of 10 MiB. A folder of 20,000 keys was emptied, and the source written again with 12 MiB. The move copied ten, deleted the source, and exited with 0.
+
+**Cause.** [The check](copy-in-parts-joins-versions.md) was waived for a version that is `First`. That flag says only that the key was not deleted while the version was being written, which is enough for dates.
+
+**Fix.** It is waived only if the key's slot of deletions also lacks its name, and has never dropped one. The gateway reads the slot, so nothing new is stored, and stored objects are covered.
+
+**Options.** A record of every deleted key would be exact, and grow for ever. An age after which a version is trusted would be a guess at how long a sync can run.
+
+**Test.** `TestACopyInPartsIsNotCutOnceTheSourcesDeletionIsForgotten` in `internal/s3api`, which fails without the fix.
+
+**Cost.** One more read for a range without an ETag. After about 16,000 deletes in a store, most copies of only an object's start need `x-amz-copy-source-if-match`. Whole copies are not affected.
