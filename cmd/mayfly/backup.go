@@ -85,7 +85,11 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	if err != nil {
 		return err
 	}
-	if err := identity.CheckServers(ctx, backing.EachWithRetry(target), ""); err != nil {
+	servers := backing.EachWithRetry(target)
+	if err = identity.CheckServers(ctx, servers, ""); err == nil {
+		err = identity.CheckOrder(ctx, servers)
+	}
+	if err != nil {
 		return fmt.Errorf("the target, bucket %q: %w", name, err)
 	}
 	return c.withStore(ctx, func(s durableStore) error {
@@ -109,6 +113,7 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bare, target, key, sum)
 		},
+		HasSum: func(ctx context.Context, key string, sum uint32) bool { return backing.HasSum(ctx, target, key, sum) },
 	}
 	var err error
 	if cfg.Reached, err = s.provenPosition(ctx, logger); err != nil {

@@ -98,6 +98,8 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 		return fmt.Errorf("%d objects or uploads have segments that are missing from the bucket, or spoilt", found.DamagedCount)
 	case found.History != nil && len(found.History.Faults) > 0:
 		return fmt.Errorf("do not restart the catalog before mayfly fsck --repair has mended this: %s", strings.Join(found.History.Faults, "; "))
+	case len(found.Unread) > 0:
+		return fmt.Errorf("%d objects or uploads could not be read, and may be sound: run this again once the bucket is well", len(found.Unread))
 	}
 	return nil
 }
@@ -171,5 +173,8 @@ func printAudit(w io.Writer, r gc.Report) {
 			fmt.Fprintf(w, ", upload %s", d.Upload)
 		}
 		fmt.Fprintln(w)
+	}
+	for _, u := range r.Unread {
+		fmt.Fprintf(w, "Not read\t%q: %s\n", u.Bucket+"/"+u.Key, u.Error)
 	}
 }

@@ -78,6 +78,8 @@ type Entry struct {
 	Key      string
 	Size     int64
 	Modified time.Time
+	// Misplaced means that it is on another of several servers than the one that is asked for it.
+	Misplaced bool
 }
 
 // Page is one piece of a listing. If More is set, it has a key: list again after its last.

@@ -39,5 +39,15 @@ func CopySegment(ctx context.Context, from, to Bucket, key string, sum uint32) e
 	return Classify("copy", key, err)
 }
 
+// HasSum reports whether a server says that it stored a segment with that CRC-32C. Not every server tells.
+func HasSum(ctx context.Context, bare Bucket, key string, sum uint32) bool {
+	server, ok := Servers(bare)[PlaceOf(bare, key)].(*S3)
+	if !ok {
+		return false
+	}
+	out, err := server.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: server.bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
+	return err == nil && aws.ToString(out.ChecksumCRC32C) == encodeChecksum(sum)
+}
+
 // ClientOf returns the SDK's client for the first server of a bucket, as Flags.Open returned it. It sends each call once.
 func ClientOf(bare Bucket) *s3.Client { return servers(bare)[0].client }

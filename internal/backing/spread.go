@@ -82,6 +82,9 @@ func (s spread) List(ctx context.Context, prefix, after string) (Page, error) {
 	for i, bucket := range s {
 		group.Go(func() (err error) {
 			pages[i], err = bucket.List(ctx, prefix, after)
+			for j, e := range pages[i].Entries {
+				pages[i].Entries[j].Misplaced = s.index(e.Key) != i
+			}
 			return err
 		})
 	}

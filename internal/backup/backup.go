@@ -55,8 +55,10 @@ type Config struct {
 	Prepare func(context.Context) error
 	// CopyOnServer is backing.CopySegment for the two buckets.
 	CopyOnServer func(ctx context.Context, key string, sum uint32) error
-	Progress     *Progress
-	Logger       *slog.Logger
+	// HasSum is backing.HasSum for the target.
+	HasSum   func(ctx context.Context, key string, sum uint32) bool
+	Progress *Progress
+	Logger   *slog.Logger
 }
 
 // Progress counts segments while a backup runs.

@@ -91,6 +91,7 @@ func (s *site) config(to backing.Bucket) Config {
 		Reached: head.Position,
 		Store:   identity.Store{ID: "ID", Bucket: "mayfly"}, Source: s.bucket, Target: to, TargetName: "b", Progress: &Progress{}, Logger: slog.New(slog.DiscardHandler),
 		Prepare: func(context.Context) error { return nil },
+		HasSum:  func(ctx context.Context, key string, sum uint32) bool { return backing.HasSum(ctx, to, key, sum) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bucket, to, key, sum)
 		},

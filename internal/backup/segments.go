@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/stripe"
 )
@@ -29,8 +31,6 @@ const (
 // ErrBytesLost means that the store itself lacks bytes of its objects, so no backup of it can be whole.
 var ErrBytesLost = errors.New("the store's bucket has lost bytes")
 
-var errSpoilt = errors.New("it fails its checksums")
-
 // piece is the contents of some minutes.
 type piece = stripe.Minutes
 
@@ -39,8 +39,11 @@ type inventory map[catalog.Attempt]*wanted
 
 type wanted struct {
 	blob stripe.Blob
-	// found has a bit for each segment that the target has listed with its right size.
-	found big.Int
+	// Each has a bit for each segment. A listed one is in its place in the target, with its right size. A sound one has
+	// passed its checksums, in this run or in one that has finished.
+	listed, sound big.Int
+	// vouched is when the last backup was finished, if that names the blob.
+	vouched time.Time
 }
 
 func bitOf(index int, segment stripe.Segment) int { return index*stripe.MaxData + segment.Number }
@@ -68,18 +71,47 @@ func (r *run) checkRecords(d *draft) error {
 	return nil
 }
 
+// vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
+// run that did not finish, and that may have ended between a copy and its check.
+func (r *run) vouch(ctx context.Context, all inventory, p piece) error {
+	if !r.last.Exists() {
+		return nil
+	}
+	manifest, _, err := backing.First(ctx, r.target, r.last.Key())
+	if err != nil {
+		return err
+	}
+	last, err := openDraft(ctx, r.target, r.last)
+	if err == nil {
+		defer last.close()
+		_, err = last.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
+			if w := all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}]; w != nil {
+				w.vouched = manifest.Modified
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, checkpoint.ErrIncomplete) {
+		return nil // a damaged backup vouches for less
+	}
+	return err
+}
+
 // find lists the target, and notes which segments it has. It reports whether there are others too.
 func (all inventory) find(ctx context.Context, t target, p piece) (surplus bool, err error) {
+	for _, w := range all {
+		w.listed.SetInt64(0)
+	}
 	err = gc.WalkSegments(ctx, t, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
 		w := all[a]
-		id, _ := stripe.ParseSegmentKey(e.Key)
-		if w == nil || int(id.Index) >= w.blob.Stripes() {
+		if w == nil {
 			surplus = true
 			return nil
 		}
-		for _, segment := range w.blob.Stripe(int(id.Index)).Segments() {
-			if segment.Key == e.Key && segment.Size == e.Size {
-				w.found.SetBit(&w.found, bitOf(int(id.Index), segment), 1)
+		if index, segment, ok := e.SegmentOf(w.blob); ok && segment.Size == e.Size {
+			w.listed.SetBit(&w.listed, bitOf(index, segment), 1)
+			if e.Modified.Before(w.vouched) { // or else it may have been overwritten since
+				w.sound.SetBit(&w.sound, bitOf(index, segment), 1)
 			}
 		}
 		return nil
@@ -87,28 +119,43 @@ func (all inventory) find(ctx context.Context, t target, p piece) (surplus bool,
 	return surplus, err
 }
 
-// lacking yields the segments that have not been found.
-func (all inventory) lacking(yield func(stripe.Stripe, stripe.Segment) bool) {
+// lack is a segment that the target is not known to hold sound.
+type lack struct {
+	stripe.Segment
+	stripe stripe.Stripe
+	of     *wanted
+	bit    int
+	listed bool
+}
+
+// lacking yields each blob's lacks only once it has found them all, so the caller may make those good meanwhile.
+func (all inventory) lacking(yield func(lack) bool) {
 	for _, w := range all {
+		var lacks []lack
 		for i := range w.blob.Stripes() {
 			s := w.blob.Stripe(i)
 			for _, segment := range s.Segments() {
-				if w.found.Bit(bitOf(i, segment)) == 0 && !yield(s, segment) {
-					return
+				if bit := bitOf(i, segment); w.listed.Bit(bit) == 0 || w.sound.Bit(bit) == 0 {
+					lacks = append(lacks, lack{segment, s, w, bit, w.listed.Bit(bit) == 1})
 				}
+			}
+		}
+		for _, l := range lacks {
+			if !yield(l) {
+				return
 			}
 		}
 	}
 }
 
 func (all inventory) lackingBytes() (size int64) {
-	for _, segment := range all.lacking {
+	for segment := range all.lacking {
 		size += segment.Size
 	}
 	return size
 }
 
-// copySegments returns nil once the target has listed every segment of a draft.
+// copySegments returns nil once the target has listed every segment of a draft, and each is known to be sound.
 func (r *run) copySegments(ctx context.Context, d *draft) error {
 	pieces, err := gc.Pieces(ctx, d.snapshot, r.blobsAtOnce)
 	if err != nil {
@@ -120,6 +167,9 @@ func (r *run) copySegments(ctx context.Context, d *draft) error {
 		if err == nil {
 			err = r.checkRecords(d)
 		}
+		if err == nil {
+			err = r.vouch(ctx, all, p)
+		}
 		if err != nil {
 			return err
 		}
@@ -130,9 +180,9 @@ func (r *run) copySegments(ctx context.Context, d *draft) error {
 		if surplus {
 			d.untidy = append(d.untidy, p)
 		}
-		for _, segment := range all.lacking {
+		for segment := range all.lacking {
 			if r.missed[segment.Key] { // two moments name it, so the collector has not taken it in between
-				return fmt.Errorf("%w, such as %s: run mayfly fsck --read, and write or delete the keys that it lists", ErrBytesLost, segment.Key)
+				return fmt.Errorf("%w, such as %s: run mayfly fsck --read, and write or delete the keys that it finds damaged", ErrBytesLost, segment.Key)
 			}
 			if len(missing) < backing.MaxKeys {
 				missing[segment.Key] = true
@@ -156,7 +206,8 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
 	begun := 0
-	for s, segment := range all.lacking {
+	var mu sync.Mutex
+	for l := range all.lacking {
 		if copying.Err() != nil {
 			break
 		}
@@ -165,14 +216,15 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 			copies.Go(func() error { return r.target.checkStillOurs(copying) })
 		}
 		copies.Go(func() error {
-			err := r.copySegment(copying, s, segment)
-			if errors.Is(err, backing.ErrNotFound) || errors.Is(err, errSpoilt) {
-				return nil // the listing will miss it
+			err := r.supply(copying, l)
+			if errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrSpoilt) {
+				return nil // it stays lacking
 			}
 			if err == nil {
-				r.Progress.Copied.Add(1)
-				r.Progress.CopiedBytes.Add(segment.Size)
-				r.Progress.LackingBytes.Add(-segment.Size)
+				r.Progress.LackingBytes.Add(-l.Size)
+				mu.Lock()
+				defer mu.Unlock()
+				l.of.sound.SetBit(&l.of.sound, l.bit, 1)
 			}
 			return err
 		})
@@ -183,15 +235,41 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 	return all.find(ctx, r.target, p)
 }
 
+// supply sees to it that the target has a sound segment.
+func (r *run) supply(ctx context.Context, l lack) error {
+	if l.listed {
+		if r.HasSum(ctx, l.Key, l.stripe.SegmentSum(l.Segment)) {
+			return nil
+		}
+		if sound, err := r.keepIfSound(ctx, l.stripe, l.Segment); sound || err != nil {
+			return err
+		}
+	}
+	err := r.copySegment(ctx, l.stripe, l.Segment)
+	if err == nil {
+		r.Progress.Copied.Add(1)
+		r.Progress.CopiedBytes.Add(l.Size)
+	}
+	return err
+}
+
+// keepIfSound reads a segment of the target. Another run may count on it, so it is deleted only if it is really spoilt.
+func (r *run) keepIfSound(ctx context.Context, s stripe.Stripe, segment stripe.Segment) (sound bool, _ error) {
+	switch _, err := backing.GetSegment(ctx, r.target, s, segment); {
+	case errors.Is(err, backing.ErrSpoilt):
+		return false, r.target.discard(ctx, []string{segment.Key})
+	case errors.Is(err, backing.ErrNotFound):
+		return false, nil
+	default:
+		return err == nil, err
+	}
+}
+
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	if !r.viaClient.Load() {
 		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
 		case errors.Is(err, backing.ErrCopyUnverified):
-			// A later run may count on this copy by now, so it is deleted only if it is really spoilt.
-			if data, err := r.target.Get(ctx, segment.Key); err != nil || s.VerifySegment(segment, data) {
-				return err
-			}
-			if err := r.target.discard(ctx, []string{segment.Key}); err != nil {
+			if sound, err := r.keepIfSound(ctx, s, segment); sound || err != nil {
 				return err
 			}
 		case !errors.Is(err, backing.ErrRejected):
@@ -200,12 +278,9 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 			r.Logger.Info("the server does not copy between these buckets, so the bytes pass through this machine", "because", err)
 		}
 	}
-	data, err := r.Source.Get(ctx, segment.Key)
+	data, err := backing.GetSegment(ctx, r.Source, s, segment)
 	if err != nil {
 		return err
-	}
-	if !s.VerifySegment(segment, data) {
-		return errSpoilt
 	}
 	err = r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
 	if errors.Is(err, backing.ErrPlugged) { // the target has it with a wrong size, which is of no use to anybody

@@ -19,6 +19,7 @@ package backup
 //     up, or one key decides which backup is opened. The look of rule 3 is for an epoch record too.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -72,6 +73,9 @@ func claim(ctx context.Context, bucket backing.Bucket, of identity.Store, reache
 		err = checkEmpty(ctx, bucket)
 	} else {
 		earlier, err = readRun(ctx, bucket, last, of)
+	}
+	if err == nil {
+		err = discardStrays(ctx, bucket)
 	}
 	if err != nil {
 		return target{}, err
@@ -146,6 +150,15 @@ func (t target) publish(ctx context.Context, m checkpoint.Manifest) error {
 	if err := t.checkStillOurs(ctx); err != nil {
 		return err
 	}
+	err := t.storeManifestAndMarks(ctx, m)
+	// If the draft is gone, a newer checkpoint has replaced this one, or the target has been emptied: see strays.go.
+	if _, hasDraft, lookErr := backing.First(ctx, t, m.Folder); hasDraft || lookErr != nil {
+		return cmp.Or(err, lookErr)
+	}
+	return errors.Join(errOvertaken, t.takeBack(ctx, m))
+}
+
+func (t target) storeManifestAndMarks(ctx context.Context, m checkpoint.Manifest) error {
 	for _, key := range checkpoint.BothCopies(m.Key()) {
 		err := history.Create(ctx, t, key, m.Marshal(), history.MaxHedgeDelay)
 		if errors.Is(err, history.ErrTaken) {
@@ -171,6 +184,9 @@ func copyOfMark(m checkpoint.Manifest) string {
 func StopBackups(ctx context.Context, bucket backing.Bucket) error {
 	runs, err := keysUnder(ctx, bucket, identity.BackupPrefix, isRun)
 	if err != nil || len(runs) == 0 {
+		return err
+	}
+	if err := discardStrays(ctx, bucket); err != nil {
 		return err
 	}
 	finished, err := history.NewestMark(ctx, bucket)

@@ -3,6 +3,7 @@ package export
 // This file reads the catalog of a store or a backup, of any format, from its bucket alone.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/backup"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
@@ -27,7 +29,7 @@ func check(ctx context.Context, bare backing.Bucket) (opened bool, _ error) {
 	bucket := backing.EachWithRetry(bare)
 	epochs, err := identity.ReadEpochs(ctx, bucket)
 	if err == nil && !epochs.Exist() {
-		err = CheckHasHistory(ctx, bucket)
+		err = cmp.Or(CheckHasHistory(ctx, bucket), identity.CheckOrder(ctx, bucket))
 	}
 	if err != nil {
 		return false, err
@@ -98,6 +100,10 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 	store := backing.WithLongRetry(bare)
 	// Each of the three takes several trips to the bucket.
 	opened := begin(ctx, store, func(ctx context.Context, b backing.Bucket) (*rebuild.View, error) {
+		b, err := backup.WithoutStrays(ctx, b)
+		if err != nil {
+			return nil, err
+		}
 		return rebuild.OpenViewOf(ctx, b, r)
 	})
 	isOld := begin(ctx, store, migration.IsOld)

@@ -10,4 +10,4 @@
 
 **Cost.** Two CRCs over zeros, each as long as the bytes that are copied. It was not timed.
 
-**What is left.** A server that repeats a stored checksum, and does not compute it, hides damage on its own disks. A run that ends between such a copy and its deletion leaves it to the next, which goes by its size.
+**What is left.** A server that repeats a stored checksum, and does not compute it, hides damage on its own disks. A run that ends between such a copy and its deletion leaves it to [the next](resumed-backup-takes-spoilt-bytes.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPausedBackupLeavesAloneATargetThatWasEmptiedForAnotherStore` in `internal/backup`, which failed before.
 
-**What is left.** A run that is paused between its last look and its manifest still stores that. It deletes nothing, and its tables are gone, so at worst the backup does not open until that manifest and its marks are removed.
+A run that is paused after its last look is [a bug of its own](late-manifest-hides-a-backup.md).

@@ -55,7 +55,10 @@ func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
 func (m *Member) checkServers(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	return identity.CheckServers(ctx, m.cfg.Servers, id)
+	if err := identity.CheckServers(ctx, m.cfg.Servers, id); err != nil || id != "" {
+		return err
+	}
+	return identity.CheckOrder(ctx, m.cfg.Servers) // it may be a backup
 }
 
 // checkServersIfAlone ends a member that waits in vain, because its peers had the same wrong list and have exited.

@@ -44,6 +44,16 @@ type Report struct {
 	SpoiltSegments int64    `json:"spoilt_segments"`
 	DamagedCount   int64    `json:"damaged_count"`
 	Damaged        []Damage `json:"damaged"`
+	// Unread are those whose bytes the bucket would not send. They may well be sound.
+	Unread []Unread `json:"unread,omitempty"`
+}
+
+// Unread is an object, or an open upload, that could not be checked.
+type Unread struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	Upload string `json:"upload,omitempty"`
+	Error  string `json:"error"`
 }
 
 // Amount measures segments in the bucket.
@@ -148,6 +158,7 @@ type account struct {
 	blob                    stripe.Blob // if namedBefore
 	spoilt                  int64       // segments
 	absent                  int64       // segments that a read did not find, listed or not
+	unread                  error       // why a segment could not be read
 	stored                  Amount
 	example                 string // unless namedBefore
 	namedBefore, namedAfter bool
@@ -167,14 +178,19 @@ func (a *account) expect(b stripe.Blob) {
 }
 
 func (a *account) found(e backing.Entry, cutoff time.Time) {
-	if isPlug(e) && !a.namedBefore {
+	var segment stripe.Segment
+	belongs := !isPlug(e)
+	if a.namedBefore { // another key in its folder must not make up for a missing segment
+		_, segment, belongs = e.SegmentOf(a.blob)
+	}
+	if !belongs {
 		return
 	}
 	a.stored.add(Amount{1, e.Size})
 	a.recent = a.recent || e.Modified.After(cutoff)
 	if !a.namedBefore {
 		a.example = e.Key
-	} else if hasWrongSize(a.blob, e) {
+	} else if segment.Size != e.Size {
 		a.spoilt++
 	}
 }
@@ -198,6 +214,7 @@ func (r *Report) checkBucket(ctx context.Context, snapshot *catalog.Snapshot, bu
 
 // check looks at the blobs of one object or upload.
 func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
+	var unread error
 	for _, b := range blobs {
 		a := books[attemptOf(b)]
 		if a == nil { // it belongs to another piece
@@ -213,6 +230,10 @@ func (r *Report) check(owner Damage, blobs []stripe.Blob, books ledger) {
 			}
 		}
 		a.needed = true
+		unread = cmp.Or(unread, a.unread)
+	}
+	if unread != nil {
+		r.Unread = append(r.Unread, Unread{owner.Bucket, owner.Key, owner.Upload, unread.Error()})
 	}
 	if owner.Missing+owner.Spoilt == 0 {
 		return

@@ -92,7 +92,7 @@ func Pieces(ctx context.Context, snapshot *catalog.Snapshot, blobs int) (_ []str
 	return counts.cut(stripe.AllMinutes(), blobs), err
 }
 
-// WalkSegments visits the segments of some minutes, in no order, one at a time.
+// WalkSegments visits the segments of some minutes, in no order, one at a time. It leaves out those that no read would find.
 func WalkSegments(ctx context.Context, bucket backing.Bucket, minutes stripe.Minutes, listings int, visit func(catalog.Attempt, backing.Entry) error) error {
 	folders, format := segmentFolders, "%02x/"
 	if minutes == stripe.AllMinutes() { // then neighbouring folders can share a page
@@ -111,7 +111,7 @@ func WalkSegments(ctx context.Context, bucket backing.Bucket, minutes stripe.Min
 		group.Go(func() error {
 			err := backing.Walk(ctx, bucket, prefix, after, func(e backing.Entry) error {
 				id, ok := stripe.ParseSegmentKey(e.Key)
-				if !ok {
+				if !ok || e.Misplaced {
 					return nil
 				}
 				if !minutes.Hold(id.Content) {

@@ -3,7 +3,6 @@ package gc
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,66 +13,64 @@ import (
 
 const parallelReads = 32
 
-// hasWrongSize reports whether a listed segment of a blob is not as long as its writer made it.
-func hasWrongSize(b stripe.Blob, e backing.Entry) bool {
-	id, _ := stripe.ParseSegmentKey(e.Key)
-	if int(id.Index) >= b.Stripes() {
-		return false
+// verify reads the blobs that the first snapshot named, and counts their spoilt segments afresh.
+//
+// A read that fails says nothing about the bytes, since the bucket may only be in trouble. So such
+// a blob is read again at the end, and if that fails too, it is reported apart from the damaged ones.
+func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
+	if err := l.read(ctx, bucket, func(a *account) bool { return a.namedBefore }); err != nil {
+		return err
 	}
-	return slices.ContainsFunc(b.Stripe(int(id.Index)).Segments(), func(s stripe.Segment) bool { return s.Key == e.Key && s.Size != e.Size })
+	return l.read(ctx, bucket, func(a *account) bool { return a.unread != nil })
 }
 
-// verify reads the blobs that the first snapshot named, and counts their spoilt segments afresh.
-func (l ledger) verify(ctx context.Context, bucket backing.Bucket) error {
+func (l ledger) read(ctx context.Context, bucket backing.Bucket, chosen func(*account) bool) error {
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelReads)
 	for _, a := range l {
-		if !a.namedBefore || ctx.Err() != nil {
+		if !chosen(a) || ctx.Err() != nil {
 			continue
 		}
 		a.spoilt = 0
+		a.absent = 0
+		a.unread = nil
 		for i := range a.blob.Stripes() {
-			reads.Go(func() error {
-				spoilt, absent, err := badSegments(ctx, bucket, a.blob.Stripe(i))
-				mu.Lock()
-				defer mu.Unlock()
-				a.spoilt += spoilt
-				a.absent += absent
-				return err
-			})
+			s := a.blob.Stripe(i)
+			for _, segment := range s.Segments() {
+				reads.Go(func() error {
+					fault, err := faultOf(ctx, bucket, s, segment)
+					mu.Lock()
+					defer mu.Unlock()
+					a.note(fault)
+					return err
+				})
+			}
 		}
 	}
 	return reads.Wait()
 }
 
-// badSegments counts the absent ones apart, since their blob may have been collected since the listing.
-func badSegments(ctx context.Context, bucket backing.Bucket, s stripe.Stripe) (spoilt, absent int64, _ error) {
-	for _, segment := range s.Segments() {
-		data, err := readSegment(ctx, bucket, segment.Key)
-		switch {
-		case errors.Is(err, backing.ErrNotFound):
-			absent++
-		case err != nil:
-			return spoilt, absent, err
-		case !s.VerifySegment(segment, data):
-			spoilt++
-		}
+func (a *account) note(fault error) {
+	switch {
+	case errors.Is(fault, backing.ErrNotFound):
+		a.absent++ // its blob may have been collected since the listing
+	case errors.Is(fault, backing.ErrSpoilt):
+		a.spoilt++
+	case fault != nil:
+		a.unread = fault
 	}
-	return spoilt, absent, nil
 }
 
-// readSegment returns no bytes and no error for a segment that the server cannot read, although it answers otherwise.
-func readSegment(ctx context.Context, bucket backing.Bucket, key string) ([]byte, error) {
-	for range 2 {
-		data, err := bucket.Get(ctx, key)
-		// A refusal is more likely to be of this user than of this segment.
-		if err == nil || errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrRejected) || !backing.MayBeDamage(ctx, err) {
-			return data, err
-		}
-		if _, _, err := backing.Find(ctx, bucket, key); err != nil {
-			return nil, err
-		}
+// faultOf returns what is wrong with one segment, or an error if the audit cannot go on.
+func faultOf(ctx context.Context, bucket backing.Bucket, s stripe.Stripe, segment stripe.Segment) (fault, err error) {
+	_, fault = backing.GetSegment(ctx, bucket, s, segment)
+	switch {
+	case fault == nil, errors.Is(fault, backing.ErrNotFound), errors.Is(fault, backing.ErrSpoilt):
+		return fault, nil
+	case errors.Is(fault, backing.ErrRejected), !backing.MayBeDamage(ctx, fault): // a refusal is more likely to be of this user than of this segment
+		return nil, fault
 	}
-	return nil, nil
+	_, _, err = backing.Find(ctx, bucket, segment.Key)
+	return fault, err
 }

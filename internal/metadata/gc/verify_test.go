@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,8 +66,23 @@ func TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead(t *testing.T) {
 		return backingtest.None
 	})
 	read, err := AuditBytes(t.Context(), r.Catalog, r.Backing, time.Now())
-	if err != nil || !slices.Equal(read.Damaged, []Damage{{Bucket: "b", Key: "unreadable", Spoilt: 1}}) {
+	if err != nil || len(read.Unread) != 1 || read.Unread[0].Key != "unreadable" || read.DamagedCount > 0 {
 		t.Errorf("by reading: %+v, %v", read, err)
+	}
+}
+
+func TestAuditTakesNoPassingFailureForDamage(t *testing.T) {
+	r := newRig(t)
+	segment := r.put("sound", nil).Blobs[0].SegmentKeys()[0]
+	var failed atomic.Bool
+	r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if c.Op == "get" && c.Key == segment && !failed.Swap(true) {
+			return backingtest.Fail
+		}
+		return backingtest.None
+	})
+	if read, err := AuditBytes(t.Context(), r.Catalog, r.Backing, time.Now()); err != nil || read.DamagedCount > 0 || read.Unread != nil {
+		t.Errorf("%+v, %v", read, err)
 	}
 }
 
@@ -134,9 +150,11 @@ func TestAuditFindsASegmentOnTheWrongServer(t *testing.T) {
 	servers := []backing.Bucket{r.Backing, r.Backing}
 	servers[backing.PlaceOf(backing.Spread(servers...), segment)] = backingtest.New()
 
-	read, err := AuditBytes(t.Context(), r.Catalog, backing.Spread(servers...), time.Now())
-	if err != nil || !slices.Equal(read.Damaged, []Damage{{Bucket: "b", Key: "key", Missing: 1}}) {
-		t.Errorf("%+v, %v", read, err)
+	for _, read := range []bool{false, true} {
+		report, err := audit(t.Context(), r.Catalog, backing.Spread(servers...), time.Now(), read, auditedAtOnce)
+		if err != nil || !slices.Equal(report.Damaged, []Damage{{Bucket: "b", Key: "key", Missing: 1}}) {
+			t.Errorf("with reads: %v: %+v, %v", read, report, err)
+		}
 	}
 }
 

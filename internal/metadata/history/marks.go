@@ -72,6 +72,12 @@ func NewestMark(ctx context.Context, bucket backing.Bucket) (Mark, error) {
 	return Mark{}, nil
 }
 
+// NumberOfMark returns the entry that a mark's key names, or the key of its copy.
+func NumberOfMark(key string) (uint64, bool) {
+	m, ok := parseMark(strings.TrimSuffix(key, checkpoint.CopySuffix))
+	return m.Number, ok
+}
+
 func parseMark(key string) (m Mark, ok bool) {
 	countdown, rest, ok := cutNumber(key, MarkPrefix)
 	hash, _ := hex.DecodeString(strings.TrimPrefix(rest, "-"))

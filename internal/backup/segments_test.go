@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/stripe"
+)
+
+func copySpoilt(t *testing.T, from, to backing.Bucket, key string) {
+	data, err := from.Get(t.Context(), key)
+	must(t, errors.Join(err, to.Delete(t.Context(), key), to.Put(t.Context(), key, backing.AnyEncryption, []byte{^data[0]}, data[1:])))
+}
+
+func TestASpoiltSegmentThatAnUnfinishedRunLeftDoesNotReplaceASoundVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		first := maps.Clone(s.written)
+		key := s.put("a").Blobs[0].SegmentKeys()[0]
+		copySpoilt(t, s.bucket, to, key)
+		copySpoilt(t, s.bucket, s.bucket, key)
+		if _, err := Run(t.Context(), s.config(to)); !errors.Is(err, ErrBytesLost) {
+			t.Errorf("the backup ends with %v", err)
+		}
+		expectOneOf(t, to, first)
+	})
+}
+
+func TestABackupMendsAnOverwrittenSegmentAndReadsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a", "b"), backingtest.New()
+		s.backUp(to)
+		time.Sleep(time.Second)
+		s.backUp(to)
+		key := segmentsIn(to)[0]
+		copySpoilt(t, to, to, key)
+		to.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if _, isSegment := stripe.ParseSegmentKey(c.Key); isSegment && c.Key != key {
+				t.Errorf("it sends %+v", c)
+			}
+			return backingtest.None
+		})
+		s.backUp(to)
+		to.SetHook(nil)
+		expectOneOf(t, to, s.written)
+	})
+}

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/rebuild"
+)
+
+// undeleting is the target of a run that is killed before it can take anything back.
+type undeleting struct{ backing.Bucket }
+
+func (undeleting) Delete(context.Context, ...string) error { return backing.ErrRejected }
+
+func TestALateManifestHidesNoBackupInATargetThatWasEmptied(t *testing.T) {
+	for name, killed := range map[string]bool{"its run goes on": false, "its run is killed": true} {
+		t.Run(name, func(t *testing.T) {
+			atEachStep(t, func(t *testing.T, pause func(Config) func() error) {
+				ctx, longer, s, to := t.Context(), newSite(t, strings.Split("aaaaaaaa", "")...), newSite(t, "b"), backingtest.New()
+				cfg := longer.config(to)
+				if killed {
+					cfg.Target = undeleting{to}
+				}
+				cfg.Store.ID = "OTHER"
+				resume := pause(cfg)
+				must(t, to.Delete(ctx, to.Keys()...))
+				s.backUp(to)
+				_ = resume() // it may have finished before the target was emptied
+
+				var read backing.Bucket = to
+				var hiding error
+				if killed {
+					read, hiding = WithoutStrays(ctx, to)
+				}
+				view, err := rebuild.OpenView(ctx, read)
+				must(t, errors.Join(hiding, err))
+				must(t, view.Close())
+				expectOneOf(t, to, s.written)
+				s.put("c")
+				s.backUp(to)
+				expectOneOf(t, to, s.written)
+			})
+		})
+	}
+}
