@@ -45,7 +45,7 @@ func (t *Tier) declines(request *piecesRequest) (_ peerAnswer, declined bool) {
 	}
 	t.pieces.mu.Lock()
 	defer t.pieces.mu.Unlock()
-	if t.pieces.find(request.Spans[0]) != nil {
+	if t.pieces.find(request.Spans[0], 0) != nil {
 		return declinedInHand, true
 	}
 	return declinedUnfetched, true

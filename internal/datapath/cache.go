@@ -127,7 +127,7 @@ func (pt *pieceTable) tailBytes() int64 {
 func (pt *pieceTable) admit(p *piece) {
 	c := &pt.cache
 	size := footprint(p.columns)
-	if p.cached || p.private || size > c.size {
+	if p.cached || p.private || p.only != 0 || size > c.size {
 		return
 	}
 	pt.fit()
@@ -203,7 +203,7 @@ func (pt *pieceTable) insert(s stripe.Stripe, data grid, guest bool) (pieces []*
 	for i, span := range cut(s.Whole(), pieceRows) {
 		p := &piece{span: span, ready: make(chan struct{}), columns: data[i], origin: &origin{}, guest: guest, readers: 1}
 		close(p.ready)
-		p.private = pt.find(span) != nil
+		p.private = pt.find(span, 0) != nil
 		pt.list(p)
 		pt.admit(p)
 		pieces = append(pieces, p)

@@ -52,6 +52,11 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all
 		location.Holders, miss = nil, OverBudget
 	}
+	if miss == Absent {
+		line := t.lineFor(s)
+		d.only = t.narrowIfCrowded(j, d, line.misses.Add(1))
+		defer line.misses.Add(-1)
+	}
 	if d.load {
 		miss = Loaded
 	}
@@ -81,6 +86,7 @@ func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []
 		if !d.private {
 			location, miss = t.locate(ctx, left[0].span.Stripe, d.peek)
 		}
+		d.only = 0 // with all the columns, parity can stand in for one that is lost
 		left, err = t.newFetcher(ctx, left, location.Holders, miss, d).run()
 	}
 	if !errors.Is(err, object.ErrChanged) && err != errHeldUp {
@@ -133,6 +139,7 @@ type fetcher struct {
 	wanted     []*piece
 	due        time.Time
 	inTurn     bool
+	partial    bool // only some columns are wanted
 	bySegments bool // see readSegment
 	assembling sync.WaitGroup
 
@@ -155,7 +162,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Tier: t, due: d.due, inTurn: d.inTurn, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
+		Tier: t, due: d.due, inTurn: d.inTurn, partial: d.only != 0, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
 		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width), readingLinked: make([]bool, len(pieces)),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -171,7 +178,7 @@ func (t *Tier) newFetcher(ctx context.Context, pieces []*piece, holders []fleet.
 	}
 	f.bySegments = d.load && held == 0 && sizeOf(pieces) == int64(s.Size) && int(s.Size) <= s.SegmentCount()*longestLoad
 	f.race = hedge.New(time.Now(), hedge.Plan{
-		Need: int(s.Data), Pieces: len(pieces), Held: held, Due: d.due, HedgeDelay: t.hedgeDelay(),
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Only: d.only, Due: d.due, HedgeDelay: t.hedgeDelay(),
 	})
 	return f
 }
@@ -329,7 +336,7 @@ func (f *fetcher) keep(i, column int, b []byte, useful bool) {
 func (f *fetcher) assemble(i int, columns [][]byte) {
 	p := f.wanted[i]
 	data := int(f.stripe.Data)
-	if !f.rebuild(p.span, columns) {
+	if right := f.partial || f.rebuild(p.span, columns); !right {
 		f.update(func() { f.columns[i] = columns; f.distrustParity(i) })
 		return
 	}

@@ -233,3 +233,8 @@ func (t *Tier) take(ctx context.Context, request *takeRequest) (*struct{}, error
 	t.enqueue(y)
 	return &struct{}{}, nil
 }
+
+func firstRowOf(span stripe.Span) stripe.Span {
+	span.To = span.From + 1
+	return span
+}

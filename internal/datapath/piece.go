@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -19,13 +20,16 @@ type piece struct {
 	span    stripe.Span
 	ready   chan struct{} // closed once columns or err is set
 	columns [][]byte      // data only
-	err     error
-	origin  *origin
-	user    fair.User // who asked for it first
-	guest   bool      // its home is another gateway
+	// only, if set, are the only columns that it is sure to have. Such a piece is never cached. See ration.go.
+	only   hedge.Columns
+	err    error
+	origin *origin
+	user   fair.User // who asked for it first
+	guest  bool      // its home is another gateway
 
 	// Guarded by the table's lock.
 	private bool      // it is neither in the table nor in the cache
+	shared  bool      // it has been given to another reader than the one it was fetched for
 	unread  bool      // it was loaded from another zone, and no client has read it
 	noted   time.Time // when the directory last heard of its use
 	// tailUntil is set if the cache keeps it in place of instances, and says for how long it should.
@@ -89,6 +93,8 @@ type origin struct {
 	once    sync.Once
 	// absent is set by then if the answer was that memory lacks the stripe.
 	absent atomic.Bool
+	// narrowed is set if the fetch has been cut down to a few cells, so that a turn could make it no smaller.
+	narrowed atomic.Bool
 	// needsBucket is set once the fetch cannot do without a bucket.
 	needsBucket atomic.Bool
 }
@@ -143,6 +149,9 @@ type demand struct {
 	private bool
 	// inTurn means that it has a turn at an overloaded bucket, and so may use it. See ration.go.
 	inTurn bool
+	only   hedge.Columns // see piece
+	// enough, if set, are the columns that its short range lies in. See narrowIfCrowded.
+	enough hedge.Columns
 	// divisible means that if it has to wait for memory, it may be given only a few rows, from firstRow on.
 	divisible bool
 	firstRow  int

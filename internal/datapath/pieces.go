@@ -11,6 +11,7 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/fair"
+	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -172,7 +173,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	need := int64(0)
 	for i, span := range spans {
 		if !c.private {
-			pieces[i] = pt.find(span)
+			pieces[i] = pt.find(span, c.only)
 		}
 		if pieces[i] == nil {
 			need += int64(span.Size())
@@ -190,6 +191,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 			pt.charge(p)
 			pieces[i] = p
 			p.private = c.private
+			p.only = c.only
 			p.guest = c.guest
 			p.unread = c.load
 			if !c.peek {
@@ -197,6 +199,8 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 			}
 			pt.list(p)
 			j.pieces = append(j.pieces, p)
+		} else {
+			p.shared = true
 		}
 		pt.addReader(p)
 	}
@@ -291,8 +295,11 @@ func (pt *pieceTable) discard(p *piece) {
 
 // find returns the piece that readers of a span share, or nil. A young or cached piece takes
 // none of their budget, so it also serves those who want only some of its rows.
-func (pt *pieceTable) find(span stripe.Span) *piece {
+func (pt *pieceTable) find(span stripe.Span, only hedge.Columns) *piece {
 	for _, p := range pt.pieces[span.Stripe.ID] {
+		if p.only != 0 && p.only != only {
+			continue
+		}
 		covers := p.span.Stripe == span.Stripe && p.span.From <= span.From && span.To <= p.span.To
 		if p.span == span || covers && p.charge == 0 {
 			return p

@@ -15,8 +15,10 @@ package datapath
 //
 //  1. Eighty get memory, and wait for the bucket. After 2 s they give up, and join the line.
 //  2. The other 120 get memory now. They find that they need the bucket, and join the line at once.
-//  3. A quarter of them have a turn at a time. The first ration is one row, of 160 kB. Rations
+//  3. A quarter of them have a turn at a time. The first ration is one cell, of 16 kB. Rations
 //     grow until a turn takes 2 s, so each client gets 1.2 MB in every 8 s.
+//
+// A ration of less than a row fetches only the columns that it lies in. A cell is the least that has a checksum.
 //
 // Each linked bucket has a line of its own, since its trouble says nothing of another. They share a quarter of the memory.
 // See journal/bugs/cold-reads-fail-hot-ones.md.
@@ -25,12 +27,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -51,10 +55,10 @@ const (
 	rationGrowth = 4
 	// quickTurn is a turn so short that a whole round of them takes less than heldUpAfter.
 	quickTurn = heldUpAfter / turnsPerRound
-	// leastRation is rounded up to a row. A stream that has no more than lastRows left takes them
-	// together, since a short range often lies across two.
-	leastRation = 128 << 10
-	lastRows    = 2
+	// leastRation is rounded up to a row for a linked bucket, which has no columns.
+	leastRation = stripe.MaxCell
+	// A stream that has no more than lastRows left takes them together, since a short range often lies across two.
+	lastRows = 2
 	// headStart moves a download that has begun ahead of those that have not, since those can still be refused cleanly.
 	headStart = 8 * time.Second
 	// A turn that fails after deadTurn or longer suggests that the whole bucket is gone, and not just one segment.
@@ -79,10 +83,11 @@ type bucketLine struct {
 	throttled func() bool
 	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
 	laboured atomic.Pointer[time.Time]
+	misses   atomic.Int64 // fetches under way of what memory lacks, with a turn or without
 
 	mu       sync.Mutex
 	waiting  fair.Queue[*turn]
-	byStart  map[stripe.Span]*turn // the same, by their first rows
+	byStart  map[cell]*turn // the same, by their first cells
 	running  int
 	stuck    int // of those running
 	ration   int64
@@ -90,9 +95,9 @@ type bucketLine struct {
 	strained time.Time // when a turn last was slow, or was cut to the ration
 }
 
-// turn is one fetch from the bucket. Streams that wait for the same rows share it.
+// turn is one fetch from the bucket. Streams that wait for the same cell share it.
 type turn struct {
-	span    stripe.Span // what is wanted, until it is cut to the ration
+	extent  // what is wanted, until it is cut to the ration
 	isCut   bool
 	decided chan struct{} // closed once began or err is set
 	began   time.Time
@@ -103,7 +108,7 @@ type turn struct {
 }
 
 func newBucketLine(memory *portion, throttled func() bool) *bucketLine {
-	return &bucketLine{memory: memory, throttled: throttled, byStart: map[stripe.Span]*turn{}}
+	return &bucketLine{memory: memory, throttled: throttled, byStart: map[cell]*turn{}}
 }
 
 // behind reports whether the bucket has lately been too slow for its readers. It is not enough
@@ -114,22 +119,17 @@ func (l *bucketLine) behind() bool {
 	return time.Since(l.strained) < heldUpAfter || l.running > 0 && time.Since(l.served) > quickTurn
 }
 
-func firstRowOf(span stripe.Span) stripe.Span {
-	span.To = span.From + 1
-	return span
-}
-
-// enter waits for a turn, whose span begins where wanted does. If it returns one, call leave.
-func (l *bucketLine) enter(ctx context.Context, wanted stripe.Span, due time.Time) (*turn, error) {
+// enter waits for a turn, which begins in the same cell as wanted. If it returns one, call leave.
+func (l *bucketLine) enter(ctx context.Context, wanted extent, due time.Time) (*turn, error) {
 	l.mu.Lock()
 	if l.running == 0 && time.Since(l.strained) >= heldUpAfter {
 		l.ration = leastRation // nothing is known of the bucket's speed any more
 		l.strained = time.Now()
 	}
-	t := l.byStart[firstRowOf(wanted)]
+	t := l.byStart[wanted.firstCell()]
 	if t == nil {
-		t = &turn{span: wanted, decided: make(chan struct{})}
-		l.byStart[firstRowOf(wanted)] = t
+		t = &turn{extent: wanted, decided: make(chan struct{})}
+		l.byStart[wanted.firstCell()] = t
 		l.waiting.Push(fair.UserOf(ctx), t, due, 1)
 	}
 	t.streams++
@@ -151,20 +151,20 @@ func (l *bucketLine) enter(ctx context.Context, wanted stripe.Span, due time.Tim
 func (l *bucketLine) serve() {
 	for l.waiting.Len() > 0 {
 		t := l.waiting.Peek()
-		span := cutToRation(t.span, l.ration)
+		ration := t.cutTo(l.ration)
 		turns := min(max(fewestTurns, (l.running+l.waiting.Len())/turnsPerRound), mostTurns)
 		if l.stuck > 0 && !l.bucketIsSlow() {
 			turns = mostTurns // only a try tells which of those in line are stuck too
 		}
-		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(span.Size()) > l.memory.limit.Load() {
+		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(ration.span().Size()) > l.memory.limit.Load() {
 			return
 		}
 		l.waiting.Pop()
-		delete(l.byStart, firstRowOf(span))
+		delete(l.byStart, t.firstCell())
 		l.running++
-		l.memory.used.Add(int64(span.Size()))
-		t.isCut = span != t.span
-		t.span = span
+		l.memory.used.Add(int64(ration.span().Size()))
+		t.isCut = ration != t.extent
+		t.extent = ration
 		t.began = time.Now()
 		t.watch = time.AfterFunc(turnLength, func() { l.review(t) })
 		close(t.decided)
@@ -193,13 +193,6 @@ func (l *bucketLine) bucketIsSlow() bool {
 	return laboured != nil && time.Since(*laboured) < turnLength
 }
 
-func cutToRation(span stripe.Span, ration int64) stripe.Span {
-	if span.To-span.From > lastRows {
-		span.To = min(span.To, span.From+max(1, int(ration)/span.Stripe.RowSize()))
-	}
-	return span
-}
-
 // leave ends one stream's part in a turn, whose fetch has ended with err.
 func (l *bucketLine) leave(t *turn, err error) {
 	l.mu.Lock()
@@ -210,14 +203,14 @@ func (l *bucketLine) leave(t *turn, err error) {
 	case t.streams > 0 || t.err != nil:
 	case t.began.IsZero():
 		l.waiting.Remove(t)
-		delete(l.byStart, firstRowOf(t.span))
+		delete(l.byStart, t.firstCell())
 	default:
 		t.watch.Stop()
 		if t.isStuck {
 			l.stuck--
 		}
 		l.running--
-		l.memory.used.Add(-int64(t.span.Size()))
+		l.memory.used.Add(-int64(t.span().Size()))
 		l.learn(t, err)
 	}
 }
@@ -234,7 +227,7 @@ func (l *bucketLine) learn(t *turn, err error) {
 		if took > turnLength/2 {
 			l.laboured.Store(new(l.served))
 		}
-		l.ration = l.nextRation(int64(t.span.Size()), took)
+		l.ration = l.nextRation(t.cost(), took)
 	case errors.Is(err, errHeldUp) && took >= longestTurn:
 		l.ration = leastRation
 	case errors.Is(err, ErrUnavailable) && took >= deadTurn && l.served.Before(t.began):
@@ -250,11 +243,13 @@ func (l *bucketLine) learn(t *turn, err error) {
 // nextRation is what the bucket would send in turnLength. Under a rate limit a turn takes as
 // long whatever its size, so smaller rations would only need more of them.
 func (l *bucketLine) nextRation(size int64, took time.Duration) int64 {
-	if took < quickTurn || l.throttled != nil && l.throttled() {
+	// Beyond mostTurns a round has more turns, so they must be shorter.
+	length := min(turnLength, turnLength*turnsPerRound*mostTurns/time.Duration(1+l.running+l.waiting.Len()))
+	if took < length/rationGrowth || l.throttled != nil && l.throttled() {
 		return max(l.ration, rationGrowth*size)
 	}
-	inTime := max(leastRation, size*int64(turnLength)/int64(took))
-	if took < turnLength {
+	inTime := max(leastRation, size*int64(length)/int64(took))
+	if took < length {
 		return max(l.ration, inTime) // the turn may have wanted less than the ration
 	}
 	return min(l.ration, inTime)
@@ -274,6 +269,25 @@ func (t *Tier) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
 	return t.lineFor(s).behind() || t.pieces.longestWait(u) >= heldUpAfter
 }
 
+// narrowIfCrowded returns the columns to fetch for one of so many misses that are under way. A short range usually fetches
+// its whole row, which others can share and the cache can keep. A crowd of them would so ask for ten times what it needs,
+// before anybody knows how slow the bucket is.
+func (t *Tier) narrowIfCrowded(j *job, d demand, misses int64) hedge.Columns {
+	if d.enough == 0 || misses <= fewestTurns {
+		return d.only
+	}
+	t.pieces.mu.Lock()
+	defer t.pieces.mu.Unlock()
+	if slices.ContainsFunc(j.pieces, func(p *piece) bool { return p.shared || p.job == nil }) {
+		return 0
+	}
+	for _, p := range j.pieces {
+		p.only = d.enough
+	}
+	j.origin.narrowed.Store(true)
+	return d.enough
+}
+
 // awaitUnlessHeldUp waits for a piece. It returns errHeldUp if that takes too long, and it is
 // a bucket that must send it.
 func (t *Tier) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
@@ -285,7 +299,7 @@ func (t *Tier) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 		if err != errOverdue {
 			return err
 		}
-		mayWait := p.span.Stripe.ID.Linked() && time.Since(began) < linkedRefusal && !t.pieces.scarce()
+		mayWait := (p.origin.narrowed.Load() || p.span.Stripe.ID.Linked() && time.Since(began) < linkedRefusal) && !t.pieces.scarce()
 		if p.origin.needsBucket.Load() && !mayWait {
 			return errHeldUp
 		}
@@ -321,15 +335,15 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 	from, to := int(s.fetched-at), int(min(s.end-at, int64(st.Size)))
 	joined := time.Now()
 	line := s.tier.lineFor(st)
-	turn, err := line.enter(ctx, st.Cover(from, to), due)
+	turn, err := line.enter(ctx, extent{st, from, to}, due)
 	trace.FromContext(ctx).Since(joined, trace.Bucket)
 	if err != nil {
 		return err
 	}
-	pieces, err := s.tier.acquire(ctx, cut(turn.span, pieceRows), demand{wait: true, due: due, inTurn: true, private: s.private})
+	pieces, err := s.tier.acquire(ctx, cut(turn.span(), pieceRows), demand{wait: true, due: due, inTurn: true, only: turn.columns(), private: s.private})
 	if err == nil {
 		err = turn.await(ctx, pieces)
-		s.extend(pieces, at, from, to, time.Now())
+		s.extend(pieces, at, from, min(to, turn.endOfCells()), time.Now())
 	}
 	line.leave(turn, err)
 	return err
@@ -337,7 +351,7 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 
 // await waits for all of a turn's pieces.
 func (t *turn) await(ctx context.Context, pieces []*piece) error {
-	if t.span.To-t.span.From > lastRows {
+	if span := t.span(); span.To-span.From > lastRows {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadlineCause(ctx, t.began.Add(longestTurn), errHeldUp)
 		defer cancel()

@@ -149,7 +149,7 @@ func (r *rig) readWithoutHanging(offset, length int64) error {
 		return err
 	}
 	defer s.Close()
-	got := make([]byte, 1<<20)
+	got := make([]byte, min(length, 1<<20))
 	for want := r.data[offset:][:length]; len(want) > 0 && err == nil; {
 		var n int
 		n, err = s.Read(got)
@@ -212,22 +212,58 @@ func TestASlowLinkedBucketFailsNoReadAndLeavesMemoryForOthers(t *testing.T) {
 	})
 }
 
-func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
+// readFromEachStripe reads so many bytes of every stripe at once, from a bucket of that rate. It returns a refusal, if there was one.
+// The first reader comes earlier than the others by warning.
+func readFromEachStripe(t *testing.T, rate float64, length int64, warning time.Duration) error {
 	refusals := make([]error, coldReaders)
 	synctest.Test(t, func(t *testing.T) {
-		r, _ := newBucketRig(t, 50e3)
+		r, _ := newBucketRig(t, rate)
 		var readers sync.WaitGroup
 		for i := range int64(coldReaders) {
 			readers.Go(func() {
-				refusals[i] = r.readWithoutHanging(i*coldSize, 1000)
+				refusals[i] = r.readWithoutHanging(i*coldSize, length)
 				if refusals[i] != nil && !errors.Is(refusals[i], datapath.ErrBusy) {
 					t.Error(refusals[i])
 				}
 			})
+			if i == 0 {
+				time.Sleep(warning)
+			}
 		}
 		readers.Wait()
 	})
-	knownissue.Expect(t, "bugs/reads-beyond-a-very-slow-bucket.md", cmp.Or(refusals...))
+	return cmp.Or(refusals...)
+}
+
+func TestNoReadFailsWhileTheBucketCanSendEachACellInTime(t *testing.T) {
+	for length, warning := range map[int64]time.Duration{1000: 0, 300_000: 3 * time.Second} {
+		if err := readFromEachStripe(t, 50e3, length, warning); err != nil {
+			t.Errorf("reads of %d bytes: %v", length, err)
+		}
+	}
+}
+
+func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
+	knownissue.Expect(t, "bugs/reads-beyond-a-very-slow-bucket.md", readFromEachStripe(t, 10e3, 1000, 0))
+}
+
+// Many of the ranges overlap, and lie across cells and rows.
+func TestThousandsOfRangesShareASlowBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newBucketRig(t, 3e6)
+		random := rand.New(rand.NewPCG(1, 1))
+		var readers sync.WaitGroup
+		for range 2000 {
+			offset, length := random.Int64N(int64(len(r.data))-100_000), 1+random.Int64N(100_000)
+			readers.Go(func() {
+				if err := r.readWithoutHanging(offset, length); err != nil {
+					t.Errorf("%d+%d: %v", offset, length, err)
+				}
+			})
+		}
+		readers.Wait()
+		r.settle()
+	})
 }
 
 func TestALinkedBucketThatIsGoneHoldsUpNoReadOfAnother(t *testing.T) {

@@ -275,6 +275,9 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
 			divisible: true, firstRow: span.From, private: s.private,
 		}
+		if s.end-s.start == int64(to-from) {
+			d.enough = extent{st, from, to}.columns()
+		}
 		if rows == pieceRows && s.takesWholePieces() {
 			span = widen(span)
 		}

@@ -1,18 +1,21 @@
-# Reads get SlowDown if the bucket cannot send each of them one row within 28 s
+# Reads get SlowDown if the bucket cannot send each of them one cell within 28 s
 
-**State:** open. **Found by:** the fix of [reads at the rate limit](reads-fail-at-the-rate-limit.md).
+**State:** open, but only under about 600 bytes a second for each reader, which is a tenth of what it was. **Found by:** the fix of [reads at the rate limit](reads-fail-at-the-rate-limit.md).
 
-**How it showed.** In a test, 40 cold reads of 1,000 bytes meet a bucket of 50 kB/s, and some get SlowDown after 28 s. By arithmetic, with the usual stripes it takes
-about 1,700 cold reads at once at 10 MB/s, or 1,500 at 550 GETs a second. A download that has begun goes first, but can be broken off too. No answer is wrong.
+**How it showed.** In a test, 40 cold reads of 1,000 bytes met a bucket of 50 kB/s, and some got SlowDown after 28 s. By arithmetic, with the usual stripes it took
+about 1,700 cold reads at once at 10 MB/s, or 1,500 at 550 GETs a second. No answer is wrong.
 
-**Cause.** Two promises meet: losing instances fails no read, and no request hangs for 30 s. With enough readers and a slow enough bucket no store can keep both, and this one keeps the second.
-It gets there sooner than it must, because the least that it fetches is a row: ten GETs, and 160 kB.
+**Cause.** The least that a read fetched was a row: ten GETs, and 160 kB. And turns took 2 s each however many waited, so a round of over 3,500 readers was too long at any speed.
 
-**What was tried.** [Rations](cold-reads-fail-hot-ones.md) brought the least fetch down from a stripe to a row. Fetching only the cells of a short range would move the limit further,
-and would not remove it. That was not tried, since a piece has all its data columns everywhere in the read path.
+**What was fixed.** A piece may now have only some of its columns. [Rations](cold-reads-fail-hot-ones.md) start at one cell, which is one GET of 16 kB, and turns get shorter as the line grows beyond 1,024.
+That alone did not mend the first case: each reader had asked for its whole row before the bucket was known to be slow. So beside eight other misses, a short range asks only for its own cells from the start.
 
-**Test.** `TestNoReadFailsHoweverSlowTheBucketIs` in `internal/datapath`, which is expected to fail.
+**What is left.** Two promises meet: losing instances fails no read, and no request hangs for 30 s. A cell is the least that can be verified, so a bucket that cannot send each reader one in that time
+breaks one of them, and the store keeps the second. Linked buckets are still read by the row. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
 
-**What a user can do.** Leave the SDK's retries on, which repeat a SlowDown. Raise the bucket's limits, or start fewer tasks at once after a loss of instances.
+**Tests.** In `internal/datapath`, `TestNoReadFailsWhileTheBucketCanSendEachACellInTime` has the first case, and fails without the fix, as does `TestThousandsOfRangesShareASlowBucket`.
+`TestNoReadFailsHoweverSlowTheBucketIs` now has a bucket of 10 kB/s, and is expected to fail.
 
-**Cost.** None of its own. Nothing was changed for it beyond [the rations](cold-reads-fail-hot-ones.md).
+**What a user can do.** Leave the SDK's retries on, which repeat a SlowDown.
+
+**Cost.** A piece with only some columns is not cached, and is shared only with readers of the same cells. After a slow spell, rations need one or two more turns to grow. Not measured.

@@ -74,6 +74,8 @@ type Plan struct {
 	Need   int // columns for each piece
 	Pieces int
 	Held   Columns // those that have a holder
+	// Only, if set, are the only data columns that are wanted. Nothing is rebuilt from the others.
+	Only Columns
 	// Due is when the pieces are wanted. Holders put off a fetch that is not due yet.
 	Due time.Time
 	// HedgeDelay is how long instances may deliver nothing before the bucket joins the race.
@@ -84,10 +86,17 @@ type Plan struct {
 // New starts a race.
 func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
-	return &Race{
+	r := &Race{
 		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
 		progress: now, hedgeDelay: plan.HedgeDelay, overdue: overdue + slack/32,
 	}
+	if plan.Only != 0 {
+		r.live &= plan.Only
+		for i := range r.pieces {
+			r.pieces[i].have = (Columns(1)<<r.need - 1) &^ plan.Only
+		}
+	}
+	return r
 }
 
 // Step returns what to do now.
