@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/stripe"
 )
 
 // bucketTries is how often a column is read again after breaking in mid-body.
 const bucketTries = 6
+
+// A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
+const (
+	silentAfter = time.Second
+	silentFor   = 5 * time.Second
+)
 
 // Miss is why bytes were read from the bucket.
 type Miss int
@@ -61,10 +68,33 @@ func (f *fetcher) watch(body io.Reader) io.Reader {
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.Reader.Read(p)
+	if n > 0 {
+		b.line.heard.Store(time.Now().UnixNano())
+	}
 	if n > 0 && time.Since(b.opened) > quickTurn {
 		b.line.laboured.Store(new(time.Now()))
 	}
 	return n, err
+}
+
+func (l *bucketLine) heardLately() bool {
+	return time.Since(time.Unix(0, l.heard.Load())) < silentAfter
+}
+
+// isSilent reports whether the bucket sends nothing, though it has been asked.
+func (l *bucketLine) isSilent() bool {
+	return !l.heardLately() && (time.Since(time.Unix(0, l.silent.Load())) < silentFor || l.behind())
+}
+
+// endIfBucketIsSilent watches a try that spares the instances, until it ends.
+func (f *fetcher) endIfBucketIsSilent() {
+	line := f.lineFor(f.stripe)
+	for sleep.For(f.ctx, silentAfter) {
+		if !line.heardLately() {
+			line.silent.Store(time.Now().UnixNano())
+			f.end()
+		}
+	}
 }
 
 // startBucket starts reading one data column of the pieces [from, end). The caller holds f.mu.

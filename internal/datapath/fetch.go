@@ -49,7 +49,8 @@ func (t *Tier) fetch(ctx context.Context, j *job, d demand) {
 	}
 	j.origin.setLocated(miss == Absent)
 	d.due = j.dueAtHolders(d.due)
-	if !t.cfg.Hub.Affords(link.Reading) { // if the bucket fails, the second try asks the instances after all
+	if !t.cfg.Hub.Affords(link.Reading) && !t.lineFor(s).isSilent() { // if the bucket fails, the second try asks the instances after all
+		d.spares = len(location.Holders) >= int(s.Data)
 		location.Holders, miss = nil, OverBudget
 	}
 	if miss == Absent {
@@ -78,9 +79,13 @@ func (t *Tier) peerFor(s stripe.Stripe, d demand) string {
 // bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
 func (t *Tier) fetchFromHolders(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) {
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
-	left, err := t.newFetcher(ctx, pieces, holders, miss, d).run()
+	first := t.newFetcher(ctx, pieces, holders, miss, d)
+	if d.spares {
+		go first.endIfBucketIsSilent()
+	}
+	left, err := first.run()
 	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
-	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable)
+	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable) && !d.spares
 	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != errHeldUp {
 		var location fleet.Location
 		if !d.private {

@@ -152,6 +152,8 @@ type demand struct {
 	only   hedge.Columns // see piece
 	// enough, if set, are the columns that its short range lies in. See narrowIfCrowded.
 	enough hedge.Columns
+	// spares means that instances have the pieces, and that the bucket is asked only to keep within their budget.
+	spares bool
 	// divisible means that if it has to wait for memory, it may be given only a few rows, from firstRow on.
 	divisible bool
 	firstRow  int

@@ -83,7 +83,9 @@ type bucketLine struct {
 	throttled func() bool
 	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
 	laboured atomic.Pointer[time.Time]
-	misses   atomic.Int64 // fetches under way of what memory lacks, with a turn or without
+	// heard is when it last sent any bytes, and silent when a fetch last gave up on it. Both are in Unix nanoseconds.
+	heard, silent atomic.Int64
+	misses        atomic.Int64 // fetches under way of what memory lacks, with a turn or without
 
 	mu       sync.Mutex
 	waiting  fair.Queue[*turn]

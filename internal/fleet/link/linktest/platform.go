@@ -22,6 +22,8 @@ import (
 
 // Platform is a link.Invoker with one running copy at most for each slot.
 type Platform struct {
+	Budget link.Budget // for the hubs that are made from now on
+
 	t        testing.TB
 	capacity int64
 
@@ -76,7 +78,7 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 	}
 	hub := link.New(link.Config{
 		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Logger: slog.New(slog.DiscardHandler),
-		Gateways: func(wire.Slot) []string { return all() }, ZoneGateways: all,
+		Gateways: func(wire.Slot) []string { return all() }, ZoneGateways: all, Budget: p.Budget,
 	})
 	go hub.Serve(p.t.Context(), nonblock.Listener(l, nil))
 	return hub, l.Addr().String()
