@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -54,7 +55,12 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
 	} else {
 		defer context.AfterFunc(pass.Evicted(), in.evict)()
 	}
-	err := in.readFrom(w.ctx, w.body)
+	var err error
+	if w.ahead != nil && w.ahead.Len() >= int64(s.Size) {
+		err = w.readBack(in, w.body)
+	} else {
+		err = in.readFrom(w.ctx, w.body)
+	}
 	if err == nil {
 		err = in.end()
 	}
@@ -70,11 +76,17 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (grid, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := in.columns(w.ctx)
+	data, err := w.columnsOf(in)
 	if err != nil {
 		pass.Uploaded(false)
 	}
 	return data, err
+}
+
+// readBack reads a stripe that is on the scratch disk. Each row waits for the cores, and the client sees nothing of it.
+func (w *write) readBack(in *intake, from io.Reader) (err error) {
+	late := w.gate.Stall(w.ctx, func(ctx context.Context) { err = in.readFrom(ctx, from) })
+	return cmp.Or(err, late)
 }
 
 // countedBody tells the link of a body's bytes as they arrive. Counted in advance, the bytes that a
@@ -223,15 +235,15 @@ func (in *intake) end() error {
 	return in.err
 }
 
-// columns hands over the stripe, which it first reads back if it was evicted.
-func (in *intake) columns(ctx context.Context) (grid, error) {
+// columnsOf hands over a stripe, which it first reads back if it was evicted.
+func (w *write) columnsOf(in *intake) (grid, error) {
 	if in.spooled != nil {
 		again := &intake{tier: in.tier, stripe: in.stripe, user: in.user}
 		defer again.close()
-		if err := again.readFrom(ctx, in.spooled); err != nil {
+		if err := w.readBack(again, in.spooled); err != nil {
 			return nil, err
 		}
-		return again.columns(ctx)
+		return w.columnsOf(again)
 	}
 	data := in.data
 	in.data = nil

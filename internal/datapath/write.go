@@ -115,7 +115,7 @@ func (w *write) awaitLink(i int) error {
 
 // admit waits for memory, receives a stripe, waits for its turn, and sends it off.
 func (w *write) admit(s stripe.Stripe) error {
-	pass, err := w.gate.Enter(w.ctx, int64(s.Size))
+	pass, err := w.enter(int64(s.Size))
 	if err != nil {
 		return err
 	}
@@ -126,6 +126,21 @@ func (w *write) admit(s stripe.Stripe) error {
 	}
 	w.send(s, data, pass)
 	return nil
+}
+
+// enter waits for memory, or for leave to use the scratch disk. A sender that has not been slow must not be the one
+// to find that the disk is broken, so it then waits for memory after all.
+func (w *write) enter(size int64) (*admission.Pass, error) {
+	for {
+		pass, err := w.gate.Enter(w.ctx, size)
+		if err != nil || pass.Evicted().Err() == nil || size <= smallBlock {
+			return pass, err
+		}
+		if err := w.cfg.Spool.Check(); err == nil {
+			return pass, nil
+		}
+		pass.Leave()
+	}
 }
 
 // send puts a stripe into the bucket, in the background, and then into memory.

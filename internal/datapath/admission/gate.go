@@ -93,12 +93,14 @@ func (g *Gate) Stats() Stats {
 	return Stats{HeldBytes: q.room.used, WindowBytes: q.limit(time.Now()), Waiting: len(q.room.waiting) + len(q.turns.waiting), UploadedBytes: q.uploadedBytes}
 }
 
-// AddWaits adds the stripes that wait for memory or a turn. Those of slow senders wait by their own fault, and are left out.
+// AddWaits adds the stripes that wait for memory or a turn. Those of slow senders and of modest users are left
+// out, since their waits do not show that their user sends too much.
 func (g *Gate) AddWaits(to fair.Waits) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	modest := g.queue.modestUsers()
 	for _, p := range slices.Concat(g.queue.room.waiting, g.queue.turns.waiting) {
-		if !p.slow {
+		if !p.slow && !modest[p.writer.job.user.Name] {
 			to.Add(p.writer.job.user.Name, p.since)
 		}
 	}
@@ -217,10 +219,15 @@ func (w *Writer) ReceivedEarly(bytes int64) { w.early = bytes }
 // context ends. That time counts as time in line, so the write is refused if it lasts too long.
 // Meanwhile the write cannot use the turns that its job has reserved, so others may have them.
 func (w *Writer) WaitElsewhere(ctx context.Context, wait func(context.Context)) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, maxStallInLine-w.stalled, ErrFull)
-	defer cancel()
 	heldUp := time.AfterFunc(heldUpAfter, func() { w.gate.update(func(q *queue) { q.reserve(w.job, 0) }) })
 	defer heldUp.Stop()
+	return w.Stall(ctx, wait)
+}
+
+// Stall is WaitElsewhere for the write's own work, in which its client sees no progress. Its job keeps its turns.
+func (w *Writer) Stall(ctx context.Context, wait func(context.Context)) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxStallInLine-w.stalled, ErrFull)
+	defer cancel()
 	start := time.Now()
 	wait(ctx)
 	w.stalled += time.Since(start)
@@ -364,7 +371,7 @@ func (p *Pass) review(q *queue, waited time.Duration) {
 	// After the first review the body is on its way, and refusing it would only free
 	// its place for another. So it stays, and later ones are refused in time.
 	hopeless := waited < 2*reviewEvery && !p.received && q.limiter.lagging(now) && !q.heldUpBySenders() && q.farBack(now, p)
-	surplus := !w.job.begun && (hopeless || waited >= newWait && q.backedUp(now))
+	surplus := !w.job.begun && (hopeless || waited >= newWait && q.backedUp(now)) && !q.modestUsers()[w.job.user.Name]
 	if len(p.verdict) > 0 || !surplus && w.stalled+waited < maxStallInLine {
 		return
 	}

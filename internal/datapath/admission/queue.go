@@ -11,6 +11,7 @@ package admission
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -266,6 +267,29 @@ func (q *queue) farBack(now time.Time, p *Pass) bool {
 		}
 	}
 	return ahead > 2*q.limit(now)
+}
+
+// modestUsers returns those who want under half of their share of all the memory that is held or wanted. If they
+// wait, that is the others' doing.
+func (q *queue) modestUsers() map[string]bool {
+	wanted, total := maps.Clone(q.room.clients), q.room.used
+	for _, p := range q.room.waiting {
+		wanted[p.writer.job.user.Name] += p.size
+		total += p.size
+	}
+	users := map[string]fair.User{} // the weight of one who is not in line counts as 1
+	for _, p := range slices.Concat(q.room.waiting, q.turns.waiting) {
+		users[p.writer.job.user.Name] = p.writer.job.user
+	}
+	weights := 0.0
+	for name := range wanted {
+		weights += cmp.Or(users[name].Weight, 1)
+	}
+	modest := map[string]bool{}
+	for name, u := range users {
+		modest[name] = u.Charge(wanted[name]) < float64(total)/weights/2
+	}
+	return modest
 }
 
 // expect changes the bytes that a write will yet ask turns for.

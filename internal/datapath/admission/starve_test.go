@@ -116,3 +116,28 @@ func TestOneUploadThatHangsDoesNotLetStalledSendersHoldUpOthers(t *testing.T) {
 		w.stop(t)
 	})
 }
+
+// The flood's first uploads take 10 s, and nobody gets a turn until they have ended.
+func TestAModestWriterIsNotRefusedForTheWaitThatAFloodHasCaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(defaultMemory)
+		w.gates = w.gates[:1]
+		w.rate = 10 * mb
+		w.start("flood", load{60, 1, stripeSize, 400 * mb})
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(2*time.Second, func() {
+			waits := fair.Waits{}
+			if w.gates[0].AddWaits(waits); waits["modest"] > 0 || waits["flood"] == 0 {
+				t.Errorf("users are blamed for these waits: %v", waits)
+			}
+		})
+		for i := range 5 {
+			if err := w.write(w.gates[0], "modest", fmt.Sprint(i), load{1, 1, stripeSize, 400 * mb}); err != nil {
+				t.Errorf("write %d: %v", i, err)
+			}
+		}
+		if w.stop(t); w.refused == 0 {
+			t.Error("the flood was never refused")
+		}
+	})
+}

@@ -62,7 +62,7 @@ func (d *Disk) HasRoom() bool {
 	return d.used.Load() < d.Limit-d.Limit/8 && !failedLately && d.hung.Load() == 0
 }
 
-// Check reports whether files can be made and written in the directory.
+// Check reports whether files can be made and written in the directory. If not, HasRoom is false for a while.
 func (d *Disk) Check() error {
 	err := d.call(func() error {
 		file, err := d.create()
@@ -72,10 +72,10 @@ func (d *Disk) Check() error {
 		_, err = file.Write([]byte{0})
 		return errors.Join(err, file.Close())
 	})
-	if err == errHung {
+	if err != nil {
 		return d.failure(err)
 	}
-	return err
+	return nil
 }
 
 // create returns a file with no name, which the system frees when it is closed.
