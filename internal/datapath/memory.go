@@ -17,6 +17,8 @@ const (
 	leastPercent = 40
 	// idleShare of the allowance is kept from the cache, so that a buffer which leaves it can be used again.
 	idleShare = 16
+	// leastIdle is a usual stripe with its parity. With less, most buffers would be made anew, faster than they are collected.
+	leastIdle = 13 << 20
 	// A slow client's bytes pass through a block. There may be one of full size for each memoryPerBlock of the limit.
 	memoryPerBlock = 2 << 20
 	smallBlock     = 16 << 10
@@ -100,7 +102,7 @@ func (pt *pieceTable) working() int64 {
 // fit has the cache and the idle buffers give way to work, or take up what it has left. The caller holds the table's lock.
 func (pt *pieceTable) fit() {
 	c := &pt.cache
-	idle := pt.allowance / idleShare
+	idle := max(pt.allowance/idleShare, min(leastIdle, pt.allowance/3))
 	free := max(0, pt.allowance-idle-pt.working())
 	c.limit = min(c.size, free)
 	pt.evictFor(0)
