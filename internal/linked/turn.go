@@ -18,6 +18,7 @@ package linked
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -64,7 +65,32 @@ type Client struct {
 	Abandoned func() bool
 	// Since is when it began to wait, if that was before the call.
 	Since time.Time
+
+	turn Hold // set by InTurn
 }
+
+// InTurn waits for a change's turn before its body is made, so that no other change through Mayfly can come between a read
+// of the key and the change. do must pass the client that it is given to Change, and be quick, since others wait.
+func (b *Bucket) InTurn(ctx context.Context, r Request, client Client, do func(Client) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go b.endInOutage(ctx, stop)
+	hold, err := b.takeTurn(ctx, b.Names(r), "", client, func(ctx context.Context, h Hold) error { return h.Await(ctx) })
+	if err != nil {
+		return err
+	}
+	client.turn = &releasedOnce{Hold: hold}
+	defer client.turn.Release(nil)
+	return do(client)
+}
+
+// releasedOnce keeps InTurn from freeing a name that the change has left in doubt.
+type releasedOnce struct {
+	Hold
+	once sync.Once
+}
+
+func (h *releasedOnce) Release(inDoubt []string) { h.once.Do(func() { h.Hold.Release(inDoubt) }) }
 
 // takeTurn returns once a change may be sent. await is how it waits in line.
 func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client, await func(context.Context, Hold) error) (Hold, error) {
@@ -87,6 +113,9 @@ func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, cl
 }
 
 func (b *Bucket) joinWhileWanted(ctx context.Context, names []string, effect string, client Client) (Hold, error) {
+	if client.turn != nil {
+		return client.turn, nil
+	}
 	for ask := 1; ; ask++ {
 		hold, err := b.set.config.Join(ctx, names, effect, b.canGetOn(client))
 		if err != nil {

@@ -1,8 +1,11 @@
 package s3api_test
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -52,4 +55,22 @@ func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {
 			c.send(c.presign("PUT "+line+"X-Amz-Expires=600&x-amz-copy-source="+source, "s3")).is("200").says("ETag: " + etagOf("bytes"))
 		}
 	})
+}
+
+func TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "first").is("200")
+	var writes atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" && c.locks.held() == 0 { // a write slips in whenever the lock lets it
+			c.do("PUT /refs/k", fmt.Sprint(writes.Add(1))).is("200")
+		}
+		return false
+	})
+	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b").is("200")
+	c.direct.do("GET /refs/k", "").holds(fmt.Sprint(writes.Load())).has("X-Amz-Meta-A: b")
+	if held := c.locks.held(); held != 0 {
+		t.Errorf("%d locks are left", held)
+	}
 }

@@ -4,6 +4,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -20,13 +21,38 @@ import (
 	"mayfly/internal/store"
 )
 
+// maxCopiedInTurn takes about half a second to read and write, for which the key's other writers wait.
+const maxCopiedInTurn = 16 << 20
+
+// copyObjectToLinked first copies without holding anybody up. A small copy onto itself that then loses to another
+// write reads its source again under the key's lock, or it could lose to each of a queue of writes in turn.
 func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm) error {
-	source, wanted, err := c.readSourceRange()
-	if err != nil {
+	asked := c.passed.Header
+	small := false
+	try := func(client linked.Client) error {
+		source, wanted, err := c.readSourceRange()
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		small = wanted.length <= maxCopiedInTurn
+		c.passed.Header = asked.Clone()
+		return c.copyVersionToLinked(source, wanted, order, algorithm, client)
+	}
+	err := try(c.linkedClient())
+	ontoItself := order.From.Name == c.bucketName && order.FromKey == c.key
+	if !errors.Is(err, object.ErrChanged) || !ontoItself || !small {
 		return err
 	}
-	defer source.Close()
-	client := c.linkedClient()
+	stop := sync.OnceFunc(c.keepAlive())
+	defer stop()
+	return c.link.InTurn(c.ctx, c.passed, c.linkedClient(), func(client linked.Client) error {
+		stop()
+		return try(client)
+	})
+}
+
+func (c *call) copyVersionToLinked(source *store.Reading, wanted span, order object.Copy, algorithm payload.Algorithm, client linked.Client) error {
 	if c.isOwnKey(source) { // it writes back what it read, which must not undo a write made meanwhile
 		if err := c.writeCondition().Check(&source.Version); err != nil {
 			return err
