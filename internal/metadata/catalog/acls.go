@@ -73,13 +73,3 @@ func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe
 	g.Changed = p.latestPossibleIn(slot)
 	return g, nil
 }
-
-// latestPossibleIn returns the latest entry at which the ACL can have changed. If a full slot lacks the name, it may
-// have forgotten it. That change was then no later than the oldest that the slot still has.
-func (p place) latestPossibleIn(slot []ranked) uint64 {
-	entry := p.rankIn(slot)
-	if entry == 0 && len(slot) == slotDepth {
-		return slot[0].rank
-	}
-	return entry
-}

@@ -17,11 +17,13 @@ package catalog
 // fixed size, which forget what was noted longest ago. See journal/bugs/late-write-of-a-direct-client.md.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
 )
@@ -92,6 +94,16 @@ func (p place) rankIn(slot []ranked) uint64 {
 	return 0
 }
 
+// latestPossibleIn returns the highest rank that the name can have had, in a slot whose ranks ascend. If a full slot
+// lacks the name, it may have forgotten it. Its rank was then no higher than the lowest that the slot still has.
+func (p place) latestPossibleIn(slot []ranked) uint64 {
+	rank := p.rankIn(slot)
+	if rank == 0 && len(slot) == slotDepth {
+		return slot[0].rank
+	}
+	return rank
+}
+
 func (s *state) slotOf(p place) []ranked {
 	if slot := load(s, p.slot, codeSlot); slot != nil {
 		return *slot
@@ -106,6 +118,9 @@ func (s *state) raiseRank(p place, rank uint64) {
 	}
 	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name })
 	slot = append(slot, ranked{p.name, rank})
+	if strings.HasPrefix(p.slot, signedKeys) { // dates do not come in order, and latestPossibleIn needs the earliest to go first
+		slices.SortStableFunc(slot, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	}
 	s.put(p.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
 }
 
@@ -156,7 +171,8 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slot) > o.Attempt, err
 }
 
-// SignedLater reports whether ops could undo a write that the same signer signed clearly later.
+// SignedLater reports whether ops could undo a write that the same signer signed clearly later. A request that is older
+// than all that the table remembers could.
 func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
 	var places []place
 	for _, op := range ops {
@@ -178,7 +194,7 @@ func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, er
 		if err != nil {
 			return false, fmt.Errorf("catalog key %q: %w", p.slot, err)
 		}
-		if p.rankIn(slot) >= o.Signed+ClearlyLater {
+		if p.latestPossibleIn(slot) >= o.Signed+ClearlyLater {
 			return true, nil
 		}
 	}

@@ -1,0 +1,23 @@
+package catalog
+
+import (
+	"slices"
+	"strconv"
+
+	"mayfly/internal/object"
+)
+
+// KeysInTheDateSlotOf returns keys whose deletions are noted in a slot that a PUT of key is checked against, count for each such slot.
+func KeysInTheDateSlotOf(signer uint64, b object.BucketRef, key string, count int) (keys []string) {
+	o := Origin{Signer: signer, Signed: 1}
+	for _, wanted := range o.datePlaces(Put{Bucket: b, Version: object.Version{Key: key}}.scope().undoes) {
+		for i, found := 0, 0; found < count; i++ {
+			noted := o.datePlaces(Delete{Bucket: b, Key: strconv.Itoa(i)}.scope().makes)
+			if slices.ContainsFunc(noted, func(p place) bool { return p.slot == wanted.slot }) {
+				keys = append(keys, strconv.Itoa(i))
+				found++
+			}
+		}
+	}
+	return keys
+}
