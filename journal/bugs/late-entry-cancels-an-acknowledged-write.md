@@ -40,6 +40,9 @@ The other callers of `history.Create` store void entries, empty objects, or byte
 
 The log alone cannot say whether the write was acknowledged: a gateway that died leaves the same two entries. To settle it would be a guess, and to put the key in doubt would fail reads that are nearly always right.
 A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
+A tester of this fix, who did not write it, broke the first version in four ways, all since mended. The recount was logged before the checkpoint, so a rebuild in between kept the counts without their records.
+A candidate went to the next owner of a deleted bucket's name, and a refused PUT was kept although its bytes had been released. And only the first entry after the checkpoint was looked at, which missed an upgrade that had once been taken back.
+Last, a Complete that had been renamed left its upload open, and an abort took the copy's bytes. A logged copy proves that a write was resolved, so the rebuild now settles it.
 Not covered: a checkpoint that was taken in the milliseconds between the intent's entry and its resolution, with the tables then lost. That write goes unreported.
 
 **Test.** `nameless_test.go` in `internal/metadata/commitlog` has those cases. In `internal/metadata/commitlog/simulation`: `TestALateEntryOfADeadLeaderCancelsNothing`, `TestAnEntryBehindARefusedOneCancelsNothing`, and `TestLateSeeds`, which draws the two requests, how the judge

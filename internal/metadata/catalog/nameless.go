@@ -5,7 +5,7 @@ package catalog
 // Those of 505ead59 put no name in their entries. So one could resolve an intent, and answer its client, while another's
 // entry that cancels it was on its way. The tables then kept the write without counting it, and the log lacked it.
 //
-//   - While those tables last, a checkpoint saves the write (upkeep/nameless.go), and a Recount counts it (recount.go).
+//   - While those tables last, a checkpoint saves the write (upkeep/nameless.go), and then a Recount counts it (recount.go).
 //   - Once they are lost, nothing says whether the write was acknowledged. Cancellations finds those that may have been.
 
 import (
@@ -16,20 +16,27 @@ import (
 	"mayfly/internal/object"
 )
 
-// Nameless reports whether the entry lacks its judge's name.
-func (e *Entry) Nameless() bool { return len(e.writesIn(under(judgeKeys))) == 0 }
+// Nameless reports whether the entry changes records without giving its judge's name.
+func (e *Entry) Nameless() bool { return len(e.Writes) > 0 && len(e.writesIn(under(judgeKeys))) == 0 }
 
 // Cancellations follows a replay, and finds the writes that a nameless judge cancelled although another may have resolved them.
 //
-// The judge had then not yet seen the intent's entry applied, and the writer was never heard of again. A write whose
-// records have been changed since no longer matters.
+// The judge had then not yet seen the intent's entry applied, and the writer was never heard of again. A write that
+// a later entry has outdated no longer matters.
 type Cancellations struct {
-	open      map[string]*Intent // by their keys
-	cancelled []*Intent
+	open      map[string]loggedIntent // by their keys
+	cancelled []loggedIntent
+}
+
+type loggedIntent struct {
+	*Intent
+	buckets []object.BucketRef // that its entry found
+	// read says that a later version has its content, so it had been resolved. replaced says that its key has changed since.
+	read, replaced bool
 }
 
 // NewCancellations has seen no entry.
-func NewCancellations() *Cancellations { return &Cancellations{open: map[string]*Intent{}} }
+func NewCancellations() *Cancellations { return &Cancellations{open: map[string]loggedIntent{}} }
 
 // Note takes the entries that follow a position.
 func (f *Cancellations) Note(at Position, entries []Entry) error {
@@ -45,29 +52,56 @@ func (f *Cancellations) Note(at Position, entries []Entry) error {
 }
 
 func (f *Cancellations) note(e Entry) error {
-	f.cancelled = slices.DeleteFunc(f.cancelled, func(in *Intent) bool { return e.changes(intentKey(in.ID)) }) // by KeepAside
+	f.cancelled = slices.DeleteFunc(f.cancelled, func(in loggedIntent) bool { return e.changes(intentKey(in.ID)) }) // by KeepAside
 	for _, p := range e.writesIn(under(intentKeys)) {
-		in := f.open[p.Key]
+		in, open := f.open[p.Key]
 		switch {
 		case p.Value == nil:
 			delete(f.open, p.Key)
-			if in != nil && e.Nameless() && e.Applied < in.entry {
+			if open && e.Nameless() && e.Applied < in.entry {
 				f.cancelled = append(f.cancelled, in)
 			}
-		case in == nil && e.Nameless():
+		case !open && e.Nameless():
 			staged, err := codec.Decode(slices.Clone(p.Value), codeIntent) // so as not to hold the whole entry
 			if err != nil {
 				return err
 			}
 			staged.entry = e.Number
-			f.open[p.Key] = &staged
+			f.open[p.Key] = loggedIntent{Intent: &staged, buckets: e.Buckets}
 		}
 	}
-	// This also drops those that the entry has settled, and those that their writer has committed plainly.
-	f.cancelled = slices.DeleteFunc(f.cancelled, func(in *Intent) bool {
-		return slices.ContainsFunc(in.writes, func(p Pair) bool { return e.changes(p.Key) })
-	})
+	for i := range f.cancelled {
+		f.cancelled[i].follow(e)
+	}
+	f.cancelled = slices.DeleteFunc(f.cancelled, e.outdates)
 	return nil
+}
+
+func (w *loggedIntent) follow(e Entry) {
+	hasItsContent := func(p Pair) bool { return p.Value != nil && contentOf(p.Value) == w.Blobs[0].Content }
+	ownsContent := !w.shares && w.versionWrite() >= 0
+	w.read = w.read || ownsContent && slices.ContainsFunc(e.writesIn(under(versionKeys)), hasItsContent)
+	w.replaced = w.replaced || e.changes(versionKey(w.Bucket, w.Key))
+}
+
+// ofUpload returns the writes with which an intent changes or closes its upload.
+func (in *Intent) ofUpload() []Pair {
+	return slices.DeleteFunc(slices.Clone(in.writes), func(p Pair) bool { return p.Key == versionKey(in.Bucket, in.Key) })
+}
+
+// outdates reports whether nothing is left to do for a write after this entry, as when that settles it or commits it plainly.
+func (e *Entry) outdates(w loggedIntent) bool {
+	switch {
+	case slices.ContainsFunc(w.ofUpload(), func(p Pair) bool { return e.changes(p.Key) }):
+		return true
+	case w.read && !w.Fresh:
+		return false // a Complete, whose upload is open and has the bytes of a version
+	case w.replaced, w.Fresh && slices.Contains(e.released(), w.Blobs[0]):
+		return true
+	}
+	record, changed := e.lookup(bucketKey(w.Bucket))
+	b, err := codec.Decode(record, skimBucket)
+	return changed && (err != nil || !slices.Contains(w.buckets, b.BucketRef)) // a deletion has no record
 }
 
 func (e *Entry) changes(key string) bool {
@@ -84,13 +118,13 @@ type KeptAside struct {
 }
 
 // KeepAside makes the next entry for a catalog that has no leader, or returns no bytes if no cancellation was found.
-// The entry deals with one: it leaves the key alone, and keeps the write as salvage keeps a candidate.
+// The entry deals with one: it settles a write that is known to have been resolved, and keeps any other as salvage keeps a candidate.
 func (f *Cancellations) KeepAside(ctx context.Context, c *Catalog, at Head, isWhole func(context.Context, *Intent) (bool, error)) (KeptAside, []byte, error) {
 	if len(f.cancelled) == 0 {
 		return KeptAside{}, nil, nil
 	}
 	in := f.cancelled[0]
-	whole, err := isWhole(ctx, in)
+	whole, err := isWhole(ctx, in.Intent)
 	if err != nil {
 		return KeptAside{}, nil, err
 	}
@@ -101,7 +135,7 @@ func (f *Cancellations) KeepAside(ctx context.Context, c *Catalog, at Head, isWh
 
 // keepAside is never sent.
 type keepAside struct {
-	in    *Intent
+	in    loggedIntent
 	whole bool
 	kept  *KeptAside
 }
@@ -113,7 +147,15 @@ func (o keepAside) apply(s *state) error {
 	in := o.in
 	s.put(intentKey(in.ID), nil) // so that no later replay finds it again
 	at := in.versionWrite()
-	if at < 0 || !in.Fresh || !o.whole || s.holders(in.Bucket) == nil || s.admit(in.Blobs, s.head.Horizon) != nil {
+	switch {
+	case in.read && in.replaced: // or an abort would release the bytes of its copies
+		s.settle(&Intent{Bucket: in.Bucket, clears: in.clears, writes: in.ofUpload(), parts: in.parts})
+		return nil
+	case in.read && o.whole:
+		s.settle(in.Intent)
+		o.kept.Candidate = in.Key
+		return nil
+	case at < 0, !in.Fresh, !o.whole, s.admit(in.Blobs, s.head.Horizon) != nil:
 		return nil
 	}
 	s.conclude(in.First, Result{Refusal: object.ErrSuperseded}) // or a writer that is still at work could give the bytes a second name

@@ -27,7 +27,7 @@ type Recount struct {
 const mostRecounted = object.MaxPage / 2
 
 // ErrRecordsLost is no matter for a Recount, which would only hide it from the collector.
-var ErrRecordsLost = errors.New("the catalog has fewer objects than it has counted")
+var ErrRecordsLost = errors.New("the catalog has fewer records than it has counted")
 
 func (o Recount) code(*codec.Coder) Op { return o }
 func (Recount) scope() scope           { return scope{} }
@@ -77,7 +77,7 @@ func (s *Snapshot) Recount(ctx context.Context) (Recount, error) {
 	if err := WithAccounts(s.Records)(ctx, func(p Pair) error { return r.add(p, lacking) }); err != nil {
 		return Recount{}, err
 	}
-	if r.Head.Objects < 0 {
+	if r.Head.Objects < 0 || r.Parts < 0 && r.Head == (Amount{}) { // only a Complete takes records away, and it brings an object
 		return Recount{}, ErrRecordsLost
 	}
 	r.Accounts = lacking.sorted()

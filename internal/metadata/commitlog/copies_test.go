@@ -1,6 +1,7 @@
 package commitlog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -199,6 +200,36 @@ func TestAReplacedCatalogDoesNotTakeAMendedCopyForItsOwn(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // for the late requests
 	})
+}
+
+// Every leader fills a gap with the same bytes.
+func TestAReplacedCatalogDoesNotTakeItsSuccessorsFillerForItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, old, bucket := t.Context(), catalog.New(memkv.New()), backingtest.New()
+		must(t, rebuild.Recover(ctx, quiet, old, bucket, openEpoch(t, bucket)))
+		beyondAGap := catalog.Entry{Number: 2, Previous: catalog.Hash{1}}
+		for _, key := range []string{entryKey(2), copyKey(2)} {
+			must(t, bucket.Put(ctx, key, backing.AnyEncryption, beyondAGap.Seal()))
+		}
+		log := storetest.StartLog(t, old, slowToCreate{bucket})
+		time.Sleep(time.Second / 2)
+		twin := catalog.New(memkv.New())
+		must(t, rebuild.Recover(ctx, quiet, twin, bucket, openEpoch(t, bucket)))
+		storetest.StartLog(t, twin, bucket)
+		if _, err := log.Commit(ctx, catalog.Collected{}); err == nil {
+			t.Error("the old catalog commits")
+		}
+		time.Sleep(time.Minute) // for the late requests
+	})
+}
+
+type slowToCreate struct{ backing.Bucket }
+
+func (b slowToCreate) Create(ctx context.Context, key string, body ...[]byte) error {
+	if key == entryKey(1) || key == copyKey(1) {
+		time.Sleep(time.Second)
+	}
+	return b.Bucket.Create(ctx, key, body...)
 }
 
 func TestACopyOfTheBucketThatHasNotEndedIsNotServed(t *testing.T) {

@@ -30,9 +30,15 @@ type oldStore struct {
 	ref     object.BucketRef
 }
 
-func newOldStore(t *testing.T) *oldStore {
-	s := &oldStore{t: t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: object.BucketRef{Name: "b", Incarnation: 1}}
+func newOldStore(t *testing.T) *oldStore { return newOldStoreAfter(t, 0) }
+
+// newOldStoreAfter begins with some entries of this release, as an upgrade does that was taken back.
+func newOldStoreAfter(t *testing.T, named int) *oldStore {
+	s := &oldStore{t: t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: object.BucketRef{Name: "b", Incarnation: uint64(named) + 1}}
 	must(t, rebuild.Recover(t.Context(), quiet, s.catalog, s.bucket, 1))
+	for range named {
+		s.store(s.decide(s.catalog.NewJudge(s.head()), s.plain(catalog.Collected{})))
+	}
 	s.commit(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: s.ref}})
 	s.commit(s.put("k", 5000))
 	s.commit(s.put("source", 6000))
@@ -65,6 +71,10 @@ func (s *oldStore) decide(judge *catalog.Judge, command catalog.Command) catalog
 // log stores and applies an entry without its judge's name.
 func (s *oldStore) log(e catalog.Entry) {
 	e.Writes = slices.DeleteFunc(slices.Clone(e.Writes), func(p catalog.Pair) bool { return strings.HasPrefix(p.Key, "j") })
+	s.store(e)
+}
+
+func (s *oldStore) store(e catalog.Entry) {
 	e.Previous = s.head().Hash
 	for _, key := range history.EntryKeys(e.Number) {
 		must(s.t, s.bucket.Put(s.t.Context(), key, backing.AnyEncryption, e.Seal()))
@@ -134,6 +144,18 @@ func TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce(t *testing.T) {
 		s.acknowledgeAndCancel(s.put("k", 7000))
 		storetest.StartLog(t, s.catalog, s.bucket)
 		time.Sleep(5 * time.Second)
+		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
+			t.Errorf("after a rebuild the key has %d bytes", size)
+		}
+	})
+}
+
+func TestNamelessEntriesAreFoundBehindNamedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStoreAfter(t, 3*history.NamesAtOnce)
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		storetest.StartLog(t, s.catalog, s.bucket)
+		time.Sleep(15 * time.Second)
 		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
 			t.Errorf("after a rebuild the key has %d bytes", size)
 		}
@@ -231,6 +253,37 @@ func TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost(t *testing.T) 
 	}
 }
 
+// complete uploads one part, and returns the op that makes an object of it.
+func (s *oldStore) complete(key string, size int64) catalog.Complete {
+	v := s.put(key, size).Version
+	id := object.NewUploadID(time.Now(), v.Content)
+	v.Parts = []object.Part{{Number: 1, Size: size, Blob: v.Blobs[0]}}
+	s.commit(catalog.CreateUpload{Bucket: s.ref, Upload: object.Upload{Key: key, ID: id}})
+	s.commit(catalog.PutPart{Bucket: s.ref, Key: key, ID: id, Part: v.Parts[0]})
+	return catalog.Complete{Bucket: s.ref, ID: id, Version: v}
+}
+
+func TestALoggedCopyShowsARebuildThatACancelledCompleteWasMade(t *testing.T) {
+	for _, renamed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOldStore(t)
+			complete := s.complete("source", 7000)
+			s.acknowledgeAndCancel(complete)
+			s.commit(s.copyOfSource())
+			want := int64(7000)
+			if renamed {
+				s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
+				want = 0
+			}
+			c := rebuilt(t, s.bucket)
+			_, _, err := c.Upload(t.Context(), s.ref, "source", complete.ID)
+			if !errors.Is(err, object.ErrNoSuchUpload) || s.sizeOf(c, "source") != want || s.sizeOf(c, "copy") != 7000 {
+				t.Errorf("the key has %d bytes and its copy %d, and the upload gives %v", s.sizeOf(c, "source"), s.sizeOf(c, "copy"), err)
+			}
+		})
+	}
+}
+
 func (s *oldStore) failToRead(number uint64) {
 	s.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
 		if keys := history.EntryKeys(number); slices.Contains(keys[:], c.Key) {
@@ -245,6 +298,21 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 		"its judge had seen the intent applied": func(s *oldStore) {
 			s.cancel(s.put("k", 7000), false, func(e *catalog.Entry) { e.Applied = e.Number - 1 })
 		},
+		"its bucket has been deleted, and another has the name": func(s *oldStore) {
+			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
+			s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
+			s.cancel(s.put("k", 7000), false, func(*catalog.Entry) {})
+			s.commit(catalog.DeleteBucket{Bucket: s.ref})
+			s.commit(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: object.BucketRef{Name: "b", Incarnation: 2}, Owner: "bob"}})
+		},
+		"it was refused at its next try": func(s *oldStore) {
+			put := s.put("k", 7000)
+			s.cancel(put, false, func(*catalog.Entry) {})
+			put.If.NoneMatch = []string{object.Any}
+			refusal, _, err := s.catalog.NewJudge(s.head()).Decide(s.t.Context(), []catalog.Command{s.plain(put)})
+			must(s.t, err)
+			s.log(refusal)
+		},
 		"the key has been deleted since": func(s *oldStore) {
 			s.acknowledgeAndCancel(s.put("k", 7000))
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
@@ -254,9 +322,10 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 			s := newOldStore(t)
 			steps(s)
 			c := catalog.New(memkv.New())
-			if report, err := s.rebuild(c, 2); err != nil || report != "" || s.sizeOf(c, ".salvaged/k/1") != 0 {
+			if report, err := s.rebuild(c, 2); err != nil || report != "" {
 				t.Errorf("although %s, the rebuild reported %q: %v", name, report, err)
 			}
+			same(t, s.catalog, c)
 		})
 	}
 }

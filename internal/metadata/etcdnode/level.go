@@ -37,7 +37,10 @@ func (l *incarnation) watchLevel(ctx context.Context, s *server, appender *Appen
 		case err != nil, head.Level == catalog.Level, !s.leads(), !l.member.allKnowOurLevel(ctx, client):
 			readySince = time.Now()
 		case time.Since(readySince) >= levelSettles:
-			err := l.recount(ctx, s, appender) // for the last time
+			err := l.checkSaved(ctx, head)
+			if err == nil {
+				err = l.recount(ctx, s, appender) // for the last time
+			}
 			if err == nil {
 				head, err = records.Head(ctx)
 			}

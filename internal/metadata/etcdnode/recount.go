@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
 )
 
 // keepRecounting tries until it has succeeded once. It leaves a rebuild to download its tables first.
@@ -37,6 +38,10 @@ func (l *incarnation) recount(ctx context.Context, s *server, appender *Appender
 		if err != nil || !lacking.Needed() {
 			return err
 		}
+		// Or a rebuild would replay the counts without their records.
+		if err := l.checkSaved(ctx, snapshot.Head); err != nil {
+			return err
+		}
 		head, err := records.Head(ctx) // since a command's id must be recent
 		if err != nil {
 			return err
@@ -48,4 +53,20 @@ func (l *incarnation) recount(ctx context.Context, s *server, appender *Appender
 		l.logger.Warn("counted acknowledged writes that an earlier release had left out of the log",
 			"objects", lacking.Head.Objects, "bytes", lacking.Head.Bytes, "copies", len(lacking.Copies))
 	}
+}
+
+var errUnsaved = errors.New("no checkpoint covers the entries of the earlier release yet")
+
+// checkSaved returns nil if the bucket has all that nameless judges had left in the tables by a head.
+func (l *incarnation) checkSaved(ctx context.Context, head catalog.Head) error {
+	bucket := l.member.cfg.Bucket
+	newest, err := history.NewestCheckpoint(ctx, bucket)
+	if err != nil || head.Level > 0 {
+		return err
+	}
+	found, err := history.AnyNameless(ctx, bucket, newest.Position.Number+1, head.Number)
+	if found {
+		return errUnsaved
+	}
+	return err
 }

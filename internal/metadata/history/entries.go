@@ -269,7 +269,8 @@ func (f Fetched) Mend(ctx context.Context, bucket backing.Bucket, applied uint64
 func (p Pair) mend(ctx context.Context, bucket backing.Bucket, applied uint64, mayOverwrite func() error) error {
 	switch {
 	case p.filler != nil:
-		return CreateEntry(ctx, bucket, p.Number, p.filler, new(backing.Latencies), mayOverwrite)
+		// The caller has looked for a later epoch before this entry existed. So it must win outright, or look again.
+		return CreateEntry(ctx, bucket, p.Number, p.filler, new(backing.Latencies), func() error { return ErrTaken })
 	case !p.original.exists:
 		return Create(ctx, bucket, Numbered(LogPrefix, p.Number), p.Copy.data, MaxHedgeDelay)
 	case p.original.Entry == nil:

@@ -7,12 +7,38 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// followedByNameless reports whether the log after a checkpoint is that of a release whose judges had no names.
-// The tables may then hold an acknowledged write that the log lacks (catalog/nameless.go), so a checkpoint is due at once.
-func (k *Keeper) followedByNameless(ctx context.Context, last, now catalog.Position) (bool, error) {
-	if last.Level > 0 || now.Number <= last.Number {
-		return false, nil
+// nameSearch is a gateway's way through the log that it found when it first led.
+type nameSearch struct {
+	begun         bool
+	reached, last uint64
+}
+
+func (s *nameSearch) ended() bool { return s.begun && s.reached >= s.last }
+
+// saveIfNameless reads the next few entries, and writes a checkpoint if one is nameless (history.AnyNameless).
+func (k *Keeper) saveIfNameless(ctx context.Context, s *nameSearch, snapshot *catalog.Snapshot) error {
+	if !s.begun && snapshot.Head.Level == 0 {
+		s.last = snapshot.Head.Number
 	}
-	next, err := history.FetchOne(ctx, k.cfg.Bucket, last.Number+1, now.Number)
-	return next != nil && next.Nameless(), err
+	s.begun = true
+	if s.ended() {
+		return nil
+	}
+	newest, err := history.NewestCheckpoint(ctx, k.cfg.Bucket)
+	if err != nil {
+		return err
+	}
+	s.reached = max(s.reached, newest.Position.Number)
+	next := min(s.reached+history.NamesAtOnce, s.last)
+	found, err := history.AnyNameless(ctx, k.cfg.Bucket, s.reached+1, next)
+	if err == nil && found {
+		err = k.CheckNotPutBack(ctx)
+	}
+	if err == nil && found {
+		_, err = k.checkpoint(ctx, snapshot, newest, nil, k.CheckNotPutBack)
+	}
+	if err == nil {
+		s.reached = next
+	}
+	return err
 }

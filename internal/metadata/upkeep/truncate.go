@@ -28,7 +28,7 @@ const (
 // keepCheckpoints writes a checkpoint when one is due, or when the bucket has lost something.
 func (k *Keeper) keepCheckpoints(ctx context.Context) {
 	var last catalog.Position
-	looked := false // at the newest checkpoint
+	var names nameSearch
 	nextCheck := time.Now().Add(checkEvery)
 	for sleep.For(ctx, checkpointPoll) {
 		if !k.Leads() {
@@ -50,9 +50,8 @@ func (k *Keeper) keepCheckpoints(ctx context.Context) {
 			began := time.Now()
 			err = k.checkAndRepair(ctx, snapshot.Head.Position)
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
-		case !looked:
-			last, err = k.checkpointIfDue(ctx)
-			looked = err == nil
+		case !names.ended():
+			err = k.saveIfNameless(ctx, &names, snapshot)
 		}
 		if err != nil && ctx.Err() == nil {
 			k.cfg.Logger.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
@@ -76,13 +75,8 @@ func (k *Keeper) checkpointIfDue(ctx context.Context) (catalog.Position, error) 
 		return catalog.Position{}, err
 	}
 	snapshot, err := k.cfg.Catalog.Snapshot(ctx)
-	if err != nil {
+	if err != nil || !k.due(newest.Position, snapshot.Head.Position) {
 		return newest.Position, err
-	}
-	if !k.due(newest.Position, snapshot.Head.Position) {
-		if needed, err := k.followedByNameless(ctx, newest.Position, snapshot.Head.Position); !needed {
-			return newest.Position, err
-		}
 	}
 	if err := k.CheckNotPutBack(ctx); err != nil {
 		return newest.Position, err
