@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -59,18 +60,32 @@ func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {
 
 func TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites(t *testing.T) {
 	t.Parallel()
+	t.Run("small", func(t *testing.T) { must(t, copyBesideWrites(t, 0)) })
+	t.Run("large", func(t *testing.T) {
+		knownissue.Expect(t, "bugs/large-linked-copy-is-starved.md", copyBesideWrites(t, 16<<20))
+	})
+}
+
+// copyBesideWrites has a write of just over a size slip in whenever the key's lock lets it.
+func copyBesideWrites(t *testing.T, size int) error {
 	c := newLinkRig(t)
-	c.do("PUT /refs/k", "first").is("200")
+	filler := strings.Repeat("x", size)
+	c.do("PUT /refs/k", filler+"first").is("200")
 	var writes atomic.Int64
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("Range") != "" && c.locks.held() == 0 { // a write slips in whenever the lock lets it
-			c.do("PUT /refs/k", fmt.Sprint(writes.Add(1))).is("200")
+		if r.Header.Get("Range") != "" && c.locks.held() == 0 {
+			c.do("PUT /refs/k", fmt.Sprint(filler, writes.Add(1))).is("200")
 		}
 		return false
 	})
-	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b").is("200")
-	c.direct.do("GET /refs/k", "").holds(fmt.Sprint(writes.Load())).has("X-Amz-Meta-A: b")
+	got := c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b")
+	after := c.direct.do("GET /refs/k", "").holds(fmt.Sprint(filler, writes.Load()))
 	if held := c.locks.held(); held != 0 {
 		t.Errorf("%d locks are left", held)
 	}
+	if code := got.all("Code"); code != "" {
+		return fmt.Errorf("the copy got %s", code)
+	}
+	after.has("X-Amz-Meta-A: b")
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -162,4 +163,17 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 		later.do("GET /refs/"+key, "").is(want)
 		later.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: refs/"+key).is(want)
 	}
+}
+
+func TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey(t *testing.T) {
+	t.Parallel()
+	keys := &twoKeys{}
+	s, earlier := withBucket(t) // it keeps tiny objects in the log
+	keys.underOld(s, func() { earlier.do("PUT /bkt/tiny", "x").is("200") })
+	keys.disabled.Store(true)
+	var failure error
+	if got := s.gateway(minutesLater(t), func(c *s3api.Config) { c.KMS = keys }).do("GET /bkt/tiny", ""); got.status != http.StatusForbidden {
+		failure = fmt.Errorf("it gets %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/earlier-tiny-object-outlasts-its-key.md", failure)
 }

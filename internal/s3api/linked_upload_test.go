@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
@@ -91,4 +92,18 @@ func TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease(t *testing.T) {
 	p.copyRange(1, "/refs/copied", 0, 1).is("200")
 	p.copyRange(3, "/refs/copied", 2, 1).is("200")
 	p.complete("n", "l", "w").is("412 ConditionalRequestConflict")
+}
+
+func TestAnUploadThatEndsAtItsBucketLeavesNoNote(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	before := c.site.notes()
+	c.direct.do("DELETE "+c.beginCopy("/refs/k").upload, "").is("204")
+	c.do("GET /refs?uploads", "").says("UploadId")
+	var failure error
+	if left := c.site.notes() - before; left > 0 {
+		failure = fmt.Errorf("%d notes are left", left)
+	}
+	knownissue.Expect(t, "bugs/ended-linked-upload-leaves-notes.md", failure)
 }

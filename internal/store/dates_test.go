@@ -1,11 +1,13 @@
 package store_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/rebuild"
@@ -216,4 +218,19 @@ func TestACopyByDateIsRefusedByItsTargetsCondition(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestARefusedConditionDatesNoVersionAfterItsWrite(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		must(t, putting("k", 3)(s.Write, s))
+		written := time.Now()
+		_ = byDate(t, s)["copy"](dateOf(t, s)) // it may be refused
+		time.Sleep(time.Minute)
+		if late := dateOf(t, s).Sub(written); late > 0 {
+			failure = fmt.Errorf("the version is dated %v after its write was answered", late)
+		}
+	})
+	knownissue.Expect(t, "bugs/moved-date-hides-an-edit.md", failure)
 }

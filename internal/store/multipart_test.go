@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -256,4 +258,13 @@ func TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan(t *test
 		f.want(err, nil)
 		u.completes(object.ErrPreconditionFailed, part)
 	})
+}
+
+func TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite(t *testing.T) {
+	const staged = 7
+	var failure error
+	if opened := (object.Upload{Stamp: staged + 1}); opened.RequiredStamp(staged) == staged { // that leader kept the log's stamp
+		failure = errors.New("its Complete accepts a version that took effect after it began")
+	}
+	knownissue.Expect(t, "bugs/earlier-upload-misses-a-staged-write.md", failure)
 }
