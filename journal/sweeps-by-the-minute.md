@@ -35,5 +35,5 @@ a segment is listed at most 20 times on average, which costs 2 % of its PUT.
   Pieces from several snapshots could be made safe if a copy noted that it names a condemned blob. But the count that shows a lost record needs one snapshot anyway, and it guards against deleting live bytes.
   An index by content, as a hint, would skip only the sweeps without suspects, and a large store has few of those.
 - A sweep whose minutes hold over 64 million blobs takes a random piece of them. So in a very large store, an orphan that appears weeks after its id was drawn may stay for long. `fsck` reports it.
-- The filter that spares a silent gateway's reads still covers all blobs. When it is full, nothing is collected until that gateway is known to be dead.
+- The filter that spares a silent gateway's reads still covers all blobs. When it is full, [only later minutes are collected](bugs/full-filter-stops-all-collection.md) until that gateway is known to be dead.
 - When an entry is lost with its copy, a follower reads every version to find the recent ones, and writes are refused meanwhile.

@@ -331,8 +331,14 @@ func AsVersions(bucket string, visit func(object.Version) error) func(Pair) erro
 // Versions is Snapshot.Versions in pieces, each from a snapshot of its own, so that it holds no old state however long it takes.
 // It visits every key that exists throughout, with a version that the key had during the call.
 func (c *Catalog) Versions(ctx context.Context, bucket, prefix string, visit func(object.Version) error) error {
+	return c.VersionsFrom(ctx, bucket, prefix, "", visit)
+}
+
+// VersionsFrom is Versions without the keys before first.
+func (c *Catalog) VersionsFrom(ctx context.Context, bucket, prefix, first string, visit func(object.Version) error) error {
 	each := AsVersions(bucket, visit)
-	for rest := VersionRecords(bucket, prefix); rest.From < rest.To; {
+	rest := VersionRecords(bucket, prefix)
+	for rest.From = max(rest.From, versionKey(bucket, first)); rest.From < rest.To; {
 		s, err := c.Snapshot(ctx)
 		if err != nil {
 			return err

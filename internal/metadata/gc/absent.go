@@ -84,7 +84,7 @@ func (c *Collector) askAll(ctx context.Context, gateways []registration) ([]*inU
 type reservation struct {
 	silent []string // their boots
 	taken  time.Time
-	blobs  *blobFilter
+	blobs  names
 }
 
 // needed returns a test of whether any gateway may be reading a blob that has been released.
@@ -102,7 +102,7 @@ func (c *Collector) needed(ctx context.Context) (func(stripe.Blob) bool, error) 
 	}
 	reserved := c.reservation.blobs
 	return func(b stripe.Blob) bool {
-		return count.used[b.Content] || reserved != nil && reserved.mayHave(attemptOf(b))
+		return count.used[b.Content] || reserved.mayName(b)
 	}, err
 }
 
@@ -127,7 +127,7 @@ func (c *Collector) reserveFor(ctx context.Context, silent []string) error {
 	if err != nil {
 		return err
 	}
-	c.reservation = reservation{silent, taken, named.blobFilter}
+	c.reservation = reservation{silent, taken, named}
 	c.cfg.Logger.Warn("a gateway is silent, so only what is written from now on is collected", "entries", registerPrefix, "boots", silent)
 	return nil
 }

@@ -105,3 +105,21 @@ func TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead(t *testing.T) {
 	itsRoster.age.Store(0)
 	expectEntries(1, url.QueryEscape(self.Peer))
 }
+
+func TestAFullFilterSparesNothingOfLaterMinutes(t *testing.T) {
+	r := newRig(t)
+	elsewhere := &rig{Rig: r.Rig, t: t, roster: &fakeRoster{}}
+	elsewhere.addGateway("paused", func(context.Context) ([]stripe.ContentID, error) { return nil, errors.New("no answer") })
+	r.register("PAUSED", elsewhere.roster.Members()[0].Peer)
+	old := r.put("old", nil).Blobs[0]
+	needed, err := r.collector.needed(t.Context())
+	r.must(err)
+	for i := range r.collector.reservation.blobs.words {
+		r.collector.reservation.blobs.words[i] = ^uint64(0)
+	}
+	later := old
+	later.Content[0]++ // an id begins with its minute
+	if !needed(old) || needed(later) {
+		t.Errorf("the old blob is spared: %v; a later one: %v", needed(old), needed(later))
+	}
+}

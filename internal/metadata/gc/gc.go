@@ -157,7 +157,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		{name: "condemn", run: c.condemnAbandoned, pause: c.scaled(time.Second, 500*time.Millisecond), everywhere: true},
 		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
 		{name: "holes", run: c.findHoles, pause: holesEvery},
-		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second), scans: true},
+		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second)},
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })
 	}

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -61,23 +62,37 @@ func expiringPrefixes(rules []object.Rule) []string {
 }
 
 // expire applies every bucket's lifecycle rules, and drops the uploads of deleted buckets.
+//
+// It works in rounds, in which each set of rules has one short turn. So millions of objects that fall due in one bucket hold up no other.
 func (c *Collector) expire(ctx context.Context) error {
+	for {
+		unfinished, err := c.expireRound(ctx)
+		if err != nil || !unfinished || !c.cfg.Upkeep.Leads() {
+			return err
+		}
+	}
+}
+
+func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) {
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := c.dropAbandoned(ctx, snapshot); err != nil {
-		return err
+		return false, err
 	}
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
-	return snapshot.Buckets(ctx, func(b object.Bucket) error {
+	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		for _, inHours := range []bool{true, false} {
-			if err := c.expireObjects(ctx, b, today, inHours); err != nil {
+			set := ruleSet{b.BucketRef, inHours}
+			if err := c.takeTurn(ctx, set, b, today); err != nil {
 				return err
 			}
+			unfinished = unfinished || c.expiries[set].next != ""
 		}
 		return c.abortUploads(ctx, b, today)
 	})
+	return unfinished, err
 }
 
 // ruleSet is those of a bucket's rules that count hours, or the others.
@@ -86,46 +101,86 @@ type ruleSet struct {
 	inHours bool
 }
 
-// expiry is when a ruleSet was applied. A scan that finds manyVersions is repeated only under other rules, or
-// in the next period: on the next day, since days end at midnight, or for rules in hours after a quarter of one.
+// expiry is a scan for a ruleSet, which is either under way or resting.
 type expiry struct {
-	period      int64
 	bucketStamp uint64
+	next        string    // the key at which it goes on, or "" once it has ended
+	periodEnds  time.Time // the next midnight after its start, or for rules in hours the next quarter of an hour
+	restsUntil  time.Time
+	kept        int
 }
 
-const manyVersions = 500_000
+const (
+	// A scan rests for each version that it has kept, and so will read again. What it has deleted costs nothing more.
+	// One that keeps manyVersions rests until the period ends, and none rests for longer.
+	restPerVersion = 200 * time.Microsecond
+	fewVersions    = 10_000
+	manyVersions   = 500_000
 
-// expireObjects makes each delete conditional on all that it was judged by: it
-// does nothing if the key, its tags or the bucket's rules have changed since.
-func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today calendar, inHours bool) error {
-	period := today.day
-	if inHours {
-		period = today.hour() / 4
-	}
-	set, judged := ruleSet{b.BucketRef, inHours}, expiry{today.now.Truncate(period).UnixNano(), b.Stamp}
-	if c.expiries[set] == judged {
+	longestTurn = 10 * time.Second
+	leastTurn   = 100 * time.Millisecond // at any time scale
+)
+
+func (c *Collector) takeTurn(ctx context.Context, set ruleSet, b object.Bucket, today calendar) error {
+	scan := c.expiries[set]
+	if scan.bucketStamp == b.Stamp && today.now.Before(scan.restsUntil) {
 		return nil
 	}
-	rules := slices.DeleteFunc(slices.Clone(b.Lifecycle), func(r object.Rule) bool { return (r.ExpireAfterHours() > 0) != inHours })
-	kept := 0
+	if scan.bucketStamp != b.Stamp || scan.next == "" {
+		period := today.day
+		if set.inHours {
+			period = today.hour() / 4
+		}
+		scan = expiry{bucketStamp: b.Stamp, periodEnds: today.now.Truncate(period).Add(period)}
+	}
+	b.Lifecycle = slices.DeleteFunc(slices.Clone(b.Lifecycle), func(r object.Rule) bool { return (r.ExpireAfterHours() > 0) != set.inHours })
+	if err := c.expireObjects(ctx, b, today, &scan); err != nil {
+		return err
+	}
+	switch rested := today.now.Add(time.Duration(scan.kept) * c.scaled(restPerVersion, 0)); {
+	case scan.next != "":
+	case scan.kept < fewVersions:
+		delete(c.expiries, set)
+		return nil
+	case scan.kept < manyVersions && rested.Before(scan.periodEnds):
+		scan.restsUntil = rested
+	default:
+		scan.restsUntil = scan.periodEnds
+	}
+	c.expiries[set] = scan
+	return nil
+}
+
+// expireObjects takes a scan on for one turn. It makes each delete conditional on all that it was
+// judged by: it does nothing if the key, its tags or the bucket's rules have changed since.
+func (c *Collector) expireObjects(ctx context.Context, b object.Bucket, today calendar, scan *expiry) error {
+	turnIsOver := errors.New("the turn is over")
+	var turnEnds time.Time
+	first := scan.next
+	scan.next = ""
 	deletes := batch{log: c.cfg.CommitLog, done: &c.expired}
-	for _, prefix := range expiringPrefixes(rules) {
-		err := c.cfg.Catalog.Versions(ctx, b.Name, prefix, func(v object.Version) error {
-			if !today.expires(rules, v) {
-				kept++
+	for _, prefix := range expiringPrefixes(b.Lifecycle) {
+		err := c.cfg.Catalog.VersionsFrom(ctx, b.Name, prefix, first, func(v object.Version) error {
+			if turnEnds.IsZero() { // only now, so that it gets on however slow the catalog is
+				turnEnds = time.Now().Add(c.scaled(longestTurn, leastTurn))
+			} else if time.Now().After(turnEnds) {
+				scan.next = strings.Clone(v.Key)
+				return turnIsOver
+			}
+			if !today.expires(b.Lifecycle, v) {
+				scan.kept++
 				return nil
 			}
 			return deletes.add(ctx, catalog.Delete{Bucket: b.BucketRef, Key: v.Key, If: object.Condition{Stamp: v.Stamp}, BucketStamp: b.Stamp})
 		})
+		if errors.Is(err, turnIsOver) {
+			break
+		}
 		if err != nil {
 			return err
 		}
 	}
-	err := deletes.flush(ctx)
-	if err == nil && kept >= manyVersions {
-		c.expiries[set] = judged
-	}
-	return err
+	return deletes.flush(ctx)
 }
 
 func (c *Collector) abortUploads(ctx context.Context, b object.Bucket, today calendar) error {

@@ -1,7 +1,9 @@
 package gc
 
 import (
+	"context"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -163,4 +165,43 @@ func TestNoRuleGoesByThePlaceholdersSize(t *testing.T) {
 	if (calendar{time.Now(), 24 * time.Hour}).expires(small, object.Placeholder("k", time.Now().AddDate(0, 0, -9))) {
 		t.Error("a key in doubt, which may be of any size, expires under a rule for small objects")
 	}
+}
+
+// slowLog takes longer than a turn for each commit, and notes whose objects it deletes.
+type slowLog struct {
+	Log
+	buckets []string
+}
+
+func (l *slowLog) CommitAll(ctx context.Context, ops []catalog.Op) ([]catalog.Result, error) {
+	l.buckets = append(l.buckets, ops[0].(catalog.Delete).Bucket.Name)
+	time.Sleep(leastTurn)
+	return l.Log.CommitAll(ctx, ops)
+}
+
+func TestALargeExpiryHoldsUpNoOtherBucketAndEarnsNoRest(t *testing.T) {
+	r := newRig(t)
+	r.put("key", nil)
+	var copies []catalog.Op
+	for i := range 3 * batchOps {
+		copies = append(copies, catalog.Copy{Bucket: r.bucket, Key: strconv.Itoa(i), Source: object.Copy{From: r.bucket, FromKey: "key"}})
+	}
+	r.must(r.collector.commit(t.Context(), copies...))
+	r.setRules(object.Rule{ExpireOn: time.Now()})
+	large := r.bucket
+	r.must(r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "small"}}))
+	small, err := r.Bucket(t.Context(), "small")
+	r.must(err)
+	r.bucket = small.BucketRef
+	r.put("key", nil)
+	r.setRules(object.Rule{ExpireOn: time.Now()})
+
+	slow := &slowLog{Log: r.log.Log}
+	r.log.Log = slow
+	r.expire()
+	if at := slices.Index(slow.buckets, "small"); at < 0 || at > 1 || len(r.collector.expiries) > 0 {
+		t.Errorf("the deletes were in %q, and %+v rest", slow.buckets, r.collector.expiries)
+	}
+	r.bucket = large
+	r.expectKeys()
 }

@@ -67,7 +67,9 @@ type minuteCounts map[stripe.Minute]int
 // minutesPerRun bounds a minuteCounts at a million entries, whatever the ids.
 const minutesPerRun = 16
 
-func (c minuteCounts) add(b stripe.Blob) { c[b.Content.Minute()/minutesPerRun*minutesPerRun]++ }
+func runOf(b stripe.Blob) stripe.Minute { return b.Content.Minute() / minutesPerRun * minutesPerRun }
+
+func (c minuteCounts) add(b stripe.Blob) { c[runOf(b)]++ }
 
 // cut divides minutes into pieces that have no more than so many blobs, unless a single run has.
 func (c minuteCounts) cut(minutes stripe.Minutes, blobs int) (pieces []stripe.Minutes) {

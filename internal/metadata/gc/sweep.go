@@ -277,6 +277,9 @@ type names struct {
 	lostRecords int64
 }
 
+// mayName also goes by a blob's minute, since the filter of a very large catalog is so full that it says yes to all.
+func (n names) mayName(b stripe.Blob) bool { return n.counts[runOf(b)] > 0 && n.mayHave(attemptOf(b)) }
+
 func namedIn(ctx context.Context, snapshot *catalog.Snapshot, minutes stripe.Minutes) (named names, err error) {
 	named = names{blobFilter: newBlobFilter(snapshot.Head.Objects + snapshot.Head.Bytes/object.MinPartSize), counts: minuteCounts{}}
 	named.lostRecords, err = snapshot.BlobsIn(ctx, minutes, func(b stripe.Blob) error {
