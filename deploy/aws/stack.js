@@ -219,7 +219,7 @@ export class MayflyStack extends Stack {
   nodeRole(id) {
     const role = new iam.Role(this, id, { assumedBy: new iam.ServicePrincipal('ec2.amazonaws.com') });
     // The rights to see versions are for `mayfly fsck`, which has to run on a node to reach the catalog.
-    allow(role, ['s3:ListBucket', 's3:GetLifecycleConfiguration', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
+    allow(role, ['s3:ListBucket', 's3:GetLifecycleConfiguration', 's3:GetIntelligentTieringConfiguration', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
     allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [this.bucket.arnForObjects('*')]);
     allow(role, ['secretsmanager:GetSecretValue'], [this.clusterSecret.secretArn]);
     // An object stays under the key that it was written with, whatever kmsKey is now. So the role

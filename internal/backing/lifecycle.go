@@ -9,11 +9,13 @@ package backing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +52,7 @@ func MayPrefixStoreKeys(prefix string) bool {
 }
 
 // harm says what a rule would do to the store's current objects, or is empty.
-func harm(rule types.LifecycleRule) string {
+func harm(rule types.LifecycleRule, tieringArchives func() bool) string {
 	filter := cmp.Or(rule.Filter, &types.LifecycleRuleFilter{})
 	all := cmp.Or(filter.And, &types.LifecycleRuleAndOperator{})
 	//lint:ignore SA1019 S3 still honours rules that were set in the old form.
@@ -66,6 +68,9 @@ func harm(rule types.LifecycleRule) string {
 		// Objects of the other classes can be read at once.
 		if t.StorageClass == types.TransitionStorageClassGlacier || t.StorageClass == types.TransitionStorageClassDeepArchive {
 			return "archive"
+		}
+		if t.StorageClass == types.TransitionStorageClassIntelligentTiering && tieringArchives() {
+			return "let Intelligent-Tiering archive"
 		}
 	}
 	return ""
@@ -112,13 +117,46 @@ func (b *S3) readRules(ctx context.Context) (readable bool) {
 		return noRules
 	}
 	var found *error
+	var unknown error
+	tieringArchives := sync.OnceValue(func() (archives bool) {
+		archives, unknown = b.tieringArchives(ctx)
+		return archives
+	})
 	for _, rule := range out.Rules {
-		if verb := harm(rule); verb != "" {
+		if verb := harm(rule, tieringArchives); verb != "" {
 			found = new(fmt.Errorf("the backing bucket's lifecycle rule %q would %s stored data", aws.ToString(rule.ID), verb))
 		}
 	}
-	b.lifecycle.rule.Store(found)
+	if found != nil || unknown == nil {
+		b.lifecycle.rule.Store(found)
+	}
 	return true
+}
+
+// tieringArchives reports whether the store's objects would reach an archive tier of Intelligent-Tiering, which is
+// set apart from the rules. Those tiers are off by default, and count as off for a node that may not read about them.
+func (b *S3) tieringArchives(ctx context.Context) (bool, error) {
+	for in := (s3.ListBucketIntelligentTieringConfigurationsInput{Bucket: b.bucket}); ; {
+		out, err := b.client.ListBucketIntelligentTieringConfigurations(ctx, &in)
+		if err = Classify("read", "the archive tiers", err); errors.Is(err, ErrRejected) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		for _, c := range out.IntelligentTieringConfigurationList {
+			filter := cmp.Or(c.Filter, &types.IntelligentTieringFilter{})
+			all := cmp.Or(filter.And, &types.IntelligentTieringAndOperator{})
+			needsTag := filter.Tag != nil || len(all.Tags) > 0
+			if c.Status == types.IntelligentTieringStatusEnabled && !needsTag && MayPrefixStoreKeys(aws.ToString(cmp.Or(all.Prefix, filter.Prefix))) {
+				return true, nil
+			}
+		}
+		if !aws.ToBool(out.IsTruncated) || aws.ToString(out.NextContinuationToken) == aws.ToString(in.ContinuationToken) {
+			return false, nil
+		}
+		in.ContinuationToken = out.NextContinuationToken
+	}
 }
 
 // recheckExpiry asks again about the object that was to expire.
@@ -138,7 +176,7 @@ func (b *S3) recheckExpiry(ctx context.Context) {
 
 // sample asks about the first object in a folder, and returns its key or nil.
 func (b *S3) sample(ctx context.Context, folder string) (key *string) {
-	page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &folder, MaxKeys: aws.Int32(1)})
+	page, err := b.firstKeys(ctx, &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &folder, MaxKeys: aws.Int32(1)})
 	if err != nil || len(page.Contents) == 0 {
 		return nil
 	}

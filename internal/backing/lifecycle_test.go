@@ -66,7 +66,7 @@ func TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes(t *testing.T)
 				case r.URL.Query().Has("lifecycle"):
 					w.WriteHeader(http.StatusForbidden)
 				case r.URL.Query().Has("list-type"):
-					fmt.Fprint(w, "<ListBucketResult><Contents><Key>log/1</Key></Contents></ListBucketResult>")
+					fmt.Fprint(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>log/1</Key></Contents></ListBucketResult>")
 				case ruled.Load() && strings.HasPrefix(r.URL.Path, "/bucket/"+prefix):
 					w.Header().Set("x-amz-expiration", `expiry-date="Fri, 23 Dec 2033 00:00:00 GMT", rule-id="tidy"`)
 				}
@@ -108,7 +108,7 @@ func TestWithoutTheRightToReadRulesARuleForAnyFolderIsFound(t *testing.T) {
 				case query.Has("lifecycle"):
 					w.WriteHeader(http.StatusForbidden)
 				case query.Has("list-type"):
-					fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
+					fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
 				case strings.HasPrefix(r.URL.Path, "/bucket/"+folder):
 					w.Header().Set("x-amz-expiration", `expiry-date="Fri, 23 Dec 2033 00:00:00 GMT", rule-id="tidy"`)
 				}
@@ -139,7 +139,7 @@ func TestAnArchivingRuleIsNotForgottenWhenItsReadingIsRefused(t *testing.T) {
 				}[status.Load()])
 			case query.Has("list-type"):
 				listings.Add(1)
-				fmt.Fprintf(w, "<ListBucketResult><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
+				fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>%s1</Key></Contents></ListBucketResult>", query.Get("prefix"))
 			}
 		})
 		l := backing.LifecycleOf(b)
@@ -154,4 +154,25 @@ func TestAnArchivingRuleIsNotForgottenWhenItsReadingIsRefused(t *testing.T) {
 			t.Errorf("three refused readings took %d listings, and the log's should be listed once", listings.Load())
 		}
 	})
+}
+
+func TestIntelligentTieringStopsWritesOnlyWithAnArchiveTierForTheStoresObjects(t *testing.T) {
+	for tiers, harmful := range map[string]bool{
+		"<Status>Enabled</Status>":                                       true,
+		"<Status>Disabled</Status>":                                      false,
+		"<Status>Enabled</Status><Filter><Prefix>tmp/</Prefix></Filter>": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := backing.LifecycleOf(serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Has("lifecycle") {
+					fmt.Fprint(w, "<Rules><Rule><Status>Enabled</Status><Transition><StorageClass>INTELLIGENT_TIERING</StorageClass></Transition></Rule></Rules>")
+				} else {
+					fmt.Fprintf(w, "<List><IntelligentTieringConfiguration>%s</IntelligentTieringConfiguration></List>", tiers)
+				}
+			}))
+			if l.Read(t.Context()); (l.Err() != nil) != harmful {
+				t.Errorf("%s: %v", tiers, l.Err())
+			}
+		})
+	}
 }

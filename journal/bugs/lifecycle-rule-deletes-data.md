@@ -18,6 +18,6 @@ The verdict ends when the object that carried the header is seen without it. A f
 
 **A gap in the first fix.** Without that right, a rule for `epochs/` alone went unnoticed on real processes, since no gateway reads there. Gateways now ask about one object of each folder in turn (`TestWithoutTheRightToReadRulesARuleForAnyFolderIsFound`).
 
-**Left.** Without the right to read the rules, a rule that only archives is not seen. Nor is the opt-in archive tier of `INTELLIGENT_TIERING`, which is no lifecycle rule.
+**Left.** Without the right to read the rules, a rule that only archives is not seen. [The archive tiers of `INTELLIGENT_TIERING`](intelligent-tiering-archives-unseen.md) were added later.
 
 **Tests.** `TestOnlyRulesThatWouldTakeTheStoresObjectsStopWrites`, `TestWithoutTheRightToReadRulesTheHeaderStopsWritesUntilItGoes`, `TestALifecycleRuleOnTheStoresBucketStopsWritesAndNotReads`.
