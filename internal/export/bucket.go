@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -90,7 +91,15 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotFound) { // it is absent, or we may only write
 		return false, nil
 	}
-	return err == nil && found.Metadata[originName] == originOf(v), err
+	return err == nil && found.Metadata[originName] == originOf(v) && mayHold(found, v), err
+}
+
+// mayHold reports whether an object can have a version's bytes. Whoever has changed them may have kept its metadata.
+func mayHold(found *s3.HeadObjectOutput, v object.Version) bool {
+	etag := strings.Trim(aws.ToString(found.ETag), `"`)
+	underKMS := object.Encryption{Algorithm: string(found.ServerSideEncryption)}.UsesKMS()
+	areHashes := !strings.Contains(etag, "-") && !strings.Contains(v.ETag, "-") && !underKMS
+	return aws.ToInt64(found.ContentLength) == v.Size && (!areHashes || etag == v.ETag)
 }
 
 // isPlainPath reports whether no other key has the same meaning as a path.
@@ -124,6 +133,7 @@ type objectWriter struct {
 func (w *objectWriter) withAttributes(o *s3.Options) {
 	v := w.version
 	set := func(name, value string) { o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(name, value)) }
+	set("Content-Type", object.DefaultContentType) // or else the SDK would send a default of its own
 	for name, value := range v.Headers {
 		if !strings.EqualFold(name, object.EncryptionHeader) && !strings.EqualFold(name, object.EncryptionKeyHeader) {
 			set(name, value)

@@ -56,3 +56,29 @@ func TestACompleteThatEndsWithoutADocumentIsSentAgain(t *testing.T) {
 		t.Error("the object counts as written")
 	}
 }
+
+func TestAnObjectKeepsItsContentTypeAlsoIfThatIsTheDefault(t *testing.T) {
+	for want, headers := range map[string]map[string]string{"binary/octet-stream": nil, "text/plain": {"content-type": "text/plain"}} {
+		writeBytes(t, plainBucket(t, func(_ http.ResponseWriter, r *http.Request) bool {
+			if got := r.Header.Get("Content-Type"); got != want {
+				t.Errorf("the type is %q, want %q", got, want)
+			}
+			return false
+		}), object.Version{Key: "k", Size: 1, Attributes: object.Attributes{Headers: headers}})
+	}
+}
+
+func TestAnObjectThatHasKeptOnlyItsMetadataIsNotThereAlready(t *testing.T) {
+	v := object.Version{Key: "k", Size: 1, Digest: object.Digest{ETag: "aa"}}
+	for found, want := range map[[2]string]bool{{"1", "aa"}: true, {"1", "bb-2"}: true, {"2", "bb-2"}: false, {"1", "bb"}: false} {
+		b := plainBucket(t, func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("X-Amz-Meta-"+originName, originOf(v))
+			w.Header().Set("Content-Length", found[0])
+			w.Header().Set("ETag", `"`+found[1]+`"`)
+			return true
+		})
+		if has, err := b.Has(t.Context(), v); err != nil || has != want {
+			t.Errorf("with the size and ETag %q: %v, %v", found, has, err)
+		}
+	}
+}

@@ -212,3 +212,23 @@ func TestAScanFollowsTheStoreToALaterCheckpointButNotPastALoss(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryFolderOnAFilesWayIsSyncedAlsoIfAnEarlierExportWroteIt(t *testing.T) {
+	r := newRig(t)
+	var synced []string
+	note := func(folder *os.File, err error) error {
+		synced = append(synced, filepath.Clean(folder.Name()))
+		return syncFolder(folder, err)
+	}
+	must(t, makeDurably(r.dir, note))
+	_, v := r.put("a/b", 1)
+	r.export("")
+	folder, err := OpenFolder(r.dir, "")
+	must(t, err)
+	folder.sync = note
+	has, err := folder.Has(t.Context(), v)
+	must(t, errors.Join(err, folder.Close()))
+	if slices.Sort(synced); !has || !slices.Equal(synced, []string{filepath.Dir(r.dir), r.dir, r.dir + "/a"}) {
+		t.Errorf("synced %q", synced)
+	}
+}

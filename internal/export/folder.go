@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -39,18 +40,19 @@ type Folder struct {
 	placing sync.Mutex
 	// unsynced has the folders whose new names a loss of power could still take. placing guards it.
 	unsynced map[string]bool
+	sync     func(*os.File, error) error // syncFolder
 }
 
 // OpenFolder creates dir if need be. It removes what an unfinished export of the same source has left there.
 func OpenFolder(dir, source string) (*Folder, error) {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := makeDurably(dir, syncFolder); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, unsynced: map[string]bool{}, partial: fmt.Sprintf("%s%.8x", partialPrefix, sha256.Sum256([]byte(source)))}
+	f := &Folder{root: root, unsynced: map[string]bool{}, sync: syncFolder, partial: fmt.Sprintf("%s%.8x", partialPrefix, sha256.Sum256([]byte(source)))}
 	if err = root.RemoveAll(f.partial); err == nil {
 		err = root.Mkdir(f.partial, 0o700)
 	}
@@ -69,15 +71,54 @@ func (f *Folder) Close() error {
 
 func (f *Folder) syncFolders() error {
 	for name := range f.unsynced {
-		folder, err := f.root.Open(name)
-		if err == nil {
-			err = errors.Join(folder.Sync(), folder.Close())
-		}
-		// Some network file systems cannot sync a folder.
-		if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		if err := f.sync(f.root.Open(name)); err != nil {
 			return err
 		}
 		delete(f.unsynced, name)
+	}
+	return nil
+}
+
+// noteUnsynced sees to it that the folders on a key's way are synced in the end. The caller holds placing.
+func (f *Folder) noteUnsynced(key string) error {
+	if len(f.unsynced) >= mostUnsynced {
+		if err := f.syncFolders(); err != nil {
+			return err
+		}
+	}
+	for folder := path.Dir(key); !f.unsynced[folder]; folder = path.Dir(folder) {
+		f.unsynced[folder] = true
+	}
+	return nil
+}
+
+// syncFolder takes what an Open has returned.
+func syncFolder(folder *os.File, err error) error {
+	if err == nil {
+		err = errors.Join(folder.Sync(), folder.Close())
+	}
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) { // some network file systems cannot
+		return nil
+	}
+	return err
+}
+
+// makeDurably is os.MkdirAll, and syncs each folder that gains a name by it.
+func makeDurably(dir string, sync func(*os.File, error) error) error {
+	var gaining []string
+	for at := filepath.Clean(dir); at != filepath.Dir(at); at = filepath.Dir(at) {
+		if _, err := os.Stat(at); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		gaining = append(gaining, filepath.Dir(at))
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	for _, parent := range gaining {
+		if err := sync(os.Open(parent)); err != nil && !errors.Is(err, fs.ErrPermission) { // one may write where one may not read
+			return err
+		}
 	}
 	return nil
 }
@@ -144,7 +185,12 @@ func (f *Folder) look(v object.Version) (info fs.FileInfo, _ error) {
 // Has implements Target.
 func (f *Folder) Has(_ context.Context, v object.Version) (bool, error) {
 	info, err := f.look(v)
-	return info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v))), err
+	if has := info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v))); !has {
+		return false, err
+	}
+	f.placing.Lock()
+	defer f.placing.Unlock()
+	return true, f.noteUnsynced(v.Key) // the export that wrote it may have been killed
 }
 
 // HasFolders implements Target.
@@ -214,13 +260,8 @@ func (f *Folder) place(partial string, v object.Version) error {
 	if err := f.root.MkdirAll(path.Dir(v.Key), 0o777); err != nil {
 		return ofName(err)
 	}
-	if len(f.unsynced) >= mostUnsynced {
-		if err := f.syncFolders(); err != nil {
-			return err
-		}
-	}
-	for folder := path.Dir(v.Key); !f.unsynced[folder]; folder = path.Dir(folder) {
-		f.unsynced[folder] = true
+	if err := f.noteUnsynced(v.Key); err != nil {
+		return err
 	}
 	if isMarker(v) {
 		return f.root.Remove(partial)

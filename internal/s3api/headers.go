@@ -17,7 +17,7 @@ const (
 	metadataPrefix     = "x-amz-meta-"
 	maxMetadataBytes   = 2 << 10
 	redirectHeader     = object.RedirectHeader
-	defaultContentType = "binary/octet-stream"
+	defaultContentType = object.DefaultContentType
 )
 
 // contentHeaders are stored with an object, and a reader may override them.
