@@ -2,6 +2,7 @@ package fakes3
 
 import (
 	"bytes"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"strings"
@@ -33,6 +34,31 @@ func (x *exchange) turnAway() error {
 		return newError(409, "ConditionalRequestConflict", "A conflicting operation occurred. Retry the request.")
 	}
 	return nil
+}
+
+// answerHollow sends the 200 of a request that S3 has begun to answer, and then failed.
+func (x *exchange) answerHollow() error {
+	if x.r.Method == http.MethodPut && (x.key == "" || x.query.Has("tagging") || x.query.Has("acl")) {
+		return errInternal // a change of settings succeeds with an empty 200, so no client could tell
+	}
+	_, _ = io.Copy(io.Discard, pacedBody{x})
+	kind := x.wait % 3 // it was drawn in nanoseconds
+	if kind == 0 {
+		return x.answerXML(http.StatusOK, asS3Error(errInternal))
+	}
+	err := x.answer(http.StatusOK)
+	if err == nil && kind == 1 && x.r.Method != http.MethodHead {
+		_, err = io.WriteString(x.w, xml.Header)
+	}
+	return err
+}
+
+// pageLimit is how many of so many keys a listing gets.
+func (x *exchange) pageLimit(asked int) int {
+	if x.accident == shortPage {
+		return min(asked, 1+int(x.wait%3))
+	}
+	return min(asked, maxPage)
 }
 
 // meetAccident does to a PUT what can happen only in the store's own bucket. It returns the size of what is left of the body.

@@ -161,7 +161,7 @@ func (x *exchange) listQuery() (disk.Query, error) {
 		return disk.Query{}, invalidArgument("The continuation token is incorrect.")
 	}
 	return disk.Query{
-		Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), Limit: min(limit, maxPage),
+		Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), Limit: x.pageLimit(limit),
 		After: cmp.Or(string(token), x.query.Get("start-after"), x.query.Get("marker")),
 	}, nil
 }

@@ -36,6 +36,8 @@ const (
 	garbledBody
 	deniedSegment
 	conflict
+	hollowAnswer
+	shortPage
 )
 
 // exchange is one request and its answer. Its wait starts once the request is in whole; it
@@ -96,6 +98,12 @@ func (s *Server) draw() (time.Duration, accident) {
 			return wait, serverError + accident(i)
 		}
 	}
+	switch {
+	case s.rough && luck < hollowShare:
+		return wait, hollowAnswer
+	case s.rough && luck < hollowShare+shortPageShare:
+		return wait, shortPage
+	}
 	return wait, noAccident
 }
 
@@ -115,6 +123,9 @@ func (x *exchange) serve() (err error) {
 	}
 	if err := x.turnAway(); err != nil {
 		return err
+	}
+	if x.accident == hollowAnswer {
+		return x.answerHollow()
 	}
 	if op.limitedBy != nil {
 		if err := x.admit(x.bucket, op.limitedBy, x.isWrite()); err != nil {

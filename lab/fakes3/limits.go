@@ -23,6 +23,14 @@ const (
 	maxSlowWait = time.Second
 )
 
+// It also does these things, which S3's reference allows, to these shares of requests. Both are our own guesses.
+const (
+	// hollowShare get a 200 and have no effect. The body is empty, or ends after XML's declaration, or is an error.
+	hollowShare = 0.003
+	// shortPageShare of listings end after a few keys.
+	shortPageShare = 0.1
+)
+
 const (
 	// requestBurst is how far ahead of its rate a prefix may run.
 	requestBurst = 100 * time.Millisecond
