@@ -187,7 +187,7 @@ type exchange struct {
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
 	x := &exchange{Bucket: b, stall: stall}
 	x.ctx, x.end = context.WithCancelCause(ctx)
-	x.watchdog = time.AfterFunc(stall, x.giveUp)
+	x.watchdog = x.giveUpAfter(stall)
 	return x
 }
 
@@ -198,6 +198,23 @@ func (b *Bucket) newChange(ctx context.Context, abandoned func() bool) *exchange
 	x.watchdog = time.AfterFunc(changeStall, x.waitWhileBucketAnswers)
 	x.watchdog.Stop() // until there is something to send
 	return x
+}
+
+// giveUpAfter starts a watchdog. If that fires late, it is this process that has stood still. The bucket's
+// bytes may then be in the socket already, so they get a moment to be read.
+func (x *exchange) giveUpAfter(stall time.Duration) *time.Timer {
+	const late, moment = 200 * time.Millisecond, time.Second
+	due := time.Now().Add(stall)
+	seen := x.progress.Load()
+	return time.AfterFunc(stall, func() {
+		for time.Since(due) > late && x.progress.Load() == seen {
+			due = time.Now().Add(moment)
+			sleep.For(x.ctx, moment)
+		}
+		if x.progress.Load() == seen {
+			x.giveUp()
+		}
+	})
 }
 
 func (x *exchange) giveUp() {
@@ -350,8 +367,9 @@ type watchedBody struct {
 }
 
 func (w watchedBody) Read(p []byte) (int, error) {
-	defer time.AfterFunc(w.stall, w.exchange.giveUp).Stop()
+	defer w.exchange.giveUpAfter(w.stall).Stop()
 	n, err := w.body.Read(p)
+	w.exchange.progress.Add(1)
 	if err != nil && err != io.EOF { // or a body that ends early would pass for the client's
 		err = w.exchange.unavailable(cmp.Or(context.Cause(w.exchange.ctx), err))
 	}
