@@ -51,9 +51,7 @@ the modest user's share of a slow bucket, 0.29 to 0.35 in 15 runs, against a lim
 
 ## Left
 
-`directory`'s tests can still fail if their process stops for about two seconds. Gateways then lose their leases and shards
-move, so that a stripe on its way into memory is forgotten, or an evicted one comes back with an inventory. Those tests
-assume that neither happens; the store promises only that it costs time.
+`directory`'s tests could fail if their process stopped for about two seconds. [That has been mended](bugs/pauses-fail-tests.md).
 
 `TestSeeds` does not quite repeat itself: calls of one instant come in any order, so its counts differ by about 1 in 1,000
 from run to run. A violation that it finds only once is still the store's.

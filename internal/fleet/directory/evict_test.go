@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"errors"
 	"testing"
 
 	"mayfly/internal/fleet"
@@ -26,6 +27,9 @@ func TestEvictReturnsOnceTheInstancesHaveDroppedTheStripe(t *testing.T) {
 
 func holds(c *cluster, hub *link.Hub, h fleet.Holder) bool {
 	chunks, err := hub.Inventory(c.Context(), h.Instance)
+	for try := 1; errors.Is(err, link.ErrSilent) && try < 5; try++ { // this process may have stood still
+		chunks, err = hub.Inventory(c.Context(), h.Instance)
+	}
 	c.must(err)
 	for _, chunk := range chunks {
 		if chunk.Stripe == c.blob.Stripe(0) {

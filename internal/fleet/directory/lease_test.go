@@ -2,7 +2,7 @@ package directory_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -32,7 +32,7 @@ func (l *lease) Grant(ctx context.Context, _ int64) (*clientv3.LeaseGrantRespons
 func (l *lease) KeepAliveOnce(ctx context.Context, id clientv3.LeaseID) (*clientv3.LeaseKeepAliveResponse, error) {
 	if l.lapsing.Load() {
 		_, err := l.Revoke(ctx, id)
-		return nil, errors.Join(errors.New("the lease has lapsed"), err)
+		return nil, fmt.Errorf("the lease has lapsed: %v", err) // not wrapped, or "not found" would get it a new one
 	}
 	return l.Lease.KeepAliveOnce(ctx, id)
 }
