@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +22,7 @@ import (
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -34,6 +37,7 @@ type narrowBucket struct {
 	stalled map[string]bool // keys whose GETs get no answer
 	// midAnswer makes those get a few bytes first.
 	midAnswer bool
+	bothWays  atomic.Bool // uploads share the rate
 }
 
 func (b *narrowBucket) setRate(rate float64) {
@@ -58,6 +62,17 @@ func (b *narrowBucket) pace(ctx context.Context, n int) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (b *narrowBucket) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
+	for _, bytes := range body {
+		for left := len(bytes); left > 0 && b.bothWays.Load(); left -= 16 << 10 {
+			if err := b.pace(ctx, min(left, 16<<10)); err != nil {
+				return err
+			}
+		}
+	}
+	return b.Bucket.Put(ctx, key, required, body...)
 }
 
 func (b *narrowBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
@@ -332,4 +347,37 @@ func TestOneLongReadUsesASlowBucketWellAndSpeedsUpWithIt(t *testing.T) {
 		}
 		r.settle()
 	})
+}
+
+func TestWritersGetMostOfASlowBucketBesideColdReads(t *testing.T) {
+	const rate, length = 4e6, 20 * time.Second
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, rate)
+		bucket.bothWays.Store(true)
+		ctx, stop := context.WithTimeout(t.Context(), length)
+		defer stop()
+		var written atomic.Int64
+		var clients sync.WaitGroup
+		for i := range int64(coldReaders) {
+			clients.Go(func() {
+				if err := r.readWithoutHanging(i*coldSize, coldSize); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		for range 4 {
+			clients.Go(func() {
+				for r.Write(ctx, r.NewBlob(stripe.NewContentID(), coldSize), datapath.Writer{}, bytes.NewReader(r.data)) == nil {
+					written.Add(coldSize)
+				}
+			})
+		}
+		<-ctx.Done()
+		if share := float64(written.Load()) / rate / length.Seconds(); share < 0.7 {
+			failure = fmt.Errorf("%.2f of the bandwidth became objects, and %.2f was read", share, float64(r.Stats().ServedBytes)/rate/length.Seconds())
+		}
+		clients.Wait()
+	})
+	knownissue.Expect(t, "bugs/cold-reads-take-the-writers-bandwidth.md", failure)
 }
