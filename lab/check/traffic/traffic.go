@@ -198,6 +198,7 @@ func (t *Traffic) connect(target Target) {
 		t.gateways = append(t.gateways, target.dial(endpoint))
 	}
 	t.linked = Target{Region: target.Region, AccessKey: target.Linked.AccessKey, SecretKey: target.Linked.SecretKey}.dial(target.Linked.Endpoint)
+	t.linked = s3.New(t.linked.Options(), func(o *s3.Options) { o.HTTPClient = wary{o.HTTPClient} })
 }
 
 func (t *Traffic) prepare(ctx context.Context) error {

@@ -20,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 
+	"mayfly/internal/base/s3answer"
 	"mayfly/lab/cluster/labapi"
 )
 
@@ -69,6 +70,21 @@ func (t Target) dial(endpoint string) *s3.Client {
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		APIOptions:                 []func(*middleware.Stack) error{v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware},
 	})
+}
+
+// wary is for the clients of the bucket itself, which may fail inside a 200. Mayfly's own answers get no such excuse.
+type wary struct{ s3.HTTPClient }
+
+func (w wary) Do(r *http.Request) (*http.Response, error) {
+	answer, err := w.HTTPClient.Do(r)
+	if err != nil {
+		return nil, err
+	}
+	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if err := s3answer.Correct(answer, key != ""); err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 // sendSigned sends a request without the SDK, on a connection of its own.
