@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -50,4 +52,30 @@ func TestABackupMendsAnOverwrittenSegmentAndReadsNoOther(t *testing.T) {
 		to.SetHook(nil)
 		expectOneOf(t, to, s.written)
 	})
+}
+
+func TestABackupMendsASegmentThatHasRottedInPlace(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		copySpoilt(t, to, to, segmentsIn(to)[0])
+		if s.backUp(undatedSegments{to}).Copied == 0 {
+			failure = errors.New("the spoilt segment stays")
+		}
+	})
+	knownissue.Expect(t, "bugs/backup-misses-rot-in-its-target.md", failure)
+}
+
+// undatedSegments makes an overwrite look like damage on the server's disks.
+type undatedSegments struct{ backing.Bucket }
+
+func (u undatedSegments) List(ctx context.Context, prefix, after string) (backing.Page, error) {
+	page, err := u.Bucket.List(ctx, prefix, after)
+	for i, e := range page.Entries {
+		if _, isSegment := stripe.ParseSegmentKey(e.Key); isSegment {
+			page.Entries[i].Modified = time.Time{}
+		}
+	}
+	return page, err
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/rebuild"
 )
 
@@ -46,4 +49,21 @@ func TestALateManifestHidesNoBackupInATargetThatWasEmptied(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStrayMarkHidesNoBackupBesideAnUnfinishedRun(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		ctx, s, to := t.Context(), newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		_, err := claim(ctx, to, s.config(to).Store, 0)
+		must(t, errors.Join(err, history.Mark{Number: 100}.Write(ctx, to)))
+		read, err := WithoutStrays(ctx, to)
+		must(t, err)
+		var view *rebuild.View
+		if view, failure = rebuild.OpenView(ctx, read); failure == nil {
+			must(t, view.Close())
+		}
+	})
+	knownissue.Expect(t, "bugs/late-manifest-hides-a-backup.md", failure)
 }

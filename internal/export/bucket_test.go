@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,8 +9,10 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 )
 
@@ -81,4 +84,12 @@ func TestAnObjectThatHasKeptOnlyItsMetadataIsNotThereAlready(t *testing.T) {
 			t.Errorf("with the size and ETag %q: %v, %v", found, has, err)
 		}
 	}
+}
+
+func TestOtherBytesOfTheSameSizeDoNotPassForAnObjectInParts(t *testing.T) {
+	var failure error
+	if mayHold(&s3.HeadObjectOutput{ContentLength: new(int64(2)), ETag: new("other-2")}, object.Version{Size: 2, Digest: object.Digest{ETag: "aa-2"}}) {
+		failure = errors.New("they do, if the metadata was kept")
+	}
+	knownissue.Expect(t, "bugs/export-small-slips.md", failure)
 }

@@ -13,11 +13,13 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 // stopLog makes the source a bucket whose log never settles the last write.
@@ -40,6 +42,42 @@ func TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported(t *testing.T) {
 		}
 		r.expectFiles(map[string][]byte{"k": last})
 	})
+}
+
+// stalling is a client whose write never gets beyond its intent, as if its gateway had died.
+type stalling struct {
+	ctx    context.Context
+	staged bool
+}
+
+func (s *stalling) Waiting(catalog.CommandID) error {
+	s.staged = true
+	return nil
+}
+
+func (s *stalling) Allowed() error {
+	if s.staged {
+		<-s.ctx.Done()
+	}
+	return s.ctx.Err()
+}
+
+func TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		write := r.NewWrite(&stalling{ctx: t.Context()}, catalog.Origin{}, time.Now())
+		go write.Put(t.Context(), r.ref, "k", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 70_000)))
+		time.Sleep(time.Second)
+		r.stopLog()
+		p, _ := r.export("")
+		found, err := r.Catalog.Lookup(t.Context(), r.ref, "k")
+		must(t, err)
+		if p.Written.Load() > 0 && found.Version == nil {
+			failure = errors.New("the export has a write that the store has gone on to cancel")
+		}
+	})
+	knownissue.Expect(t, "bugs/export-takes-a-silent-store-for-stopped.md", failure)
 }
 
 func TestAWriteThatARunningStoreMayYetCancelIsLeftOut(t *testing.T) {

@@ -1,6 +1,6 @@
 # A backup or an export held writes that the store never made
 
-**State:** fixed, but for an export beside a store that is silent as a whole. **Found by:** two testers of backups, who did not write the code, at 505ead59.
+**State:** fixed, but for [an export beside a store that is silent as a whole](export-takes-a-silent-store-for-stopped.md). **Found by:** two testers of backups, who did not write the code, at 505ead59.
 
 **How it showed.** A gateway was killed amid 40 overwrites. A backup or export within the next 4 s had the new versions, lacked the acknowledged ones that the store went on serving, and exited with 0.
 In another case only the copy of a dead leader's entry landed, and late. While the store was idle, every backup and export lacked the key that this entry would have deleted.
@@ -17,8 +17,6 @@ A backup never guesses: it fails if the log stands still. An export must also wo
 
 **Options.** To drop every open intent would lose the writes of the last 0.1 s, which are acknowledged before the log settles them. To ask the live catalog would serve only backups. To fail on every store that stopped amid a write would leave no way to get that acknowledged write out.
 
-**What is left.** Suppose that all nodes are paused, or cut from the bucket, for over 20 s just after an intent and its bytes have landed. The bucket is then byte for byte that of a store which acknowledged the write and died. A reader of the bucket must give both the same answer, and gives the one that loses nothing. If that store goes on, it may cancel the write.
-
-**Tests.** `undecided_test.go` in `internal/backup` and `internal/export`, and `TestAViewOfAnIdleStoreHasNoLateEntryOfAnEarlierLeader`. All but that of the stopped store fail without the fix.
+**Tests.** `undecided_test.go` in `internal/backup` and `internal/export`, and `TestAViewOfAnIdleStoreHasNoLateEntryOfAnEarlierLeader`. Those of a running store fail without the fix.
 
 **Cost.** By the constants, not measured: beside writes a view waits about 0.1 s, after a gateway's death up to 4 s, and on a store that died amid a write 20 s. One entry for each election in an idle store.

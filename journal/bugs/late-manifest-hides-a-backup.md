@@ -1,6 +1,6 @@
 # A paused backup's manifest hid the next backup in an emptied target
 
-**State:** fixed. **Found by:** the author of [an earlier fix](backup-outlasts-an-emptied-target.md), by reading.
+**State:** fixed, but for the last paragraph. **Found by:** the author of [an earlier fix](backup-outlasts-an-emptied-target.md), by reading.
 
 **How it showed.** In a test that pauses a run at each request, the target was emptied and given another store's backup. The first run then stored its manifest and marks, with a higher number, and the new backup no longer opened.
 

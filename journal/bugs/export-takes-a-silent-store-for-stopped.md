@@ -1,0 +1,17 @@
+# An export takes a store that is silent as a whole for stopped
+
+**State:** open. **Found by:** the author of [the fix that it is left over from](backup-holds-writes-that-never-happened.md), by reasoning.
+
+**How it shows.** An intent and its bytes land. Then all nodes are paused or cut from the bucket for over 20 s, or all members are cut from it while gateways still reach them. An export gives the key that version, names it in a warning, and exits with 0. If the store goes on, it may cancel the write. Backups are not affected.
+
+**Cause.** The bucket is byte for byte that of a store which acknowledged the write and died. A reader of the bucket alone must give both the same answer, and gives the one that loses no acknowledged write.
+
+**Options, none of them built.**
+
+| option | what it costs |
+| --- | --- |
+| Acknowledge a write only once the log has settled it. | One more trip to the bucket for every staged write. It alone removes the cause. |
+| Export the version before. | It loses a dead store's last acknowledged writes. |
+| Exit with 1 after that warning. | No export of a store that died amid a write succeeds until a cluster has been started on it. |
+
+**Test.** `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped` in `internal/export`, an expected failure.
