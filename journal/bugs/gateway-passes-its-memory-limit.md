@@ -19,9 +19,23 @@ A slow client also holds less. In a crowd its block has 16 KiB and not 64, and a
 
 **Options and wrong guesses.** Smaller fixed shares would not do: 1,000 slow clients need half of the least gateway's heap, which would then lie idle at all other times. Measuring alone was not tried, since 3,000 clients come
 within a collection or two. With a crowd that never reads, the peak was still 254 MB. I blamed its sudden arrival, and set 48 MiB aside in advance, which gained under 10 MB. The stale list of cells was the cause.
+With only a sixteenth of the allowance for idle buffers, 1,000 slow clients still took 246 MB, since buffers were made faster than they were collected. A stripe's worth is now kept.
+
+Peaks in MB, one run of 15 s each, with the cluster and its clients on five busy cores. The runs at 500 MB came before that last change.
+
+| load | 256 MiB (268 MB) before, 12 s | 256 MiB | 500 MB | 2 GB |
+| --- | --- | --- | --- | --- |
+| 24 readers and 24 writers | 363 | 222 | 423 | 1,254 |
+| 1,000 slow clients | not run | 228 | 418 | 1,334 |
+| those, and 24 fast ones | 450 | 222 | 422 | 1,520 |
+| 3,000 cold ranges | 401 | 237 | 420 | 1,157 |
+| 3,000 small writers | 357 | 215 | 412 | 1,205 |
+| 200 copies | 308 | 221 | 422 | 1,721 |
 
 **Cost.** One more lock for each request and connection. At 256 MiB a gateway takes about 1,200 requests at once and 3,700 connections, and its cache gets about 90 MB at most. At 500 MB it takes about 2,900 requests, and at 2 GB
 11,000. With TLS they are a third fewer. These are by arithmetic. A default gateway hashes in line if its uploads' own blocks pass 128 MiB.
+
+One run each of 24 readers and 24 writers, before and after: at 2 GB they read 13.3 and 10.0 GB, and wrote 1.3 and 2.2. At 500 MB they read 4.9 and 7.6, and wrote 1.2 and 1.4. The machine was too busy to tell more.
 
 **Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
 `TestTheCacheAndIdleBuffersFollowTheAllowance` are in `internal/datapath`, and the ledger has its own.

@@ -2,7 +2,7 @@
 
 **State:** fixed. **Found by:** a tester of overload, who did not write the code.
 
-**How it showed.** With `--scratch-dir` removed and twelve slow senders about, some of 48 prompt PUTs got SlowDown.
+**How it showed.** With `--scratch-dir` removed and twelve slow senders about, a prompt PUT got SlowDown. With the fix, none of 154 did.
 
 **Cause.** Beside slow senders, a stripe that would have to wait is received on the disk. The disk counted as sound until a write had failed on it, and again 10 s later, so prompt writes served as its probes.
 
