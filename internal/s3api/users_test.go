@@ -102,7 +102,7 @@ func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {
 		{`, "read_only": true`, `}, "read_only": true`, "PUT /bkt/k", "403 InvalidAccessKeyId"},
 		{``, ` "read_only": true`, "PUT /bkt/k", denied},
 		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt",]`, "GET /other", denied},
-		{`, "buckets": ["bkt"]`, ``, "GET /other", denied},
+		{`, "buckets": ["bkt"]`, ``, "GET /other", "403 InvalidAccessKeyId"},
 		{`, "buckets": ["bkt"]`, `, "buckets": ["bkt", "other"]`, "GET /other", denied},
 		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt"]`, "GET /other", denied},
 		{`, "buckets": ["bkt", "other"]`, `, "buckets": ["bkt"]`, "GET /bkt", "200"},
@@ -120,6 +120,16 @@ func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {
 	issued.do("PUT /bkt/run/k", "").is("200")
 	ada.settle(`[{` + adaFields + `},]`)
 	issued.do("PUT /bkt/run/k", "").is("403 InvalidAccessKeyId")
+}
+
+func TestABrokenUsersFileEndsAReachIntoAnotherAccountsBucket(t *testing.T) {
+	_, ada := withBucket(t)
+	const both = `[{` + adaFields + `}, {"name": "partner", "access_key": "partner", "secret_key": "partner-secret",`
+	ada.reload(both + `"buckets": ["bkt"]}]`)
+	ada.as("partner").do("GET /bkt", "").is("200")
+	ada.settle(both + `}]`)
+	ada.as("partner").do("GET /bkt", "").is("403 InvalidAccessKeyId")
+	ada.do("GET /bkt", "").is("200")
 }
 
 func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {

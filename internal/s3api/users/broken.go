@@ -14,9 +14,9 @@ func (u User) ID() (field, value string) { return "access_key", u.AccessKey }
 
 // Within returns the rights that two versions of a key's entry both give, and whether there are any.
 func (u User) Within(later User) (User, bool) {
-	// A list of buckets also reaches other accounts' buckets, so a first list is not simply narrower.
-	firstList := u.Buckets == nil && later.Buckets != nil
-	if u.Name != later.Name || u.SecretKey != later.SecretKey || firstList {
+	// A list of buckets also reaches other accounts' buckets, so it is neither narrower nor wider than no list.
+	otherReach := (u.Buckets == nil) != (later.Buckets == nil)
+	if u.Name != later.Name || u.SecretKey != later.SecretKey || otherReach {
 		return u, false
 	}
 	u.ReadOnly = u.ReadOnly || later.ReadOnly
