@@ -172,6 +172,13 @@ groups:
         annotations:
           summary: The bucket has lost an object of the log or a checkpoint, and the repair has not succeeded. Do not restart the catalog.
 
+      - alert: MayflyCatalogDamaged
+        expr: max(mayfly_problem{problem="catalog-damaged"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog was rebuilt from a damaged checkpoint, so some keys get no answer.
+
       - alert: MayflyHistoryRepaired
         expr: sum(increase(mayfly_history_repairs_total[1h])) > 0
         labels: {severity: warning}

@@ -101,9 +101,10 @@ func (g *gateway) watchCatalog(ctx context.Context) error {
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
 		fullness, usageErr := g.catalog.Fullness(probe)
 		withoutBucket, notesErr := g.etcd.MembersWithoutBucket(probe)
+		loss, lossErr := g.etcd.Loss(probe)
 		cancel()
-		if usageErr == nil && notesErr == nil {
-			g.catalogState.Store(&health.Catalog{Fullness: fullness, WithoutBucket: withoutBucket})
+		if usageErr == nil && notesErr == nil && lossErr == nil {
+			g.catalogState.Store(&health.Catalog{Fullness: fullness, WithoutBucket: withoutBucket, Loss: loss})
 		}
 	}
 	return nil

@@ -70,6 +70,8 @@ type Catalog struct {
 	Fullness      float64
 	WithoutBucket []string // names of members
 	Slow          []string // the same
+	// Loss names a part of the checkpoint that the catalog serves without, or is empty.
+	Loss string
 }
 
 // Silent returns the addresses of the members that do not answer, in order.
@@ -155,7 +157,8 @@ func Judge(o Observations) []Problem {
 	l.addIf(noCatalog, CatalogUnreachable, "No catalog member answers for a majority, so all requests are refused")
 	l.addIf(full, CatalogFull, "The catalog is full, so new objects are refused")
 	l.addIf(o.NotReadyFor >= notReadyGrace && !noCatalog, GatewayNotReady, "A gateway is not ready: %s", o.NotReady)
-	l.addIf(o.HistoryAtRisk, HistoryAtRisk, "The bucket has lost an object of the log or a checkpoint, and that is not repaired yet")
+	l.addIf(o.Catalog.Loss != "", CatalogDamaged, "Some keys get no answer: %s", o.Catalog.Loss)
+	l.addIf(o.HistoryAtRisk && o.Catalog.Loss == "", HistoryAtRisk, "The bucket has lost an object of the log or a checkpoint, and that is not repaired yet")
 	l.addIf(o.WithoutBytes > 0, BytesMissing, "The bucket lacks the bytes of %d of the newest objects, as a copy does that was made while the store ran", o.WithoutBytes)
 	l.addIf(o.SweepHeld > 0, SweepStopped, "%d segments look unreferenced, which is too many to believe, so the sweep deletes nothing", o.SweepHeld)
 	l.addIf(o.LinkedTrouble != "", LinkedBucketUnusable, "A linked bucket cannot be used: %s", o.LinkedTrouble)

@@ -33,6 +33,7 @@ const (
 	CatalogUnreachable   Kind = "catalog-unreachable"
 	CatalogFull          Kind = "catalog-full"
 	CatalogNearlyFull    Kind = "catalog-nearly-full"
+	CatalogDamaged       Kind = "catalog-damaged"
 	MemberDown           Kind = "member-down"
 	MemberWithoutBucket  Kind = "member-without-bucket"
 	MemberSlow           Kind = "member-slow"
@@ -59,7 +60,7 @@ const (
 // Watched lists those kinds.
 func Watched() []Kind {
 	return []Kind{
-		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, MemberDown, MemberWithoutBucket, MemberSlow,
+		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, CatalogDamaged, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
 		GatewayUnreachable, GatewaysDisagree,
 		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, RequestsFailing, Recovering,
@@ -132,6 +133,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Restart the gateways with the same --max-instances and --zones. Until then they look for stripes in different shards, and reads come from the bucket."
 	case UsersFileBroken:
 		return Warning, "Mend the file that --users-file names. Until then the gateway accepts only keys that the file still has, and would not start again. If the file cannot be read at all, it accepts none after five minutes."
+	case CatalogDamaged:
+		return Critical, "Put that object back. If you cannot, stop the gateways and run `mayfly salvage`."
 	case HistoryAtRisk:
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
 	case BytesMissing:

@@ -181,7 +181,7 @@ func codeOp(c *codec.Coder, op *Op) {
 type Result struct {
 	Refusal object.Refusal // zero if it took effect
 	// Expired means that the command came more than CommandLife entries late, when its
-	// receipt may be gone: it does nothing now, but may have taken effect before.
+	// receipt may be gone, or needs records that are lost: it does nothing now, but may have taken effect before.
 	Expired bool
 	Copied  *Copied
 	// Modified is the date that the catalog gave to the version that the command made, if any.
@@ -212,7 +212,7 @@ type Copied struct {
 func (r Result) Err() error {
 	switch {
 	case r.Expired:
-		return fmt.Errorf("%w: the commit was delayed too long to learn its fate", object.ErrUnavailable)
+		return fmt.Errorf("%w: the commit was delayed too long to learn its fate, or the catalog has lost its records", object.ErrUnavailable)
 	case r.Refusal != 0:
 		return r.Refusal
 	}

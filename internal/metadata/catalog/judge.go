@@ -79,9 +79,9 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 	for len(e.Verdicts) < len(commands) && !s.size.full() && s.err == nil {
 		if len(ahead) == 0 {
 			ahead = nextWindow(commands[len(e.Verdicts):])
-			s.fetchFor(ahead)
+			s.fetchReadable(ahead)
 		}
-		e.Verdicts = append(e.Verdicts, Verdict{ahead[0].ID, s.judge(ahead[0])})
+		e.Verdicts = append(e.Verdicts, Verdict{ahead[0].ID, s.judgeReadable(ahead[0])})
 		ahead = ahead[1:]
 	}
 	if s.err != nil {
@@ -120,6 +120,8 @@ type preparedCommand struct {
 	checked, raised []string
 	// signed are the places that note its signature's date.
 	signed []place
+	// unreadable is set once it is known to need records that are lost.
+	unreadable bool
 }
 
 func (c Command) prepare() preparedCommand {
@@ -166,7 +168,7 @@ func nextWindow(commands []Command) (window []preparedCommand) {
 // judge applies a command, and returns its result. One that has been judged before only gets its earlier result.
 func (s *state) judge(h preparedCommand) Result {
 	if s.expired(h.ID) || h.First != (CommandID{}) && s.expired(h.First) {
-		return Result{Expired: true, Entry: s.head.Number + 1}
+		return s.unjudged()
 	}
 	if earlier := load(s, h.receipt, codeResult); earlier != nil {
 		return *earlier

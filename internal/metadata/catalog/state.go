@@ -123,7 +123,7 @@ func (s *state) fetch(keys []string) {
 		return
 	}
 	values, err := s.view.get(s.ctx, keys)
-	if err != nil && !errors.Is(err, ErrConflict) && len(keys) > 1 && s.ctx.Err() == nil {
+	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnreadable) && len(keys) > 1 && s.ctx.Err() == nil {
 		// Small commands can name large records, too many to arrive in time. Asking for the
 		// same again would then fail for ever, so ask for less. Only a single key may fail.
 		for fewer := range slices.Chunk(keys, max(1, len(keys)/prefetchSplit)) {

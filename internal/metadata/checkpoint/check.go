@@ -76,6 +76,7 @@ func tick(ctx context.Context, bucket backing.Bucket, prefix string, keys []stri
 
 // CheckWhole returns ErrIncomplete if a part has lost both its copies. Only reading shows damage,
 // and a rebuild does not wait for all parts to be read. So it reads only the newest few, which are all of a small store.
+// They are no more than one whole part, since a rebuild that is interrupted reads them again.
 func (m Manifest) CheckWhole(ctx context.Context, bucket backing.Bucket) error {
 	missing, err := m.Missing(ctx, bucket)
 	if err != nil {
@@ -87,7 +88,11 @@ func (m Manifest) CheckWhole(ctx context.Context, bucket backing.Bucket) error {
 		}
 	}
 	parts := m.Parts()
-	return readAll(ctx, bucket, parts[max(0, len(parts)-parallelRequests):])
+	first := len(parts)
+	for size := 0; first > max(0, len(parts)-parallelRequests) && size+parts[first-1].Size <= PartSize; first-- {
+		size += parts[first-1].Size
+	}
+	return readAll(ctx, bucket, parts[first:])
 }
 
 func readAll(ctx context.Context, bucket backing.Bucket, parts []Object) error {

@@ -362,6 +362,9 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 		defer close(f.finished)
 		var data []byte
 		if f.entry, data, f.err = a.judge.Decide(ctx, commandsIn(requests)); f.err != nil {
+			if one, found := errors.AsType[catalog.UnjudgedError](f.err); found { // or it would fail the next entry too
+				f.requests = settle(requests, map[catalog.CommandID]catalog.Result{one.ID: one.Result})
+			}
 			return
 		}
 		if judged := len(f.entry.Verdicts); judged < len(requests) {

@@ -37,6 +37,9 @@ const EpochKey = "mayfly/epoch"
 // NoBucketPrefix, followed by a member's name, holds the reason while that member cannot use the bucket.
 const NoBucketPrefix = "mayfly/no-bucket/"
 
+// LossKey names the part of a checkpoint that the catalog serves without, while there is one.
+const LossKey = "mayfly/loss"
+
 // firstKeepAlive is how long a new lease may wait for its first renewal.
 const firstKeepAlive = 5 * time.Second
 
@@ -132,6 +135,15 @@ func (c *Client) MembersWithoutBucket(ctx context.Context) (names []string, err 
 		names = append(names, strings.TrimPrefix(string(note.Key), NoBucketPrefix))
 	}
 	return names, nil
+}
+
+// Loss returns what LossKey holds, or "".
+func (c *Client) Loss(ctx context.Context) (string, error) {
+	found, err := c.Get(ctx, LossKey)
+	if err != nil || len(found.Kvs) == 0 {
+		return "", err
+	}
+	return string(found.Kvs[0].Value), nil
 }
 
 func (cfg Config) endpoints() ([]endpoint, error) {

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/etcdclient"
@@ -45,6 +46,8 @@ type settings struct {
 	Members                   map[string]string
 	Network                   network.Config
 	Quota                     int64
+	// Trip is how long each request to the bucket takes.
+	Trip time.Duration
 }
 
 func TestMain(m *testing.M) {
@@ -70,9 +73,10 @@ func runMember(text string) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name)
+	bucket := folder{dir: s.Bucket, trip: s.Trip}
 	m, err := etcdnode.New(etcdnode.Config{
 		Name: s.Name, Dir: s.Dir, Members: s.Members, ClientAddress: s.Client, Quota: s.Quota,
-		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(folder{dir: s.Bucket}, logger), Servers: folder{dir: s.Bucket},
+		SourceAddress: s.Network.SourceAddress, Network: nw, Bucket: handover.NewWatch(bucket, logger), Servers: bucket,
 		Rebuild: func(ctx context.Context, etcd *clientv3.Client, _ catalog.KV, epoch uint64) error {
 			_, err := etcd.Put(ctx, "rebuilt", fmt.Sprint(epoch))
 			return err
@@ -95,10 +99,19 @@ func runMember(text string) error {
 // directory is missing.
 type folder struct {
 	backing.Bucket
-	dir string
+	dir  string
+	trip time.Duration
 }
 
-func (f folder) Create(_ context.Context, key string, body ...[]byte) error {
+func (f folder) travel(ctx context.Context) error {
+	sleep.For(ctx, f.trip)
+	return ctx.Err()
+}
+
+func (f folder) Create(ctx context.Context, key string, body ...[]byte) error {
+	if err := f.travel(ctx); err != nil {
+		return err
+	}
 	// A link appears whole or not at all, and only where there is none.
 	err := os.Symlink(string(body[0]), filepath.Join(f.dir, filepath.Base(key)))
 	if errors.Is(err, fs.ErrExist) {
@@ -107,7 +120,10 @@ func (f folder) Create(_ context.Context, key string, body ...[]byte) error {
 	return err
 }
 
-func (f folder) Get(_ context.Context, key string) ([]byte, error) {
+func (f folder) Get(ctx context.Context, key string) ([]byte, error) {
+	if err := f.travel(ctx); err != nil {
+		return nil, err
+	}
 	body, err := os.Readlink(filepath.Join(f.dir, filepath.Base(key)))
 	return []byte(body), err
 }
@@ -119,7 +135,10 @@ func (f folder) Delete(_ context.Context, keys ...string) (err error) {
 	return err
 }
 
-func (f folder) List(_ context.Context, prefix, _ string) (page backing.Page, err error) {
+func (f folder) List(ctx context.Context, prefix, _ string) (page backing.Page, err error) {
+	if err := f.travel(ctx); err != nil {
+		return page, err
+	}
 	names, err := os.ReadDir(f.dir)
 	for _, name := range names {
 		page.Entries = append(page.Entries, backing.Entry{Key: prefix + name.Name()})

@@ -112,8 +112,6 @@ var errCalledOff = errors.New("no new epoch is needed any more")
 // challenge returns errSecondCatalog if a live catalog answers in time. It gives
 // up, with errCalledOff, as soon as needed returns false.
 func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, challengeWait+2*recordTimeout)
-	defer cancel()
 	key, err := identity.Challenge(ctx, bucket)
 	if err != nil {
 		return err
@@ -134,14 +132,16 @@ func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) e
 // defend answers any challenges. It returns errSecondCatalog if this epoch has been
 // replaced. Any other error is the bucket's.
 func (l *incarnation) defend(ctx context.Context, etcd clientv3.KV) error {
-	bucket := l.member.cfg.Bucket
+	bucket := l.member.bucket()
 	epochs, err := identity.ListEpochs(ctx, bucket)
 	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
 		return err
 	}
 	// This linearizable read proves that the epoch was still alive after the listing.
 	// If our own members had opened the later epoch, it could not succeed.
-	store, err := identity.InCatalog(ctx, etcd)
+	reading, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	store, err := identity.InCatalog(reading, etcd)
 	if err != nil || store.ID == "" {
 		return nil
 	}

@@ -305,3 +305,9 @@ func TestALoneMemberSaysWhomItWaitsFor(t *testing.T) {
 		return strings.Contains(since, "member=m0 other=m1 error=") && strings.Contains(since, "member=m0 other=m2 error=")
 	})
 }
+
+// Two such trips take longer than a step was once given.
+func TestMembersFoundAnEpochAtASlowBucket(t *testing.T) {
+	c := startCluster(t, func(s *settings) { s.Trip = 1600 * time.Millisecond })
+	c.await("a member has read the store's id", func() bool { return c.status(0).Store.ID != "" })
+}

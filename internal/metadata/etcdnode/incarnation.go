@@ -152,6 +152,7 @@ func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *
 		s.duringEachTerm(ctx, func(ctx context.Context) { l.member.cfg.Bucket.Lead(ctx, council{l.member, s}) })
 	})
 	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.dropHistory(ctx, s) }) })
+	duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.publishLoss(ctx, s) }) })
 	duties.Go(func() { l.yieldWhileSlow(ctx, s) })
 	duties.Go(func() { s.campaignEarly(ctx) })
 	duties.Go(func() { l.endAlarms(ctx, s) })

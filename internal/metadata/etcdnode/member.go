@@ -48,15 +48,15 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/lineage"
 )
 
 const (
-	pollEvery     = 100 * time.Millisecond
-	pollTimeout   = 700 * time.Millisecond
-	recordTimeout = 3 * time.Second
+	pollEvery   = 100 * time.Millisecond
+	pollTimeout = 700 * time.Millisecond
 	// refusalPause keeps a member from hammering a bucket that refuses it.
 	refusalPause = 500 * time.Millisecond
 )
@@ -288,7 +288,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 		return nil, err
 	}
 	if outsiders(epochs, founders) {
-		err = challenge(ctx, m.cfg.Bucket, needed)
+		err = challenge(ctx, m.bucket(), needed)
 	}
 	if errors.Is(err, errSecondCatalog) {
 		return nil, m.unlessByPeers(ctx, epochs, err)
@@ -304,9 +304,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	for _, s := range founders {
 		draft.Founders[s.Name] = s.Boot
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	return epochs.Append(ctx, m.cfg.Bucket, draft)
+	return epochs.Append(ctx, m.bucket(), draft)
 }
 
 // checkUpgrade leaves an older store to its own version, unless this one can serve it.
@@ -361,7 +359,7 @@ func (m *Member) prepareDir() (unlock func() error, err error) {
 		return nil, fmt.Errorf("--dir %s is in use: %w", m.cfg.Dir, err)
 	}
 	m.files, err = m.cfg.Network.WriteFiles(filepath.Join(m.cfg.Dir, "tls"))
-	if err := errors.Join(err, os.RemoveAll(m.dataDir())); err != nil {
+	if err := errors.Join(err, os.RemoveAll(m.dataDir()), tables.CheckDir(m.cfg.Dir)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock.Close, nil

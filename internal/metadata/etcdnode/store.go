@@ -34,9 +34,7 @@ func (m *Member) learnStore(ctx context.Context) {
 
 // readEpochs returns errSecondCatalog if this member may not follow the last epoch record.
 func (m *Member) readEpochs(ctx context.Context) (identity.Epochs, error) {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	epochs, err := identity.ReadEpochs(ctx, m.cfg.Bucket)
+	epochs, err := identity.ReadEpochs(ctx, m.bucket())
 	if err != nil {
 		return epochs, fmt.Errorf("find the last epoch in bucket %q: %w", m.cfg.Store.Bucket, err)
 	}
@@ -63,7 +61,7 @@ func (m *Member) checkServers(ctx context.Context, id string) error {
 
 // checkServersIfAlone ends a member that waits in vain, because its peers had the same wrong list and have exited.
 func (m *Member) checkServersIfAlone(ctx context.Context) {
-	for sleep.For(ctx, recordTimeout) && m.highest.Load() == 0 {
+	for sleep.For(ctx, silentTimeout) && m.highest.Load() == 0 {
 		if len(*m.polled.Load()) > 0 {
 			continue
 		}

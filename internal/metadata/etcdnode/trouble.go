@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/history"
 )
 
 // watchBucket looks at the bucket every watchEvery, whether this member leads or not. It answers
@@ -35,12 +36,12 @@ func (l *incarnation) watchBucket(ctx context.Context, s *server) {
 }
 
 func (l *incarnation) lookAtBucket(ctx context.Context, etcd clientv3.KV) error {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
 	bucket := l.member.cfg.Bucket
 	if err := l.defend(ctx, etcd); err != nil || !bucket.InDoubt() {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, history.RequestLimit)
+	defer cancel()
 	return bucket.Try(ctx) // a bucket that can be listed may still refuse writes
 }
 
@@ -71,4 +72,23 @@ func (l *incarnation) publishTrouble(ctx context.Context, etcd clientv3.KV) erro
 	}
 	_, err := etcd.Do(ctx, note)
 	return err
+}
+
+// publishLoss is the leader's duty. It tells `mayfly status` and `mayfly salvage` which records no member can get.
+func (l *incarnation) publishLoss(ctx context.Context, s *server) {
+	client := s.localClient()
+	defer client.Close()
+	for published := "whatever the last leader said"; sleep.For(ctx, noteEvery); {
+		loss := s.records.Loss()
+		note := clientv3.OpDelete(etcdclient.LossKey)
+		if loss != "" {
+			note = clientv3.OpPut(etcdclient.LossKey, loss)
+		}
+		if loss == published {
+			continue
+		}
+		if _, err := client.Do(ctx, note); err == nil {
+			published = loss
+		}
+	}
 }

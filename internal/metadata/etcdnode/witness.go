@@ -13,14 +13,16 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 )
 
 const (
 	witnessCall rpc.Method[[]byte, []byte] = "Witness"
 	// leaderCall is witnessCall for a question that only the leader may answer.
-	leaderCall   rpc.Method[[]byte, []byte] = "WitnessAsLeader"
-	proofTimeout                            = 3 * recordTimeout
+	leaderCall rpc.Method[[]byte, []byte] = "WitnessAsLeader"
+	// proofTimeout allows for several requests in a row.
+	proofTimeout = 6 * history.RequestLimit
 )
 
 var errNotLeading = errors.New("this member does not lead the catalog")

@@ -13,7 +13,8 @@ import (
 )
 
 // Accept stores the salvaged catalog as the newest checkpoint, from which every rebuild then
-// starts. No catalog of the store may be serving: stillStuck is asked first, and at the last moment.
+// starts. stillStuck is asked first, and at the last moment. A catalog that still
+// serves either calls the salvage off with its next entry, or can append no more (history/claims.go).
 // The old log stays until the next checkpoint.
 func (s *Salvaged) Accept(ctx context.Context, stillStuck func() error) error {
 	if len(s.Ownerless) > 0 {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
 )
 
 // checkpointKey is that of a batch's first write if the batch names a checkpoint. The value is its folder.
@@ -75,6 +77,8 @@ func (r *Replica) download(ctx context.Context, t *tables.Tables) {
 			_, failing := t.Missing()
 			if _, found := r.cfg.Source(true); failing && found {
 				t.Fail(errors.New("this member cannot download the checkpoint"))
+			} else if !found && r.replaced(ctx, t) {
+				r.giveUp(errReplaced)
 			}
 		}
 	})
@@ -85,6 +89,36 @@ func (r *Replica) download(ctx context.Context, t *tables.Tables) {
 	if r.Missing() == 0 && t.Err() == nil {
 		r.cfg.Logger.Info("downloaded the checkpoint", "bytes", size, "took", time.Since(began))
 	}
+}
+
+// errReplaced ends this member's part in the catalog. The others lack the same parts, so they all rebuild it from the newer checkpoint.
+var errReplaced = errors.New("a newer checkpoint has replaced tables that this member has yet to download")
+
+// replaced reports whether t lacks a part of a table that the newest checkpoint does without. The writer of that may have
+// drafted it before this catalog began, and so have deleted the table. Or a salvage has given the table up.
+func (r *Replica) replaced(ctx context.Context, t *tables.Tables) bool {
+	losses := t.Losses()
+	if len(losses) == 0 {
+		return false
+	}
+	newest, err := history.NewestCheckpoint(ctx, r.cfg.Bucket)
+	for _, table := range newest.Tables {
+		delete(losses, table.Prefix)
+	}
+	return err == nil && newest.Position.Number > t.Base().Position.Number && len(losses) > 0
+}
+
+// Loss names a part of the checkpoint that neither the bucket nor a member with whole tables can give, or returns "".
+func (r *Replica) Loss() string {
+	t := r.state.Load().tables
+	if _, found := r.cfg.Source(true); t == nil || found {
+		return ""
+	}
+	losses := t.Losses()
+	if len(losses) == 0 {
+		return ""
+	}
+	return losses[slices.Min(slices.Collect(maps.Keys(losses)))].Error()
 }
 
 // Missing returns the bytes of a checkpoint that the member has yet to download.

@@ -216,3 +216,40 @@ func TestOnlyUnusedTablesAreGarbage(t *testing.T) {
 		t.Errorf("while a member downloads: %v, %v", garbage, err)
 	}
 }
+
+func TestALostPartIsAskedForOnlyByTheDownload(t *testing.T) {
+	bucket, m := built(t)
+	putBack, last := bucket.Snapshot(), m.Tables[len(m.Tables)-1]
+	must(t, bucket.Delete(t.Context(), checkpoint.BothCopies(last.PartKey(0))...))
+	opened, _ := openLazily(t, bucket, m)
+	for range 2 {
+		if _, _, err := opened.Get(key(builtRecords - 1)); !errors.Is(err, catalog.ErrUnreadable) || opened.Losses()[last.Prefix] == nil {
+			t.Fatalf("a key of the lost part gives %v, and the losses are %v", err, opened.Losses())
+		}
+		bucket.SetHook(failAll)
+	}
+	putBack()
+	bucket.SetHook(nil)
+	opened.Download(t.Context(), func(error) {})
+	expectBuilt(t, opened, 0, builtRecords)
+	if losses := opened.Losses(); len(losses) > 0 {
+		t.Errorf("a part that was put back still counts as lost: %v", losses)
+	}
+}
+
+func TestTheCheckBeforeARebuildReadsLittleOfALargeCheckpoint(t *testing.T) {
+	bucket, m := backingtest.New(), checkpoint.New(checkpoint.PartPrefix, catalog.Position{Number: 1})
+	table, err := checkpoint.Upload(t.Context(), bucket, m.Folder, "1.sst", make([]byte, 3*checkpoint.PartSize))
+	must(t, err)
+	m.Tables = []checkpoint.Table{table}
+	var reads atomic.Int32
+	bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+		if strings.HasPrefix(c.Key, table.Prefix) {
+			reads.Add(1)
+		}
+		return backingtest.None
+	})
+	if err := m.CheckWhole(t.Context(), bucket); err != nil || reads.Load() != 1 {
+		t.Errorf("it reads %d parts: %v", reads.Load(), err)
+	}
+}

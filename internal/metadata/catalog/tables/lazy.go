@@ -22,6 +22,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 )
 
@@ -34,6 +35,10 @@ const (
 	turnLimit       = time.Second
 	// fetchPause follows a failure, since Pebble tries a failed compaction again at once.
 	fetchPause = 200 * time.Millisecond
+	// A part that is known to be lost fails its readers after only lostPause, since all commits wait for the judge's reads.
+	// Compactions are then held back by compactionPause for each table that they begin.
+	lostPause       = 2 * time.Millisecond
+	compactionPause = time.Second
 )
 
 // errNotFetched fails one read. The disk is sound, so the tables go on.
@@ -59,6 +64,8 @@ type lazyFS struct {
 type lazyTable struct {
 	checkpoint.Table
 	onDisk []atomic.Bool // by part
+	// lost has the reason for each part of which the bucket has no sound copy. Only Download asks for those again.
+	lost []atomic.Pointer[error]
 }
 
 // lay fills the new directory dir with a checkpoint's small files, and a sparse file for each table.
@@ -81,7 +88,7 @@ func (fs *lazyFS) lay(dir string, m checkpoint.Manifest) error {
 		if err != nil {
 			return err
 		}
-		fs.tables[t.Name] = &lazyTable{t, make([]atomic.Bool, len(t.CRCs))}
+		fs.tables[t.Name] = &lazyTable{t, make([]atomic.Bool, len(t.CRCs)), make([]atomic.Pointer[error], len(t.CRCs))}
 		fs.missing.Add(t.Size)
 	}
 	return nil
@@ -103,6 +110,14 @@ func (fs *lazyFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error)
 		return &lazyFile{file, fs, table, path}, nil
 	}
 	return file, err
+}
+
+// Create holds a compaction back while a part is lost, since it may well be one that fails again and again.
+func (fs *lazyFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" && len(fs.losses()) > 0 {
+		sleep.For(fs.alive, compactionPause)
+	}
+	return fs.FS.Create(path, category)
 }
 
 // lazyFile may be read only with ReadAt, as Pebble reads tables.
@@ -134,6 +149,10 @@ func (f *lazyFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	end := min(offset+int64(len(p)), f.table.Size)
 	for part := offset / checkpoint.PartSize; part*checkpoint.PartSize < end; part++ {
+		if loss := f.table.lost[part].Load(); loss != nil {
+			sleep.For(f.fs.alive, lostPause)
+			return 0, *loss
+		}
 		if err := f.fs.fill(f.path, f.table, int(part)); err != nil {
 			return 0, err
 		}
@@ -190,6 +209,12 @@ func (fs *lazyFS) fill(path string, t *lazyTable, part int) error {
 			_, err = file.WriteAt(data, int64(part)*checkpoint.PartSize)
 		}
 		t.onDisk[part].Store(err == nil)
+		if errors.Is(err, checkpoint.ErrIncomplete) {
+			err = fmt.Errorf("%w: %w", catalog.ErrUnreadable, err)
+			t.lost[part].Store(&err)
+		} else if err == nil {
+			t.lost[part].Store(nil)
+		}
 		return nil, err
 	})
 	return errors.Join(err, file.Close())
@@ -239,19 +264,37 @@ func (t *Tables) Download(ctx context.Context, trouble func(error)) {
 	}
 }
 
-func (t *Tables) download(table *lazyTable) error {
+func (t *Tables) download(table *lazyTable) (loss error) {
 	for part := range table.CRCs {
 		err := t.files.fill(filepath.Join(t.dir, table.Name), table, part)
 		if errors.Is(err, os.ErrNotExist) && !errors.Is(err, errNotFetched) { // a compaction has replaced the table
-			break
-		}
-		if err != nil {
+			table.lost[part].Store(nil)
+		} else if errors.Is(err, catalog.ErrUnreadable) {
+			loss = err
+		} else if err != nil {
 			t.failUnlessFetching(err)
 			return err
 		}
 	}
-	t.files.missing.Add(-table.Size)
-	return nil
+	if loss == nil {
+		t.files.missing.Add(-table.Size)
+	}
+	return loss
+}
+
+// Losses says, by a table's prefix, why the bucket cannot give a part of it that is still needed.
+func (t *Tables) Losses() map[string]error { return t.files.losses() }
+
+func (fs *lazyFS) losses() map[string]error {
+	losses := map[string]error{}
+	for _, table := range fs.tables {
+		for part := range table.lost {
+			if loss := table.lost[part].Load(); loss != nil {
+				losses[table.Prefix] = *loss
+			}
+		}
+	}
+	return losses
 }
 
 // Missing returns the bytes that are still to be downloaded, and whether the last try to fetch some has failed.

@@ -202,3 +202,19 @@ func checkManifest(data []byte) error {
 		}
 	}
 }
+
+// CheckDir fails unless tables can be frozen under dir. Without hard links, Pebble would copy them all for each
+// checkpoint, and could not copy those that have yet to be downloaded.
+func CheckDir(dir string) error {
+	file, link := filepath.Join(dir, "link-test"), filepath.Join(dir, "link-test.2")
+	_ = os.Remove(link) // which a process that was killed here has left
+	defer os.Remove(file)
+	defer os.Remove(link)
+	if err := os.WriteFile(file, nil, 0o600); err != nil {
+		return err
+	}
+	if err := os.Link(file, link); err != nil {
+		return fmt.Errorf("the catalog's directory must be on a file system with hard links, such as ext4 or XFS: %w", err)
+	}
+	return nil
+}

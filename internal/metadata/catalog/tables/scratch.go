@@ -121,7 +121,7 @@ func (s *Scratch) OpenCheckpoint(ctx context.Context, folder string, b catalog.B
 }
 
 // Base returns the checkpoint that it reads from.
-func (s *Scratch) Base() checkpoint.Manifest { return s.tables.Load().opened }
+func (s *Scratch) Base() checkpoint.Manifest { return s.tables.Load().Base() }
 
 // SaveAs is Tables.Save, into any bucket and the new manifest m. It does not read the tables of Base that are among stored.
 func (s *Scratch) SaveAs(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, stored []checkpoint.Table) (checkpoint.Manifest, error) {

@@ -196,6 +196,9 @@ func (t *Tables) close() error {
 	return errors.Join(t.db.Close(), t.files.RemoveAll(t.dir))
 }
 
+// Base returns the checkpoint that they began as, if any.
+func (t *Tables) Base() checkpoint.Manifest { return t.opened }
+
 // Fail makes every later call return reason.
 func (t *Tables) Fail(reason error) { t.fail(reason) }
 

@@ -1,0 +1,107 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/admin"
+	"mayfly/internal/admin/health"
+	bucketclient "mayfly/internal/backing"
+	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
+	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
+)
+
+// damagedStore serves from a checkpoint of which one part has no sound copy.
+type damagedStore struct {
+	c      *harness.Cluster
+	e      endpoint
+	bucket bucketclient.Bucket
+	data   []byte // of every key
+	// next is the draft of a later checkpoint, which has tables of its own.
+	next checkpoint.Manifest
+}
+
+// The first tables hold about 16 of these keys each, and they make more tables than a rebuild reads first.
+const keysOfDamagedStore, damagedTable, keyInDamagedTable, soundKey = 600, 2, "k040", "k300"
+
+func newDamagedStore(t *testing.T) damagedStore {
+	t.Parallel()
+	c := labtest.Start(t, "--max-instances=0")
+	s := damagedStore{c: c, e: gateway(c, 0), data: randomBytes(4000), bucket: bucketclient.WithRetry(bucketclient.NewS3(bucketclient.Config{
+		Endpoint: c.Backing.Endpoint, Region: c.Region, Bucket: c.Backing.Bucket, Stall: patience,
+		Credentials: credentials.NewStaticCredentialsProvider(c.Backing.AccessKey, c.Backing.SecretKey, ""),
+	}))}
+	s.e.makeBucket(t)
+	var puts errgroup.Group
+	puts.SetLimit(32)
+	for i := range keysOfDamagedStore {
+		puts.Go(func() error { return s.e.put(t.Context(), fmt.Sprintf("k%03d", i), s.data) })
+	}
+	must(t, puts.Wait())
+	first := s.draft(t)
+	must(t, s.e.put(t.Context(), "later", s.data))
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	s.next = s.draft(t)
+	must(t, first.Publish(t.Context(), s.bucket))
+	for _, key := range checkpoint.BothCopies(first.Tables[damagedTable].PartKey(0)) {
+		plant(t, c, c.Backing.Bucket, key, []byte("damaged"))
+	}
+	must(t, c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, soundKey, s.data)
+	labtest.Eventually(t, patience, func() error {
+		status, err := admin.Client{AdminURL: c.Dashboard}.Status(t.Context())
+		if !health.Has(status.Problems, health.CatalogDamaged) || !strings.Contains(fmt.Sprint(status.Problems), first.Tables[damagedTable].Prefix) {
+			return errors.Join(err, fmt.Errorf("the problems are %v", status.Problems))
+		}
+		return nil
+	})
+	return s
+}
+
+func (s damagedStore) draft(t *testing.T) checkpoint.Manifest {
+	view, err := rebuild.OpenView(t.Context(), s.bucket)
+	must(t, err)
+	defer view.Close()
+	snapshot, err := view.Snapshot(t.Context())
+	must(t, err)
+	m, err := history.PrepareCheckpoint(t.Context(), s.bucket, history.PartPrefix, snapshot.Head.Position, snapshot.Records)
+	must(t, err)
+	return m
+}
+
+func TestADamagedPartCostsOnlyItsKeysAndCanBeSalvaged(t *testing.T) {
+	s := newDamagedStore(t)
+	refused := make(chan error, 1)
+	go func() { refused <- s.e.put(t.Context(), keyInDamagedTable, nil) }()
+	for len(refused) == 0 {
+		must(t, s.e.put(t.Context(), "later", nil))
+	}
+	if err := <-refused; httpStatus(err) != http.StatusServiceUnavailable {
+		t.Fatalf("a write of a key in the damaged part gives %v", err)
+	}
+
+	inject(t, s.c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
+	must(t, direct(t, s.c, s.c.Etcd, new(any), "salvage", "--accept-loss"))
+	must(t, s.c.API.Heal(t.Context()))
+	labtest.Eventually(t, patience, func() error { return s.e.put(t.Context(), keyInDamagedTable, nil) })
+	must(t, s.e.holds(t.Context(), soundKey, s.data))
+	expectNoCrashes(t, s.c)
+}
+
+func TestMembersTurnToALateCheckpointThatHasReplacedWhatTheyLack(t *testing.T) {
+	s := newDamagedStore(t)
+	must(t, s.next.Publish(t.Context(), s.bucket))
+	s.e.eventuallyHolds(t, keyInDamagedTable, s.data)
+	must(t, s.e.holds(t.Context(), "later", s.data))
+	expectNoCrashes(t, s.c)
+}
