@@ -9,11 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/harness"
@@ -90,6 +93,26 @@ func TestABurstOfRulesDoesNotStopASmallCatalog(t *testing.T) {
 		return err
 	})
 	expectNoCrashes(t, c)
+}
+
+// A limit on the size of files stands for another program that takes every free byte.
+func TestReadsGoOnWhileTheMembersDisksTakeNoByte(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, "--max-instances=0")
+	e := gateway(c, 0)
+	e.makeBucket(t)
+	must(t, e.put(t.Context(), "key", []byte("value")))
+	for name, pid := range pids(t, c) {
+		if strings.HasPrefix(name, "catalog-") {
+			must(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		}
+	}
+	_ = e.put(within(t, time.Second), "other", nil) // which may well be refused
+	var failure error
+	for began := time.Now(); failure == nil && time.Since(began) < 10*time.Second; {
+		failure = e.holds(within(t, 3*time.Second), "key", []byte("value"))
+	}
+	knownissue.Allow(t, "bugs/members-crash-on-full-disks.md", failure)
 }
 
 // fillUntilRefused returns how many keys it tried. Every refusal must say why.

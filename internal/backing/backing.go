@@ -78,6 +78,8 @@ type Entry struct {
 	Key      string
 	Size     int64
 	Modified time.Time
+	// ETag changes with the bytes. Equal bytes need not have the same, and a server may list none.
+	ETag string
 	// Misplaced means that it is on another of several servers than the one that is asked for it.
 	Misplaced bool
 }

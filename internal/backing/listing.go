@@ -77,3 +77,19 @@ func Find(ctx context.Context, b Bucket, key string) (_ Entry, listed bool, _ er
 	}
 	return first, true, nil
 }
+
+// WithListingsSeen tells see of each key that a listing shows. It may be called from several goroutines.
+func WithListingsSeen(b Bucket, see func(Entry)) Bucket { return listingsSeen{b, see} }
+
+type listingsSeen struct {
+	Bucket
+	see func(Entry)
+}
+
+func (b listingsSeen) List(ctx context.Context, prefix, after string) (Page, error) {
+	page, err := b.Bucket.List(ctx, prefix, after)
+	for _, e := range page.Entries {
+		b.see(e)
+	}
+	return page, err
+}

@@ -214,7 +214,7 @@ func (b *S3) List(ctx context.Context, prefix, after string) (Page, error) {
 			return Page{}, fmt.Errorf("list %s: %w: it gave %q after %q, and must list in order, as a directory bucket does not", prefix, ErrRejected, key, after)
 		}
 		after = key
-		page.Entries = append(page.Entries, Entry{Key: key, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
+		page.Entries = append(page.Entries, Entry{Key: key, Size: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: aws.ToString(o.ETag)})
 	}
 	return page, nil
 }

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -56,6 +58,12 @@ type Fake struct {
 type stored struct {
 	data     []byte
 	modified time.Time
+	etag     string
+}
+
+func newStored(body [][]byte) stored {
+	data := slices.Concat(body...)
+	return stored{data, time.Now(), fmt.Sprint(crc32.ChecksumIEEE(data))}
 }
 
 // New returns an empty bucket.
@@ -149,7 +157,7 @@ func (f *Fake) Put(ctx context.Context, key string, _ object.Encryption, body ..
 		if old, taken := f.objects[key]; taken && len(old.data) == 0 && len(body) > 0 && strings.IndexByte(key, '/') == 2 {
 			return backing.ErrPlugged
 		}
-		f.objects[key] = stored{slices.Concat(body...), time.Now()}
+		f.objects[key] = newStored(body)
 		return nil
 	})
 }
@@ -161,7 +169,7 @@ var zeros = sync.OnceValue(func() []byte { return make([]byte, 16<<20) })
 func (f *Fake) PutZeros(key string, size int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.objects[key] = stored{zeros()[:size], time.Now()}
+	f.objects[key] = stored{data: zeros()[:size], modified: time.Now()}
 }
 
 // Create implements backing.Bucket.
@@ -170,7 +178,7 @@ func (f *Fake) Create(ctx context.Context, key string, body ...[]byte) error {
 		if _, taken := f.objects[key]; taken {
 			return backing.ErrExists
 		}
-		f.objects[key] = stored{slices.Concat(body...), time.Now()}
+		f.objects[key] = newStored(body)
 		return nil
 	})
 }
@@ -226,7 +234,7 @@ func (f *Fake) List(ctx context.Context, prefix, after string) (backing.Page, er
 		most = f.page
 		for key, object := range f.objects {
 			if key > after && strings.HasPrefix(key, prefix) {
-				found = append(found, backing.Entry{Key: key, Size: int64(len(object.data)), Modified: object.modified})
+				found = append(found, backing.Entry{Key: key, Size: int64(len(object.data)), Modified: object.modified, ETag: object.etag})
 			}
 		}
 		return nil

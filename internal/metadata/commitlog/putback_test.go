@@ -14,6 +14,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -517,6 +518,15 @@ func TestALostEntryIsSoonToldFromABucketThatWasPutBackInALargeStore(t *testing.T
 	if took := timeToCheckIn(t, 15_000, func(b backing.Bucket) backing.Bucket { return crowded{b, 3} }); took > 10*time.Second {
 		t.Errorf("it takes %v", took)
 	}
+}
+
+func TestTheWaitAfterALostEntryDoesNotGrowWithTheRecentWrites(t *testing.T) {
+	var failure error
+	inALargeStore := func(b backing.Bucket) backing.Bucket { return crowded{b, 3} }
+	if few, many := timeToCheckIn(t, 500, inALargeStore), timeToCheckIn(t, 15_000, inALargeStore); many > 2*few {
+		failure = fmt.Errorf("writes are refused for %v after 500, and for %v after 15,000", few, many)
+	}
+	knownissue.Expect(t, "bugs/lost-entry-refuses-writes-for-a-scan.md", failure)
 }
 
 func TestMediumLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {

@@ -22,12 +22,16 @@ const (
 func (m *Member) watchDisk(ctx context.Context) {
 	for sleep.For(ctx, diskProbeEvery) {
 		m.probingDisk.Store(new(time.Now()))
-		// Only the time counts. An etcd that gets an error from its disk stops by itself.
-		if probe, err := os.OpenFile(filepath.Join(m.cfg.Dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-			_, _ = probe.Write([]byte{0})
-			probe.Close()
-		}
+		m.touchDisk()
 		m.probingDisk.Store(nil)
+	}
+}
+
+// touchDisk is called only to be timed. An etcd that gets an error from its disk stops by itself.
+func (m *Member) touchDisk() {
+	if probe, err := os.OpenFile(filepath.Join(m.cfg.Dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = probe.Write([]byte{0})
+		probe.Close()
 	}
 }
 

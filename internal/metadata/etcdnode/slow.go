@@ -22,7 +22,9 @@ func (m *Member) watchSpeed(ctx context.Context) {
 	}
 }
 
+// Ping includes a write to the member's own disk, as each batch does.
 func (m watchedMember) Ping(ctx context.Context, choice int) error {
+	m.touchDisk()
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(m.cfg.Members)), func(name string) bool { return name == m.cfg.Name })
 	_, err := m.ask(ctx, m.cfg.Members[others[choice%len(others)]])
 	return err

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -138,6 +139,12 @@ func (r recovery) step(ctx context.Context, head catalog.Head) error {
 }
 
 func (r recovery) load(ctx context.Context, head catalog.Head, m checkpoint.Manifest) error {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	if !r.trial {
+		// A migration or a salvage may have ended between a manifest and its copy. If this fails, the upkeep repairs that.
+		copying.Go(func() { _ = r.bucket.Create(ctx, m.Key()+checkpoint.CopySuffix, m.Marshal()) })
+	}
 	err := load(ctx, r.bucket, m, r.catalog, head, r.headAt(m.Position))
 	if errors.Is(err, ErrIncomplete) {
 		if replaced, err := history.Covered(ctx, r.bucket, m.Position.Number+1); replaced || err != nil {

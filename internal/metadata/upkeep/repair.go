@@ -37,7 +37,7 @@ func (k *Keeper) checkAndRepair(ctx context.Context, at catalog.Position) error 
 	if err != nil {
 		return err
 	}
-	m, faults, err := history.Survey(ctx, k.cfg.Bucket, at.Number, k.rotation.Next)
+	m, faults, err := k.rotation.Survey(ctx, k.cfg.Bucket, at.Number)
 	if err == nil && len(faults) > 0 {
 		err = k.CheckNotPutBack(ctx)
 	}

@@ -222,7 +222,7 @@ func TestALostPartIsAskedForOnlyByTheDownload(t *testing.T) {
 	putBack, last := bucket.Snapshot(), m.Tables[len(m.Tables)-1]
 	must(t, bucket.Delete(t.Context(), checkpoint.BothCopies(last.PartKey(0))...))
 	opened, _ := openLazily(t, bucket, m)
-	for range 2 {
+	for range 4 { // a read may join a fetch that began before the hook was set
 		if _, _, err := opened.Get(key(builtRecords - 1)); !errors.Is(err, catalog.ErrUnreadable) || opened.Losses()[last.Prefix] == nil {
 			t.Fatalf("a key of the lost part gives %v, and the losses are %v", err, opened.Losses())
 		}

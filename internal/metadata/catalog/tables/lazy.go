@@ -39,12 +39,17 @@ const (
 	// Compactions are then held back by compactionPause for each table that they begin.
 	lostPause       = 2 * time.Millisecond
 	compactionPause = time.Second
+	// Pebble may begin a compaction as it opens, and then waits for its end, which would take a download of all its tables.
+	// So a fetch fails if Pebble has not opened within openLimit. The compaction is tried again afterwards.
+	openLimit = 100 * time.Millisecond
 )
 
 // errNotFetched fails one read. The disk is sound, so the tables go on.
 var errNotFetched = errors.New("a part of the checkpoint could not be fetched")
 
 var errNoTurn = fmt.Errorf("%w: too many others are being fetched", errNotFetched)
+
+var errOpening = fmt.Errorf("%w: the tables are still being opened", errNotFetched)
 
 // lazyFS is a file system in which the tables of a checkpoint appear whole.
 type lazyFS struct {
@@ -54,6 +59,7 @@ type lazyFS struct {
 	tables  map[string]*lazyTable // by name
 	fetches singleflight.Group
 	turns   chan struct{} // holds a value for each fetch under way
+	opened  chan struct{} // is closed once Pebble has opened the checkpoint
 	// recent, if set, holds the parts that were read last, and the files stay empty.
 	recent *lru.Cache[string, []byte]
 	// missing is the bytes that Download has yet to see to.
@@ -221,6 +227,15 @@ func (fs *lazyFS) fill(path string, t *lazyTable, part int) error {
 }
 
 func (fs *lazyFS) fetch(t *lazyTable, part int) ([]byte, error) {
+	select {
+	case <-fs.opened:
+	case <-time.After(openLimit):
+	}
+	select {
+	case <-fs.opened:
+	default:
+		return nil, errOpening
+	}
 	select {
 	case fs.turns <- struct{}{}:
 		defer func() { <-fs.turns }()

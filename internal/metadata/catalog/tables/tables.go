@@ -125,6 +125,8 @@ func newTables(ctx context.Context, dir string) *Tables {
 func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
 	t.opened = m
 	t.files.bucket = bucket
+	t.files.opened = make(chan struct{})
+	defer close(t.files.opened)
 	o.ErrorIfNotExists = m.Exists()
 	err := t.files.lay(t.dir, m)
 	if err == nil {
