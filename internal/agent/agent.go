@@ -181,7 +181,7 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	defer a.crowd.requests.Add(-1)
 	request := forwarded(r)
 	if a.config.TrustLocal {
-		if err := a.signer.vouch(r, &request); err != nil {
+		if err := vouch(r, &request); err != nil {
 			ignoreBody(w, r, func() { refuse(w, r, http.StatusForbidden, "AccessDenied", err.Error()) })
 			return
 		}

@@ -148,7 +148,7 @@ func (a *Agent) openStretch(s *series, from int64) (*stretch, error) {
 	r := request{method: http.MethodGet, host: s.host, header: http.Header{payloadHeader: {unsignedPayload}}}
 	r.header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, from+stretchRanges*s.step-1))
 	r.header.Set("User-Agent", "mayfly-agent read-ahead")
-	a.signer.sign(&r, url.URL{Path: s.path}, a.signer.key())
+	r.toSign = &url.URL{Path: s.path}
 	found, err := a.askFirst(a.serving, askingForPlan(r), route.KeyOf(s.path, uint64(from/protocol.UsualBlock)))
 	if err != nil {
 		return nil, err

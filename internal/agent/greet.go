@@ -21,25 +21,23 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/object"
 )
 
 // greet returns the status of the gateway on a connection, once the first two conditions
 // hold. The first store that is named becomes the agent's store for as long as it runs.
 // If greet fails, it closes the connection.
-func (p *pool) greet(ctx context.Context, c *conn, rested time.Duration) (status protocol.Status, err error) {
+func (p *pool) greet(ctx context.Context, c *conn, key aws.Credentials, rested time.Duration) (status protocol.Status, err error) {
 	defer func() {
 		if err != nil {
 			c.close()
 		}
 	}()
-	key := p.signer.key()
 	if !key.HasKeys() {
 		return status, errNoKey
 	}
@@ -72,7 +70,11 @@ func (p *pool) greet(ctx context.Context, c *conn, rested time.Duration) (status
 }
 
 // probe returns the status of the gateway at an address, and a connection that is fit for clients.
-func (p *pool) probe(ctx context.Context, address string, rested time.Duration) (_ *conn, status protocol.Status, err error) {
+func (p *pool) probe(ctx context.Context, address string, rested time.Duration) (*conn, protocol.Status, error) {
+	return p.probeWith(ctx, address, p.signer.key(), rested)
+}
+
+func (p *pool) probeWith(ctx context.Context, address string, key aws.Credentials, rested time.Duration) (_ *conn, status protocol.Status, err error) {
 	c := p.reuse(address)
 	if c == nil {
 		c, err = p.dial(ctx, address)
@@ -80,7 +82,7 @@ func (p *pool) probe(ctx context.Context, address string, rested time.Duration) 
 			return nil, status, err
 		}
 	}
-	status, err = p.greet(ctx, c, rested)
+	status, err = p.greet(ctx, c, key, rested)
 	if err != nil {
 		return nil, status, err
 	}
@@ -99,37 +101,5 @@ func (p *pool) askSeed(ctx context.Context, address string) (protocol.Status, er
 		return protocol.Status{}, err
 	}
 	defer c.close()
-	return p.greet(ctx, c, 0)
-}
-
-// dialWithoutKey returns a plain connection on which to ask for a key. If the agent has had an expiring
-// one, the other end must prove that it can open that key's token, and that it is at this address. Before
-// that nothing can be proved, and the agent can only see that it has not met some other program by accident.
-func (p *pool) dialWithoutKey(ctx context.Context, address string) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
-	defer cancel()
-	c, err := p.dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	key, challenge := p.signer.key(), rand.Text()
-	hadKey := strings.HasPrefix(key.SessionToken, object.TokenPrefix)
-	greeting := request{method: http.MethodGet, host: address, target: protocol.StatusPath}
-	if hadKey {
-		greeting = p.signer.greeting(address, challenge, key)
-	}
-	answer, err := c.send(ctx, greeting)
-	if err != nil {
-		return nil, err
-	}
-	proof := protocol.ProofOfEnd(key.SecretAccessKey, challenge, address)
-	proved := !hadKey || hmac.Equal([]byte(answer.Header.Get(protocol.ProofHeader)), []byte(proof))
-	if !proved || answer.Header.Get("Server") != "Mayfly" || answer.ContentLength < 0 || answer.ContentLength > mostCallBytes {
-		c.close()
-		return nil, fmt.Errorf("%s gave no proof that it is a gateway", address)
-	}
-	if _, err := c.readAll(ctx, answer, answer.ContentLength); err != nil {
-		return nil, err
-	}
-	return c, nil
+	return p.greet(ctx, c, p.signer.key(), 0)
 }

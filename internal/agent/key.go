@@ -5,26 +5,19 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
-	"net/http"
-	"net/url"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"github.com/aws/aws-sdk-go-v2/credentials/stscreds"
+	"github.com/aws/aws-sdk-go-v2/service/sts"
 	"golang.org/x/time/rate"
 
-	"mayfly/internal/agent/route"
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/cluster/network"
 )
 
 const (
@@ -34,25 +27,17 @@ const (
 	keyLimit = 10 * time.Second
 )
 
-var (
-	errNoKey           = errors.New("the agent has no key yet")
-	errTokenInTheClear = errors.New("a web identity's token is not sent there over plain HTTP: give --gateway an https address")
-)
+var errNoKey = errors.New("the agent has no key yet")
 
 // findKeySource reads the SDK's configuration. It makes no call.
 func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, error) {
-	var holdsToken atomic.Bool // the SDK makes one request at a time, each on a new connection
-	client := awshttp.NewBuildableClient().WithTimeout(keyLimit).WithTransportOptions(func(t *http.Transport) {
-		t.Proxy = func(r *http.Request) (*url.URL, error) { // it sees each request, and names no proxy
-			holdsToken.Store(r.URL.Host == a.monitor.seeds[0] && r.Header.Get("Authorization") == "")
-			return nil, a.vetSTS(holdsToken.Load())
-		}
-		t.DisableKeepAlives = true
-		t.DialContext = a.dialSTS(t.DialContext, &holdsToken)
-		t.DialTLSContext = a.dialSTS((&tls.Dialer{}).DialContext, &holdsToken)
-	})
-	found, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.config.Region), config.WithHTTPClient(client),
-		config.WithBaseEndpoint(a.config.Gateway[0].Scheme+"://"+a.monitor.seeds[0]))
+	found, err := awsconfig.Load(ctx, config.WithRegion(a.config.Region),
+		config.WithWebIdentityRoleCredentialOptions(func(o *stscreds.WebIdentityRoleOptions) { o.Client = a.newSTS(nil) }),
+		config.WithAssumeRoleCredentialOptions(func(o *stscreds.AssumeRoleOptions) {
+			if usual, ok := o.Client.(*sts.Client); ok { // the SDK first tries its options without a client
+				o.Client = a.newSTS(aws.NewCredentialsCache(usual.Options().Credentials))
+			}
+		}))
 	if err != nil {
 		return nil, fmt.Errorf("the AWS configuration: %w", err)
 	}
@@ -61,58 +46,6 @@ func (a *Agent) findKeySource(ctx context.Context) (aws.CredentialsProvider, err
 		return nil, errors.New("there is no key: give --access-key and --secret-key, or set AWS_PROFILE")
 	}
 	return found.Credentials, nil
-}
-
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
-// vetSTS refuses to send a web identity's token, which every unsigned request to STS holds, to another machine over
-// plain HTTP. Before its first key the agent shares no secret with the gateways, so only HTTPS can tell it who would
-// get the token.
-func (a *Agent) vetSTS(holdsToken bool) error {
-	remote := slices.ContainsFunc(a.monitor.seeds, func(seed string) bool { return !network.IsLoopback(seed) })
-	if holdsToken && remote && a.pool.tls == nil {
-		return errTokenInTheClear
-	}
-	return nil
-}
-
-// dialSTS returns a dialler that replaces the first --gateway with any gateway, since that one may be long gone when
-// the key is due.
-func (a *Agent) dialSTS(other dialFunc, holdsToken *atomic.Bool) dialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address != a.monitor.seeds[0] {
-			return other(ctx, network, address)
-		}
-		c, err := a.connectToSTS(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if holdsToken.Load() && a.pool.tls == nil {
-			err = checkOwner(c.socket, a.trustedUsers)
-		}
-		if err != nil {
-			c.close()
-			return nil, err
-		}
-		return c, nil
-	}
-}
-
-// connectToSTS prefers a gateway that answers. None does if the agent has no valid key, and it then tries any address that it knows.
-func (a *Agent) connectToSTS(ctx context.Context) (*conn, error) {
-	ranked := a.monitor.view().Rank(route.AnyKey())
-	if len(ranked) > 0 && ranked[0].Health != route.Silent {
-		return a.pool.get(ctx, ranked[0].Address)
-	}
-	address := resolve(ctx, a.monitor.seeds[rand.IntN(len(a.monitor.seeds))])
-	if a.pool.tls != nil {
-		return a.pool.dial(ctx, address)
-	}
-	c, err := a.pool.dialWithoutKey(ctx, address)
-	if err != nil && len(ranked) > 0 { // the seed may be another name for a gateway, and so cannot prove itself
-		return a.pool.dialWithoutKey(ctx, ranked[rand.IntN(len(ranked))].Address)
-	}
-	return c, err
 }
 
 // keepKey gets a key, and a new one when half of its life has passed, until ctx ends. No request

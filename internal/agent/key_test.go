@@ -20,7 +20,7 @@ import (
 
 var endedKey = aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", SessionToken: object.TokenPrefix + "token"}
 
-func askForKey(t *testing.T, address string, had aws.Credentials, changes ...func(*Agent)) error {
+func agentWithToken(t *testing.T, address string) *Agent {
 	file := filepath.Join(t.TempDir(), "token")
 	if err := os.WriteFile(file, []byte("the token"), 0o600); err != nil {
 		t.Fatal(err)
@@ -36,11 +36,16 @@ func askForKey(t *testing.T, address string, had aws.Credentials, changes ...fun
 	if err != nil {
 		t.Fatal(err)
 	}
+	return a
+}
+
+func askForKey(t *testing.T, address string, had aws.Credentials, changes ...func(*Agent)) error {
+	a := agentWithToken(t, address)
 	a.signer.current.Store(&had)
 	for _, change := range changes {
 		change(a)
 	}
-	_, err = a.fetchKey(t.Context())
+	_, err := a.fetchKey(t.Context())
 	return err
 }
 

@@ -7,9 +7,12 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
@@ -21,6 +24,10 @@ type request struct {
 	header               http.Header
 	chunked              bool   // the streamed body has no length
 	body                 string // of one of the agent's own calls
+
+	arrived time.Time        // at the agent
+	toSign  *url.URL         // the target, if each try is to be signed with the agent's key
+	lent    *aws.Credentials // the key with which this try was
 }
 
 // forwarded returns a client's request with everything that a signature may cover
@@ -28,7 +35,7 @@ type request struct {
 func forwarded(r *http.Request) request {
 	header := maps.Clone(r.Header)
 	maps.DeleteFunc(header, func(name string, _ []string) bool { return strings.HasPrefix(name, protocol.HeaderPrefix) })
-	return request{method: r.Method, target: r.RequestURI, host: r.Host, header: header, chunked: r.ContentLength < 0}
+	return request{method: r.Method, target: r.RequestURI, host: r.Host, header: header, chunked: r.ContentLength < 0, arrived: time.Now()}
 }
 
 // with returns a copy that has one more header.
@@ -105,7 +112,11 @@ func refuse(w http.ResponseWriter, r *http.Request, status int, code, message st
 
 // refusal words a gateway's error for the log.
 func refusal(address string, answer *http.Response, body []byte) error {
+	return fmt.Errorf("gateway %s answered %d %s", address, answer.StatusCode, errorCode(body))
+}
+
+func errorCode(body []byte) string {
 	var document struct{ Code string }
-	_ = xml.Unmarshal(body, &document) // the status alone will do
-	return fmt.Errorf("gateway %s answered %d %s", address, answer.StatusCode, document.Code)
+	_ = xml.Unmarshal(body, &document) // anything else has no code
+	return document.Code
 }

@@ -183,8 +183,13 @@ func (p *pool) send(ctx context.Context, address string, r request) (*conn, *htt
 	if err != nil {
 		return nil, nil, err
 	}
+	r = p.signer.lend(r)
 	answer, err := c.send(ctx, r)
+	if err == nil {
+		err = p.checkKeyAccepted(ctx, address, r, answer)
+	}
 	if err != nil {
+		c.close()
 		return nil, nil, err
 	}
 	return c, answer, nil
@@ -229,6 +234,19 @@ func (c *conn) send(ctx context.Context, r request) (*http.Response, error) {
 
 // call fails, and closes the connection, unless the answer is a 200 with a small body.
 func (c *conn) call(ctx context.Context, r request) (http.Header, []byte, error) {
+	answer, body, err := c.ask(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if answer.StatusCode != http.StatusOK {
+		c.close()
+		err = refusal(c.address, answer, body)
+	}
+	return answer.Header, body, err
+}
+
+// ask fails, and closes the connection, unless the answer has a small body.
+func (c *conn) ask(ctx context.Context, r request) (*http.Response, []byte, error) {
 	answer, err := c.send(ctx, r)
 	if err != nil {
 		return nil, nil, err
@@ -238,11 +256,7 @@ func (c *conn) call(ctx context.Context, r request) (http.Header, []byte, error)
 		return nil, nil, fmt.Errorf("%s answered %s, but not as a gateway does", c.address, answer.Status)
 	}
 	body, err := c.readAll(ctx, answer, answer.ContentLength)
-	if err == nil && answer.StatusCode != http.StatusOK {
-		c.close()
-		err = refusal(c.address, answer, body)
-	}
-	return answer.Header, body, err
+	return answer, body, err
 }
 
 // readAll reads a body of a known size. If it fails, it closes the connection.

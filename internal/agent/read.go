@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
@@ -25,6 +26,7 @@ const (
 type answer struct {
 	*http.Response
 	address string
+	lapsed  bool // see request.hasLapsed
 
 	whole []byte // in memory, and the connection has been given back
 	conn  *conn  // still on the connection
@@ -93,6 +95,10 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	case err != nil:
 		a.unavailable(w, r, err)
 		return nil
+	case found.lapsed:
+		found.close()
+		a.unavailable(w, r, errLapsed)
+		return nil
 	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
 		return a.download(w, r, found, key)
 	}
@@ -101,8 +107,14 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 
 // askFirst sends an S3 request that changes nothing.
 func (a *Agent) askFirst(ctx context.Context, r request, key route.Key) (*answer, error) {
+	var tries atomic.Int64
 	return a.askHome(ctx, route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
-		return a.fetch(ctx, address, a.askingForTicket(r), spill)
+		isRepeat := tries.Add(1) > 1
+		found, err := a.fetch(ctx, address, a.askingForTicket(r), spill)
+		if err == nil {
+			found.lapsed = isRepeat && r.hasLapsed(found.Response, found.whole)
+		}
+		return found, err
 	})
 }
 

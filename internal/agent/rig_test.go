@@ -50,6 +50,7 @@ type site struct {
 type gateway struct {
 	address    string
 	store      *store.Store
+	users      *users.File
 	outOfTouch atomic.Bool
 	draining   atomic.Bool
 	slow       atomic.Bool
@@ -176,6 +177,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 		Agents: agents, Linked: links, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
 	})
 	must(s.t, err)
+	g.users = server.Users()
 	inner := s.serve(server.Serve)
 	g.listener, err = net.Listen("tcp", "127.0.0.1:0")
 	must(s.t, err)

@@ -98,13 +98,13 @@ func (s *signer) sign(r *request, target url.URL, key aws.Credentials) {
 	r.target = target.RequestURI()
 }
 
-// vouch replaces whatever credentials a local caller used with the agent's own. It leaves these requests as they are:
+// vouch removes whatever credentials a local caller used, so that lend adds the agent's. It leaves these requests as they are:
 //
 //   - A presigned URL, or a request that was signed with one of the gateways' expiring keys. Its expiry and its scope
 //     must still hold.
 //   - A call to STS. The agent's key is lent to this machine only, and must not yield keys that can be taken
 //     elsewhere.
-func (s *signer) vouch(from *http.Request, r *request) error {
+func vouch(from *http.Request, r *request) error {
 	if err := checkNotFromWeb(from); err != nil {
 		return err
 	}
@@ -119,9 +119,7 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 		return nil
 	}
 	// The agent may have been paused, so its own date does not say when the client sent the request.
-	if date := protocol.DateOf(r.header); date != "" {
-		r.header.Set(protocol.SignedHeader, date)
-	}
+	r.header.Set(protocol.SignedHeader, protocol.DateOf(r.header))
 	for _, name := range []string{"Authorization", "X-Amz-Date", "X-Amz-Security-Token", "X-Amz-Region-Set"} {
 		r.header.Del(name)
 	}
@@ -132,8 +130,19 @@ func (s *signer) vouch(from *http.Request, r *request) error {
 		payload = unsignedChunks
 	}
 	r.header.Set(payloadHeader, payload)
-	s.sign(r, target, s.key())
+	r.toSign = &target
 	return nil
+}
+
+// lend signs one try of a request, if the agent is to sign it. Call it once there is a connection: until then the agent
+// may have no key, or one that is about to be replaced.
+func (s *signer) lend(r request) request {
+	if r.toSign != nil {
+		r.header = r.header.Clone()
+		r.lent = s.current.Load()
+		s.sign(&r, *r.toSign, *r.lent)
+	}
+	return r
 }
 
 // checkNotFromWeb keeps a page in a local browser from using the agent's key. A page

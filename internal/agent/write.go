@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -47,12 +46,11 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 			a.failWrite(u, u.failed, err)
 			return
 		}
-		answered := a.tryWrite(u, c, request)
+		answered := a.tryWrite(u, c, a.signer.lend(request))
 		if answered {
 			return
 		}
-		u.failed = c.address
-		a.logger.Debug("repeating a write", "failed", u.failed, "path", r.URL.Path)
+		a.logger.Debug("repeating a write", "failed", c.address, "path", r.URL.Path)
 	}
 }
 
@@ -84,9 +82,19 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 			u.arrived.Store(nil)
 		}
 		if u.mayRepeat(c.address, a.monitor.view()) {
+			u.failed = c.address
 			return false
 		}
 		a.failWrite(u, c.address, explain(ctx, c.address, err))
+		return true
+	}
+	if err := a.pool.checkKeyAccepted(ctx, c.address, request, response); err != nil {
+		c.close()
+		u.failed = "" // this gateway is as good as any, once the agent has a new key
+		if u.mayRepeat(u.failed, a.monitor.view()) {
+			return false
+		}
+		a.failWrite(u, u.failed, err)
 		return true
 	}
 	a.buckets.learn(u, response)
@@ -94,16 +102,16 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		a.monitor.await(c.address)
 		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 is followed by one at most.
 		if !isRepeat && response.Header.Get(protocol.ElsewhereHeader) != "" {
-			document, _ := io.ReadAll(io.LimitReader(response.Body, smallBuffer)) // the status is what matters
-			response.Body = io.NopCloser(bytes.NewReader(document))
+			peekDocument(response)
 			cancel(nil)
 			if u.mayRepeat(c.address, a.monitor.view()) {
+				u.failed = c.address
 				return false
 			}
 		}
-	} else if earlier != "" && response.StatusCode/100 != 2 && response.Header.Get(protocol.UnmadeHeader) == "" {
+	} else if isRepeat && misleads(response, earlier) {
 		c.close()
-		a.failWrite(u, c.address, fmt.Errorf("a write that may have taken effect was repeated, and answered with %d", response.StatusCode))
+		a.failWrite(u, c.address, fmt.Errorf("a write was repeated, and answered with %d", response.StatusCode))
 		return true
 	}
 	u.relay(c, response)
@@ -111,6 +119,15 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		a.pool.put(c)
 	}
 	return true
+}
+
+// misleads reports whether the refusal of a repeat must be kept from the client. It must if an earlier try, which has
+// that id, may have taken effect. So it must if the signature may have expired since the request came.
+func misleads(response *http.Response, earlier string) bool {
+	if response.StatusCode/100 == 2 || response.Header.Get(protocol.UnmadeHeader) != "" {
+		return false
+	}
+	return earlier != "" || response.StatusCode == http.StatusForbidden || errorCode(peekDocument(response)) == "ExpiredToken"
 }
 
 func (u *upload) relay(c *conn, response *http.Response) {

@@ -101,6 +101,16 @@ func (c *call) agentName() string {
 	return name
 }
 
+// addedByAgent reports whether a header is not the client's, and so does not count against S3's limit. The server's own
+// limit still bounds them all.
+func addedByAgent(h http.Header, name string) bool {
+	switch name {
+	case "Authorization", "X-Amz-Date", "X-Amz-Security-Token", "X-Amz-Content-Sha256":
+		return h[protocol.SignedHeader] != nil
+	}
+	return strings.HasPrefix(name, protocol.HeaderPrefix)
+}
+
 func agentZone(r *http.Request) string {
 	zone := r.Header.Get(protocol.ZoneHeader)
 	if !protocol.IsZone(zone) {
@@ -117,7 +127,9 @@ func (c *call) proveToEndedKey() {
 	}
 	if s, err := c.config.Sessions.Open(token, c.served.AccessKey); err == nil {
 		challenge := c.query.Get(protocol.ChallengeParameter)
-		c.set(protocol.ProofHeader, protocol.ProofOfEnd(s.SecretKey, challenge, c.config.Agents.Status().Address))
+		address := c.config.Agents.Status().Address
+		c.set(protocol.AddressHeader, address)
+		c.set(protocol.ProofHeader, protocol.ProofOfEnd(s.SecretKey, challenge, address))
 	}
 }
 
@@ -179,7 +191,7 @@ func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
 //
 //   - If the version has been replaced or deleted, its download goes on, unless its ACL had changed since the grant
 //     was last checked. Nothing records what it was changed to, so the ticket ends.
-//   - Content that is copied back to a key that had lost it is a new object, whose ACL does not end the ticket.
+//   - Content that is copied back to a key that had lost it counts as such a change.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
@@ -192,7 +204,7 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 		return err
 	}
 	allowed := now.Changed <= t.Grant.Entry && t.Grant.Entry <= now.Entry // a restored log may be shorter
-	if !allowed && now.Current != nil {
+	if now.Current != nil {
 		list := acl.Decode(*now.Current, "") // a guest is not the owner
 		allowed = list.Allows(t.Origin.User, acl.Read, true)
 		t.Grant.ByGroup = !list.Allows(t.Origin.User, acl.Read, false)

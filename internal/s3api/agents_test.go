@@ -1,7 +1,9 @@
 package s3api_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -218,6 +221,8 @@ func TestAGuestsTicketStaysEndedOnceItsVersionIsGone(t *testing.T) {
 		"copied without grants": {"PUT /bkt/k", []string{ofItself, anew}, false, "403 AccessDenied"},
 		"copied with the grant": {"PUT /bkt/k", []string{ofItself, anew, toBob}, false, "200"},
 		"granted again":         {"PUT /bkt/k?acl", []string{toBob}, false, "200"},
+		"granted more, unseen":  {"PUT /bkt/k?acl", []string{"X-Amz-Grant-Full-Control: id=bob"}, false, "200"},
+		"left only its ACL":     {"PUT /bkt/k?acl", []string{"X-Amz-Grant-Read-Acp: id=bob"}, false, "403 AccessDenied"},
 		"granted more":          {"PUT /bkt/k?acl", []string{toBob, "X-Amz-Grant-Read-Acp: id=bob"}, true, "200"},
 	}
 	for name, change := range changes {
@@ -255,13 +260,35 @@ func TestATicketOfThePublicStaysEndedOncePublicACLsAreOff(t *testing.T) {
 }
 
 func TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent(t *testing.T) {
-	_, ada := withBucket(t, servesAgents)
-	bob, text := ada.as("bob"), guestsTicket(ada, "X-Amz-Grant-Read: id=bob")
-	ada.do("PUT /bkt/away", "", "X-Amz-Copy-Source: /bkt/k").is("200")
+	for returnsAs, want := range map[string]string{"X-Amz-Acl: private": "403 AccessDenied", "X-Amz-Grant-Read: id=bob": "200"} {
+		for leaves, status := range map[string]string{"DELETE /bkt/k": "204", "PUT /bkt/k": "200"} {
+			t.Run(leaves+", "+returnsAs, func(t *testing.T) {
+				_, ada := withBucket(t, servesAgents)
+				bob, text := ada.as("bob"), guestsTicket(ada, "X-Amz-Grant-Read: id=bob")
+				renew := func(want string) {
+					text = cmp.Or(bob.do("POST "+protocol.RenewPath, text).is(want).header.Get(protocol.TicketHeader), text)
+				}
+				ada.do("PUT /bkt/away", "", "X-Amz-Copy-Source: /bkt/k").is("200")
+				ada.do(leaves, "").is(status)
+				renew("200")
+				ada.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /bkt/away", returnsAs).is("200")
+				renew(want)
+				ada.do("DELETE /bkt/k", "").is("204")
+				renew(want)
+				bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
+			})
+		}
+	}
+}
+
+func TestAGuestsTicketOutlastsAnotherGuestsLossAndItsVersion(t *testing.T) {
+	_, ada := withBucket(t, servesAgents, allowPublic)
+	text := guestsTicket(ada, "X-Amz-Grant-Read: id=bob, uri=http://acs.amazonaws.com/groups/global/AllUsers")
+	ada.do("PUT /bkt/k?acl", "", "X-Amz-Grant-Read: id=bob").is("200")
 	ada.do("DELETE /bkt/k", "").is("204")
-	bob.do("POST "+protocol.RenewPath, text).is("200")
-	ada.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /bkt/away").is("200")
-	bob.do("POST "+protocol.RenewPath, text).is("200")
-	ada.do("DELETE /bkt/k", "").is("204")
-	bob.do("POST "+protocol.RenewPath, text).is("200")
+	var failure error
+	if status := ada.as("bob").do("POST "+protocol.RenewPath, text).status; status != http.StatusOK {
+		failure = fmt.Errorf("the renewal got %d", status)
+	}
+	knownissue.Expect(t, "bugs/another-guests-loss-ends-a-download.md", failure)
 }

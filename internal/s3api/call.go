@@ -136,7 +136,7 @@ func (c *call) run() error {
 		return apierr.AccessDenied()
 	}
 	if route.changes() {
-		if err := c.beginChange(); err != nil {
+		if err := c.beginChange(route); err != nil {
 			return err
 		}
 	}
@@ -144,12 +144,12 @@ func (c *call) run() error {
 }
 
 // beginChange sets c.change, unless writes are being refused or shed.
-func (c *call) beginChange() error {
+func (c *call) beginChange(route route) error {
 	if err := c.checkWritable(); err != nil {
 		return err
 	}
 	c.change = c.newWrite(writer{c})
-	if err := c.recallEarlierTry(); err != nil {
+	if err := c.recallEarlierTry(route); err != nil {
 		return err
 	}
 	if err := c.shedWrite(); err != nil && !c.tookEffectEarlier() {
@@ -212,6 +212,9 @@ func checkKey(key string) error {
 
 func headerSize(h http.Header) (size int) {
 	for name, values := range h {
+		if addedByAgent(h, name) {
+			continue
+		}
 		for _, value := range values {
 			size += len(name) + len(value)
 		}

@@ -5,6 +5,7 @@ package s3api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/policy"
 )
 
 // mostEarlierTries bounds the commits that one request can ask for. An agent makes fewer tries.
@@ -28,16 +29,11 @@ func (c *call) repeated() (held time.Duration, ids []string) {
 
 // recallEarlierTry finds out whether an earlier try of a repeated write has taken effect. Call it before anything else
 // about the change is judged.
-func (c *call) recallEarlierTry() error {
+func (c *call) recallEarlierTry(r route) error {
 	if c.link != nil && c.header(protocol.AskHeader) != "" {
 		c.set(protocol.LinkedHeader, "1")
 	}
 	isRepeat := c.header(protocol.RepeatHeader) != ""
-	if isRepeat && c.user.Name == "" {
-		if err := c.checkOpenToStrangers(); err != nil {
-			return err
-		}
-	}
 	if isRepeat && c.link != nil {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
 	}
@@ -50,6 +46,11 @@ func (c *call) recallEarlierTry() error {
 		}
 		ids = append(ids, id)
 	}
+	if len(ids) > 0 {
+		if err := c.checkMayRecall(r); err != nil {
+			return err
+		}
+	}
 	err := c.change.Repeat(c.ctx, ids...)
 	if err == nil && c.served.Operation != "DeleteObjects" { // whose other keys may have been deleted
 		c.vouchUnmade()
@@ -57,13 +58,36 @@ func (c *call) recallEarlierTry() error {
 	return err
 }
 
-// checkOpenToStrangers fails unless anybody may write to the bucket. A recall adds to the log, which only a writer may do.
-func (c *call) checkOpenToStrangers() error {
-	b, err := c.store.Bucket(c.ctx, c.bucketName)
-	if errors.Is(err, object.ErrNoSuchBucket) || err == nil && !c.may(b, b.ACL, acl.Write) {
+// checkMayRecall fails unless the caller may make the change that it says it repeats. A recall adds to the log, which a
+// request that is denied must not do. It cannot wait for the operation's own checks, since the earlier try may have
+// deleted what those look at.
+func (c *call) checkMayRecall(r route) error {
+	deletesNothing := func(p *policy.Policy) bool { return !p.About("DeleteObject").Concerns(c.bucketName) }
+	if c.scope != nil && !c.inScope(r) || r.name == "DeleteObjects" && slices.ContainsFunc(c.scope, deletesNothing) {
 		return apierr.AccessDenied()
 	}
-	return err
+	if r.needs.noBucket {
+		return nil
+	}
+	b, err := c.store.Bucket(c.ctx, c.bucketName)
+	gone := errors.Is(err, object.ErrNoSuchBucket)
+	switch {
+	case gone && c.user.Name != "": // nothing says any more whose it was, and this caller could make it
+		return nil
+	case gone:
+		return apierr.AccessDenied()
+	case err != nil || c.controls(b):
+		return err
+	case r.needs.ofObject:
+		reading, err := c.resolve(b, c.key, r.needs.permission)
+		if err != nil {
+			return err
+		}
+		return reading.Close()
+	case !c.may(b, b.ACL, r.needs.permission):
+		return apierr.AccessDenied()
+	}
+	return nil
 }
 
 // serveWithoutBucket refuses a request whose bucket does not exist, unless it is a repeat that must be told what an

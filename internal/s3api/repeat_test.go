@@ -60,7 +60,16 @@ func TestOnlyWhoMayWriteHasAnEarlierTryRecalled(t *testing.T) {
 		return c.do(line, "", protocol.RepeatHeader+": 0 "+id.String())
 	}
 
+	ada := s.gateway(issuesKeys)
+	ada.do("PUT /bkt/k", "").is("200")
+	reader, elsewhere := ada.assume(allowing(`"s3:GetObject"`, `"*"`)), ada.assume(allowing(`"s3:PutObject"`, `"arn:aws:s3:::bkt/run/*"`))
+
 	before := entries()
+	for _, c := range []client{closed.as("bob"), reader, elsewhere} {
+		for _, line := range []string{"PUT /bkt/k", "PUT /bkt/k?acl", "DELETE /bkt", "POST /bkt?delete"} {
+			repeat(c, line).is("403 AccessDenied").has(protocol.UnmadeHeader + ": ")
+		}
+	}
 	for _, c := range []client{closed.as(""), open.as(""), closed.as("ada-reads")} {
 		repeat(c, "PUT /bkt/k").is("403 AccessDenied").has(protocol.UnmadeHeader + ": ")
 		repeat(c, "PUT /absent/k").is("403 AccessDenied")

@@ -11,8 +11,8 @@ again, and could be prolonged for 7 days. After a move they were the bytes of a 
 renewal moves that on. If there was a change since, the key must still have that content, and its ACL decides. The table has a fixed size, and what it may have forgotten counts as a change.
 A ticket also says whether it rests on a grant to a group, and then needs public ACLs to be allowed.
 
-At first the key's ACL decided even without a change. A tester moved an object away, moved it back as a private one, and deleted it: the ticket worked, ended, and worked again. It now goes on throughout, as after
-any deletion of an object that still had its grant. To end a guest's downloads, change the ACL before the object is moved.
+At first the key's ACL decided even without a change. A tester moved an object away, moved it back as a private one, and deleted it: the ticket worked, ended, and worked again. It was then made to go on throughout, which
+[was wrong too](guest-ticket-outlives-a-return.md).
 
 **Test.** `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` and `TestATicketOfThePublicStaysEndedOncePublicACLsAreOff` in `internal/s3api`, which fail without the fix, and `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent`, which fails with its first form.
 `TestOnlyACommandOfFormatFourNotesAChangedACL` and `TestAForgottenChangeOfAnACLIsNotTakenForNone` in `internal/metadata/catalog`.

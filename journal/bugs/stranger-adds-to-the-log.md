@@ -13,4 +13,4 @@ While a lifecycle rule stopped writes, such a caller was also told which rule th
 **Test.** `TestOnlyWhoMayWriteHasAnEarlierTryRecalled` and `TestAStrangerIsNotToldWhyWritesAreRefused` in `internal/s3api`, which fail without the fix.
 
 **Cost.** If a key loses its right to write between two tries, the agent answers 503 where it could have passed on a 403.
-A key that may write somewhere, or that only a policy limits, can still cause a recall.
+A key that may write somewhere, or that only a policy limits, could still cause a recall, until [a later fix](denied-repeat-adds-to-the-log.md).

@@ -95,7 +95,7 @@ const (
 	// RepeatHeader marks a write that another gateway has had. It holds how many milliseconds ago the agent
 	// got it, and then, after a space, the last WriteHeader that the agent was sent for it, if any.
 	RepeatHeader = HeaderPrefix + "Repeat"
-	// SignedHeader holds the DateOf a client's request, if the agent has signed it anew.
+	// SignedHeader holds the DateOf a client's request, which may be empty, if the agent has signed it anew.
 	SignedHeader = HeaderPrefix + "Signed"
 	// LagHeader is what gateways have learnt of a client's clock. With a write, the agent sends what the last
 	// answer on that client's connection had in this header, or else "0".
@@ -137,6 +137,8 @@ const (
 	LinkedHeader = HeaderPrefix + "Linked"
 	// ProofHeader holds the Proof of a status.
 	ProofHeader = HeaderPrefix + "Proof"
+	// AddressHeader comes with a ProofOfEnd, and holds the address for which that was made.
+	AddressHeader = HeaderPrefix + "Address"
 	// TicketHeader holds a ticket: the right to the rest of this body, on any gateway.
 	TicketHeader = HeaderPrefix + "Ticket"
 	// SlackHeader comes with a ticket. It is for how many milliseconds the body should let others pass.

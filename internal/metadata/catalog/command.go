@@ -36,8 +36,8 @@ type scope struct {
 	scans []Range
 	// changes are the records that it may change, and that an intent may have read. See intents.go.
 	changes []string
-	// regrants is the record of the version whose ACL the op may change. See acls.go.
-	regrants string
+	// regrants is the version whose ACL the op may change. See acls.go.
+	regrants regrant
 	// These are the op's subjects in the fence (fence.go). undoes is what it could undo if it came late. makes is what
 	// a late op could undo of it.
 	undoes, makes []string

@@ -338,6 +338,7 @@ func (s *state) settle(in *Intent) {
 	s.count(in.Bucket, in.growth)
 	if in.shares {
 		s.keep(in.Blobs[0].Content)
+		s.noteStagedCopy(in)
 	}
 	s.release(in.released)
 	s.drop(in.dropped)

@@ -9,18 +9,20 @@ import (
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
+
+	"mayfly/internal/object"
 )
 
 // Permission is what a grant allows.
-type Permission string
+type Permission = object.Permission
 
 // The permissions, spelt as on the wire.
 const (
-	Read        Permission = "READ"
+	Read        Permission = object.Read
 	Write       Permission = "WRITE"
 	ReadACP     Permission = "READ_ACP"
 	WriteACP    Permission = "WRITE_ACP"
-	FullControl Permission = "FULL_CONTROL"
+	FullControl Permission = object.FullControl
 )
 
 // The groups that a grant can name.
@@ -30,11 +32,7 @@ const (
 )
 
 // Grant gives a permission to either an account or a group.
-type Grant struct {
-	Account    string     `json:"account,omitempty"`
-	Group      string     `json:"group,omitempty"`
-	Permission Permission `json:"permission"`
-}
+type Grant = object.Grant
 
 // List is the grants on one bucket or object.
 type List []Grant

@@ -89,6 +89,12 @@ func isPrefix(pattern string) bool {
 	return !strings.ContainsAny(strings.TrimRight(pattern, "*"), "*?")
 }
 
+// About returns the policy without the statements that do not apply to an action.
+func (p *Policy) About(action string) *Policy {
+	action = "s3:" + strings.ToLower(action)
+	return &Policy{statements: slices.DeleteFunc(slices.Clone(p.statements), func(s statement) bool { return !s.actions.match(action) })}
+}
+
 // Concerns reports whether an Allow statement could match some object in a bucket. If none
 // could, a request for many objects can be refused before they are known.
 func (p *Policy) Concerns(bucket string) bool {
