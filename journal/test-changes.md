@@ -1957,3 +1957,59 @@ Second reading: rightly deleted with their code. Each asserted only a time or an
 - The trial `export` let a key with `..` be left out of a bucket that is not on S3, if it was reported. It now does so for `.` and empty names too, as the guide says.
 
 Second reading: accepted. The first rule is looser than before, but the old one demanded more than the promise, which has given those writes 10 s since 45033b0. The other three ask no less of the product than the guides do.
+
+## Loosened before 505ead59, and not yet restored
+
+A review of 505ead59 listed these changes, each of which came after a failure. Some have a second reading above. None has been put back, or read again since that review.
+
+- The checker's 3 s became 10 s for agents' writes under `cut_bucket`, and the caches of the soak's `direct` went from 256 to 24 MiB. The soak was not run again.
+- The trials `export`, `backup`, `putback` and `lengthy`, and the judge of linked 409s, accept more.
+- `TestUploadSeeds` and the test of a rebuild right behind many deletes demand less.
+- Five expected failures were deleted, inverted or skipped.
+
+## The fixes after 505ead59
+
+Each check was by reading, by somebody who did not write the change.
+
+### Judges of runs with faults
+
+| test | change, and why | check |
+| --- | --- | --- |
+| the checker, `validate/chores.go` (aa1138fe) | It excused a self-copy's 412 only for a change since its first part. It now counts from the upload's beginning, as the guide does, and also fails one that succeeds after such a write. No run had failed. | a tester of the S3 interface: accepted |
+| the checker's direct client (c7fde727) | It took a 200 with an error in it for an object, which gave 18 violations with seed 840723047. Mayfly's answers are not filtered. That seed still fails, for one linked PUT that got 503 after such a 200: the checker does not count `rough` as a fault. | not checked |
+| the recorder's `judge.py` | It accepts 501 for a linked read with `If-Unmodified-Since`, if the key held an upload in parts. The recorder was not run. | a tester of links: accepted, though it also allows 501 where an earlier date deserves 412 |
+| the profile `rough` (6c098707) | Harsher: 0.3 % of 200s are failures, and 10 % of pages are short. The storm on full cores was not run with it. | not checked |
+| planted bugs, of the simulation and of `make planted` | Moved with their lines. The revoked key and the ignored expiry were not run. | testers of the log and of links: equivalent |
+
+### Tests whose demands changed
+
+| test | change, and why | check |
+| --- | --- | --- |
+| `catalog/apply_test.go`, `remotekv/limits_test.go` | They required equal hashes from two judges, which was [the bug](bugs/late-entry-cancels-an-acknowledged-write.md). Only the judge's name is now left out. | a tester of the log: as strict |
+| `world.stop` in `datapath/admission` | It allowed no overdraft, though the gate promises one and another test demands it. It now checks [both parts of the bound](bugs/model-forbids-the-gates-overdraft.md). | an engineer: right |
+| `TestABrokenUsersFileGrantsNothingAndStillRevokes`, the test of narrowed rights, `TestABrokenLinksFileGrantsNothingAndStillRevokes` | In 14 texts the slip is inside an entry, which is now refused. They asserted [the guess that was the bug](bugs/slip-keeps-a-right.md). 12 texts were added. | a tester of links: stricter on revoking, weaker on keeping such an entry; justified |
+| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt` | It lost two rows about time spent, one of which asserted a made-up date. A silent bucket must give 503 within 8 s, and all others end within 1.2 s, where they had 2.3. | a tester of links: accepted for dates, but the bound on the whole request is gone |
+| `TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload`, `TestACopyOntoItselfInPartsUndoesNoWriteOrDelete` | They asserted the bug, a 200 when a part names the newer ETag. They now demand 412. | not checked |
+| `TestALinkedUploadKeepsTrackOfManyPartsAtOnce` | The 412 for two versions comes at Complete, as in own buckets. | not checked |
+| `TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce` | It asserted a date in the future. `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun` replaces it. | a tester of the S3 interface: its sleep of 100 ms hid repeated 412s |
+| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It failed on that fix, and now leaves a second between its versions. Two other tests of dates no longer allow one second ahead. | not checked |
+| `TestEncryptingAnObjectInPlaceUndoesNoWrite` | It wants 200 with the new bytes, where it wanted 409. | not checked |
+| `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | not checked |
+| `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | not checked |
+| `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | not checked |
+| salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets now go to their true owner. All checks stay. | not checked |
+
+### Tests whose setup changed
+
+| test | change, and why | check |
+| --- | --- | --- |
+| the simulation's gates, `migration_test.go`, `rolling_test.go` | They follow the judges' names and level 1. A checkout without history may skip the upgrade from the real 505ead59. | a tester of the log: equivalent |
+| `fleet/directory` | A lapsed lease stays lapsed, and the test of eviction asks a silent instance again. [Pauses failed them](bugs/pauses-fail-tests.md). | an engineer: right |
+| the helpers of `linked`, its names, order and weights; `keylock` | Mocks that cannot list skip the look for a store. Some tests gained assertions. | a tester of links: mechanical, or stricter |
+| mock servers in `backing`, `linked`, `s3api`, `gateway`, `identity`, `cmd/mayfly` and `test` | They answer as S3 does, with an ETag, 204 and `IsTruncated`. | not checked |
+| backup's `atEachStep` | It waits until the run has paused or ended. With its 100 ms the package hung, since a backup now waits for the log. | not checked |
+| `TestAViewDoesNotTakeACollectedWriteForAFailedOne` | The log stands still until the view looks for bytes. | not checked |
+| `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | not checked |
+| `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | not checked |
+| `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | not checked |
+| `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | not checked |

@@ -4,30 +4,43 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 
 - [The abort of an old upload outlived its lifecycle rule](abort-outlives-its-rule.md)
 - [A write was acknowledged beyond a gap in the log, and no rebuild applied it](acknowledged-beyond-a-gap.md)
+- [With `AWS_ENDPOINT_URL` set, an agent's calls to STS were meant for Amazon](agent-asks-amazons-sts.md)
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
+- [An agent gave its client 400 or 403 for a fault of its own](agent-passes-on-its-own-refusal.md)
+- [An agent whose key had ended never got another through a balancer](agent-stranded-behind-a-balancer.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
+- [An agent's own headers counted against its client's 8 KiB](agents-headers-count-against-the-client.md)
+- [A guest's download ends if another guest loses the object just before it is replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
+- [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [A finished backup could be of no use](backup-is-finished-but-does-not-open.md)
+- [A backup, or another store, could be linked for writing](backup-is-linked-for-writing.md)
 - [A store that had lost data replaced the backup that still had it](backup-is-replaced-by-a-store-that-lost-data.md)
+- [A backup does not notice bytes that have rotted in its target](backup-misses-rot-in-its-target.md)
+- [A backup was taken from a bucket that the members refused](backup-of-a-refused-bucket.md)
 - [A paused backup deleted another store's backup](backup-outlasts-an-emptied-target.md)
+- [A segment on the wrong server counted as present](backup-takes-servers-in-another-order.md)
 - [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
 - [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
 - [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
 - [Running nodes followed the bucket's address to an empty bucket, or to another store](bucket-changes-under-running-nodes.md)
 - [When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones](bucket-put-back.md)
 - [Any user could fill the catalog for good with lifecycle rules](bucket-settings-fill-the-catalog.md)
+- [With a budget, reads from memory stall in an outage of the bucket](budget-stalls-reads-in-an-outage.md)
 - [A burst of large settings could fill a catalog with a very small `--quota`](burst-fills-a-small-catalog.md)
 - [A download through an agent broke off if the gateways were busy for 5 s](busy-gateways-break-a-download.md)
 - [A deleted key's bytes were collected under the download of a paused gateway](bytes-collected-under-a-paused-gateway.md)
 - [A deleted key's bytes were collected under an agent's download](bytes-collected-under-an-agent.md)
 - [The checker calls a right history not linearizable, because its search runs out of time](checker-drowns-in-failed-expiring-puts.md)
 - [At a slow bucket, a write failed once a checkpoint had truncated the last entry found](checkpoint-at-a-slow-bucket.md)
+- [A token's claim `Sub` passed for its subject](claim-in-another-case.md)
 - [The AWS CLI took a refused copy onto itself for a success](cli-takes-a-refused-copy-for-a-success.md)
 - [A node died when the reader of its log did](closed-log-ends-a-node.md)
 - [While the bucket is down or slow, reads of cold objects fail the reads of what is in memory](cold-reads-fail-hot-ones.md)
+- [Beside cold reads, writers get under 70 % of a slow bucket](cold-reads-take-the-writers-bandwidth.md)
 - [256 operator's commands at once shut the admin port to its probes](commands-crowd-out-probes.md)
 - [Just after an election, a write that had taken effect could get 503](commit-behind-an-election-is-not-found.md)
 - [A right Complete got InvalidPart while a part was being sent again](complete-beside-a-repeated-part.md)
@@ -37,29 +50,44 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [`status` advised both to start a member and not to restart nodes](contrary-advice.md)
 - [A contrived policy stalled other users' deletes for 9 s](contrived-policy.md)
 - [In a copied bucket, untouched objects counted as modified](copied-bucket-makes-versions-late.md)
+- [Copies and uploads answered as if no lifecycle rule applied](copy-and-complete-hide-the-expiry.md)
+- [A copy ignored the redirect that it was given](copy-ignores-its-redirect.md)
 - [A copy in parts joined two versions of its source, or cut a newer one short](copy-in-parts-joins-versions.md)
 - [A copy onto itself in parts revived a key that was deleted meanwhile](copy-in-parts-revives-a-delete.md)
 - [With the bucket cut off, a copy that moves bytes got its 503 after 18 s](copy-is-refused-late.md)
+- [A copy without a condition got 409 if its source was overwritten meanwhile](copy-of-a-busy-source-is-refused.md)
 - [A node with a replica of the bucket, or another list of servers, passed for a right one](copy-of-the-bucket.md)
 - [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
+- [A damaged entry waited minutes for its repair](damaged-entry-waits-minutes-for-repair.md)
 - [One damaged epoch record kept every catalog from opening](damaged-epoch-record.md)
 - [A scratch disk that lost bytes broke off slow downloads](damaged-scratch-disk-breaks-downloads.md)
+- [`Last-Modified` lay in the future, so `aws s3 sync` skipped an edit](date-lies-in-the-future.md)
 - [The date of a signature refused writes that nobody had given up](date-of-a-signature-refuses-honest-writes.md)
 - [One linked bucket that was cut off failed the cold reads of all others](dead-link-fails-a-sound-one.md)
 - [A write that took effect long after its date was "not modified" since a download in between](delayed-write-is-not-modified.md)
 - [A user could delete objects and leave no line in the access log](deletes-without-a-line.md)
+- [A key that might write somewhere could add to the log with requests that were denied](denied-repeat-adds-to-the-log.md)
+- [Two problems reached neither a log nor a metric](disagreement-raises-no-alarm.md)
 - [A very slow download through an agent broke if its gateway failed](download-outlasts-its-ticket.md)
 - [A drain failed requests on kept connections](drain-drops-kept-connections.md)
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
+- [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
+- [An upload that a leader of 505ead59 opened can still miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
+- [A 200 with an empty body, or with an error in it, passed for a success](empty-200-passes-for-success.md)
 - [A lifecycle rule with an empty `And` was accepted, and would expire every object](empty-and-expires-everything.md)
 - [DeleteObjects took an empty condition for none](empty-condition-in-a-batch.md)
 - [An empty page of the bucket's listing looped for ever, or was taken for an empty folder](empty-page-of-a-listing.md)
 - [When the second of two servers came back on an empty disk, nothing said why writes failed](empty-second-server-is-not-reported.md)
+- [A linked upload that ends at its bucket leaves its notes in the catalog](ended-linked-upload-leaves-notes.md)
 - [`evict` reported success while instances that the owner did not know of still held the bytes](evict-misses-unknown-instances.md)
 - [After a gateway's restart, `evict` of all that a shard held never succeeded](evict-never-ends.md)
 - [`evict` exited with 0 although it found bytes in memory](evict-succeeds-with-bytes-in-memory.md)
 - [Evicted objects were served from memory again after a restart](evicted-bytes-come-back.md)
+- [`mayfly expire --set` left a shorter rule deleting](expire-leaves-the-shorter-rule.md)
+- [An export of a backup went on in the next backup](export-mixes-two-backups.md)
 - [An export gave a store as it was before its upgrade](export-reads-the-log-before-an-upgrade.md)
+- [An export changed a default type, skipped changed objects, and left folders unsynced](export-small-slips.md)
+- [An export takes a store that is silent as a whole for stopped](export-takes-a-silent-store-for-stopped.md)
 - [Writes that failed in an outage of the catalog stopped the sweep](failed-commits-stop-the-sweep.md)
 - [A client took a copy that failed after 10 s for a success, and deleted its source](failed-copy-is-taken-for-a-success.md)
 - [Without the right to delete, nothing was collected and nothing was reported](failing-collector-goes-unreported.md)
@@ -77,20 +105,27 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A flipped bit in an epoch record gave the store another id, or kept it from opening](flipped-bit-in-an-epoch-record.md)
 - [One foreign object beside the checkpoints stopped every rebuild](foreign-object-stops-rebuilds.md)
 - [The access log could name another source than the one that was copied](forged-copy-source.md)
+- [A held PUT revived a deleted key once the catalog had forgotten the delete's date](forgotten-date-revives-a-key.md)
+- [A copy in parts cut its source short once the catalog had forgotten a delete](forgotten-delete-cuts-a-copy.md)
 - [Members that spelt the bucket's endpoint differently formed no store, and logged no reason](founders-in-other-words-wait-in-silence.md)
 - [After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence](fsck-hides-the-lost-writes.md)
 - [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
+- [`fsck --read` called sound objects spoilt during an outage](fsck-takes-failed-reads-for-damage.md)
+- [In a full catalog, an object's grant could not be revoked](full-catalog-keeps-a-grant.md)
 - [On overloaded cores, requests can fail with no node at fault](full-cores-fail-requests.md)
 - [On full cores, requests stall for longer than the promised 3 s](full-cores-stall-requests.md)
+- [Beside a silent gateway, a very large store collected nothing](full-filter-stops-all-collection.md)
 - [A full pool served 94 % of a simulated day's bytes from memory, where the goal is 95 %](full-pool-serves-less-from-memory.md)
 - [If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s](gateway-led-to-a-copy.md)
 - [A gateway that was refused only its reads of the log stayed ready, and acknowledged nothing](gateway-may-not-read-the-log.md)
+- [A gateway passes its memory limit](gateway-passes-its-memory-limit.md)
 - [A gateway that could store no segment stayed ready, if its small probe got through](gateway-that-stores-no-segment-stays.md)
 - [A gateway that can store only small segments stays ready](gateway-that-stores-only-small-segments-stays.md)
 - [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
 - [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
 - [With a bucket that took over 2 s a request, no gateway became ready](guard-gives-up-on-a-slow-bucket.md)
 - [A guest who was taken out of an object's ACL could still read it with a ticket](guest-keeps-a-ticket.md)
+- [A guest's ticket outlived its object's return as a private one, and ended with a wider ACL](guest-ticket-outlives-a-return.md)
 - [A guest's ticket that had ended with its grant worked again once the key was deleted or replaced](guest-ticket-revived.md)
 - [A hostile instance changed an object in the bucket, through a copy](hostile-instance-changes-the-bucket.md)
 - [A hostile instance could give a reader wrong bytes](hostile-instance-deceives-readers.md)
@@ -99,14 +134,23 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
 - [An idle leader kept an intent of the one before until its first command](idle-leader-keeps-an-intent.md)
+- [A rule that led to Intelligent-Tiering's archive passed for harmless](intelligent-tiering-archives-unseen.md)
+- [After an interrupted salvage, the next backup erased the last copy of the lost write](interrupted-salvage-costs-the-backup.md)
 - [One instance's inventory swelled the directory without bound](inventory-swells-the-directory.md)
+- [A sound token was called invalid while its issuer's keys were away](issuers-outage-is-called-an-invalid-token.md)
 - [A key that the server had taken, but did not have, stopped the log for good](key-taken-but-absent.md)
 - [At a slow bucket, two large Completes made small copies fail](large-completes-keep-small-copies-out.md)
 - [Through a crowded agent, a download of an object of many parts ended with its gateway](large-download-has-no-ticket.md)
+- [One bucket's large expiry stopped all expiry](large-expiry-stops-all-expiry.md)
+- [A linked copy onto itself of over 16 MiB can lose to a queue of writes](large-linked-copy-is-starved.md)
 - [If the log's last entry was lost before it had a mark, an acknowledged delete reappeared](last-entry-lost-without-a-mark.md)
 - [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
+- [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)
 - [boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again](late-copy-error-is-not-retried.md)
+- [A DELETE that had been given up could remove a key in doubt](late-delete-takes-a-key-in-doubt.md)
+- [A dead leader's late entry cancelled an acknowledged write](late-entry-cancels-an-acknowledged-write.md)
+- [A paused backup's manifest hid the next backup in an emptied target](late-manifest-hides-a-backup.md)
 - [A write that a proxy had held undid a delete, if the delay had grown in small steps](late-write-behind-a-growing-queue.md)
 - [A write that was as late as a clock was slow got a stale 304](late-write-beside-a-slow-clock.md)
 - [A write that a direct client gave up undid a later one](late-write-of-a-direct-client.md)
@@ -118,29 +162,36 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A restored store that was restarted early reported "sweep stopped"](leftovers-stop-the-sweep-after-a-restart.md)
 - [A lifecycle rule with a misplaced filter expired the whole bucket](lifecycle-filter-ignored.md)
 - [A lifecycle rule on the store's bucket would delete acknowledged data](lifecycle-rule-deletes-data.md)
+- [A link dropped two headers that clients go by](link-drops-two-headers.md)
 - [A copy that a linked bucket answered with 304 got 200](linked-304-for-success.md)
 - [While a link was rolled out, a gateway that lacked it answered 404 for objects that exist](linked-404-during-a-rollout.md)
 - [GetObjectAttributes told a linked date that a later version could get](linked-attributes-tell-an-open-date.md)
 - [On versitygw, a key with a backslash changed an immutable object](linked-backslash-hides-a-way-out.md)
 - [DeleteObjects was answered while some of its deletes were still on their way to a linked bucket](linked-batch-leaves-deletes.md)
+- [A linked batch delete that failed halfway was logged as deleting nothing](linked-batch-logs-no-deletes.md)
 - [A linked DeleteObjects got 503 as a whole when a second of its keys was stuck](linked-batch-tries-twice.md)
 - [A crowd of large batch deletes in a linked bucket failed other writes](linked-batches-swamp-the-catalog.md)
 - [A linked write that waited for its key and then met a hung request got no answer for over 30 s](linked-change-hangs-in-sum.md)
 - [An object was stored in a linked bucket with `Content-Encoding: aws-chunked`](linked-chunked-label.md)
+- [A linked Complete can get 409 for Mayfly's own condition](linked-complete-conflicts.md)
 - [A linked Complete that failed after the bucket's 200 was logged as a success](linked-complete-fails-late.md)
 - [On versitygw, a Complete with a wrong checksum was accepted](linked-complete-ignores-its-checksum.md)
 - [A gateway served a linked object that a long Complete had replaced under a new immutable prefix](linked-complete-outlasts-the-handover.md)
+- [A linked Complete that outlasted its lock revived a deleted key](linked-complete-revives-a-key.md)
 - [On versitygw, a linked Complete was acknowledged although it had made no object](linked-complete-that-made-nothing.md)
 - [On versitygw, some linked keys could never be written again](linked-condition-never-holds.md)
 - [On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it](linked-conditions-over-a-marker.md)
 - [A copy to or from a linked bucket lost its source's checksum](linked-copy-drops-checksum.md)
+- [A copy from under an immutable prefix dropped its source's tags](linked-copy-drops-later-tags.md)
 - [A copy into a linked bucket dropped its source's redirect](linked-copy-drops-the-redirect.md)
 - [A copy from a linked bucket got 403 after a passing denial, or 405 if its source had just been deleted](linked-copy-gets-403-or-405.md)
 - [A copy of a linked object had the bytes of one version and the tags of another](linked-copy-mixes-tags.md)
 - [A copy onto itself in a linked bucket brought back old bytes or old tags](linked-copy-onto-itself.md)
 - [On versitygw, a copy of a key that was being written got its bytes and no tags](linked-copy-precedes-the-tags.md)
+- [A slow linked copy told a date that its object did not have](linked-copy-tells-an-early-date.md)
 - [A linked copy told a date that a later version could get](linked-copy-tells-an-open-date.md)
 - [A linked DELETE waited out a cut of the bucket, where it should have been refused within 10 s](linked-delete-outwaits-an-outage.md)
+- [After a passing denial, a link answered 403 "Requester Pays"](linked-denial-passes-for-requester-pays.md)
 - [A linked PUT that the bucket refused early got 503 in place of the refusal](linked-early-refusal.md)
 - [`mayfly warm` never ended after an empty page of a linked bucket's listing](linked-empty-page.md)
 - [When a link was pointed at a copy of its bucket in a rolling restart, writes through the old gateways stayed behind](linked-endpoints-differ-in-a-rollout.md)
@@ -182,6 +233,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [If-Modified-Since gave 304 for a linked object that had been replaced within the second](linked-not-modified.md)
 - [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
+- [A failed linked UploadPart replaced its acknowledged repeat, under KMS](linked-part-changes-its-etag.md)
 - [On versitygw with a slow disk, a large copy into a linked bucket could never finish](linked-part-copy-lists-all-parts.md)
 - [A linked read that was passed on did not outlive its gateway, or its connection to the bucket](linked-passed-on-read.md)
 - [On versitygw with `--default-etag`, a copy of a plain file onto itself got 404](linked-plain-file-is-reported-absent.md)
@@ -209,12 +261,17 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Clients that did not read their answers took every place for linked requests](linked-unread-answers.md)
 - [A condition that could not be read deleted or replaced a linked object](linked-unreadable-condition.md)
 - [An upload's id reached files outside a linked bucket](linked-upload-id-is-a-path.md)
+- [`If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts](linked-upload-is-dated-by-its-start.md)
 - [A linked read mixed two versions of one second, or stayed stale](linked-versions-of-one-second.md)
 - [A linked change behind a holder that has just been cut off can stall for over 3 s](linked-wait-adds-to-an-election.md)
 - [A change of a locked linked key stalled for a little over 3 s across an election](linked-wait-and-election-add-up.md)
+- [Warm reads under an immutable prefix did not outlast an outage](linked-warm-read-fails-in-an-outage.md)
 - [A linked write dropped its condition or its short signature if the server objected](linked-write-drops-its-guards.md)
 - [On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change](linked-write-held-for-minutes.md)
+- [A PUT was acknowledged in a bucket that was no longer linked](linked-write-lands-where-the-link-led.md)
 - [A read of a linked object under two seconds old got other answers than a later one](linked-young-read-differs.md)
+- [Nobody could be taken off a link after a hung read, a lost profile or a deleted file](links-file-stops-revoking.md)
+- [GetObjectAttributes listed a part under a number that read another](listed-part-is-another-part.md)
 - [After six listings of buckets that had been made anew, a gateway refused all listings](listing-keeps-its-turn.md)
 - [A listing renamed a key with a control character, and its next page skipped others](listing-renames-a-key.md)
 - [A listing waited behind a crowd that listed the same prefix](listing-waits-behind-its-own-prefix.md)
@@ -223,37 +280,57 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy of a running store opened with objects that had no bytes, and `status` found no problem](live-copy-opens-with-holes.md)
 - [A PUT of a linked key that was locked crashed its gateway](locked-key-crashes-gateways.md)
 - [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
+- [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
+- [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
 - [In a bucket with many lifecycle rules, batches of deletes held up everybody's writes](many-rules-stall-the-log.md)
 - [If the bucket stalls on dozens of objects that are being read, other cold reads wait too](many-stalled-reads-hold-up-others.md)
+- [A lower `max_seconds` did not shorten keys that had been issued](max-seconds-spares-issued-keys.md)
 - [A member with `--client-listen :2379` never voted again after a restart](member-listens-on-every-interface.md)
 - [A member read the records of a whole group of entries at once, without a bound](member-reads-a-group-at-once.md)
 - [A member whose disk had frozen said that it was led, and kept the others from founding an epoch](member-whose-disk-hangs.md)
+- [Members believed a copy of the bucket that had gone its own way](members-believe-a-forked-bucket.md)
+- [Members crash on disks that another program keeps full](members-crash-on-full-disks.md)
+- [Members believed a bucket that was put back by a moment](members-forget-their-last-moment.md)
 - [Memory served bytes for as long as it held them after their KMS key was disabled](memory-outlasts-a-disabled-key.md)
+- [Parts were served after their KMS key was disabled](middle-part-outlasts-its-key.md)
+- [A version that was dated exactly at midnight expired a day before its header said](midnight-expires-a-day-early.md)
 - [Nodes of different versions worked together, and the older ones ignored what they did not know](mixed-versions.md)
+- [A model of the write gate fails by chance](model-forbids-the-gates-overdraft.md)
+- [A modest writer gets SlowDown beside a flood](modest-writer-refused-beside-a-flood.md)
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
 - [After the guide's move of a store, agents answered 503 for good](move-strands-agents.md)
+- [A date that a refused condition has moved on can hide an edit from a sync](moved-date-hides-an-edit.md)
 - [A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s](new-connection-leads-to-a-copy.md)
 - [Members founded a new, empty store on a copy of a bucket that was not finished](new-store-on-an-unfinished-copy.md)
 - [A PUT whose metadata ended in a no-break space got 403](no-break-space-spoils-a-signature.md)
+- [Without hard links, members started and then rebuilt every 8 s](no-hard-links-ends-the-catalog.md)
 - [A client that quotes the time of its download can get a stale 304](not-modified-since-a-time-of-the-clients-own.md)
+- [ListMultipartUploads with the prefix `u\0` listed the key `u`](nul-confuses-a-listing-of-uploads.md)
 - [While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s](object-stalls-in-mid-answer.md)
 - [An old gateway that was left running through an upgrade could stop all collection](old-gateway-leads.md)
 - [Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s](old-kernel-stalls-a-reader.md)
 - [After an upgrade, or beside one fast clock, untouched objects counted as modified](old-objects-count-as-late.md)
+- [After a failover and the way back, the members served the other bucket with no new restore](old-restore-admits-another-store.md)
 - [After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways](older-agent-passes-on-421.md)
+- [One damaged part of a checkpoint stopped all writes, and could not be salvaged](one-damaged-part-stops-all-writes.md)
 - [One key's stalled requests shut a gateway](one-key-takes-every-connection.md)
+- [One link's outage let another's objects be served after their KMS key was disabled](one-outage-excuses-every-key.md)
 - [After one SlowDown, the appender slept in its loop for 5 s](one-slowdown-stalls-the-appender.md)
+- [A direct write trusts the bucket in two ways](one-trip-trusts-the-bucket.md)
 - [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
 - [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)
 - [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
+- [A pause of the process fails linked downloads, and two tests of the directory](pauses-fail-tests.md)
 - [A copy took another object if its source had a bare plus](plus-in-a-copy-source.md)
 - [In some histories a pool left a stripe degraded for good](pool-does-not-converge.md)
+- [A presigned copy got 501](presigned-copy-is-refused.md)
 - [A Version 2 URL that was signed for one type stored another](presigned-type-altered.md)
 - [One presigned upload could be turned into a lifecycle rule or an ACL](presigned-upload-empties-the-bucket.md)
+- [A prompt write gets SlowDown because the scratch folder has gone](prompt-write-finds-the-disk-broken.md)
 - [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
@@ -270,6 +347,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After an empty PUT was refused, boto3's next PUT hung](refused-empty-put-hangs-the-next.md)
 - [A node that was refused only the objects that exist did not stand aside](refused-only-what-exists.md)
 - [A part that had gone to a copy of the bucket was refused, but then listed and completed](refused-part-is-found-in-the-copy.md)
+- [The notes of a linked upload took refused and replaced parts for real ones](refused-part-spoils-a-linked-upload.md)
 - [A revoked agent's polls were logged as GetObject](refused-polls-are-logged-as-reads.md)
 - [A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads](rejected-gateway-is-taken-for-dead.md)
 - [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
@@ -278,9 +356,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A repeated DeleteObjects mixed up its keys if its rights had changed](repeated-batch-mixes-up-its-keys.md)
 - [A Complete that named other parts than the object was made of got 200](repeated-complete-with-other-parts.md)
 - [A catalog that had been replaced acknowledged a write that was lost](replaced-catalog-acknowledges-a-write.md)
+- [A replaced catalog acknowledged a write that its successor had cancelled](replaced-catalog-wins-a-mended-copy.md)
 - [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)
 - [The replay of a long log swamps a bucket that queues its requests](replay-swamps-a-slow-bucket.md)
+- [A tag named `aws:x` was accepted](reserved-tag-is-accepted.md)
 - [If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator](restart-after-the-return-from-a-copy.md)
+- [A restart just after `warm --pin` lost the pins](restart-after-warm-drops-pins.md)
 - [A restart of the gateways ended every pin](restart-ends-a-pin.md)
 - [A restart right after `warm` brought back the pins that it had ended](restart-revives-an-ended-pin.md)
 - [A restart right after `evict` pinned the objects again](restart-revives-an-evicted-pin.md)
@@ -291,15 +372,19 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a restore from a backup, nothing got into memory](restore-leaves-memory-cold.md)
 - [A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version](restore-under-running-members.md)
 - [A restore that was under way brought an evicted object back](restore-undoes-an-eviction.md)
+- [A resumed backup kept a spoilt segment, and deleted the last sound version](resumed-backup-takes-spoilt-bytes.md)
 - [A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile](resumed-member-is-flooded.md)
 - [A removed guest, and an expired or narrowed key, could still change things](rights-outlast-their-removal.md)
+- [A lifecycle rule with neither Filter nor Prefix expired the whole bucket](rule-without-a-filter.md)
 - [After a salvage, a gateway that had run on let a bucket's former owner list it](salvage-admits-a-former-owner.md)
 - [Salvage carried out a Complete that had been refused just behind a checkpoint](salvage-carries-out-a-refused-complete.md)
 - [Salvage carried out a copy that had got 412, and gave another bytes that it never had](salvage-carries-out-what-never-happened.md)
 - [Salvage could carry out a copy with bytes that its key never had](salvage-copies-a-replaced-version.md)
 - [If one entry had another in its place, salvage threw away every sound entry before it](salvage-drops-the-log-before-a-foreign-entry.md)
 - [Salvage gave a bucket to a user whose CreateBucket had been refused](salvage-gives-a-bucket-to-a-stranger.md)
+- [Salvage gave one account's deleted objects to the next owner of the bucket's name](salvage-gives-away-a-former-owners-objects.md)
 - [In an earlier release's log, salvage can make a copy that had been refused](salvage-guesses-in-an-older-log.md)
+- [Salvage reported one lost entry, and gave up 52 more](salvage-hides-what-members-have-seen.md)
 - [Salvage gave up keys that an older checkpoint and the log still held](salvage-ignores-an-older-checkpoint.md)
 - [Salvage kept a version whose later segments had been collected](salvage-keeps-a-version-collected-in-part.md)
 - [Salvage left out copies and conditional requests that were right](salvage-leaves-out-a-right-copy.md)
@@ -308,14 +393,25 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Salvage of a lost move let the sweep delete the object's bytes](salvage-of-a-lost-move.md)
 - [After the loss of a checkpoint's part, salvage let a refused CreateBucket replace the bucket](salvage-of-a-part-replaces-a-bucket.md)
 - [Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived](salvage-revives-a-lifecycle-rule.md)
+- [Salvage made a private bucket public again, and dropped quotas without a word](salvage-revives-an-acl.md)
 - [If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2](salvage-writes-no-barrier.md)
 - [Only the first of several servers was tested for If-None-Match](second-server-ignores-conditions.md)
+- [Stalls and failures that were seen, but not reproduced](seen-but-not-reproduced.md)
+- [A copy onto itself in parts undid an acknowledged change](self-copy-in-parts-undoes-a-change.md)
+- [A short page of a listing was taken for the whole](short-page-is-taken-for-whole.md)
+- [`provision --delete` deleted the functions that it was to keep](shrinking-deletes-the-whole-fleet.md)
 - [One silent connection to a member's client port held up a rebuild for two minutes](silent-connection-holds-up-a-rebuild.md)
 - [Status found no problem while a silent gateway kept garbage in the bucket](silent-gateway-stops-collection-unseen.md)
 - [One unanswered renewal of credentials stopped a gateway for good](silent-source-of-credentials.md)
+- [A rule for small objects expired a key in doubt](size-rule-expires-a-key-in-doubt.md)
+- [A leftover comma kept a key's reach into another account's bucket](slip-keeps-a-list-of-buckets.md)
+- [A file with a slip kept a right that had been taken out of it](slip-keeps-a-right.md)
 - [With eight gateways and a slow bucket, no write is acknowledged](slow-bucket-acknowledges-nothing.md)
+- [At a slow bucket the store served, but a rebuild never began](slow-bucket-is-never-rebuilt-from.md)
 - [A client whose clock is behind can be refused a key that another machine has just written](slow-clock-behind-a-proxy.md)
+- [A linked copy onto itself got 503 beside a slow gateway](slow-gateway-fails-a-linked-copy.md)
 - [While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try](slow-listings-fail-completes.md)
+- [A member with a slow disk kept the leadership](slow-member-disk-is-not-judged.md)
 - [A DeleteBucket of a very large bucket stopped all writes, or every later rebuild](slow-scan-stops-the-log.md)
 - [When segments were slow for everybody, the idle gateways stood aside](slow-segments-turn-idle-gateways-away.md)
 - [A slow upload fails while faster ones keep the gateway busy](slow-upload-starves.md)
@@ -323,6 +419,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [`status` missed functions of which only some were broken](some-broken-functions-go-unreported.md)
 - [Changing the stack's `kmsKey` made all earlier data unreadable](stack-forgets-the-earlier-key.md)
 - [In the CDK stack, a users file with a slip revoked nothing and reported nothing](stack-hides-broken-users.md)
+- [The stack's roles lack rights that the guides rely on](stack-lacks-rights.md)
 - [The stack sent data and secrets over plain HTTP by default](stack-speaks-plain-http.md)
 - [While the bucket stalled on one object, cold reads of all others waited or failed](stalled-object-fails-other-reads.md)
 - [Stalled readers stall everyone, although they take next to nothing](stalled-readers-book-the-link.md)
@@ -350,6 +447,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A ticket, and an issued key, outlasted the rights that they came from](ticket-outlasts-its-rights.md)
 - [A gateway that started while the bucket was away accepted and prolonged an expired ticket](ticket-revived-in-an-outage.md)
 - [Where nothing shows when a write took effect, a condition with the client's own time can be misjudged](time-of-effect-is-unknown.md)
+- [Tiny objects were judged by the wrong KMS key](tiny-object-outlasts-an-earlier-key.md)
 - [Tiny objects take a gateway past its memory limit](tiny-objects-swell-the-cache.md)
 - [An agent sent its web identity's token to whatever listened at a plain address](token-goes-to-a-stranger.md)
 - [A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys](twin-beside-members-without-the-bucket.md)
@@ -366,8 +464,11 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A restart of `mayfly up` revived removed keys, and dropped added ones](up-resets-the-users-file.md)
 - [On a server that ignores checksums, the upgrade left a store that no version served](upgrade-strands-the-store.md)
 - [A gateway without the bucket kept the upkeep](upkeep-without-the-bucket.md)
+- [An upload beside a flood shows no progress for over 30 s](upload-silent-while-read-back.md)
+- [`usage` billed copies as storage](usage-bills-copies-as-storage.md)
 - [A Version 2 URL for one prefix listed the whole bucket](version-2-url-lists-everything.md)
 - [A very slow bucket's bandwidth goes to writes that are then given up](very-slow-bucket-loses-the-first-writes.md)
+- [`warm` reported 100 % while another zone held nothing](warm-passes-a-cold-zone.md)
 - [With wide stripes, decoding takes a gateway past its memory limit](wide-stripes-swell-the-coder.md)
 - [Without a scratch disk, a write that arrives amid a crowd of stalled uploads waits for those behind it](write-amid-stalled-uploads-without-a-disk.md)
 - [On a busy member, a write to the catalog could conflict with its own first try](write-conflicts-with-itself.md)

@@ -1,6 +1,6 @@
 # After a Complete had lost its answer, its linked key was never remembered under an immutable prefix
 
-**State:** fixed. The note now names the ETag that its Complete would replace, so any other version is remembered: [the reasons](../links-only-on-s3.md#the-note-of-a-complete). What is left is [a limit](../../docs/limits.md#linked-buckets). `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` has taken the place of the test below. **Found by:** a tester, attacking [the fix that caused it](linked-complete-outlasts-the-handover.md).
+**State:** fixed. The note now names the ETag that its Complete would replace, so any other version is remembered: [the reasons](../links-only-on-s3.md#the-note-of-a-complete). That one version is still not remembered, which is [a known issue](../../docs/known-issues.md): [aborting the upload](linked-complete-revives-a-key.md) might end it. `TestAKeyIsNotRememberedWhileAnEarlierCompleteMayBeAtWork` has taken the place of the test below. **Found by:** a tester, attacking [the fix that caused it](linked-complete-outlasts-the-handover.md).
 
 **How it showed.** A Complete's answer was lost, and its key's prefix was later made immutable. In an outage of the bucket, warm reads of that key got 503, while its neighbour was served. A repeat of the Complete or a PUT in between did not help.
 

@@ -1,6 +1,6 @@
 # A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads
 
-**State:** fixed. No fix is possible for one that is cut off from the bucket too, whose reads may fail. **Found by:** a tester, by reading.
+**State:** open for one that is cut off from the bucket too, whose reads may fail. Taking it for silent would end that, and keep a dead gateway's garbage for six hours; that was not tried. The rest is fixed. **Found by:** a tester, by reading.
 
 **How it showed.** A firewall that rejects, and does not drop, answers as a machine does whose process has ended. A few seconds after such a cut the collector deleted replaced objects that the gateway was still sending.
 It also struck the gateway from [the register](bytes-collected-under-a-paused-gateway.md) for up to ten minutes, so that it was not spared in a later pause either.
