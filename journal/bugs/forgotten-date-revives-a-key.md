@@ -11,4 +11,4 @@ The table of attempts cannot, since their numbers have no order among calls. The
 
 **Test.** `TestAForgottenDateIsNotTakenForNone` in `internal/metadata/catalog`, which fails without the fix.
 
-**Cost.** A write gets 503 if about 500,000 keys have changed since its date. So a client whose clock is that far behind is refused once on each new connection, even for a key of its own.
+**Cost.** A write gets 503 if about 500,000 keys have changed since its date. That [refuses some clients with slow clocks](slow-clock-is-refused-in-a-busy-store.md).

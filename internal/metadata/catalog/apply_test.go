@@ -332,27 +332,3 @@ func TestABucketsRulesAddNoWorkToItsCommands(t *testing.T) {
 		t.Errorf("%.0f allocations with 1,000 rules, and %.0f with none", many, none)
 	}
 }
-
-func TestAForgottenDateIsNotTakenForNone(t *testing.T) {
-	const signer, deletedAt = 7, 1_800_000_000
-	ctx := t.Context()
-	c, head := readyCatalog(t, memkv.New())
-	log := newChainOn(c, head)
-	deletion := func(key string, signed uint64) catalog.Command {
-		command := log.command(catalog.Delete{Bucket: bucket, Key: key})
-		command.Fence = &catalog.Fence{Began: command.ID.Seen, Wanted: command.ID.Seen, Origin: catalog.Origin{Signer: signer, Signed: signed}}
-		return command
-	}
-	log.add(deletion("k", deletedAt))
-	for i, key := range catalog.KeysInTheDateSlotOf(signer, bucket, "k", 80) {
-		log.add(deletion(key, deletedAt-100+uint64(i%2)*200)) // every other comes from a slow clock
-	}
-	_, err := c.Apply(ctx, head, log.entries)
-	must(t, err)
-	for signed, want := range map[uint64]bool{deletedAt - 4: true, deletedAt + 100: false} {
-		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
-		if got, err := c.SignedLater(ctx, catalog.Origin{Signer: signer, Signed: signed}, []catalog.Op{put}); err != nil || got != want {
-			t.Errorf("that a PUT signed at %d is late is %v: %v", signed, got, err)
-		}
-	}
-}

@@ -1,0 +1,20 @@
+# What the fixes cost against 505ead59
+
+**Method.** `mayfly up` with 32 instances of 128 MiB, on an otherwise idle virtual machine of 32 AMD EPYC cores. One boto3 client made one request at a time. Each commit had three runs on a new cluster, in turn.
+A figure is the median of a run's calls, in milliseconds: 100 calls for the small objects, 40 copies, and 12 for 64 MiB. Reads went through the other gateway.
+The backup was of those 830 MB, to the same server. The rebuild followed 1,000 more tiny PUTs, from wiping all members to the first answer. Those three are single calls.
+
+| | 505ead59 | df386aa4 |
+| --- | --- | --- |
+| PUT of 1 kB | 76.9, 75.7, 77.6 | 76.5, 75.5, 82.5 |
+| PUT of 100 kB | 80.4, 81.9, 82.7 | 83.8, 80.8, 86.5 |
+| 64 MiB in parts | 1,106, 1,017, 1,241 | 1,121, 1,072, 1,259 |
+| GET of 100 kB | 14.5, 12.1, 14.7 | 13.1, 12.3, 16.4 |
+| GET of 64 MiB | 98.9, 85.6, 94.0 | 94.1, 85.8, 115.9 |
+| copy | 84.0, 81.5, 83.4 | 83.0, 79.2, 84.1 |
+| backup | 4,704, 4,803, 4,897 | 5,231, 5,265, 5,354 |
+| backup again, with nothing new | 4,921, 4,803, 5,016 | 5,448, 5,519, 5,456 |
+| rebuild | 7,178, 7,139, 7,074 | 7,113, 7,155, 7,347 |
+| seconds that the cores waited for the host | 3.7, 0.3, 12.6 | 1.1, 0.5, 31.3 |
+
+A backup takes half a second longer. The other ranges overlap. Linked buckets, agents, KMS and heavy load were not measured.
