@@ -38,6 +38,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/awsconfig"
@@ -121,6 +122,7 @@ type Bucket struct {
 
 	// See stores.go.
 	holdsStore    atomic.Bool
+	storeLooks    singleflight.Group
 	storeLookedAt atomic.Pointer[time.Time]
 
 	// See vet.go.

@@ -87,6 +87,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	if err := b.admitChange(ctx, r); err != nil {
 		return nil, err
 	}
+	body = body.unlessRecord(r)
 	// Once the change may be sent, its answer is awaited even if the client leaves, or the key would stay locked.
 	sending, stop := changing(ctx)
 	defer stop(nil)
@@ -138,7 +139,7 @@ func (b *Bucket) admitChange(ctx context.Context, r Request) error {
 	if err := b.admit(ctx, r); err != nil {
 		return err
 	}
-	return b.checkNoStore()
+	return b.checkNoStore(ctx, r.Key)
 }
 
 func (r Request) completes() bool { return r.Method == http.MethodPost && r.Query.Has("uploadId") }

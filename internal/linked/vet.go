@@ -112,9 +112,7 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 		return ErrOwnBucket
 	}
 	b.vettedBy.Store(&key)
-	if err := b.lookForStore(ctx); err != nil {
-		return fmt.Errorf("looking for a store's data: %w", err)
-	}
+	_ = b.lookForStore(ctx, storeLookGap, openingLook) // a change that needs the answer asks again
 	if b.isOpen() {
 		return nil
 	}

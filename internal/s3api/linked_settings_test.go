@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/linked"
 )
@@ -176,6 +177,9 @@ func TestADenialThatEndsIsNotTakenForRequesterPays(t *testing.T) {
 	c.do("PUT /refs/k", "x").is("200")
 }
 
+// storeRecord has the fields that mark the record of an epoch, and that of a backup's run.
+const storeRecord = `{"epoch": 1, "founders": [], "of": {}}`
+
 func TestABackupOrAnotherStoreCannotBeChangedThroughALink(t *testing.T) {
 	t.Parallel()
 	for key, want := range map[string]string{
@@ -183,7 +187,7 @@ func TestABackupOrAnotherStoreCannotBeChangedThroughALink(t *testing.T) {
 		"epochs/429/weights.pt": "204", "backups/2027-01-01.tar": "204",
 	} {
 		c := newUnvettedLinkRig(t)
-		c.direct.do("PUT /refs/"+key, "{}").is("200")
+		c.direct.do("PUT /refs/"+key, storeRecord).is("200")
 		must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
 		c.do("GET /refs/"+key, "").is("200")
 		c.do("DELETE /refs/"+key, "").is(want)
@@ -216,4 +220,42 @@ func TestALinkedListingAsksForTheAttributesThatItsClientWants(t *testing.T) {
 		return asked
 	})
 	c.do("GET /refs?list-type=2", "", "X-Amz-Optional-Object-Attributes: RestoreStatus").says("Key: restored")
+}
+
+func TestABackupThatHasJustBegunCannotBeDeletedThroughALink(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/backups/00000000000000000001", storeRecord).is("200")
+	c.direct.do("PUT /refs/checkpoints/00000000000000000009", "manifest").is("200")
+	time.Sleep(time.Second)
+	c.do("DELETE /refs/checkpoints/00000000000000000009", "").is(denied)
+}
+
+func TestNoUserCanMakeALinkPassForAStore(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	const key = "/refs/backups/0000000000000000000"
+	c.do("PUT "+key+"1", "my snapshot").is("200")
+	c.do("PUT "+key+"2", storeRecord).is(denied)
+	upload := key + "3?uploadId=" + c.do("POST "+key+"3?uploads", "").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", storeRecord).is("200")
+	c.do("POST "+upload, onePart(etagOf(storeRecord))).is("200")
+	time.Sleep(time.Second)
+	c.do("DELETE "+key+"1", "").is("204")
+	c.do("PUT /refs/k", "x").is("200")
+}
+
+func TestALinkOpensThoughItsListingsFail(t *testing.T) {
+	t.Parallel()
+	c := newUnvettedLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		lists := r.URL.Query().Has("list-type")
+		if lists {
+			refuse(w, http.StatusServiceUnavailable, "SlowDown")
+		}
+		return lists
+	})
+	must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
+	c.do("PUT /refs/k", "x").is("200")
+	c.do("GET /refs/k", "").holds("x")
 }
