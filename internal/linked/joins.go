@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
@@ -36,7 +37,7 @@ type join struct {
 	Try string `json:"try"`
 }
 
-func (c *change) joinsNote() string { return "completing\x00" + c.keyName(c.request) }
+func (c *change) joinsNote() string { return catalog.JoinsNote + c.keyName(c.request) }
 
 // editJoins replaces the key's list with what edit makes of it. It writes nothing if that is the same.
 func (c *change) editJoins(ctx context.Context, edit func([]join) ([]join, error)) error {
@@ -99,6 +100,12 @@ func (c *change) forgetJoins(ctx context.Context, outcome error) {
 // stopJoins comes under the key's lock, before a change is sent.
 func (c *change) stopJoins(ctx context.Context) error {
 	return c.editJoins(ctx, func(joins []join) (left []join, _ error) {
+		if !slices.ContainsFunc(joins, c.mayBeUndoneBy) {
+			return joins, nil
+		}
+		if may, err := c.mayTakeEffect(ctx); !may {
+			return joins, err
+		}
 		for _, j := range joins {
 			if !c.mayBeUndoneBy(j) {
 				left = append(left, j)
@@ -108,6 +115,45 @@ func (c *change) stopJoins(ctx context.Context) error {
 		}
 		return left, nil
 	})
+}
+
+// mayTakeEffect spares others' uploads a change that the bucket would refuse. One whose condition
+// fails is refused here, since that might hold by the time the bucket judges it.
+func (c *change) mayTakeEffect(ctx context.Context) (bool, error) {
+	r := c.request
+	if r.completes() {
+		_, err := c.UploadAlgorithm(ctx, r.Key, r.Query.Get("uploadId"))
+		if IsNoSuchUpload(err) { // it may be the repeat of one that has succeeded, so the bucket must answer it
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	err := c.checkCondition(ctx)
+	return err == nil, err
+}
+
+// checkCondition refuses only what is certain to fail. The bucket judges the rest.
+func (c *change) checkCondition(ctx context.Context) error {
+	r := c.request
+	match := strings.Join(r.Header.Values("If-Match"), ",")
+	answer, err := c.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: r.Key, forChange: true})
+	needsObject := !r.replaces() || match != "" && r.Method != http.MethodDelete
+	switch {
+	case statusOf(err) == http.StatusNotFound && needsObject:
+		return errNoSuchKey
+	case statusOf(err) != 0:
+		return nil
+	case err != nil:
+		return err
+	}
+	defer answer.Body.Close()
+	matches := match == "" || match == object.Any || strings.Contains(match, strings.Trim(answer.Header.Get("ETag"), `"`))
+	if r.replaces() && (!matches || r.Header.Get("If-None-Match") == object.Any || differs(r.Header, answer)) {
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold"}
+	}
+	return nil
 }
 
 // mayBeUndoneBy reports whether a join's condition might hold after this change.

@@ -13,6 +13,8 @@ import (
 	"mayfly/internal/object"
 )
 
+var errNoSuchKey = Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
+
 // pin adds our condition to h, unless the client has given one as narrow, or the change replaces no version.
 func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error) {
 	match := strings.Join(h.Values("If-Match"), ",")
@@ -35,7 +37,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		h.Set("If-None-Match", object.Any)
 		return true, nil
 	case statusOf(err) == http.StatusNotFound:
-		return false, Refusal{http.StatusNotFound, "NoSuchKey", "The specified key does not exist."}
+		return false, errNoSuchKey
 	case err != nil:
 		return false, err
 	}

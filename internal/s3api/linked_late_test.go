@@ -16,10 +16,15 @@ import (
 	"mayfly/internal/s3api"
 )
 
-// loseComplete has a Complete of "refs/k" fail, and outlast its lock. finish is when the bucket ends its work.
-func (rig *linkRig) loseComplete() (upload string, finish func() int) {
+func (rig *linkRig) beginWithAPart() (upload string) {
 	upload = "/refs/k?uploadId=" + rig.do("POST /refs/k?uploads", "").all("UploadId")
 	rig.do("PUT "+upload+"&partNumber=1", "part").is("200")
+	return upload
+}
+
+// loseComplete has a Complete of "refs/k" fail, and outlast its lock. finish is when the bucket ends its work.
+func (rig *linkRig) loseComplete() (upload string, finish func() int) {
+	upload = rig.beginWithAPart()
 	finish = rig.holdBack(http.MethodPost)
 	rig.do("POST "+upload, onePart(etagOf("part"))).is("503 ServiceUnavailable")
 	rig.locks.lapse()
@@ -77,6 +82,38 @@ func TestAFailedCompleteCanBeRepeatedAfterAnotherWrite(t *testing.T) {
 	if note, err := c.site.store.LinkedSource(t.Context(), "completing\x00refs/k"); note != "" || err != nil {
 		t.Errorf("the note %q is left, or %v", note, err)
 	}
+}
+
+func TestARefusedChangeLeavesTheUploadOfAFailedComplete(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+	upload, _ := c.loseComplete()
+	c.do("POST /refs/k?uploadId=madeup", onePart(etagOf("part"))).is("404 NoSuchUpload")
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part")), "If-None-Match: *").is("412 PreconditionFailed")
+	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
+
+	c.do("PUT /refs/k", "old").is("200")
+	upload, _ = c.loseComplete()
+	c.do("PUT /refs/k", "old", "If-None-Match: *").is("412 PreconditionFailed")
+	c.do("PUT /refs/k", "old", "If-Match: "+etagOf("other")).is("412 PreconditionFailed")
+	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
+
+	c.do("DELETE /refs/k", "").is("204")
+	upload, _ = c.loseComplete()
+	c.do("PUT /refs/k", "later").is("200")
+	c.do("DELETE /refs/k", "", "If-Match: "+etagOf("other")).is("412 PreconditionFailed")
+	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
+}
+
+func TestAChangeWhoseConditionHoldsStopsAFailedComplete(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	_, finish := c.loseComplete()
+	c.do("PUT /refs/k", "old", "If-Match: "+etagOf("old")).is("200")
+	finish()
+	c.direct.do("GET /refs/k", "").holds("old")
 }
 
 func TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag(t *testing.T) {

@@ -94,6 +94,20 @@ func TestALinkOpensThoughTheCatalogIsFull(t *testing.T) {
 	}).do("GET /refs", "").is("200")
 }
 
+func TestALinkedUploadIsCompletedThoughTheCatalogIsFull(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, func(c *linked.Config) {
+		replace := c.ReplaceNote
+		c.ReplaceNote = func(ctx context.Context, name, old, text string) error {
+			if catalog.Grows(catalog.ReplaceNote{Name: name, Old: old, New: text}) {
+				return errors.New("the catalog is full")
+			}
+			return replace(ctx, name, old, text)
+		}
+	})
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+}
+
 func TestGatewaysMayReachOneBucketByDifferentAddresses(t *testing.T) {
 	t.Parallel()
 	var config linked.Config

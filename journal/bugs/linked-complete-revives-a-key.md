@@ -11,6 +11,6 @@ Refusing such changes instead has no end, since a lost Complete looks like a slo
 
 This rests on S3's making no object of an upload after it has answered an abort with 204 or NoSuchUpload. That could not be tried on S3. Gateways of the earlier release neither write nor read the note.
 
-**Cost.** Two commits for each linked Complete, of which a full catalog refuses the first, and one read of the catalog for each change of a key. Not measured. The client of an aborted upload must begin it anew.
+**Cost.** Two commits for each linked Complete, and one read of the catalog for each change of a key. Not measured. The client of an aborted upload must begin it anew.
 
 **Test.** `TestACompleteThatOutlastsItsLockRevivesNoDeletedKey` and `TestACompleteThatOutlastsItsLockUndoesNoChangeThatKeepsTheETag` in `internal/s3api` fail without the fix.

@@ -96,6 +96,9 @@ func (o SetLinkedSource) apply(s *state) error {
 // refused if the note has any third text, so one that comes late leaves a later writer's note alone.
 type ReplaceNote struct{ Name, Old, New string }
 
+// JoinsNote begins the name under which package linked keeps a key's Completes, until their outcome is known.
+const JoinsNote = "completing\x00"
+
 func (o ReplaceNote) code(c *codec.Coder) Op {
 	c.Text(&o.Name)
 	c.Text(&o.Old)
@@ -104,7 +107,8 @@ func (o ReplaceNote) code(c *codec.Coder) Op {
 }
 
 func (o ReplaceNote) scope() scope {
-	return scope{reads: []string{sourceKey(o.Name)}, grows: o.Old == "" && o.New != ""}
+	grows := o.Old == "" && o.New != "" && !strings.HasPrefix(o.Name, JoinsNote) // which is soon removed again
+	return scope{reads: []string{sourceKey(o.Name)}, grows: grows}
 }
 
 func (o ReplaceNote) apply(s *state) error {
