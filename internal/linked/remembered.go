@@ -60,7 +60,8 @@ func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaratio
 	return found, nil
 }
 
-// askOthersFor returns nil if no gateway remembers the key.
+// askOthersFor returns nil if no gateway remembers the key. Its answer is not kept, or that of a replaced
+// object would pass from gateway to gateway, and outlast a restart of them all.
 func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaration) *Object {
 	ctx, cancel := context.WithTimeout(ctx, recallTime)
 	defer cancel()
@@ -71,7 +72,8 @@ func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaratio
 	}
 	found := b.describe(key, http.Header(header), answer.Size)
 	found.MaybeYoung = false // the other gateway has waited for that
-	return b.remember(*found, under)
+	found.under = under
+	return found
 }
 
 // remember takes a copy, since other readers have the object too.

@@ -82,3 +82,17 @@ func TestARestartDoesNotBeginTheHandoverOfPrefixesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAnotherGatewayRemembersDoesNotOutlastTheOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		b := immutableSite(t, &away)("ref/")
+		b.set.config.Recall = func(context.Context, Recollection) Recalled { return Recalled{Header: "Etag=replaced"} }
+		for _, want := range []string{"replaced", "1"} {
+			away.Store(!away.Load())
+			if found, err := b.Lookup(t.Context(), "ref/a"); err != nil || found.Version.ETag != want {
+				t.Errorf("got %+v, %v, and want the ETag %s", found, err, want)
+			}
+		}
+	})
+}
