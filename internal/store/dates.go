@@ -47,18 +47,41 @@ func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result
 // either, so it is refused. Once the version has a second of its own, a client that reads it again can succeed.
 // No date may lie in the future, so the call waits for that second to begin, unless a wrong clock has put it further off.
 func (s *Store) RedateIfRefused(ctx context.Context, outcome error, b object.BucketRef, key string, c object.Condition) {
+	s.redate(ctx, s.appendRedate(ctx, nil, outcome, b, key, c))
+}
+
+// appendRedate adds the op that RedateIfRefused would commit, if any.
+func (s *Store) appendRedate(ctx context.Context, ops []catalog.Op, outcome error, b object.BucketRef, key string, c object.Condition) []catalog.Op {
 	byDate := !c.UnmodifiedSince.IsZero() || !c.ModifiedAt.IsZero()
 	if !byDate || !errors.Is(outcome, object.ErrPreconditionFailed) {
-		return
+		return ops
 	}
 	found, err := s.catalog.Lookup(ctx, b, key)
 	v := found.Version
 	if err != nil || v == nil || !v.SharesSecond() {
-		return
+		return ops
 	}
 	named := v.DatedAt(c.UnmodifiedSince) || v.DatedAt(c.ModifiedAt)
 	rest := object.NextSecond(v.Modified).Sub(s.now())
 	if named && rest <= time.Second && sleep.For(ctx, rest) {
-		s.log.CommitInBackground(catalog.Redate{Bucket: b, Key: key, Modified: v.Modified})
+		return append(ops, catalog.Redate{Bucket: b, Key: key, Modified: v.Modified})
+	}
+	return ops
+}
+
+// redateWait keeps a log that is stalled from holding up a refusal.
+const redateWait = time.Second
+
+// redate waits for the commit, so that a client which reads the date after its refusal gets the new one.
+func (s *Store) redate(ctx context.Context, ops []catalog.Op) {
+	if len(ops) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, redateWait)
+	defer cancel()
+	if _, err := s.log.CommitAll(ctx, ops); err != nil {
+		for _, op := range ops {
+			s.log.CommitInBackground(op)
+		}
 	}
 }

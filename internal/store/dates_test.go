@@ -81,7 +81,6 @@ func TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun(t *testing.T
 			if err := byDate(t, s)["delete"](date); err != want {
 				t.Fatalf("got %v, want %v", err, want)
 			}
-			time.Sleep(100 * time.Millisecond)
 		}
 	})
 }

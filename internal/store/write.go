@@ -266,13 +266,15 @@ func (w *Write) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 		return nil, err
 	}
 	var gone []error
+	var redates []catalog.Op
 	for i, r := range results {
 		errs[i] = cmp.Or(errs[i], r.Err())
-		w.store.RedateIfRefused(ctx, r.Err(), b, deletions[i].Key, deletions[i].If)
+		redates = w.store.appendRedate(ctx, redates, r.Err(), b, deletions[i].Key, deletions[i].If)
 		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
 			gone = append(gone, r.Err())
 		}
 	}
+	w.store.redate(ctx, redates)
 	if len(gone) > 0 && len(gone)+refused == len(errs) {
 		return nil, gone[0]
 	}
