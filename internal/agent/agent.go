@@ -165,7 +165,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
 		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
-	cutOff, err := connlimit.Run(ctx, server, clientListener{l, &a.cores}, a.connections, drainLimit)
+	cutOff, err := connlimit.RunAlone(ctx, server, clientListener{l, &a.cores}, a.connections, drainLimit)
 	if cutOff {
 		a.logger.Warn("requests were still running at shutdown, and were cut off")
 	}

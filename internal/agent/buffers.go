@@ -28,7 +28,7 @@ const (
 // allowances is how an agent's memory is divided.
 type allowances struct {
 	buffers, tickets int64 // bytes
-	// spare is for a crowd with large tickets. At other times it is headroom for the garbage collector.
+	// spare is for a crowd with large tickets, and for long listings. At other times it is headroom for the garbage collector.
 	spare       int64
 	connections int64
 }
@@ -47,16 +47,18 @@ func divideMemory(limit int64, encrypted bool) allowances {
 // buffers shares out the memory for bytes in transit. Nobody waits for it: when slow
 // clients hold it all, the others work in small buffers, at the cost of more system calls.
 type buffers struct {
-	budget *semaphore.Weighted
-	large  sync.Pool // of *[largeBuffer]byte
-	small  sync.Pool // of *[smallBuffer]byte
+	budget  *semaphore.Weighted
+	answers *semaphore.Weighted // a further budget for reserve alone, which has no small way to work
+	large   sync.Pool           // of *[largeBuffer]byte
+	small   sync.Pool           // of *[smallBuffer]byte
 }
 
 func newBuffers(budget int64) *buffers {
 	return &buffers{
-		budget: semaphore.NewWeighted(budget),
-		large:  sync.Pool{New: func() any { return new([largeBuffer]byte) }},
-		small:  sync.Pool{New: func() any { return new([smallBuffer]byte) }},
+		budget:  semaphore.NewWeighted(budget),
+		answers: semaphore.NewWeighted(budget),
+		large:   sync.Pool{New: func() any { return new([largeBuffer]byte) }},
+		small:   sync.Pool{New: func() any { return new([smallBuffer]byte) }},
 	}
 }
 
@@ -78,6 +80,9 @@ func (b *buffers) get(slow bool) (buffer []byte, release func()) {
 func (b *buffers) reserve(size int64) (release func(), ok bool) {
 	if size <= protocol.SmallBody {
 		return func() {}, true
+	}
+	if b.answers.TryAcquire(size) {
+		return func() { b.answers.Release(size) }, true
 	}
 	return func() { b.budget.Release(size) }, b.budget.TryAcquire(size)
 }

@@ -9,3 +9,13 @@ func TestTheDefaultMemoryHoldsAThousandSlowClientsAndOthersBesides(t *testing.T)
 		}
 	}
 }
+
+func TestUploadsLeaveRoomForAListing(t *testing.T) {
+	b := newBuffers(divideMemory(256e6, false).buffers)
+	for range 100 {
+		b.get(false)
+	}
+	if _, fits := b.reserve(1 << 20); !fits {
+		t.Error("a listing cannot be held, and so would break off with its gateway")
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/cluster/network"
 )
 
 // begunAnswer is the http.ResponseWriter of a client that has been sent a 200 already. It collects the real answer.
@@ -37,6 +38,7 @@ func (u *upload) showLife(working *http.Response) error {
 	u.prepareAnswer()
 	copyHeaders(u.w, working)
 	u.w.Header().Set("Content-Type", "application/xml")
+	network.ShowFailure(u.w, u.r, http.StatusOK)
 	u.w.WriteHeader(http.StatusOK)
 	u.begun = &begunAnswer{client: u.w}
 	u.w = u.begun

@@ -16,6 +16,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/cluster/network"
 )
 
 // request is what the agent sends to a gateway, but for a body that it streams.
@@ -104,6 +105,7 @@ func refuse(w http.ResponseWriter, r *http.Request, status int, code, message st
 	document := s3err.APIError{HTTPStatusCode: status, Code: code, Description: message}.XMLBody("", "")
 	w.Header().Set("Content-Type", "application/xml")
 	w.Header().Set("Content-Length", strconv.Itoa(len(document)))
+	network.ShowFailure(w, r, status)
 	w.WriteHeader(status)
 	if r.Method != http.MethodHead {
 		_, _ = w.Write(document) // a client that has left needs no answer

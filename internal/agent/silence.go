@@ -1,7 +1,7 @@
 package agent
 
 // This file bounds the wait for a write's answer. Probes use other connections, and TCP finds only a dead one,
-// so neither notices a proxy that holds an answer back.
+// so neither notices a proxy that holds an answer back, or stops taking a body.
 
 import (
 	"io"
@@ -27,4 +27,13 @@ type promptBody struct {
 func (b promptBody) Read(p []byte) (int, error) {
 	b.conn.limitSilence()
 	return b.body.Read(p)
+}
+
+// promptWriter sends a request's body. Each write has the limit.
+type promptWriter struct{ conn *conn }
+
+func (w promptWriter) Write(p []byte) (int, error) {
+	_ = w.conn.SetWriteDeadline(time.Now().Add(silenceLimit)) // a dead connection fails the write
+	defer w.conn.SetWriteDeadline(time.Time{})
+	return w.conn.Write(p)
 }

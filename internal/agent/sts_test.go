@@ -64,7 +64,7 @@ func TestTheEnvironmentCannotLeadCallsToSTSAwayFromTheGateways(t *testing.T) {
 			}
 			os.Unsetenv(variable)
 			found := reflect.ValueOf(cache)
-			for _, field := range []string{"provider", "options", "Client", "options", "BaseEndpoint"} {
+			for _, field := range []string{"CredentialsCache", "provider", "options", "Client", "options", "BaseEndpoint"} {
 				for found.Kind() != reflect.Struct {
 					found = found.Elem()
 				}

@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 )
 
@@ -143,6 +144,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 		}
 		u.w.Header().Set(hostHeader, blamed)
 	}
+	network.ShowFailure(u.w, u.r, response.StatusCode)
 	u.w.WriteHeader(response.StatusCode)
 	if relayBody(u.w, promptBody{c, response.Body}) != nil {
 		c.close()
@@ -288,14 +290,14 @@ func (u *upload) send(c *conn, chunked bool, buffers *buffers) {
 	buffer, release := buffers.get(false)
 	defer release()
 	if chunked {
-		u.sendErr = u.copyBody(httputil.NewChunkedWriter(c), buffer)
+		u.sendErr = u.copyBody(httputil.NewChunkedWriter(promptWriter{c}), buffer)
 		if u.sendErr == nil {
-			_, u.sendErr = io.WriteString(c, "0\r\n\r\n")
+			_, u.sendErr = io.WriteString(promptWriter{c}, "0\r\n\r\n")
 		}
 	} else {
-		u.sendErr = u.copyBody(c, buffer)
+		u.sendErr = u.copyBody(promptWriter{c}, buffer)
 	}
-	cutShort := u.clientErr != nil
+	cutShort := u.clientErr != nil || errors.Is(u.sendErr, os.ErrDeadlineExceeded)
 	c.limitSilence()
 	close(u.sending)
 	if cutShort {

@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/datapath"
 	"mayfly/internal/object"
@@ -103,7 +104,7 @@ func (c *call) sendBody(stream store.Stream, length int64) {
 	if err == nil {
 		return
 	}
-	c.served.Broken = !body.clientFailed && c.ctx.Err() == nil
+	c.served.Broken = !body.clientFailed && c.ctx.Err() == nil || connlimit.CutOff(c.r)
 	if c.served.Broken {
 		c.config.Logger.Warn("a read failed in mid-body", "request", c.served.RequestID, "sent", c.served.BytesOut, "error", err)
 	}

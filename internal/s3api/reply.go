@@ -12,6 +12,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/apierr"
@@ -34,6 +35,7 @@ func (c *call) begin(status int) {
 	if status != http.StatusForbidden { // signatures are judged by this gateway's own clock
 		c.setDate()
 	}
+	network.ShowFailure(c.w, c.r, status)
 	blankControlCharacters(c.w.Header())
 	c.w.WriteHeader(status)
 }

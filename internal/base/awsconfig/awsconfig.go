@@ -11,6 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 )
 
@@ -25,5 +26,10 @@ func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.
 		config.WithHTTPClient(client),
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
 	)
-	return config.LoadDefaultConfig(ctx, options...)
+	found, err := config.LoadDefaultConfig(ctx, options...)
+	// The SDK itself renews a machine's role early, and prolongs the key that it has cached if that fails.
+	if cache, ok := found.Credentials.(*aws.CredentialsCache); ok && !cache.IsCredentialsProvider((*ec2rolecreds.Provider)(nil)) {
+		found.Credentials = &renewer{CredentialsCache: cache}
+	}
+	return found, err
 }

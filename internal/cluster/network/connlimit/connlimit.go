@@ -80,6 +80,8 @@ func prepare(server *http.Server, inner net.Listener, limit int) *listener {
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		l.handlers.Add(1)
+		defer l.handlers.Add(-1)
 		connOf(r).beginRequest()
 		if l.draining.Load() {
 			w.Header().Set("Connection", "close")
@@ -98,6 +100,8 @@ type listener struct {
 	net.Listener
 	limit    int
 	draining atomic.Bool
+	cut      atomic.Bool  // the drain is over
+	handlers atomic.Int64 // that are running
 
 	mu   sync.Mutex
 	open map[*conn]bool
@@ -184,9 +188,10 @@ func (l *listener) forget(c *conn) {
 type conn struct {
 	Conn
 	listener *listener
-	serving  atomic.Bool  // a request's head has been read, and its answer has not ended
-	watching atomic.Bool  // its latest request was one for Watch
-	lines    atomic.Int64 // read since the last request
+	serving  atomic.Bool               // a request's head has been read, and its answer has not ended
+	watching atomic.Bool               // its latest request was one for Watch
+	began    atomic.Pointer[time.Time] // its latest request
+	lines    atomic.Int64              // read since the last request
 
 	// These belong to the listener's lock.
 	line   *list.List
@@ -201,6 +206,7 @@ type conn struct {
 }
 
 func (c *conn) beginRequest() {
+	c.began.Store(new(time.Now()))
 	c.serving.Store(true)
 	c.watching.Store(false)
 	c.waited = 0

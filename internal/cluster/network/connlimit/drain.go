@@ -17,13 +17,33 @@ const (
 	// lastCall is how long a connection must have been idle for its client to count as resting.
 	lastCall   = 500 * time.Millisecond
 	drainCheck = 10 * time.Millisecond
+	// briefRequest is how long a request may have run, and still be expected to end within lastDrain.
+	briefRequest = time.Second
+	// lastDrain is how long a server that is alone may refuse connections. SDKs retry for longer.
+	lastDrain = 2 * time.Second
+	// unwindLimit is how long handlers get to notice that they have been cut off, and to log that.
+	unwindLimit = 2 * time.Second
 )
 
 // Run is Serve until ctx ends. It then closes the listener, lets requests finish for up to
 // drainLimit, and closes the server. It reports whether any request was cut off.
 func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
-	defer server.Close()
-	l := prepare(server, inner, limit)
+	return run(ctx, server, prepare(server, inner, limit), 0, drainLimit)
+}
+
+// RunAlone is Run for a server whose clients have no other, and whose successor starts only when it has ended. It
+// goes on taking connections while it waits for the requests that were under way, and for any later long one.
+func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
+	return run(ctx, server, prepare(server, inner, limit), drainLimit, lastDrain)
+}
+
+// run drains for up to whileOpen before it closes the listener, and for up to whileClosed after.
+func run(ctx context.Context, server *http.Server, l *listener, whileOpen, whileClosed time.Duration) (cutOff bool, err error) {
+	defer func() {
+		l.cut.Store(true)
+		server.Close()
+		waitWhile(unwindLimit, func() bool { return l.handlers.Load() > 0 })
+	}()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(l) }()
 	select {
@@ -31,16 +51,37 @@ func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int
 		return false, err
 	case <-ctx.Done():
 	}
+	stopped := time.Now()
+	waitWhile(whileOpen, func() bool { return l.hasLongRequest(stopped) })
 	l.draining.Store(true)
 	l.Close()
 	<-failed // no connection is added from here on
-	for deadline := time.Now().Add(drainLimit); l.inUse(); time.Sleep(drainCheck) {
-		if time.Now().After(deadline) {
-			return true, nil
+	return waitWhile(whileClosed, l.inUse), nil
+}
+
+func waitWhile(limit time.Duration, holds func() bool) (timedOut bool) {
+	for deadline := time.Now().Add(limit); holds(); time.Sleep(drainCheck) {
+		if !time.Now().Before(deadline) {
+			return true
 		}
 	}
-	return false, nil
+	return false
 }
+
+// hasLongRequest reports whether a request is under way that began before the stop, or is not brief.
+func (l *listener) hasLongRequest(stopped time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c := range l.open {
+		if c.line == nil && (c.began.Load().Before(stopped) || time.Since(*c.began.Load()) > briefRequest) {
+			return true
+		}
+	}
+	return false
+}
+
+// CutOff reports whether a request has outlasted its server's drain.
+func CutOff(r *http.Request) bool { return connOf(r).listener.cut.Load() }
 
 // Watch says that a request only keeps in touch with the server. Its connection stays open
 // to the end of a drain, and does not prolong it. Call it before the answer begins.

@@ -3,8 +3,10 @@ package connlimit
 import (
 	"bufio"
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -69,5 +71,29 @@ func awaitRefusal(address string) {
 		}
 		c.Close()
 		time.Sleep(drainCheck)
+	}
+}
+
+func TestADrainWaitsForTheHandlersThatItCutsOff(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	var logged atomic.Bool
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		drain()
+		<-r.Context().Done()
+		time.Sleep(200 * time.Millisecond)
+		logged.Store(true)
+	})}
+	go http.Get("http://" + l.Addr().String())
+	_, failure := Run(ctx, server, l, 10, time.Millisecond)
+	if !logged.Load() {
+		failure = errors.New("the server ended before its handler had logged the request")
+	}
+	if failure != nil {
+		t.Error(failure)
 	}
 }

@@ -1,0 +1,13 @@
+# An agent's restart refused all connections for 30 s if one reader was slow
+
+**State:** fixed. **Found by:** a tester of agents, who did not write the code.
+
+**How it showed.** After SIGTERM, new requests failed for longer than SDKs retry.
+
+**Cause.** The drain closed the listener first, as a gateway's should. But an agent's clients have no other, and its successor starts only when it has ended.
+
+**Fix.** An agent keeps listening while it waits, for up to 30 s. Then it drains for 2 s at most. To cut all requests at once would have broken those that were about to end.
+
+**Test.** `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` in `internal/agent`, which fails without the fix.
+
+**Cost.** A stop can take 4 s longer, and the port is free only at its end.

@@ -1,0 +1,9 @@
+# A linked write through an agent can wait for over 3 s at a gateway that is cut off
+
+**State:** open. Only time is lost. **Found by:** a tester who recorded clients' requests, and did not write the code.
+
+**Cause.** A linked write cannot be repeated, so the agent waits for four silent ticks where it otherwise waits for two (`agent/repeat.go`).
+
+**Not tried.** Three ticks would turn more late successes into 503. A linked write whose gateway has not yet asked whether it is wanted has changed nothing, and could be repeated like any other.
+
+**Test.** `TestALinkedWriteLeavesASilentGatewayWithin3Seconds` in `internal/agent` is allowed to fail.
