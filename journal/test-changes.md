@@ -1997,6 +1997,7 @@ Each check was by reading, by somebody who did not write the change.
 | `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | not checked |
 | `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | not checked |
 | `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | not checked |
+| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | not checked |
 | salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets now go to their true owner. All checks stay. | not checked |
 
 ### Tests whose setup changed
@@ -2013,3 +2014,4 @@ Each check was by reading, by somebody who did not write the change.
 | `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | not checked |
 | `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | not checked |
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | not checked |
+| `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | not checked |

@@ -112,6 +112,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
 - [`fsck --read` called sound objects spoilt during an outage](fsck-takes-failed-reads-for-damage.md)
 - [In a full catalog, an object's grant could not be revoked](full-catalog-keeps-a-grant.md)
+- [A full catalog refused every linked Complete](full-catalog-refuses-a-linked-complete.md)
 - [On overloaded cores, requests can fail with no node at fault](full-cores-fail-requests.md)
 - [On full cores, requests stall for longer than the promised 3 s](full-cores-stall-requests.md)
 - [Beside a silent gateway, a very large store collected nothing](full-filter-stops-all-collection.md)
@@ -130,6 +131,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A hostile instance changed an object in the bucket, through a copy](hostile-instance-changes-the-bucket.md)
 - [A hostile instance could give a reader wrong bytes](hostile-instance-deceives-readers.md)
 - [In a full fleet, the tail of a hot object stayed in the bucket](hot-tail-stays-in-the-bucket.md)
+- [samtools and bcftools exit with 0 though their write was refused](htslib-hides-a-refused-write.md)
 - [After one hung read of the users file, nothing was revoked or reported](hung-read-of-the-users-file.md)
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
@@ -280,6 +282,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy of a running store opened with objects that had no bytes, and `status` found no problem](live-copy-opens-with-holes.md)
 - [A PUT of a linked key that was locked crashed its gateway](locked-key-crashes-gateways.md)
 - [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
+- [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
@@ -303,6 +306,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After the guide's move of a store, agents answered 503 for good](move-strands-agents.md)
 - [A date that a refused condition has moved on can hide an edit from a sync](moved-date-hides-an-edit.md)
 - [A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s](new-connection-leads-to-a-copy.md)
+- [A date that was read again after a 412 failed again](new-date-comes-after-the-refusal.md)
 - [Members founded a new, empty store on a copy of a bucket that was not finished](new-store-on-an-unfinished-copy.md)
 - [A PUT whose metadata ended in a no-break space got 403](no-break-space-spoils-a-signature.md)
 - [Without hard links, members started and then rebuilt every 8 s](no-hard-links-ends-the-catalog.md)
@@ -330,6 +334,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A presigned copy got 501](presigned-copy-is-refused.md)
 - [A Version 2 URL that was signed for one type stored another](presigned-type-altered.md)
 - [One presigned upload could be turned into a lifecycle rule or an ACL](presigned-upload-empties-the-bucket.md)
+- [Three small ways in which the product falls short of its promises](promises-that-fall-short.md)
 - [A prompt write gets SlowDown because the scratch folder has gone](prompt-write-finds-the-disk-broken.md)
 - [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
@@ -340,8 +345,10 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After instances are lost, reads fail if the bucket is at its rate limit or slow](reads-fail-at-the-rate-limit.md)
 - [Right behind many batch deletes, a rebuild takes longer than the promised 20 s](rebuild-right-behind-batch-deletes.md)
 - [A repeated write was looked for in entry 0](recall-names-no-entry.md)
+- [A replaced immutable object outlasted a restart of every gateway](recalled-object-outlasts-restarts.md)
 - [At the start of a storm, recovery could send the bucket more reads than its budget](recovery-passes-its-budget.md)
 - [A request that got 503 was in no log with its cause](refusal-is-not-logged.md)
+- [A refused change of a linked key aborted another client's upload](refused-change-aborts-an-upload.md)
 - [Refused Completes of an upload with 10,000 parts held up everybody's writes](refused-completes-stall-the-log.md)
 - [A key that may only read pinned 3 GB with refused deletes](refused-deletes-pin-memory.md)
 - [After an empty PUT was refused, boto3's next PUT hung](refused-empty-put-hangs-the-next.md)
@@ -409,6 +416,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With eight gateways and a slow bucket, no write is acknowledged](slow-bucket-acknowledges-nothing.md)
 - [At a slow bucket the store served, but a rebuild never began](slow-bucket-is-never-rebuilt-from.md)
 - [A client whose clock is behind can be refused a key that another machine has just written](slow-clock-behind-a-proxy.md)
+- [In a busy store, a client with a slow clock is refused on every new connection](slow-clock-is-refused-in-a-busy-store.md)
 - [A linked copy onto itself got 503 beside a slow gateway](slow-gateway-fails-a-linked-copy.md)
 - [While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try](slow-listings-fail-completes.md)
 - [A member with a slow disk kept the leadership](slow-member-disk-is-not-judged.md)
