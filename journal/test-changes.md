@@ -1997,7 +1997,7 @@ Each check was by reading, by somebody who did not write the change.
 | `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | not checked |
 | `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | not checked |
 | `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | not checked |
-| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | not checked |
+| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | a tester of agents: weaker in one way, since it no longer keeps the first ticket throughout, which hid a download that now breaks |
 | salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets now go to their true owner. All checks stay. | not checked |
 
 ### Tests whose setup changed

@@ -11,7 +11,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An agent whose key had ended never got another through a balancer](agent-stranded-behind-a-balancer.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
+- [An agent had no limit if a proxy stopped taking a body](agent-waits-for-a-stalled-proxy.md)
 - [An agent's own headers counted against its client's 8 KiB](agents-headers-count-against-the-client.md)
+- [An agent's restart refused all connections for 30 s if one reader was slow](agents-restart-shuts-clients-out.md)
 - [A guest's download ends if another guest loses the object just before it is replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
@@ -69,7 +71,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A key that might write somewhere could add to the log with requests that were denied](denied-repeat-adds-to-the-log.md)
 - [Two problems reached neither a log nor a metric](disagreement-raises-no-alarm.md)
 - [A very slow download through an agent broke if its gateway failed](download-outlasts-its-ticket.md)
+- [Beside many downloads, an agent cannot repeat an upload whose gateway dies](downloads-leave-uploads-unprotected.md)
 - [A drain failed requests on kept connections](drain-drops-kept-connections.md)
+- [An orderly stop lost lines of the access log](drain-loses-lines-of-the-access-log.md)
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
 - [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
 - [An upload that a leader of 505ead59 opened can still miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
@@ -271,6 +275,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A linked write dropped its condition or its short signature if the server objected](linked-write-drops-its-guards.md)
 - [On a server that never ends a silent upload, a PUT that a proxy holds for longer than its lock can still undo a later change](linked-write-held-for-minutes.md)
 - [A PUT was acknowledged in a bucket that was no longer linked](linked-write-lands-where-the-link-led.md)
+- [A linked write through an agent can wait for over 3 s at a gateway that is cut off](linked-write-waits-at-a-cut-gateway.md)
 - [A read of a linked object under two seconds old got other answers than a later one](linked-young-read-differs.md)
 - [Nobody could be taken off a link after a hung read, a lost profile or a deleted file](links-file-stops-revoking.md)
 - [GetObjectAttributes listed a part under a number that read another](listed-part-is-another-part.md)
@@ -310,6 +315,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Members founded a new, empty store on a copy of a bucket that was not finished](new-store-on-an-unfinished-copy.md)
 - [A PUT whose metadata ended in a no-break space got 403](no-break-space-spoils-a-signature.md)
 - [Without hard links, members started and then rebuilt every 8 s](no-hard-links-ends-the-catalog.md)
+- [Nodes renewed their AWS keys only once those had expired](nodes-renew-their-keys-too-late.md)
 - [A client that quotes the time of its download can get a stale 304](not-modified-since-a-time-of-the-clients-own.md)
 - [ListMultipartUploads with the prefix `u\0` listed the key `u`](nul-confuses-a-listing-of-uploads.md)
 - [While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s](object-stalls-in-mid-answer.md)
@@ -402,6 +408,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived](salvage-revives-a-lifecycle-rule.md)
 - [Salvage made a private bucket public again, and dropped quotas without a word](salvage-revives-an-acl.md)
 - [If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2](salvage-writes-no-barrier.md)
+- [samtools exited 0 when its last part or its Complete was refused](samtools-hides-a-refused-write.md)
 - [Only the first of several servers was tested for If-None-Match](second-server-ignores-conditions.md)
 - [Stalls and failures that were seen, but not reproduced](seen-but-not-reproduced.md)
 - [A copy onto itself in parts undid an acknowledged change](self-copy-in-parts-undoes-a-change.md)
@@ -473,6 +480,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [On a server that ignores checksums, the upgrade left a store that no version served](upgrade-strands-the-store.md)
 - [A gateway without the bucket kept the upkeep](upkeep-without-the-bucket.md)
 - [An upload beside a flood shows no progress for over 30 s](upload-silent-while-read-back.md)
+- [Beside 64 uploads, a listing through an agent broke off at its gateway's death](uploads-leave-listings-unprotected.md)
 - [`usage` billed copies as storage](usage-bills-copies-as-storage.md)
 - [A Version 2 URL for one prefix listed the whole bucket](version-2-url-lists-everything.md)
 - [A very slow bucket's bandwidth goes to writes that are then given up](very-slow-bucket-loses-the-first-writes.md)
