@@ -69,12 +69,15 @@ func (c *call) checkOwnKMS(v object.Version, age time.Duration, wanted span) err
 	}
 	content, ends := v.Content, endsOf(v.Blobs)
 	hasMiddle := len(v.Blobs) > 1 || v.Blobs[0].Stripes() > 1 || len(v.Blobs[0].Segments()) > len(ends)
-	if age >= kmscheck.Bound && hasMiddle {
-		c.ownKMS.Survey(c.ctx, content, stripesIn(v.Blobs, wanted), kms.KeyOf)
-	}
-	return c.ownKMS.Check(c.ctx, content, age, func(ctx context.Context) error {
+	ask := func(ctx context.Context) error {
 		return kms.TryRead(ctx, slices.Concat(ends, c.ownKMS.Samples(content))...)
-	})
+	}
+	for {
+		cutShort := age >= kmscheck.Bound && hasMiddle && c.ownKMS.Survey(c.ctx, content, stripesIn(v.Blobs, wanted), kms.KeyOf)
+		if err := c.ownKMS.Check(c.ctx, content, age, ask); err != nil || !cutShort {
+			return err
+		}
+	}
 }
 
 func endsOf(blobs []stripe.Blob) []string {

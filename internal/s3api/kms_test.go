@@ -110,6 +110,40 @@ func TestNoBytesOutlastAnEarlierDefaultKey(t *testing.T) {
 	}
 }
 
+// bothKeys can refuse the new key too.
+type bothKeys struct {
+	twoKeys
+	allDisabled atomic.Bool
+}
+
+func (k *bothKeys) TryRead(ctx context.Context, segments ...string) error {
+	if k.allDisabled.Load() {
+		return object.ErrKeyRefused
+	}
+	return k.twoKeys.TryRead(ctx, segments...)
+}
+
+func TestAKeyThatIsEnabledAgainFreesNoBytesOfAnother(t *testing.T) {
+	t.Parallel()
+	keys := &bothKeys{}
+	underKeys := func(c *s3api.Config) { c.KMS = keys }
+	s, c := withBucket(t, underKeys)
+	part := strings.Repeat("x", object.MinPartSize)
+	p := c.beginCopy("/bkt/k")
+	c.do("PUT "+p.upload+"&partNumber=1", part).is("200")
+	keys.underOld(s, func() { c.do("PUT "+p.upload+"&partNumber=2", part).is("200") })
+	c.do("PUT "+p.upload+"&partNumber=3", part).is("200")
+	p.complete(part, part, part).is("200")
+	keys.disabled.Store(true)
+	keys.allDisabled.Store(true)
+
+	later := s.gateway(underKeys, minutesLater(t))
+	later.do("GET /bkt/k?partNumber=1", "").is(denied)
+	keys.allDisabled.Store(false)
+	time.Sleep(2 * time.Second) // until the bucket is asked again
+	later.do("GET /bkt/k", "", fmt.Sprintf("Range: bytes=%d-%[1]d", len(part))).is(denied)
+}
+
 func minutesLater(t *testing.T) func(*s3api.Config) {
 	return func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(t, 3*time.Minute) }
 }

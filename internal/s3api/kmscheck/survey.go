@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,8 +28,9 @@ const surveyWidth = 32
 type KeyOf func(ctx context.Context, segment string) (string, error)
 
 // Survey learns the keys of those stripes of a content, each with its place in it, that it has not seen yet. It goes on while the bucket
-// answers. If a key is refused, the next Check fails.
-func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes iter.Seq2[int, stripe.Stripe], keyOf KeyOf) {
+// answers. If a key is refused, the next Check fails, or finds that the key works again. The survey must then be repeated,
+// so it reports whether a refusal has cut it short.
+func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes iter.Seq2[int, stripe.Stripe], keyOf KeyOf) (cutShort bool) {
 	c.mu.Lock()
 	known, found := c.contents.Get(content)
 	if !found {
@@ -37,17 +39,19 @@ func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes 
 	}
 	var seen big.Int
 	seen.Set(&known.surveyed)
-	inVain := known.refused || c.hasAskedEnough() || time.Since(known.surveyFailed) < askEvery
+	refused := known.refused
+	inVain := refused || c.hasAskedEnough() || time.Since(known.surveyFailed) < askEvery
 	wait := c.patience()
 	c.mu.Unlock()
 	if inVain {
-		return
+		return refused
 	}
 
 	answered, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	silence := time.AfterFunc(wait, giveUp)
 	defer silence.Stop()
+	var metRefusal atomic.Bool
 	var asking errgroup.Group
 	asking.SetLimit(surveyWidth)
 	for place, s := range stripes {
@@ -59,12 +63,17 @@ func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes 
 			if err == nil {
 				silence.Reset(patience)
 			} else if errors.Is(err, object.ErrKeyRefused) {
+				metRefusal.Store(true)
 				giveUp()
 			}
 			return err
 		})
 	}
-	if err := asking.Wait(); err != nil && ctx.Err() == nil {
+	err := asking.Wait()
+	if metRefusal.Load() {
+		return true
+	}
+	if err != nil && ctx.Err() == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		known.surveyFailed = time.Now()
@@ -72,6 +81,7 @@ func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes 
 			c.silentUntil = time.Now().Add(outageTime)
 		}
 	}
+	return false
 }
 
 func (c *Checker) surveyStripe(ctx context.Context, known *answers, place int, s stripe.Stripe, keyOf KeyOf) (err error) {
