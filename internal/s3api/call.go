@@ -33,6 +33,8 @@ const (
 	maxKeyBytes      = 1024
 	maxHeaderSection = 8 << 10
 	copyTries        = 10
+	// sharingTries of them share the source's bytes. Later ones write those anew, for which the source need not stay.
+	sharingTries = 2
 	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/fifth-review.md.
 	maxParameters = 256
 )
@@ -68,6 +70,8 @@ type call struct {
 
 	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
 	guestNeeds acl.Permission
+	// lostSources counts the tries of a copy whose source was replaced before they could commit.
+	lostSources int
 	// counted is the user under whom Config.Memory counts the request, if it does.
 	counted *fair.User
 	// rulesLeftOut says that bucket lacks its lifecycle rules, which are too many to hold while a client is slow.

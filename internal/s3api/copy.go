@@ -212,7 +212,8 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
 		v, err = c.rewrite(reading, order, algorithm)
-	case order.Attributes.Encryption().Algorithm != "": // only a write shows how bytes are encrypted
+	case order.Attributes.Encryption().Algorithm != "", // only a write shows how bytes are encrypted
+		c.lostSources >= sharingTries && len(seen.Parts) == 0: // an upload in parts would get another ETag
 		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
 		order.FromIf = object.Condition{Stamp: seen.Stamp}
@@ -220,6 +221,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
+			c.lostSources++
 			err = object.ErrChanged
 		}
 	}

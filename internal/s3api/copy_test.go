@@ -48,6 +48,30 @@ func TestAGuestsCopyIsJudgedAnewIfItsSourceIsReplacedMeanwhile(t *testing.T) {
 	}
 }
 
+// replaceAtEachLook overwrites "bkt/k" whenever the bucket is asked whether it has a segment, as it is before a copy commits.
+func replaceAtEachLook(s *site, c client, content string) {
+	put := func() { c.do("PUT /bkt/k", content, "X-Amz-Grant-Read: id=bob").is("200") }
+	put()
+	var replacing sync.Mutex
+	s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if _, isSegment := stripe.ParseSegmentKey(call.Key); isSegment && call.Op == "head" && replacing.TryLock() {
+			defer replacing.Unlock()
+			put()
+		}
+		return backingtest.None
+	})
+}
+
+func TestACopyOutlastsASourceThatIsAlwaysBeingReplaced(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	c.as("bob").do("PUT /bobs", "").is("200")
+	content := strings.Repeat("x", 30_000)
+	replaceAtEachLook(s, c, content)
+	c.as("bob").do("PUT /bobs/copy", "", "X-Amz-Copy-Source: bkt/k").is("200")
+	c.as("bob").do("GET /bobs/copy", "").holds(content)
+}
+
 func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {
 	forEachWay(t, func(t *testing.T, c client, source, target string) {
 		c.do("PUT "+source, "bytes").is("200")
