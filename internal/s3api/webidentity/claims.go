@@ -6,6 +6,7 @@ package webidentity
 // members with one name. An issuer that lets its users add claims would then let them add "Sub" or "EXP".
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4/jwt"
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 const (
@@ -27,17 +29,24 @@ const (
 )
 
 type claims struct {
-	Issuer    string           `json:"iss"`
-	Subject   string           `json:"sub"`
-	Audience  jwt.Audience     `json:"aud"`
-	Expiry    *jwt.NumericDate `json:"exp"`
-	NotBefore *jwt.NumericDate `json:"nbf"`
+	Issuer    string       `json:"iss"`
+	Subject   string       `json:"sub"`
+	Audience  jwt.Audience `json:"aud"`
+	Expiry    unixTime     `json:"exp"`
+	NotBefore unixTime     `json:"nbf"`
+}
+
+// unixTime is in seconds. Some issuers put it in quotes.
+type unixTime float64
+
+func (t *unixTime) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(bytes.Trim(text, `"`), (*float64)(t))
 }
 
 // UnmarshalJSON heeds the case of names, and refuses one that is repeated, whichever package calls it.
 func (c *claims) UnmarshalJSON(text []byte) error {
 	type withoutMethods claims
-	return json.Unmarshal(text, (*withoutMethods)(c))
+	return json.Unmarshal(text, (*withoutMethods)(c), jsontext.AllowInvalidUTF8(true)) // as in a display name that was cut short
 }
 
 func (c *claims) check(issuerURL, audience string, now time.Time) error {
@@ -47,9 +56,9 @@ func (c *claims) check(issuerURL, audience string, now time.Time) error {
 		return fmt.Errorf("the token names the issuer %q", c.Issuer)
 	case !c.Audience.Contains(audience):
 		return fmt.Errorf("the token is for the audience %q", c.Audience)
-	case c.Expiry.Time().Before(now): // as is one without an expiry
+	case c.Expiry < unixTime(now.Unix()+1): // as is one without an expiry
 		return ErrExpired
-	case c.NotBefore.Time().After(now.Add(fastestIssuer)):
+	case c.NotBefore > unixTime(now.Add(fastestIssuer).Unix()):
 		return errors.New("the token is not valid yet")
 	}
 	return nil

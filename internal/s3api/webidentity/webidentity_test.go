@@ -114,6 +114,12 @@ func TestOnlyAClaimOfTheExactNameCounts(t *testing.T) {
 		valid + `, "\u017fub": "admin"`:                                                 "job", // a long s folds to s
 		valid + `, "ISS": "a", "Aud": "b", "Exp": PAST`:                                 "job",
 		valid + `, "nbf": PAST.5, "jti": 7`:                                             "job",
+		valid + `, "nbf": "PAST", "name": "a\ud83d"`:                                    "job",
+		valid + `, "nbf": "FUTURE"`:                                                     "",
+		valid + `, "nbf": 1e19`:                                                         "",
+		`"iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": "FUTURE"`:               "job",
+		`"iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": "PAST"`:                 "",
+		`"iss": "ISSUER", "aud": "mayfly", "sub": "job", "exp": "NaN"`:                  "",
 		valid + `, "sub": "admin"`:                                                      "",
 		valid + `, "s\u0075b": "admin"`:                                                 "",
 		valid + `, "nbf": FUTURE, "NBF": PAST`:                                          "",
