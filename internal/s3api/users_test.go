@@ -132,6 +132,20 @@ func TestABrokenUsersFileEndsAReachIntoAnotherAccountsBucket(t *testing.T) {
 	ada.do("GET /bkt", "").is("200")
 }
 
+func TestANoteBetweenEntriesOfAUsersFileEndsNeither(t *testing.T) {
+	_, ada := withBucket(t)
+	for note, want := range map[string]string{
+		"eve has left\n": "200", `"eve has left",` + "\r\n": "200",
+		"rem ": "403 InvalidAccessKeyId", "<!--\n": "403 InvalidAccessKeyId", `"read_only": true` + "\n": "403 InvalidAccessKeyId",
+	} {
+		const before, after = `[{` + adaFields + "},\n", `{"name": "bob", "access_key": "bob", "secret_key": "bob-secret"}]`
+		ada.reload(before + after)
+		ada.settle(before + note + after)
+		ada.do("GET /", "").is(want)
+		ada.as("bob").do("GET /", "").is(want)
+	}
+}
+
 func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {
 	_, ada := withBucket(t)
 	text := `[{` + adaFields + `}]`

@@ -8,7 +8,7 @@ package rightsfile
 //
 // An entry is beyond doubt if all of these hold:
 //
-//  1. It is as strictly right as in a sound file, apart from commas and comments. A comma says nothing in JSON,
+//  1. It is as strictly right as in a sound file, apart from commas, comments and notes. A comma says nothing in JSON,
 //     and what somebody has commented out is meant to be gone.
 //  2. No loose words lie next to it, which a misplaced brace may have cut off from it: {…}, "read_only": true}
 //  3. No text that cannot be read has its id, and so may be another version of it.

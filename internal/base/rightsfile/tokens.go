@@ -15,6 +15,9 @@ import (
 var (
 	// meaningless matches space, commas and comments.
 	meaningless = regexp.MustCompile(`^(?:[\s,]|(?://|#).*|/\*(?s:.*?)(?:\*/|$))*`)
+	// note matches lines of plain words between two entries, up to the second's brace or the end of the list. They have no
+	// colon or underscore, so they are no limit that was cut off. Nor are they marks that are meant to comment an entry out.
+	note = regexp.MustCompile(`^[\s,]*\n(?:[ \t]*"?\pL[\pL\pN .,'-]*"?,?\s*\n)+\s*[{\]]`)
 	// quoted matches a string by what follows it too. Otherwise one quote too few would turn the rest of its line inside out.
 	quoted = regexp.MustCompile(`^("(?:[^"\\\n]|\\.)*")(?:[\s,:{}\[\]]|"\w|$)`)
 	// unquoted matches any other token. The slashes of a URL that has lost its quotes begin no comment.
@@ -35,6 +38,9 @@ func split(file []byte) (tokens []string) {
 		}
 		tokens = append(tokens, token)
 		text = text[len(token):]
+		if token == "}" {
+			text = text[max(0, len(note.FindString(text))-1):]
+		}
 	}
 }
 
