@@ -49,8 +49,8 @@ func TestAGuestsCopyIsJudgedAnewIfItsSourceIsReplacedMeanwhile(t *testing.T) {
 }
 
 // replaceAtEachLook overwrites "bkt/k" whenever the bucket is asked whether it has a segment, as it is before a copy commits.
-func replaceAtEachLook(s *site, c client, content string) {
-	put := func() { c.do("PUT /bkt/k", content, "X-Amz-Grant-Read: id=bob").is("200") }
+func replaceAtEachLook(s *site, c client, content, header string) {
+	put := func() { c.do("PUT /bkt/k", content, header).is("200") }
 	put()
 	var replacing sync.Mutex
 	s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
@@ -67,9 +67,21 @@ func TestACopyOutlastsASourceThatIsAlwaysBeingReplaced(t *testing.T) {
 	s, c := withBucket(t)
 	c.as("bob").do("PUT /bobs", "").is("200")
 	content := strings.Repeat("x", 30_000)
-	replaceAtEachLook(s, c, content)
+	replaceAtEachLook(s, c, content, "X-Amz-Grant-Read: id=bob")
 	c.as("bob").do("PUT /bobs/copy", "", "X-Amz-Copy-Source: bkt/k").is("200")
 	c.as("bob").do("GET /bobs/copy", "").holds(content)
+}
+
+func TestACopyOntoItselfOutlastsOtherWritesOfItsKey(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	replaceAtEachLook(s, c, strings.Repeat("x", 30_000), "X-Amz-Checksum-Crc32: dWWw/Q==")
+	var failure error
+	if got := c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: CRC32"); got.status != http.StatusOK {
+		got.is("503 ServiceUnavailable")
+		failure = fmt.Errorf("got %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/busy-key-starves-its-own-copy.md", failure)
 }
 
 func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {

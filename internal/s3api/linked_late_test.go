@@ -106,6 +106,19 @@ func TestARefusedChangeLeavesTheUploadOfAFailedComplete(t *testing.T) {
 	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
 }
 
+func TestACompleteWithAWrongPartLeavesTheUploadOfAFailedComplete(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+	_, finish := c.loseComplete()
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("another"))).is("400 InvalidPart")
+	var failure error
+	if status := finish(); status != http.StatusOK {
+		failure = fmt.Errorf("the first Complete got %d", status)
+	}
+	knownissue.Expect(t, "bugs/malformed-change-aborts-an-upload.md", failure)
+}
+
 func TestAChangeWhoseConditionHoldsStopsAFailedComplete(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
