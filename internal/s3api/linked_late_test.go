@@ -166,6 +166,25 @@ func TestAChangeIsNotAcknowledgedOnceItsLinkLeadsElsewhere(t *testing.T) {
 	}
 }
 
+func TestACopyEndsOnceItsLinkedSourceHasDroppedItsReader(t *testing.T) {
+	t.Parallel()
+	var narrowed linked.Link
+	c := newLinkRig(t, func(c *linked.Config) { narrowed = c.Links[0] })
+	narrowed.Users, narrowed.Readers = []string{"bob"}, nil
+	text, err := json.Marshal([]linked.Link{narrowed})
+	must(t, err)
+	c.direct.do("PUT /refs/k", "secret").is("200")
+	var done atomic.Bool
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && !done.Swap(true) {
+			c.links.File().Update(t.Context(), text, nil, time.Now())
+		}
+		return false
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable")
+	c.do("HEAD /bkt/copy", "").is("404")
+}
+
 func TestALinkedBatchThatFailsHalfwayLogsWhatItDeleted(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

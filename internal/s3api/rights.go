@@ -26,6 +26,9 @@ func (c *call) checkRights() error {
 	if c.isCopy() {
 		source, _, _ := parseCopySource(c.header(copySourceHeader)) // it has been read once
 		buckets = append(buckets, source)
+		if now := c.config.Linked.Find(source); c.links.Find(source) != nil && (now == nil || !now.Admits(c.user.Name, false)) {
+			return errRightsEnded
+		}
 	}
 	then := c.keys.Grantor(c.grantor)
 	for _, bucket := range buckets {
