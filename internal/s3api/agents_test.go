@@ -265,6 +265,7 @@ func TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent(t *tes
 			t.Run(leaves+", "+returnsAs, func(t *testing.T) {
 				_, ada := withBucket(t, servesAgents)
 				bob, text := ada.as("bob"), guestsTicket(ada, "X-Amz-Grant-Read: id=bob")
+				first := text
 				renew := func(want string) {
 					text = cmp.Or(bob.do("POST "+protocol.RenewPath, text).is(want).header.Get(protocol.TicketHeader), text)
 				}
@@ -276,6 +277,7 @@ func TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent(t *tes
 				ada.do("DELETE /bkt/k", "").is("204")
 				renew(want)
 				bob.do("POST "+protocol.ResumePath, text, fromTheStart).is(want)
+				bob.do("POST "+protocol.ResumePath, first, fromTheStart).is(want)
 			})
 		}
 	}

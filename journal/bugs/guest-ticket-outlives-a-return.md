@@ -10,6 +10,7 @@ And if the owner granted more and then overwrote the key, the guest's download b
 **Fix.** It notes just that: an ACL that drops a reader (`object.KeepsReaders`), and each copy that brings content to a key, since the key may have had it before.
 A staged copy is noted when it is settled, and until then the key's present ACL decides. At first it was noted at once, which kept copies from being staged, and the test of trips showed that.
 A ticket that is renewed between a copy's staging and its resolution misses the note. It is still refused while the private object lives, but not after that is deleted.
+A tester of this fix found that a return with the same grants then ended a download. So a hash of the new ACL follows each note, and a ticket that was checked against that very ACL goes on. Earlier gateways ignore both.
 To note deletions in place of copies would cost a read in every write. To judge only by the present ACL lets the ticket revive at the next delete.
 
 **Test.** `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` and `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` in `internal/s3api`, which fail without the fix.

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
@@ -38,20 +39,46 @@ func (s *state) aclSlotsOf(commands []preparedCommand) (keys []string) {
 // noteACL is for a key that keeps its content, but changes its ACL to next. That needs a record only if it may end a ticket.
 func (s *state) noteACL(bucket, key string, old object.Version, next string) {
 	if !object.KeepsReaders(old.ACL, next) {
-		s.noteRegrant(bucket, key, old.Content, s.head.Number+1)
+		s.noteRegrant(bucket, key, old.Content, next, s.head.Number+1)
 	}
 }
 
 // noteStagedCopy is for a copy that is being settled, since an intent may not write a shared record. The note is dated
 // by the staging, if that is known: guests may have been shown the new ACL since.
 func (s *state) noteStagedCopy(in *Intent) {
-	if content := in.Blobs[0].Content; len(in.dropped) == 0 || in.dropped[0].Content != content {
-		s.noteRegrant(in.Bucket, in.Key, content, cmp.Or(in.entry, s.head.Number+1))
+	content := in.Blobs[0].Content
+	if len(in.dropped) > 0 && in.dropped[0].Content == content {
+		return // noteACL has judged it
+	}
+	for _, p := range in.writes {
+		if p.Key == versionKey(in.Bucket, in.Key) {
+			v, err := codec.Decode(p.Value, skimVersion)
+			s.check(err)
+			s.noteRegrant(in.Bucket, in.Key, content, v.ACL, cmp.Or(in.entry, s.head.Number+1))
+		}
 	}
 }
 
-func (s *state) noteRegrant(bucket, key string, content stripe.ContentID, entry uint64) {
-	s.raiseRank(aclPlace(versionKey(bucket, key), content), entry)
+// noteRegrant moves the note to the end of its slot. If the new ACL is not private, its mark follows.
+func (s *state) noteRegrant(bucket, key string, content stripe.ContentID, acl string, entry uint64) {
+	p := aclPlace(versionKey(bucket, key), content)
+	mark := MarkACL(bucket, key, content, acl)
+	slot := s.slotOf(p)
+	entry = max(entry, p.rankIn(slot))
+	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name || r.name == mark })
+	slot = append(slot, ranked{p.name, entry})
+	if acl != "" {
+		slot = append(slot, ranked{mark, entry})
+	}
+	s.put(p.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
+}
+
+// ACLMark stands for one ACL of one key and content.
+type ACLMark = [8]byte
+
+// MarkACL returns what Grants.ChangedTo is after a change to that ACL.
+func MarkACL(bucket, key string, content stripe.ContentID, acl string) ACLMark {
+	return placeOf(aclKeys, 1+uint64(len(acl)), acl+string(content[:])+versionKey(bucket, key)).name
 }
 
 // Grants is what one read tells of the ACL that a key has, or had, with some content.
@@ -61,6 +88,8 @@ type Grants struct {
 	Current *string
 	// Changed is the last entry that may have taken a reader out of it, or 0.
 	Changed uint64
+	// ChangedTo is the mark of the ACL that this change left. If that is not known, it matches none.
+	ChangedTo ACLMark
 }
 
 // Grants works even if the key or its bucket is gone.
@@ -86,5 +115,8 @@ func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe
 		return Grants{}, fmt.Errorf("catalog key %q: %w", p.slot, err)
 	}
 	g.Changed = p.latestPossibleIn(slot)
+	if i := slices.IndexFunc(slot, func(r ranked) bool { return r.name == p.name }); i >= 0 && i+1 < len(slot) {
+		g.ChangedTo = slot[i+1].name
+	}
 	return g, nil
 }
