@@ -34,9 +34,11 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With a budget, reads from memory stall in an outage of the bucket](budget-stalls-reads-in-an-outage.md)
 - [A burst of large settings could fill a catalog with a very small `--quota`](burst-fills-a-small-catalog.md)
 - [A download through an agent broke off if the gateways were busy for 5 s](busy-gateways-break-a-download.md)
+- [A copy onto itself that names a checksum can get 503 beside other writes](busy-key-starves-its-own-copy.md)
 - [A deleted key's bytes were collected under the download of a paused gateway](bytes-collected-under-a-paused-gateway.md)
 - [A deleted key's bytes were collected under an agent's download](bytes-collected-under-an-agent.md)
 - [The checker calls a right history not linearizable, because its search runs out of time](checker-drowns-in-failed-expiring-puts.md)
+- [The checker took a slow refusal for a failure](checker-misreads-a-slow-refusal.md)
 - [At a slow bucket, a write failed once a checkpoint had truncated the last entry found](checkpoint-at-a-slow-bucket.md)
 - [A token's claim `Sub` passed for its subject](claim-in-another-case.md)
 - [The AWS CLI took a refused copy onto itself for a success](cli-takes-a-refused-copy-for-a-success.md)
@@ -57,8 +59,10 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy in parts joined two versions of its source, or cut a newer one short](copy-in-parts-joins-versions.md)
 - [A copy onto itself in parts revived a key that was deleted meanwhile](copy-in-parts-revives-a-delete.md)
 - [With the bucket cut off, a copy that moves bytes got its 503 after 18 s](copy-is-refused-late.md)
+- [A copy of a busy source got 503](copy-loses-every-race.md)
 - [A copy without a condition got 409 if its source was overwritten meanwhile](copy-of-a-busy-source-is-refused.md)
 - [A node with a replica of the bucket, or another list of servers, passed for a right one](copy-of-the-bucket.md)
+- [A copy went on after its linked source had dropped the reader](copy-outlasts-its-linked-source.md)
 - [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
 - [A damaged entry waited minutes for its repair](damaged-entry-waits-minutes-for-repair.md)
 - [One damaged epoch record kept every catalog from opening](damaged-epoch-record.md)
@@ -75,6 +79,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A drain failed requests on kept connections](drain-drops-kept-connections.md)
 - [An orderly stop lost lines of the access log](drain-loses-lines-of-the-access-log.md)
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
+- [Disabling an earlier KMS key stops all writes](earlier-key-stops-all-writes.md)
 - [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
 - [An upload that a leader of 505ead59 opened can still miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
 - [A 200 with an empty body, or with an error in it, passed for a success](empty-200-passes-for-success.md)
@@ -82,6 +87,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [DeleteObjects took an empty condition for none](empty-condition-in-a-batch.md)
 - [An empty page of the bucket's listing looped for ever, or was taken for an empty folder](empty-page-of-a-listing.md)
 - [When the second of two servers came back on an empty disk, nothing said why writes failed](empty-second-server-is-not-reported.md)
+- [A part was served under a disabled KMS key once another key was enabled again](enabled-key-frees-another.md)
 - [A linked upload that ends at its bucket leaves its notes in the catalog](ended-linked-upload-leaves-notes.md)
 - [`evict` reported success while instances that the owner did not know of still held the bytes](evict-misses-unknown-instances.md)
 - [After a gateway's restart, `evict` of all that a shard held never succeeded](evict-never-ends.md)
@@ -135,7 +141,6 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A hostile instance changed an object in the bucket, through a copy](hostile-instance-changes-the-bucket.md)
 - [A hostile instance could give a reader wrong bytes](hostile-instance-deceives-readers.md)
 - [In a full fleet, the tail of a hot object stayed in the bucket](hot-tail-stays-in-the-bucket.md)
-- [samtools and bcftools exit with 0 though their write was refused](htslib-hides-a-refused-write.md)
 - [After one hung read of the users file, nothing was revoked or reported](hung-read-of-the-users-file.md)
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
@@ -289,6 +294,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
 - [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
+- [A malformed change of a linked key can abort another client's upload](malformed-change-aborts-an-upload.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
@@ -317,6 +323,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Without hard links, members started and then rebuilt every 8 s](no-hard-links-ends-the-catalog.md)
 - [Nodes renewed their AWS keys only once those had expired](nodes-renew-their-keys-too-late.md)
 - [A client that quotes the time of its download can get a stale 304](not-modified-since-a-time-of-the-clients-own.md)
+- [A note in the users file locked out the keys on both sides of it](note-ends-its-neighbours.md)
 - [ListMultipartUploads with the prefix `u\0` listed the key `u`](nul-confuses-a-listing-of-uploads.md)
 - [While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s](object-stalls-in-mid-answer.md)
 - [An old gateway that was left running through an upgrade could stop all collection](old-gateway-leads.md)
@@ -343,6 +350,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Three small ways in which the product falls short of its promises](promises-that-fall-short.md)
 - [A prompt write gets SlowDown because the scratch folder has gone](prompt-write-finds-the-disk-broken.md)
 - [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
+- [Tokens with a quoted expiry were refused](quoted-expiry-is-refused.md)
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
 - [An agent kept its read-ahead for as long as a gateway stalled the download](read-ahead-is-kept-in-a-stall.md)
@@ -466,6 +474,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Tiny objects take a gateway past its memory limit](tiny-objects-swell-the-cache.md)
 - [An agent sent its web identity's token to whatever listened at a plain address](token-goes-to-a-stranger.md)
 - [A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys](twin-beside-members-without-the-bucket.md)
+- [A claim such as `"Exp": "senior"` gets a token refused](twin-claim-spoils-a-token.md)
 - [A paused agent's download of a deleted key broke off, because another agent had its name](two-agents-share-a-name.md)
 - [Two gateways with one name both served, and bytes were collected under one's downloads](two-gateways-with-one-name.md)
 - [A gateway and a leader whose clocks were both slow had the Go SDK's writes refused](two-slow-clocks-outvote-the-bucket.md)
