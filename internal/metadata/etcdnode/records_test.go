@@ -29,13 +29,16 @@ import (
 type recordLoad struct {
 	*load
 	all catalog.KV
+	// swapping is held from a writer's read of the head to its write. On busy cores a large batch would
+	// otherwise lose every race with the increments.
+	swapping *sync.Mutex
 }
 
 const countedRecords = 64
 
 func (c *cluster) startRecordLoad() recordLoad {
 	client := c.client(0, 1, 2)
-	l := recordLoad{&load{c: c, acked: time.Now()}, remotekv.New(client)}
+	l := recordLoad{&load{c: c, acked: time.Now()}, remotekv.New(client), new(sync.Mutex)}
 	steps := []func(context.Context){func(ctx context.Context) { l.increment(ctx, client) }}
 	for i := range c.nodes {
 		one := c.client(i)
@@ -87,6 +90,8 @@ func (l recordLoad) read(ctx context.Context, client *etcdclient.Client) (head [
 }
 
 func (l recordLoad) increment(ctx context.Context, client *etcdclient.Client) {
+	l.swapping.Lock()
+	defer l.swapping.Unlock()
 	if head, p, ok := l.read(ctx, client); ok {
 		next := fmt.Append(nil, p.count+1)
 		writes := []catalog.Pair{{Key: catalog.HeadKey, Value: next}, {Key: fmt.Sprint("n", p.count%countedRecords), Value: next}}
@@ -113,6 +118,8 @@ func (l recordLoad) store(batches int) (keys []string, value []byte) {
 		}
 		keys = append(keys, b.Writes[0].Key)
 		l.c.await("a large batch is written", func() bool {
+			l.swapping.Lock()
+			defer l.swapping.Unlock()
 			head, _, err := l.all.Get(l.c.t.Context(), catalog.HeadKey)
 			if err == nil {
 				b.If = catalog.Pair{Key: catalog.HeadKey, Value: head[0]}
