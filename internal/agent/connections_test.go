@@ -29,7 +29,9 @@ func TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader(t *testing.T) 
 	time.Sleep(3 * time.Second)
 	answer, failure := s.http.Do(s.request("HEAD /bkt/k", nil))
 	if failure == nil {
-		s.finish(answer).is(200)
+		if !s.finish(answer).is(200).Close {
+			t.Error("the client was not told to connect anew, and so would never find a successor")
+		}
 	}
 	if got := s.finish(slow).body; len(got) != len(data) {
 		t.Errorf("the slow reader got %d bytes", len(got))
@@ -41,6 +43,9 @@ func TestHtslibMustConnectAgainAfterARefusedPartOrComplete(t *testing.T) {
 	s := newSite(t, options{gateways: 1})
 	var failure error
 	for _, url := range []string{s.url, "http://" + s.gateways[0].address} {
+		if got := s.do("DELETE "+url+"/bkt/k?uploadId=x", nil, "User-Agent: htslib/1.16").is(404); got.ContentLength >= 0 || got.TransferEncoding != nil {
+			t.Errorf("a failed Abort has the length %d and the encoding %v, so samtools would exit 0", got.ContentLength, got.TransferEncoding)
+		}
 		for _, line := range []string{"PUT " + url + "/bkt/k?partNumber=1&uploadId=x", "POST " + url + "/bkt/k?uploadId=x"} {
 			if got := s.do(line, nil, "User-Agent: htslib/1.16"); got.StatusCode == http.StatusOK || !got.Close {
 				failure = fmt.Errorf("%s got %d and kept its connection, so samtools would exit 0", line, got.StatusCode)

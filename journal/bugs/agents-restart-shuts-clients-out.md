@@ -7,7 +7,8 @@
 **Cause.** The drain closed the listener first, as a gateway's should. But an agent's clients have no other, and its successor starts only when it has ended.
 
 **Fix.** An agent keeps listening while it waits, for up to 30 s. Then it drains for 2 s at most. To cut all requests at once would have broken those that were about to end.
+From the signal on, each answer closes its connection. At first none did, and a tester showed that clients then never moved to a successor behind a Service.
 
 **Test.** `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` in `internal/agent`, which fails without the fix.
 
-**Cost.** A stop can take 4 s longer, and the port is free only at its end.
+**Cost.** A stop can take 4 s longer, and the port is free only at its end. If there is no successor yet and long requests keep coming, the stop takes all of its time, and cuts those that are then running.

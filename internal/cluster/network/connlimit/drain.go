@@ -31,7 +31,7 @@ func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int
 	return run(ctx, server, prepare(server, inner, limit), 0, drainLimit)
 }
 
-// RunAlone is Run for a server whose clients have no other, and whose successor starts only when it has ended. It
+// RunAlone is Run for a server whose clients may have no other, since its successor may start only when it has ended. It
 // goes on taking connections while it waits for the requests that were under way, and for any later long one.
 func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
 	return run(ctx, server, prepare(server, inner, limit), drainLimit, lastDrain)
@@ -51,9 +51,9 @@ func run(ctx context.Context, server *http.Server, l *listener, whileOpen, while
 		return false, err
 	case <-ctx.Done():
 	}
+	l.draining.Store(true) // clients connect anew, and so find a successor if there is one
 	stopped := time.Now()
 	waitWhile(whileOpen, func() bool { return l.hasLongRequest(stopped) })
-	l.draining.Store(true)
 	l.Close()
 	<-failed // no connection is added from here on
 	return waitWhile(whileClosed, l.inUse), nil
