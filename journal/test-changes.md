@@ -1975,10 +1975,11 @@ Each check was by reading, by somebody who did not write the change.
 
 | test | change, and why | check |
 | --- | --- | --- |
-| the checker, `validate/chores.go` (aa1138fe) | It excused a self-copy's 412 only for a change since its first part. It now counts from the upload's beginning, as the guide does, and also fails one that succeeds after such a write. No run had failed. | a tester of the S3 interface: accepted |
+| the checker, `validate/chores.go` (aa1138fe) | It excused a self-copy's 412 only for a change since its first part. It now counts from the upload's beginning, as the guide does, and also fails one that succeeds after such a write. No run had failed. | a tester of the S3 interface: accepted, though it should also count other uploads' Completes |
 | the checker's direct client (c7fde727) | It took a 200 with an error in it for an object, which gave 18 violations with seed 840723047. Mayfly's answers are not filtered. That seed still fails, for one linked PUT that got 503 after such a 200: the checker does not count `rough` as a fault. | not checked |
+| the checker's client (a7d4245a) | It takes `PreconditionFailed` [in a slow answer's body](bugs/checker-misreads-a-slow-refusal.md) for a refusal, if the request had a condition. The history must then justify it. | not checked |
 | the recorder's `judge.py` | It accepts 501 for a linked read with `If-Unmodified-Since`, if the key held an upload in parts. The recorder was not run. | a tester of links: accepted, though it also allows 501 where an earlier date deserves 412 |
-| the profile `rough` (6c098707) | Harsher: 0.3 % of 200s are failures, and 10 % of pages are short. The storm on full cores was not run with it. | not checked |
+| the profile `rough` (6c098707) | Harsher: 0.3 % of 200s are failures, and 10 % of pages are short. The storm on full cores was not run with it. | a tester of rebuilds: not weaker |
 | planted bugs, of the simulation and of `make planted` | Moved with their lines. The revoked key and the ignored expiry were not run. | testers of the log and of links: equivalent |
 
 ### Tests whose demands changed
@@ -1989,16 +1990,16 @@ Each check was by reading, by somebody who did not write the change.
 | `world.stop` in `datapath/admission` | It allowed no overdraft, though the gate promises one and another test demands it. It now checks [both parts of the bound](bugs/model-forbids-the-gates-overdraft.md). | an engineer: right |
 | `TestABrokenUsersFileGrantsNothingAndStillRevokes`, the test of narrowed rights, `TestABrokenLinksFileGrantsNothingAndStillRevokes` | In 14 texts the slip is inside an entry, which is now refused. They asserted [the guess that was the bug](bugs/slip-keeps-a-right.md). 12 texts were added. | a tester of links: stricter on revoking, weaker on keeping such an entry; justified |
 | `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt` | It lost two rows about time spent, one of which asserted a made-up date. A silent bucket must give 503 within 8 s, and all others end within 1.2 s, where they had 2.3. | a tester of links: accepted for dates, but the bound on the whole request is gone |
-| `TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload`, `TestACopyOntoItselfInPartsUndoesNoWriteOrDelete` | They asserted the bug, a 200 when a part names the newer ETag. They now demand 412. | not checked |
-| `TestALinkedUploadKeepsTrackOfManyPartsAtOnce` | The 412 for two versions comes at Complete, as in own buckets. | not checked |
-| `TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce` | It asserted a date in the future. `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun` replaces it. | a tester of the S3 interface: its sleep of 100 ms hid repeated 412s |
-| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It failed on that fix, and now leaves a second between its versions. Two other tests of dates no longer allow one second ahead. | not checked |
-| `TestEncryptingAnObjectInPlaceUndoesNoWrite` | It wants 200 with the new bytes, where it wanted 409. | not checked |
-| `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | not checked |
-| `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | not checked |
-| `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | not checked |
-| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | a tester of agents: weaker in one way, since it no longer keeps the first ticket throughout, which hid a download that now breaks |
-| salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets now go to their true owner. All checks stay. | not checked |
+| `TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload`, `TestACopyOntoItselfInPartsUndoesNoWriteOrDelete` | They asserted the bug, a 200 when a part names the newer ETag. They now demand 412. | a tester of the S3 interface: as strict, or stricter |
+| `TestALinkedUploadKeepsTrackOfManyPartsAtOnce` | The 412 for two versions comes at Complete, as in own buckets. | a tester of the S3 interface: as strict, or stricter |
+| `TestTheSecondVersionInASecondHasADateOfItsOwnAtOnce` | It asserted a date in the future. `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun` replaces it. | a tester of the S3 interface: not as strict, since a sleep of 100 ms hid [repeated 412s](bugs/new-date-comes-after-the-refusal.md). The product was fixed, and the sleep is gone (9817f20e) |
+| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It failed on that fix, and now leaves a second between its versions. Two other tests of dates no longer allow one second ahead. | a tester of the S3 interface: as strict, or stricter |
+| `TestEncryptingAnObjectInPlaceUndoesNoWrite` | It wants 200 with the new bytes, where it wanted 409. | a tester of the S3 interface: as strict, or stricter |
+| `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | a tester of the S3 interface: as strict, or stricter |
+| `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | a tester of the operator's tools: the old was wrong, and the new is as strict |
+| `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | a tester of agents and memory: stricter |
+| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | a tester of agents and memory: the old 200 was wrong, but the replacement renewed midway, which hid a broken download. That is fixed, and the test also uses the first ticket (67cafb20), which was not checked |
+| salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets now go to their true owner. All checks stay. | a tester of the operator's tools: less strict |
 
 ### Tests whose setup changed
 
@@ -2007,11 +2008,12 @@ Each check was by reading, by somebody who did not write the change.
 | the simulation's gates, `migration_test.go`, `rolling_test.go` | They follow the judges' names and level 1. A checkout without history may skip the upgrade from the real 505ead59. | a tester of the log: equivalent |
 | `fleet/directory` | A lapsed lease stays lapsed, and the test of eviction asks a silent instance again. [Pauses failed them](bugs/pauses-fail-tests.md). | an engineer: right |
 | the helpers of `linked`, its names, order and weights; `keylock` | Mocks that cannot list skip the look for a store. Some tests gained assertions. | a tester of links: mechanical, or stricter |
-| mock servers in `backing`, `linked`, `s3api`, `gateway`, `identity`, `cmd/mayfly` and `test` | They answer as S3 does, with an ETag, 204 and `IsTruncated`. | not checked |
-| backup's `atEachStep` | It waits until the run has paused or ended. With its 100 ms the package hung, since a backup now waits for the log. | not checked |
-| `TestAViewDoesNotTakeACollectedWriteForAFailedOne` | The log stands still until the view looks for bytes. | not checked |
-| `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | not checked |
-| `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | not checked |
-| `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | not checked |
-| `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | not checked |
-| `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | not checked |
+| mock servers in `backing`, `linked`, `s3api`, `gateway`, `identity`, `cmd/mayfly` and `test` | They answer as S3 does, with an ETag, 204 and `IsTruncated`. | a tester of the operator's tools: the old was wrong, and the new is as strict |
+| backup's `atEachStep` | It waits until the run has paused or ended. With its 100 ms the package hung, since a backup now waits for the log. | a tester of the operator's tools: the old was wrong, and the new is as strict |
+| `TestAViewDoesNotTakeACollectedWriteForAFailedOne` | The log stands still until the view looks for bytes. | a tester of the operator's tools: no loss |
+| `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | a tester of the operator's tools: no loss in the first. The second was not checked |
+| `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | a tester of the operator's tools: the old was wrong, and the new is as strict |
+| `recordLoad` in `etcdnode` (1442122f) | [On busy cores its large batches lost every race with its counter](bugs/large-batch-starves-in-a-test.md), and it gave up after 460 s. They now take turns. | not checked |
+| `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | a tester of the S3 interface: as strict, or stricter |
+| `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
+| `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss. `webidentity_test.go` was not checked |

@@ -150,6 +150,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One instance's inventory swelled the directory without bound](inventory-swells-the-directory.md)
 - [A sound token was called invalid while its issuer's keys were away](issuers-outage-is-called-an-invalid-token.md)
 - [A key that the server had taken, but did not have, stopped the log for good](key-taken-but-absent.md)
+- [A test of the members could not fill its tables on busy cores](large-batch-starves-in-a-test.md)
 - [At a slow bucket, two large Completes made small copies fail](large-completes-keep-small-copies-out.md)
 - [Through a crowded agent, a download of an object of many parts ended with its gateway](large-download-has-no-ticket.md)
 - [One bucket's large expiry stopped all expiry](large-expiry-stops-all-expiry.md)
@@ -371,6 +372,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The notes of a linked upload took refused and replaced parts for real ones](refused-part-spoils-a-linked-upload.md)
 - [A revoked agent's polls were logged as GetObject](refused-polls-are-logged-as-reads.md)
 - [A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads](rejected-gateway-is-taken-for-dead.md)
+- [Under an immutable prefix, four headers can be outdated](remembered-headers-grow-old.md)
 - [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
 - [After the loss of an entry with its copy, writes waited for a look at every recent object in turn](repair-lists-every-object.md)
 - [A repeated write got 503 if its upload or bucket had gone in between](repeat-needs-what-is-gone.md)
@@ -380,6 +382,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A replaced catalog acknowledged a write that its successor had cancelled](replaced-catalog-wins-a-mended-copy.md)
 - [A member that was replaced at a new address left a dead voter, so that one more death stopped the store](replaced-member-leaves-a-dead-voter.md)
 - [The replay of a long log swamps a bucket that queues its requests](replay-swamps-a-slow-bucket.md)
+- [Some requests hold more memory than their price](requests-hold-more-than-their-price.md)
 - [A tag named `aws:x` was accepted](reserved-tag-is-accepted.md)
 - [If all members restart just after they have returned from a copy of the bucket, the rebuild waits for the operator](restart-after-the-return-from-a-copy.md)
 - [A restart just after `warm --pin` lost the pins](restart-after-warm-drops-pins.md)
