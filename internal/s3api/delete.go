@@ -1,16 +1,27 @@
 package s3api
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"encoding/xml"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/syntax"
+)
+
+// A key takes about 1 KiB until it is committed. See journal/bugs/requests-hold-more-than-their-price.md.
+const (
+	// batchKeysBudget bounds the keys of all the batches that are being deleted from the store's own buckets.
+	batchKeysBudget = 64_000
+	// fewKeys fit in a request's own price, so such a batch waits for no other.
+	fewKeys = 16
 )
 
 // deleteCondition reads the conditions of a delete. One that cannot be read is
@@ -81,9 +92,34 @@ func (o objectToDelete) deletion() (object.Deletion, error) {
 	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, refuseElements(o.Others), checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
 }
 
+// holdKeys waits for room for a batch's keys. It comes before decoding, so that a batch that waits holds only its text.
+// release may be called more than once.
+func (c *call) holdKeys(text []byte) (release func(), _ error) {
+	const tagsPerKey = 4 // at the least
+	keys := int64(min(bytes.Count(text, []byte("<"))/tagsPerKey, object.MaxPage))
+	if keys <= fewKeys || c.link != nil { // a linked batch takes places instead, and its bucket may be slow
+		return func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit/3)
+	defer cancel()
+	if c.batchKeys.Acquire(ctx, keys) != nil {
+		return nil, object.ErrBusy
+	}
+	return sync.OnceFunc(func() { c.batchKeys.Release(keys) }), nil
+}
+
 func (c *call) deleteObjects() error {
+	text, err := c.readDocument(maxDocument)
+	if err != nil {
+		return err
+	}
+	release, err := c.holdKeys(text)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var request deleteRequest
-	if err := c.readXML(maxDocument, &request); err != nil {
+	if err := syntax.DecodeXML(text, &request); err != nil {
 		return err
 	}
 	if len(request.Object) == 0 || len(request.Object) > object.MaxPage {
@@ -93,6 +129,7 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	failures, err := c.deleteEach(request.Object)
+	release() // the answer may never be read
 	for i, o := range request.Object {
 		if failures != nil && failures[i] == nil {
 			c.served.Deleted = append(c.served.Deleted, o.Key)

@@ -16,13 +16,13 @@ import (
 
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/syntax"
 )
 
 // See journal/slow-clients.md.
 const (
-	// smallDocument is what any request may hold in memory. The limit on connections
-	// bounds the sum.
+	// pricedDocument is what a request's price in the ledger includes. One with a longer document counts twice.
+	pricedDocument = 16 << 10
+	// smallDocument is what any request may hold in memory. The ledger bounds the sum.
 	smallDocument = spool.BlockSize
 	maxDocument   = 6 << 20 // 10,000 parts with checksums, or 1,000 escaped keys
 	// documentBudget is shared by larger documents, once they have arrived.
@@ -33,15 +33,6 @@ const (
 	promptSender = time.Second
 )
 
-// readXML decodes the body into document.
-func (c *call) readXML(limit int64, document any) error {
-	text, err := c.readDocument(limit)
-	if err != nil {
-		return err
-	}
-	return syntax.DecodeXML(text, document)
-}
-
 // readDocument returns a body whole, once it has been verified.
 func (c *call) readDocument(limit int64) ([]byte, error) {
 	promise, err := c.promise()
@@ -50,6 +41,11 @@ func (c *call) readDocument(limit int64) ([]byte, error) {
 	}
 	if promise.Size > limit {
 		return nil, s3err.GetMaxMessageLengthExceeded(limit)
+	}
+	if promise.Size < 0 || promise.Size > pricedDocument {
+		if err := c.countTwice(); err != nil {
+			return nil, err
+		}
 	}
 	body := promise.Open(&c.body)
 	defer body.Close()

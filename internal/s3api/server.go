@@ -159,6 +159,7 @@ type Server struct {
 	buckets        *lru.Cache[string, object.Bucket] // each as it was last seen
 	documents      *semaphore.Weighted               // bytes of large XML bodies being held
 	replies        *semaphore.Weighted               // and of large answers
+	batchKeys      *semaphore.Weighted               // keys of the batches being deleted
 	listings       *listingTurns
 	scans          sharedScans
 	expensiveBatch sync.Mutex // only one at a time is served
@@ -207,6 +208,7 @@ func New(config Config) (*Server, error) {
 		vocabulary: newVocabulary(),
 		documents:  semaphore.NewWeighted(max(documentBudget/4, shrunk(documentBudget))),
 		replies:    semaphore.NewWeighted(max(replyBudget/4, shrunk(replyBudget))),
+		batchKeys:  semaphore.NewWeighted(max(batchKeysBudget/4, shrunk(batchKeysBudget))),
 		listings:   newListingTurns(),
 		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
 		hashing:    payload.NewHeadroom(int(shrunk(hashingBudget))),

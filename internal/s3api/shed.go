@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/versity/versitygw/s3err"
@@ -24,7 +25,7 @@ func (c *call) enter() error {
 		}
 		return c.takeMemory(true)
 	}
-	begun := c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
+	begun := c.continuesWork()
 	if err := c.takeMemory(begun); err != nil {
 		return err
 	}
@@ -32,6 +33,11 @@ func (c *call) enter() error {
 		return errShed
 	}
 	return nil
+}
+
+// continuesWork reports whether a client's request is a part of work that has begun.
+func (c *call) continuesWork() bool {
+	return c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
 }
 
 // takeMemory counts the request against the memory limit until leave, or answers SlowDown.
@@ -42,12 +48,29 @@ func (c *call) takeMemory(begun bool) error {
 	}
 	user := fair.UserOf(c.ctx)
 	if admitted := memory.Enter(user, begun); !admitted {
-		connlimit.DropStalled(c.r)   // so that the retry finds room
-		c.set("Connection", "close") // which takes memory too
-		return errShed
+		return c.refuseForMemory()
 	}
 	c.counted = &user
 	return nil
+}
+
+// countTwice doubles the price of a client's request until it ends, or answers SlowDown.
+func (c *call) countTwice() error {
+	if c.counted == nil || c.isAgentCall() { // a resumed read long outlasts its ticket's bytes
+		return nil
+	}
+	memory, user := c.config.Memory, *c.counted
+	if admitted := memory.Enter(user, c.continuesWork()); !admitted {
+		return c.refuseForMemory()
+	}
+	context.AfterFunc(c.r.Context(), func() { memory.Leave(user) })
+	return nil
+}
+
+func (c *call) refuseForMemory() error {
+	connlimit.DropStalled(c.r)   // so that the retry finds room
+	c.set("Connection", "close") // which takes memory too
+	return errShed
 }
 
 func (c *call) leave() {
