@@ -38,7 +38,8 @@ type history struct {
 	serial  int
 	states  []map[string]string // the contents before entry n are at n-1
 	fenced  bool
-	heir    string // of the ownerless buckets
+	// soleOwner, if set, has created every bucket.
+	soleOwner string
 }
 
 // step is a command, and what the test needs to know about it. A name is "bucket/key", or "bucket/".
@@ -56,7 +57,7 @@ type upload struct {
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}, heir: "heir"}
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.New(memkv.New()), objects: map[string][]byte{}}
 	h.head = catalog.Head{Epoch: 1, Ready: true}
 	must(t, h.catalog.Move(t.Context(), catalog.Head{}, h.head))
 	return h
@@ -242,7 +243,7 @@ func (h *history) endUpload(u upload, parts []object.Part) {
 
 // run makes a history. Without races, each command is applied before the next is thought of.
 func (h *history) run(entries int, races bool) {
-	h.heir = "owner" // another would not get what earlier incarnations held
+	h.soleOwner = "owner"
 	for len(h.entries) < entries {
 		if races || len(h.waiting) == 0 {
 			h.request()
@@ -284,7 +285,8 @@ func (h *history) salvage(lost ...uint64) (salvage.Salvaged, *catalog.Catalog) {
 	salvaged, bucket := h.examine(lost...)
 	defer salvaged.Close()
 	report := *salvaged
-	must(h.t, salvaged.GiveBuckets(ctx, func(string) string { return h.heir }))
+	must(h.t, salvaged.GiveBuckets(ctx, func(string) string { return "heir" }))
+	report.Moved = salvaged.Moved
 	must(h.t, salvaged.Accept(ctx, func() error { return nil }))
 	c := catalog.New(memkv.New())
 	must(h.t, rebuild.Recover(ctx, slog.New(slog.DiscardHandler), c, bucket, 1))
@@ -330,6 +332,9 @@ func (h *history) lose(lost ...uint64) outcome {
 	report, c := h.salvage(lost...)
 	o.report = report
 	o.got, o.kept = contents(h.t, c)
+	if h.soleOwner != "" {
+		o.undoMoves()
+	}
 	o.want, _ = contents(h.t, h.catalog)
 	for _, d := range report.Doubts {
 		name := d.Bucket + "/" + d.Key
@@ -353,6 +358,27 @@ func (h *history) lose(lost ...uint64) outcome {
 		o.fail("the collector is told to delete %v, %v", releases, err)
 	}
 	return o
+}
+
+// undoMoves checks that what was kept from an heir has gone to its owner, and puts it back under its name for the other checks.
+func (o outcome) undoMoves() {
+	for _, m := range o.report.Moved {
+		if o.got[m.To+"/"] != o.soleOwner || o.got[m.From+"/"] != "heir" {
+			o.fail("objects have moved from %q to %q", o.got[m.From+"/"], o.got[m.To+"/"])
+		}
+		delete(o.got, m.To+"/")
+		for name, value := range maps.Clone(o.got) {
+			key, moved := strings.CutPrefix(name, m.To+"/")
+			if !moved {
+				continue
+			}
+			if stayed, both := o.got[m.From+"/"+key]; both && (stayed != value || etagIn(value) != "in-doubt") {
+				o.fail("%s holds %q, and %q has stayed behind", name, value, stayed)
+			}
+			o.got[m.From+"/"+key] = value
+			delete(o.got, name)
+		}
+	}
 }
 
 // etagIn returns the ETag of a value of contents.
@@ -421,7 +447,7 @@ func (o outcome) expectNoGuess(excused ...string) {
 // reportsBucket reports whether the operator has picked a bucket's owner, or been told that it outlives a request to delete it.
 func (o outcome) reportsBucket(name, owner string) bool {
 	if slices.ContainsFunc(o.report.Ownerless, func(b salvage.Ownerless) bool { return b.Bucket == name }) {
-		return owner == o.heir
+		return owner == "heir"
 	}
 	return o.want[name+"/"] == "" && strings.Contains(fmt.Sprint(o.report.Dropped), fmt.Sprintf("the ACL of %q", name))
 }
