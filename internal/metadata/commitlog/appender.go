@@ -45,8 +45,10 @@ type appender struct {
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
 	judge *catalog.Judge
-	// owesEntry makes it send an entry even without commands. See followsAnother.
+	// owesEntry makes it send an entry even without commands. See followsAnother and findsLateEntry.
 	owesEntry bool
+	// ownsEnd says that an entry of its own has been applied, and nothing has failed since. Any that lands late is then void.
+	ownsEnd bool
 
 	// These are for the direct way: see confirm.go.
 	direct    bool
@@ -150,9 +152,9 @@ func (a *appender) noteHead(head catalog.Head) {
 
 // run appends until ctx ends.
 func (a *appender) run(ctx context.Context) {
-	var marking sync.WaitGroup
-	defer marking.Wait()
-	marking.Go(func() { a.marker.run(ctx) })
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { a.marker.run(ctx) })
 	// The last leader may have left entries that it never applied. They are
 	// applied now, while the gateways are still learning of the election.
 	a.drain(ctx, true)
@@ -162,7 +164,7 @@ func (a *appender) run(ctx context.Context) {
 		case <-time.After(a.intentsDueIn()):
 		case <-time.After(idleCheckEvery):
 			a.dropOutdatedJudge(ctx)
-			a.owesEntry = a.followsAnother()
+			a.owesEntry = a.followsAnother() || a.findsLateEntry(ctx, &background)
 		case <-ctx.Done():
 			return
 		}
@@ -188,6 +190,41 @@ func (a *appender) followsAnother() bool {
 	return a.judge != nil && a.lastOwn == 0 && a.judge.Head().Number != a.judge.Head().Opening.Number
 }
 
+// findsLateEntry looks beyond the head for the late entries that followsAnother misses: an earlier leader's first since
+// the rebuild, and one that this leader has given up. It stops looking as soon as there is other work.
+func (a *appender) findsLateEntry(ctx context.Context, background *sync.WaitGroup) bool {
+	if a.judge == nil || a.ownsEnd {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestCommit)
+	defer cancel()
+	head := a.judge.Head()
+	looked := make(chan bool, 1)
+	background.Go(func() { looked <- a.isFollowed(ctx, head) })
+	select {
+	case found := <-looked:
+		return found
+	case <-a.wake:
+	case <-time.After(a.intentsDueIn()):
+	}
+	return false
+}
+
+// isFollowed reports whether the bucket has an entry that counts after head. A void one needs no verdict, and may be
+// the claim of a salvage, which must not be called off. After an error, the next check looks again.
+func (a *appender) isFollowed(ctx context.Context, head catalog.Head) bool {
+	for _, key := range history.EntryKeys(head.Number + 1) {
+		data, err := a.bucket.Get(ctx, key)
+		if err != nil {
+			continue
+		}
+		if entry, err := catalog.DecodeEntry(data); err == nil && entry.Previous == head.Hash {
+			return true
+		}
+	}
+	return false
+}
+
 // drain returns once the log is applied to its end, even if nobody waits any more.
 // If catchUp is set, it first looks for entries that the catalog lacks.
 func (a *appender) drain(ctx context.Context, catchUp bool) {
@@ -199,6 +236,7 @@ func (a *appender) drain(ctx context.Context, catchUp bool) {
 		a.abandon(&p)
 		if err != nil {
 			a.judge = nil
+			a.ownsEnd = false
 			depth = 1 // until it wins a number: entries sent after a lost one are void
 		}
 		if p.won {
@@ -345,6 +383,7 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 func (a *appender) advance(p *pipeline, head catalog.Head) {
 	a.pace.spacing = time.Since(p.flights[0].launched) / time.Duration(a.depth)
 	a.lastOwn = head.Number
+	a.ownsEnd = true
 	p.flights = p.flights[head.Number-p.head.Number:]
 	p.head = head
 	p.depth = a.depth

@@ -189,6 +189,81 @@ func TestAViewOfAnIdleStoreHasNoLateEntryOfAnEarlierLeader(t *testing.T) {
 	})
 }
 
+func TestAViewWaitsForALoneCopyOnlyIfSomeEntryFromThereOnCounts(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, r := t.Context(), storetest.New(t)
+			must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+			bucket := without(t, r)
+			head, err := r.Catalog.Head(ctx)
+			void := catalog.Entry{Number: head.Number + 1, Previous: catalog.Hash{1}}
+			must(t, errors.Join(err, bucket.Create(ctx, history.Numbered(history.CopyPrefix, void.Number), void.Seal())))
+			if goesOn {
+				next := catalog.Entry{Number: head.Number + 2, Previous: head.Hash, Clears: []catalog.Range{catalog.BucketRecords()}}
+				must(t, bucket.Create(ctx, history.Numbered(history.LogPrefix, next.Number), next.Seal()))
+			}
+
+			view, err := rebuild.OpenView(ctx, bucket)
+			must(t, err)
+			defer view.Close()
+			if _, err := view.Bucket(ctx, "b"); (err != nil) != goesOn || (view.Guess() != nil) != goesOn {
+				t.Errorf("the log goes on: %v; the view answers %v, after the guess %+v", goesOn, err, view.Guess())
+			}
+		})
+	}
+}
+
+func TestAnIdleLeaderDecidesALateFirstEntryAfterARebuild(t *testing.T) {
+	for _, prefix := range []string{history.LogPrefix, history.CopyPrefix} {
+		synctest.Test(t, func(t *testing.T) { expectLateEntryDecided(t, storetest.New(t), prefix) })
+	}
+}
+
+func TestAnIdleLeaderDecidesALateEntryThatItHadGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), storetest.New(t)
+		must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if strings.HasPrefix(c.Key, "log") && c.Op != "get" && c.Op != "list" {
+				return backingtest.Hang
+			}
+			return backingtest.None
+		})
+		if r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "c"}}) == nil {
+			t.Fatal("a write has succeeded without its entry")
+		}
+		time.Sleep(time.Minute)
+		r.Backing.SetHook(nil)
+		expectLateEntryDecided(t, r, history.LogPrefix)
+	})
+}
+
+func TestAnIdleLeaderCallsNoSalvageOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, r := t.Context(), storetest.New(t)
+		time.Sleep(time.Second)
+		claim := catalog.Entry{Number: 1, Previous: catalog.Hash([]byte(history.Claimed))}
+		must(t, r.Backing.Create(ctx, history.Numbered(history.LogPrefix, claim.Number), claim.Seal()))
+		time.Sleep(5 * time.Second)
+		if head, err := r.Catalog.Head(ctx); err != nil || head.Number != 0 {
+			t.Errorf("the catalog has gone on to %d (%v)", head.Number, err)
+		}
+	})
+}
+
+// expectLateEntryDecided has one object of the next entry land in an idle store.
+func expectLateEntryDecided(t *testing.T, r *storetest.Rig, prefix string) {
+	ctx := t.Context()
+	time.Sleep(15 * time.Second)
+	head, err := r.Catalog.Head(ctx)
+	late := catalog.Entry{Number: head.Number + 1, Previous: head.Hash}
+	must(t, errors.Join(err, r.Backing.Create(ctx, history.Numbered(prefix, late.Number), late.Seal())))
+	time.Sleep(5 * time.Second)
+	if head, err := r.Catalog.Head(ctx); err != nil || head.Number < late.Number {
+		t.Errorf("%s has entry %d, and the catalog stays at %d (%v)", prefix, late.Number, head.Number, err)
+	}
+}
+
 func TestAViewOfAStoppedStoreHasAnUnmarkedEntryThatHasLostItsOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, r := t.Context(), storetest.New(t)

@@ -97,7 +97,8 @@ type recovery struct {
 	last    uint64       // the entry after which to stop, if the log goes further
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
 	// stopsAtLoneCopy, if set, is called where a trial ends before an entry that a rebuild would first have to mend.
-	stopsAtLoneCopy func()
+	// It is told whether the rest of the log is void, and so changes nothing whoever wins those numbers.
+	stopsAtLoneCopy func(restIsVoid bool)
 }
 
 // isView reports whether it reads to the end of a log that may still be growing.
@@ -193,7 +194,7 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 			return loss
 		}
 		if certain := run.BeforeLoneCopy(known.Number); certain < len(entries) && r.stopsAtLoneCopy != nil {
-			r.stopsAtLoneCopy()
+			r.stopsAtLoneCopy(ended && hashAfter(head.Position, entries) == hashAfter(head.Position, entries[:certain]))
 			entries = entries[:certain]
 			ended = true
 		}
@@ -219,6 +220,13 @@ func (r recovery) replay(ctx context.Context, checkpointed catalog.Position, hea
 			return r.open(ctx, head)
 		}
 	}
+}
+
+func hashAfter(p catalog.Position, entries []catalog.Entry) catalog.Hash {
+	for _, e := range entries {
+		p = p.After(e)
+	}
+	return p.Hash
 }
 
 // checkBatch returns nil if the entries that follow head may be applied. ended says that the log seems to end with them.

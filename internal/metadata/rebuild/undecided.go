@@ -56,7 +56,7 @@ func (v *View) awaitVerdicts(ctx context.Context) (Fates, error) {
 	// Pauses are added up, and no clock is read, since the store may have been suspended together with this process.
 	for waited, pause := time.Duration(0), firstPause; ; waited, pause = waited+pause, min(2*pause, lastPause) {
 		awaited, fates, err := v.undecidedUpTo(ctx, mark)
-		if err != nil || len(awaited) == 0 && v.lastEntry >= mark {
+		if err != nil || len(awaited) == 0 && (v.lastEntry >= mark || !v.atLoneCopy) {
 			return fates, err
 		}
 		if err := life.take(ctx, v); err != nil {

@@ -27,7 +27,8 @@ type View struct {
 	wanted    catalog.Range
 	rounds    uint64
 	lastEntry uint64
-	// atLoneCopy says that lastEntry is followed by an entry's copy, whose number a rival may still win.
+	// atLoneCopy says that lastEntry is followed by an entry's copy, whose number a rival may still win,
+	// and that some entry from there on is not void.
 	atLoneCopy bool
 	// private says that the view has entries which the log may not share.
 	private bool
@@ -101,7 +102,7 @@ func (v *View) reachEnd(ctx context.Context, withLoneCopies bool) error {
 	for {
 		r := v.nextRound(math.MaxUint64)
 		if !withLoneCopies {
-			r.stopsAtLoneCopy = func() { v.atLoneCopy = true }
+			r.stopsAtLoneCopy = func(restIsVoid bool) { v.atLoneCopy = !restIsVoid }
 		}
 		err := r.run(ctx)
 		head, headErr := v.Head(ctx)
