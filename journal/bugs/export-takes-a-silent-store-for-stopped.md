@@ -2,7 +2,7 @@
 
 **State:** open. **Found by:** the author of [the fix that it is left over from](backup-holds-writes-that-never-happened.md), by reasoning.
 
-**How it shows.** An intent and its bytes land. Then all nodes are paused or cut from the bucket for over 20 s, or all members are cut from it while gateways still reach them. An export gives the key that version, names it in a warning, and exits with 0. If the store goes on, it may cancel the write. Backups are not affected.
+**How it shows.** An intent and its bytes land. Then all nodes are paused or cut from the bucket for over 20 s. An export gives the key that version, names it in a warning, and exits with 0. If the store goes on, it may cancel the write. Backups are not affected.
 
 **Cause.** The bucket is byte for byte that of a store which acknowledged the write and died. A reader of the bucket alone must give both the same answer, and gives the one that loses no acknowledged write.
 

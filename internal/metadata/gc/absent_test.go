@@ -92,7 +92,7 @@ func TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead(t *testing.T) {
 	self, itsRoster := membership.Gateway{Boot: "WALLED", Peer: listener.Addr().String()}, &fakeRoster{}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { stayRegistered(t.Context(), r.Backing, self, itsRoster) })
+	running.Go(func() { stayRegistered(t.Context(), r.Backing, self, itsRoster, new(standstill)) })
 	expectEntries(1, url.QueryEscape(self.Peer))
 
 	itsRoster.age.Store(int64(time.Minute))

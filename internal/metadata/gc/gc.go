@@ -82,6 +82,8 @@ type Config struct {
 	InUse func(context.Context) ([]stripe.ContentID, error)
 	// Abandoned yields this gateway's blobs whose writes have failed.
 	Abandoned <-chan catalog.Attempt
+	// MemberLacksBucket reports whether some catalog member cannot use the bucket. It may be nil.
+	MemberLacksBucket func() bool
 	// Clock keeps a fast machine from expiring anything early. It may be nil.
 	Clock *clock.Clock
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
@@ -114,6 +116,7 @@ type Collector struct {
 	expiries    map[ruleSet]expiry // the last of each large bucket
 	reservation reservation
 	holes       holes
+	standstill  standstill
 	failure     atomic.Pointer[failure] // nil if the last collection succeeded
 	awaited     atomic.Pointer[[]string]
 	leaseRecord leaseRecord
@@ -161,7 +164,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })
 	}
-	passes.Go(func() { stayRegistered(ctx, c.cfg.Bucket, c.cfg.Self, c.cfg.Roster) })
+	passes.Go(func() { stayRegistered(ctx, c.cfg.Bucket, c.cfg.Self, c.cfg.Roster, &c.standstill) })
+	passes.Go(func() { c.watchForStandstill(ctx) })
 	passes.Go(func() { c.keepLeasesSaved(ctx) })
 	c.census.follow(ctx)
 	passes.Wait()

@@ -66,7 +66,7 @@ func (k *entryKeeper) remove(ctx context.Context) {
 }
 
 // stayRegistered keeps a gateway's entries until ctx ends, and then takes them out.
-func stayRegistered(ctx context.Context, bucket backing.Bucket, self membership.Gateway, roster Roster) {
+func stayRegistered(ctx context.Context, bucket backing.Bucket, self membership.Gateway, roster Roster, log *standstill) {
 	entry := entryKeeper{bucket: bucket, key: registerPrefix + self.Boot + "-" + url.QueryEscape(self.Peer), name: self.Name}
 	note := entryKeeper{bucket: bucket, key: entry.key + cutOffSuffix, name: self.Name}
 	for pause := time.Duration(0); sleep.For(ctx, pause); {
@@ -74,7 +74,7 @@ func stayRegistered(ctx context.Context, bucket backing.Bucket, self membership.
 			note.renew(ctx, cutOffEvery)
 			entry.written = time.Unix(0, 0) // a census may strike it out meanwhile, so it is due
 		} else {
-			entry.renew(ctx, registerEvery)
+			entry.renew(ctx, log.renewEvery())
 			note.remove(ctx)
 		}
 		pause = observeEvery
