@@ -1,12 +1,14 @@
 package lineage
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
@@ -65,6 +67,20 @@ func TestARestoreThatNewMembersHaveUsedVoidsOnlyADiskThatJoinsThem(t *testing.T)
 	expectInForce(t, bucket, "c", noteOf("c", 2, 25))
 	known := restoresIn(t, bucket).Listed
 	expectInForce(t, bucket, "ab", noteOf("a", 1, 11, known...), noteOf("b", 1, 11, known...), noteOf("c", 2, 25))
+}
+
+func TestAnOldDiskBesideOneNewMemberDoesNotStopTheRestoredBucket(t *testing.T) {
+	bucket := backingtest.New()
+	must(t, identity.RecordRestore(t.Context(), bucket))
+	expectInForce(t, bucket, "")
+	restores := restoresIn(t, bucket)
+	inForce, err := restores.Use(t.Context(), []Note{noteOf("a", 1, 11, restores.Listed...), noteOf("c", 2, 25)})
+	must(t, err)
+	var failure error
+	if len(inForce) > 1 {
+		failure = errors.New("the note from before the restore is in force")
+	}
+	knownissue.Expect(t, "bugs/old-disk-stops-a-restored-bucket.md", failure)
 }
 
 func TestARestoreOfAnEarlierReleaseIsGoodUntilARebuildHasFollowedIt(t *testing.T) {
