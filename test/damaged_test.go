@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"golang.org/x/sync/errgroup"
@@ -27,6 +31,7 @@ type damagedStore struct {
 	e      endpoint
 	bucket bucketclient.Bucket
 	data   []byte // of every key
+	lost   checkpoint.Table
 	// next is the draft of a later checkpoint, which has tables of its own.
 	next checkpoint.Manifest
 }
@@ -35,6 +40,13 @@ type damagedStore struct {
 const keysOfDamagedStore, damagedTable, keyInDamagedTable, soundKey = 600, 2, "k040", "k300"
 
 func newDamagedStore(t *testing.T) damagedStore {
+	s := newStoreWithout(t, damagedTable)
+	s.e.eventuallyHolds(t, soundKey, s.data)
+	s.awaitStatus(t)
+	return s
+}
+
+func newStoreWithout(t *testing.T, table int) damagedStore {
 	t.Parallel()
 	c := labtest.Start(t, "--max-instances=0")
 	s := damagedStore{c: c, e: gateway(c, 0), data: randomBytes(4000), bucket: bucketclient.WithRetry(bucketclient.NewS3(bucketclient.Config{
@@ -49,23 +61,26 @@ func newDamagedStore(t *testing.T) damagedStore {
 	}
 	must(t, puts.Wait())
 	first := s.draft(t)
+	s.lost = first.Tables[table]
 	must(t, s.e.put(t.Context(), "later", s.data))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
 	s.next = s.draft(t)
 	must(t, first.Publish(t.Context(), s.bucket))
-	for _, key := range checkpoint.BothCopies(first.Tables[damagedTable].PartKey(0)) {
+	for _, key := range checkpoint.BothCopies(s.lost.PartKey(0)) {
 		plant(t, c, c.Backing.Bucket, key, []byte("damaged"))
 	}
 	must(t, c.API.Heal(t.Context()))
-	s.e.eventuallyHolds(t, soundKey, s.data)
+	return s
+}
+
+func (s damagedStore) awaitStatus(t *testing.T) {
 	labtest.Eventually(t, patience, func() error {
-		status, err := admin.Client{AdminURL: c.Dashboard}.Status(t.Context())
-		if !health.Has(status.Problems, health.CatalogDamaged) || !strings.Contains(fmt.Sprint(status.Problems), first.Tables[damagedTable].Prefix) {
+		status, err := admin.Client{AdminURL: s.c.Dashboard}.Status(t.Context())
+		if !health.Has(status.Problems, health.CatalogDamaged) || !strings.Contains(fmt.Sprint(status.Problems), s.lost.Prefix) {
 			return errors.Join(err, fmt.Errorf("the problems are %v", status.Problems))
 		}
 		return nil
 	})
-	return s
 }
 
 func (s damagedStore) draft(t *testing.T) checkpoint.Manifest {
@@ -95,6 +110,33 @@ func TestADamagedPartCostsOnlyItsKeysAndCanBeSalvaged(t *testing.T) {
 	must(t, s.c.API.Heal(t.Context()))
 	labtest.Eventually(t, patience, func() error { return s.e.put(t.Context(), keyInDamagedTable, nil) })
 	must(t, s.e.holds(t.Context(), soundKey, s.data))
+	expectNoCrashes(t, s.c)
+}
+
+func TestARebuildThatNeedsADamagedPartCallsNoSalvageOff(t *testing.T) {
+	s := newStoreWithout(t, 0) // where the intents would be
+	s.awaitStatus(t)
+	inject(t, s.c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
+	bucketURL, err := url.Parse(s.c.Backing.Endpoint)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(bucketURL)
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) } // without a log line
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "-restore-salvage-") {
+			time.Sleep(2500 * time.Millisecond) // longer than the pause between a rebuild's tries
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer slow.Close()
+	var slowly harness.Cluster
+	slowly.Backing = s.c.Backing
+	slowly.Backing.Endpoint = slow.URL
+	// Each new leader tries once, and may call one salvage off.
+	labtest.Eventually(t, 2*patience, func() error {
+		return direct(t, &slowly, s.c.Etcd, new(any), "salvage", "--accept-loss")
+	})
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, soundKey, s.data)
 	expectNoCrashes(t, s.c)
 }
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -35,5 +37,18 @@ func TestSalvageNamesAllThatTheSweepWillDelete(t *testing.T) {
 		if !strings.Contains(printed.String(), segment) {
 			t.Fatalf("it does not print %s", segment)
 		}
+	}
+}
+
+func TestSalvageNeedsNoRecordOfACatalogThatHasLostAPart(t *testing.T) {
+	unreadable := func(context.Context) (string, error) { return "", context.DeadlineExceeded }
+	says := func(text string) func(context.Context) (string, error) {
+		return func(context.Context) (string, error) { return text, nil }
+	}
+	if why, err := whyStuck(t.Context(), unreadable, says("a part")); why != "a part" || err != nil {
+		t.Errorf("with a loss: %q, %v", why, err)
+	}
+	if _, err := whyStuck(t.Context(), unreadable, says("")); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("without a loss: %v", err)
 	}
 }

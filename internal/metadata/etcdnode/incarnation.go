@@ -298,5 +298,17 @@ func (l *incarnation) rebuild(ctx context.Context, s *server) {
 			sleep.For(ctx, pause)
 			pause = min(2*pause, maxRebuildPause)
 		}
+		if errors.Is(err, catalog.ErrUnreadable) {
+			s.outlastLoss(ctx)
+		}
+	}
+}
+
+// outlastLoss returns once the tables no longer lack the same part. Until then each try of a rebuild would fail alike,
+// but would first call off any salvage that is under way (history/claims.go).
+func (s *server) outlastLoss(ctx context.Context) {
+	loss := s.records.Loss()
+	for loss != "" && s.records.Loss() == loss && ctx.Err() == nil {
+		sleep.For(ctx, noteEvery)
 	}
 }
