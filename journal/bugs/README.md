@@ -66,6 +66,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
 - [A damaged entry waited minutes for its repair](damaged-entry-waits-minutes-for-repair.md)
 - [One damaged epoch record kept every catalog from opening](damaged-epoch-record.md)
+- [A catalog whose first part was damaged could not be salvaged](damaged-first-part-cannot-be-salvaged.md)
 - [A scratch disk that lost bytes broke off slow downloads](damaged-scratch-disk-breaks-downloads.md)
 - [`Last-Modified` lay in the future, so `aws s3 sync` skipped an edit](date-lies-in-the-future.md)
 - [The date of a signature refused writes that nobody had given up](date-of-a-signature-refuses-honest-writes.md)
@@ -97,6 +98,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An export of a backup went on in the next backup](export-mixes-two-backups.md)
 - [An export gave a store as it was before its upgrade](export-reads-the-log-before-an-upgrade.md)
 - [An export changed a default type, skipped changed objects, and left folders unsynced](export-small-slips.md)
+- [An export took a store that served for stopped, if its members could not write to the bucket](export-takes-a-serving-store-for-stopped.md)
 - [An export takes a store that is silent as a whole for stopped](export-takes-a-silent-store-for-stopped.md)
 - [Writes that failed in an outage of the catalog stopped the sweep](failed-commits-stop-the-sweep.md)
 - [A client took a copy that failed after 10 s for a success, and deleted its source](failed-copy-is-taken-for-a-success.md)
@@ -162,6 +164,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again](late-copy-error-is-not-retried.md)
 - [A DELETE that had been given up could remove a key in doubt](late-delete-takes-a-key-in-doubt.md)
 - [A dead leader's late entry cancelled an acknowledged write](late-entry-cancels-an-acknowledged-write.md)
+- [A late entry stayed undecided in an idle store, so backups failed and an export guessed](late-entry-stays-undecided.md)
 - [A paused backup's manifest hid the next backup in an emptied target](late-manifest-hides-a-backup.md)
 - [A write that a proxy had held undid a delete, if the delay had grown in small steps](late-write-behind-a-growing-queue.md)
 - [A write that was as late as a clock was slow got a stale 304](late-write-beside-a-slow-clock.md)
@@ -327,6 +330,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A note in the users file locked out the keys on both sides of it](note-ends-its-neighbours.md)
 - [ListMultipartUploads with the prefix `u\0` listed the key `u`](nul-confuses-a-listing-of-uploads.md)
 - [While the bucket stalled in mid-answer on one object, cold reads of all others waited for 26 s](object-stalls-in-mid-answer.md)
+- [After a restore, a member with its old disk stops the right bucket](old-disk-stops-a-restored-bucket.md)
 - [An old gateway that was left running through an upgrade could stop all collection](old-gateway-leads.md)
 - [Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s](old-kernel-stalls-a-reader.md)
 - [After an upgrade, or beside one fast clock, untouched objects counted as modified](old-objects-count-as-late.md)

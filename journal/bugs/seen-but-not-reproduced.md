@@ -13,3 +13,4 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | A linked key stayed locked for 70 s, where 60 are promised. | [the second run with losses of power](../power-losses.md) | A late renewal of the lock is a guess. A gateway now tries longer to free a key, and the run was not repeated. |
 | A linked GET got 503 with no fault. | a run on busy cores | [A gateway took its own pause for a stall of the bucket](pauses-fail-tests.md), which is fixed. Nothing shows that it was this. |
 | 33 requests stalled for over 3 s while a member was paused, cut off or killed, the longest for 4.7 s. | `mayfly check --duration 90s --up=--profile=rough`, seed 812698935, on four shared cores | Those three faults alone passed with 2.66 s, and failed on 505ead59 with 3.33 s. Whether it is [full cores](full-cores-stall-requests.md) or the profile's slow requests was not traced. |
+| The checker found 334 stalls and 503s. | a tester's run with links, at load averages of 72 to 166 on 32 cores | They were not traced. [Full cores](full-cores-fail-requests.md) are a guess. |
