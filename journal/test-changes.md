@@ -1989,7 +1989,7 @@ Each check was by reading, by somebody who did not write the change.
 | `catalog/apply_test.go`, `remotekv/limits_test.go` | They required equal hashes from two judges, which was [the bug](bugs/late-entry-cancels-an-acknowledged-write.md). Only the judge's name is now left out. | a tester of the log: as strict |
 | `world.stop` in `datapath/admission` | It allowed no overdraft, though the gate promises one and another test demands it. It now checks [both parts of the bound](bugs/model-forbids-the-gates-overdraft.md). | an engineer: right |
 | `TestABrokenUsersFileGrantsNothingAndStillRevokes`, the test of narrowed rights, `TestABrokenLinksFileGrantsNothingAndStillRevokes` | In 14 texts the slip is inside an entry, which is now refused. They asserted [the guess that was the bug](bugs/slip-keeps-a-right.md). 12 texts were added. | a tester of links: stricter on revoking, weaker on keeping such an entry; justified |
-| the test of narrowed rights, again (3679c80e) | An entry that has lost its `buckets` gets InvalidAccessKeyId, where it got AccessDenied. | not checked |
+| the test of narrowed rights, again (3679c80e) | An entry that has lost its `buckets` gets InvalidAccessKeyId, where it got AccessDenied. | a tester of the last fixes: stricter |
 | `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt` | It lost two rows about time spent, one of which asserted a made-up date. A silent bucket must give 503 within 8 s, and all others end within 1.2 s, where they had 2.3. | a tester of links: accepted for dates, but the bound on the whole request is gone |
 | `TestACopyOntoItselfInPartsTakesNoVersionThatIsNewerThanItsUpload`, `TestACopyOntoItselfInPartsUndoesNoWriteOrDelete` | They asserted the bug, a 200 when a part names the newer ETag. They now demand 412. | a tester of the S3 interface: as strict, or stricter |
 | `TestALinkedUploadKeepsTrackOfManyPartsAtOnce` | The 412 for two versions comes at Complete, as in own buckets. | a tester of the S3 interface: as strict, or stricter |
@@ -1999,8 +1999,8 @@ Each check was by reading, by somebody who did not write the change.
 | `TestACopySourceInAPresignedURLDoesNotEscapeThePolicy` | It wants 403, where it wanted 501. | a tester of the S3 interface: as strict, or stricter |
 | `TestAuditNamesTheKeyOfASegmentThatTheServerCannotRead` | The key is under `Unread`. `Damaged` was [the bug](bugs/fsck-takes-failed-reads-for-damage.md). `TestAuditFindsASegmentOnTheWrongServer` also runs without reads. | a tester of the operator's tools: the old was wrong, and the new is as strict |
 | `TestNoReadFailsHoweverSlowTheBucketIs` | Its case of 50 kB/s passes, and is now `TestNoReadFailsWhileTheBucketCanSendEachACellInTime`. The expected failure has 10 kB/s. | a tester of agents and memory: stricter |
-| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | a tester of agents and memory: the old 200 was wrong, but the replacement renewed midway, which hid a broken download. That is fixed, and the test also uses the first ticket (67cafb20), which was not checked |
-| salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets were then given to their true owner. | a tester of the operator's tools: less strict. The heir is back, with all earlier checks and one more (53438d82), which was not checked |
+| `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` | It asserted [the bug](bugs/guest-ticket-outlives-a-return.md). It now demands 403 once the object is back as a private one, and 200 if it is shared again. | a tester of agents and memory: the old 200 was wrong, but the replacement renewed midway, which hid a broken download. That is fixed, and the test also uses the first ticket (67cafb20). Another tester: that only adds |
+| salvage's random histories | Seeds 9 and 10 failed, since an heir rightly no longer gets an earlier owner's objects. Ownerless buckets were then given to their true owner. | a tester of the operator's tools: less strict. The heir is back, with all earlier checks and one more (53438d82). Another tester: as strict as at first |
 
 ### Tests whose setup changed
 
@@ -2014,9 +2014,10 @@ Each check was by reading, by somebody who did not write the change.
 | `TestAViewDoesNotTakeACollectedWriteForAFailedOne` | The log stands still until the view looks for bytes. | a tester of the operator's tools: no loss |
 | `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | a tester of the operator's tools: no loss in the first. The second was not checked |
 | `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | a tester of the operator's tools: the old was wrong, and the new is as strict |
-| `recordLoad` in `etcdnode` (1442122f) | [On busy cores its large batches lost every race with its counter](bugs/large-batch-starves-in-a-test.md), and it gave up after 460 s. They now take turns. | not checked |
+| `recordLoad` in `etcdnode` (1442122f) | [On busy cores its large batches lost every race with its counter](bugs/large-batch-starves-in-a-test.md), and it gave up after 460 s. They now take turns. | a tester of the last fixes: accepted; only the race of its two writers is lost |
 | `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | a tester of the S3 interface: as strict, or stricter |
-| `TestABackupOrAnotherStoreCannotBeChangedThroughALink` | Its records have a record's fields, since [a name is no longer proof](bugs/look-for-a-backup-errs.md). | not checked |
-| `gc/absent_test.go`, `test/damaged_test.go` | One more argument, and a setup in parts. | not checked |
+| `TestWhatAnAuditorSees` | Its case of a tiny object failed in CI, since a store that has used KMS now gives each one a segment. It runs unchanged on a fresh store with AES256. | not checked |
+| `TestABackupOrAnotherStoreCannotBeChangedThroughALink` | Its records have a record's fields, since [a name is no longer proof](bugs/look-for-a-backup-errs.md). | a tester of the last fixes: as strict for records, but it cannot show that either field alone is recognised |
+| `gc/absent_test.go`, `test/damaged_test.go` | One more argument, and a setup in parts. | a tester of the last fixes: no weaker |
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
 | `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss. `webidentity_test.go` was not checked |

@@ -27,6 +27,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A segment on the wrong server counted as present](backup-takes-servers-in-another-order.md)
 - [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
 - [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
+- [In an outage, batch deletes that have waited for room are refused late](batch-is-refused-late.md)
 - [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
 - [Running nodes followed the bucket's address to an empty bucket, or to another store](bucket-changes-under-running-nodes.md)
 - [When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones](bucket-put-back.md)
