@@ -52,7 +52,10 @@ func TestWhatAnAuditorSees(t *testing.T) {
 	awsCLI(t, c, 0, "cp", "--sse=AES256", file, "s3://"+bucket+"/aes")
 	expectNoClaim(t, c, "aes", large)
 	expectNoClaim(t, c, "kms", large)
-	t.Run("a tiny object stays out of the log and the catalog", func(t *testing.T) { testTinyEncrypted(t, c) })
+	t.Run("a tiny object stays out of the log and the catalog", func(t *testing.T) {
+		// In a store that has used KMS, every tiny object does, so that would show nothing.
+		testTinyEncrypted(t, labtest.Start(t, "--profile=brief", "--churn=0", "--pretend-encryption=AES256"))
+	})
 	t.Run("a part that the bucket encrypted otherwise does not count", func(t *testing.T) {
 		part := randomBytes(100_000)
 		_, err := gateway(c, 0).UploadPart(t.Context(), &s3.UploadPartInput{
@@ -84,6 +87,7 @@ func expectNoClaim(t *testing.T, c *harness.Cluster, key string, data []byte) {
 }
 
 func testTinyEncrypted(t *testing.T, c *harness.Cluster) {
+	gateway(c, 0).makeBucket(t)
 	for _, asked := range []types.ServerSideEncryption{"", "AES256"} {
 		text := fmt.Sprintf("tiny %x.", randomBytes(16))
 		put, err := gateway(c, 0).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("tiny"), Body: strings.NewReader(text), ServerSideEncryption: asked})
