@@ -12,3 +12,6 @@ From the signal on, each answer closes its connection. At first none did, and a 
 **Test.** `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` in `internal/agent`, which fails without the fix.
 
 **Cost.** A stop can take 4 s longer, and the port is free only at its end. If there is no successor yet and long requests keep coming, the stop takes all of its time, and cuts those that are then running.
+
+**A later find.** A tester saw a task's next download cut after 2 s, because it began just as the listener closed. Such a request now has the rest of the 30 s, as in 505ead59
+(`TestARequestThatComesJustAfterTheStopOfALoneServerHasTheRestOfTheDrain` in `internal/cluster/network/connlimit`). New connections are refused meanwhile, so the first bug is left in that case.

@@ -19,7 +19,7 @@ const (
 	drainCheck = 10 * time.Millisecond
 	// briefRequest is how long a request may have run, and still be expected to end within lastDrain.
 	briefRequest = time.Second
-	// lastDrain is how long a server that is alone may refuse connections. SDKs retry for longer.
+	// lastDrain is the least time that a server which is alone gives its last requests. SDKs retry for longer.
 	lastDrain = 2 * time.Second
 	// unwindLimit is how long handlers get to notice that they have been cut off, and to log that.
 	unwindLimit = 2 * time.Second
@@ -37,7 +37,7 @@ func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limi
 	return run(ctx, server, prepare(server, inner, limit), drainLimit, lastDrain)
 }
 
-// run drains for up to whileOpen before it closes the listener, and for up to whileClosed after.
+// run drains for up to whileOpen before it closes the listener, and then for the rest of that time, or whileClosed if that is longer.
 func run(ctx context.Context, server *http.Server, l *listener, whileOpen, whileClosed time.Duration) (cutOff bool, err error) {
 	defer func() {
 		l.cut.Store(true)
@@ -56,7 +56,7 @@ func run(ctx context.Context, server *http.Server, l *listener, whileOpen, while
 	waitWhile(whileOpen, func() bool { return l.hasLongRequest(stopped) })
 	l.Close()
 	<-failed // no connection is added from here on
-	return waitWhile(whileClosed, l.inUse), nil
+	return waitWhile(max(whileClosed, whileOpen-time.Since(stopped)), l.inUse), nil
 }
 
 func waitWhile(limit time.Duration, holds func() bool) (timedOut bool) {

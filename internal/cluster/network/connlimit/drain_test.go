@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,5 +97,33 @@ func TestADrainWaitsForTheHandlersThatItCutsOff(t *testing.T) {
 	}
 	if failure != nil {
 		t.Error(failure)
+	}
+}
+
+func TestARequestThatComesJustAfterTheStopOfALoneServerHasTheRestOfTheDrain(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/long" {
+			time.Sleep(lastDrain + time.Second)
+			return
+		}
+		w.(http.Flusher).Flush() // so that this answer leaves the connection open
+		drain()
+		time.Sleep(10 * drainCheck)
+	})}
+	go RunAlone(ctx, server, l, 10, time.Minute)
+	client, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	io.WriteString(client, "GET /first HTTP/1.1\r\nHost: a\r\n\r\nGET /long HTTP/1.1\r\nHost: a\r\n\r\n")
+	if answers, err := io.ReadAll(client); strings.Count(string(answers), "200 OK") != 2 {
+		t.Errorf("the answers were %q: %v", answers, err)
 	}
 }
