@@ -48,5 +48,6 @@ Not covered: a checkpoint that was taken in the milliseconds between the intent'
 **Test.** `nameless_test.go` in `internal/metadata/commitlog` has those cases. In `internal/metadata/commitlog/simulation`: `TestALateEntryOfADeadLeaderCancelsNothing`, `TestAnEntryBehindARefusedOneCancelsNothing`, and `TestLateSeeds`, which draws the two requests, how the judge
 loses its place, and when each of its four objects lands. All three fail without the fix, the last at its 21st seed. `TestPlantedLateBugsAreCaught` takes the fix out, and sees that again.
 The case of the 403 passed at first, because a simulated member never noticed that a gateway had died, and so judged both commands again. `TestTwoJudgesNeverMakeTheSameEntry` is the unit test.
+`TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey` in `internal/metadata/commitlog` shows the key that a rebuild puts back, and is expected to fail.
 
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.

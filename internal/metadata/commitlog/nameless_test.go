@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/history"
@@ -328,4 +329,22 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 			same(t, s.catalog, c)
 		})
 	}
+}
+
+func TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		if size := s.sizeOf(s.catalog, "k"); size != 7000 {
+			t.Fatalf("before the rebuild the key has %d bytes", size)
+		}
+		switch size := s.sizeOf(rebuilt(t, s.bucket), "k"); {
+		case size == 5000:
+			failure = errors.New("the key is back at its earlier version")
+		case size != 7000:
+			t.Fatalf("after the rebuild the key has %d bytes", size)
+		}
+	})
+	knownissue.Expect(t, "bugs/late-entry-cancels-an-acknowledged-write.md", failure)
 }
