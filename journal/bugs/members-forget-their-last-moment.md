@@ -16,3 +16,4 @@ A sync for each batch would also cover the case below, but puts a slow disk in t
 **Cost.** One write of about 300 bytes to the page cache for each batch, on each member.
 
 **Tests.** `TestMembersThatAreKilledRightAfterAWriteRememberIt` in `test`, and `TestANoteOutlastsItsProcessAtAnyMoment` in `internal/metadata/lineage`.
+`TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage` shows what a power failure takes, and is expected to fail.

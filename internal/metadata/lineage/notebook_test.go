@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
 )
@@ -93,4 +95,25 @@ func TestTheNoteOfAnEarlierReleaseIsRead(t *testing.T) {
 	if got := opened(t, dir).Note(); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestANoteOutlastsAPowerFailureAtAnyMoment(t *testing.T) {
+	dir := t.TempDir()
+	b, next, opening := opened(t, dir), &Successor{Blank: Note{Store: "S"}}, catalog.Opening{Nonce: 1}
+	b.See(headAt(opening, 1), next)
+	must(t, b.Save())
+	onDisk, err := os.ReadFile(b.latest.Name())
+	must(t, err)
+	b.See(headAt(opening, 2), next)
+	must(t, os.WriteFile(b.latest.Name(), onDisk, 0o600)) // the power fails, and this file is never synced
+
+	got := opened(t, dir).Note()
+	if got == nil {
+		t.Fatal("the saved note is lost too")
+	}
+	var failure error
+	if got.Number < 2 {
+		failure = errors.New("the member has forgotten an entry that it may have acknowledged")
+	}
+	knownissue.Expect(t, "bugs/members-forget-their-last-moment.md", failure)
 }
