@@ -19,3 +19,4 @@ A chain of hashes in the manifest would be dropped by any member of an earlier r
 **Cost.** One more empty object for each rebuild.
 
 **Tests.** `TestMembersRefuseACopyThatHasGoneItsOwnWayBeyondACheckpoint` in `test`, and `TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog` in `internal/metadata/lineage`.
+`TestACopyThatOnlyAnEarlierReleaseHasServedIsKnownWithoutItsLog` in `internal/metadata/lineage` shows what is left, and is expected to fail.

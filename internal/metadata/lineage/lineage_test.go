@@ -2,9 +2,12 @@ package lineage
 
 import (
 	"crypto/rand"
+	"errors"
 	"testing"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
@@ -56,4 +59,22 @@ func TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog(t *testing.T) {
 	must(t, bucket.Create(t.Context(), history.Numbered(history.LogPrefix, right.Number), right.Seal()))
 	first.Hash = right.Hash
 	expectParted(t, bucket, false, first)
+}
+
+func TestACopyThatOnlyAnEarlierReleaseHasServedIsKnownWithoutItsLog(t *testing.T) {
+	ctx, bucket := t.Context(), backingtest.New()
+	original := serve(t, bucket, 0, 10)
+	fork := serve(t, bucket, 5, 99)
+	expectParted(t, bucket, true, original)
+
+	// An earlier release leaves only the start that names no epoch.
+	start := history.Numbered(history.StartPrefix, fork.Opening.Number+1)
+	must(t, backing.Walk(ctx, bucket, start, start, func(e backing.Entry) error { return bucket.Delete(ctx, e.Key) }))
+	trace, err := original.Parting(ctx, bucket, fork.Epoch)
+	must(t, err)
+	var failure error
+	if trace == "" {
+		failure = errors.New("a note of entry 10 passes for a copy that has gone on from entry 5")
+	}
+	knownissue.Expect(t, "bugs/members-believe-a-forked-bucket.md", failure)
 }
