@@ -3,6 +3,7 @@ package s3api_test
 // These are about what a linked bucket answers as S3 would.
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/linked"
 )
 
@@ -258,4 +260,18 @@ func TestALinkOpensThoughItsListingsFail(t *testing.T) {
 	must(t, c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID"))
 	c.do("PUT /refs/k", "x").is("200")
 	c.do("GET /refs/k", "").holds("x")
+}
+
+func TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	c.do("GET /refs/fixed/k", "").is("200")
+	c.direct.do("PUT /refs/fixed/k?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("200")
+	c.direct.do("GET /refs/fixed/k", "").has("X-Amz-Tagging-Count: 1")
+	var failure error
+	if count := c.do("GET /refs/fixed/k", "").is("200").header.Get("X-Amz-Tagging-Count"); count != "1" {
+		failure = fmt.Errorf("the count of tags is %q, and 1 at the bucket", count)
+	}
+	knownissue.Expect(t, "bugs/remembered-headers-grow-old.md", failure)
 }

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None yet.
+**Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.
