@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // The bucket's second lasts until it has answered so often, and the key is written again in it.
@@ -144,4 +146,22 @@ func TestASlowLinkedCopyTellsItsObjectsDate(t *testing.T) {
 	told, err := time.Parse(time.RFC3339, c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/k").is("200").all("LastModified"))
 	must(t, err)
 	c.direct.do("HEAD /refs/k", "").has("Last-Modified: " + told.Format(http.TimeFormat))
+}
+
+func TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	dateOf := func(etag string) string {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("ETag", etag)
+			http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(etag)) // the upload began in the second of the PUT
+			return true
+		})
+		return c.do("HEAD /refs/k", "").is("200").has("ETag: " + etag).header.Get("Last-Modified")
+	}
+	var failure error
+	if put, completed := dateOf(`"aa"`), dateOf(`"bb-2"`); put == completed {
+		failure = fmt.Errorf("both versions are dated %q", put)
+	}
+	knownissue.Expect(t, "bugs/linked-upload-is-dated-by-its-start.md", failure)
 }

@@ -20,3 +20,4 @@ Reads and listings still tell the bucket's dates, so two versions can be told wi
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 
 **Tests.** `TestNoConditionPassesOnTheDateOfALinkedUploadInParts` in `internal/s3api` and `TestAnUploadInPartsIsDatedByItsStart` in `lab/fakes3` fail without the fixes.
+`TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore` in `internal/s3api` shows one date for two versions, and is expected to fail.
