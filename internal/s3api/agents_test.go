@@ -3,11 +3,14 @@ package s3api_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/agent/protocol"
@@ -293,4 +296,35 @@ func TestAGuestsTicketOutlastsAnotherGuestsLossAndItsVersion(t *testing.T) {
 		failure = fmt.Errorf("the renewal got %d", status)
 	}
 	knownissue.Expect(t, "bugs/another-guests-loss-ends-a-download.md", failure)
+}
+
+func TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		var meanwhile atomic.Pointer[func()]
+		ada := newSite(t).gatewayInMemory(servesAgents, func(c *s3api.Config) {
+			c.AllowWrite = func() error { // which is last asked between a write's staging and its resolution
+				if hook := meanwhile.Load(); hook != nil {
+					(*hook)()
+				}
+				return nil
+			}
+		})
+		ada.do("PUT /bkt", "").is("200")
+		bob, text := ada.as("bob"), guestsTicket(ada, "X-Amz-Grant-Read: id=bob")
+		ada.do("PUT /bkt/away", "", "X-Amz-Copy-Source: /bkt/k").is("200")
+		ada.do("DELETE /bkt/k", "").is("204")
+		meanwhile.Store(new(func() {
+			time.Sleep(100 * time.Millisecond) // for the intent to be published
+			text = bob.do("POST "+protocol.RenewPath, text).is("200").header.Get(protocol.TicketHeader)
+		}))
+		ada.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /bkt/away", "X-Amz-Acl: private").is("200")
+		meanwhile.Store(nil)
+		bob.do("POST "+protocol.ResumePath, text, fromTheStart).is("403 AccessDenied")
+		ada.do("DELETE /bkt/k", "").is("204")
+		if bob.do("POST "+protocol.ResumePath, text, fromTheStart).status == http.StatusOK {
+			failure = errors.New("the ticket works again once the private object is deleted")
+		}
+	})
+	knownissue.Expect(t, "bugs/guest-ticket-outlives-a-return.md", failure)
 }

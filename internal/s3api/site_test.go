@@ -92,6 +92,18 @@ func newSite(t testing.TB) *site {
 
 // gateway starts a server, and returns a client of it that signs as "ada".
 func (s *site) gateway(adjust ...func(*s3api.Config)) client {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(s.t, err)
+	return s.gatewayOn(l, nil, adjust...)
+}
+
+// gatewayInMemory is gateway for a test on the fake clock.
+func (s *site) gatewayInMemory(adjust ...func(*s3api.Config)) client {
+	l := backingtest.Listen(1 << 20)
+	return s.gatewayOn(l, func(ctx context.Context, _, _ string) (net.Conn, error) { return l.DialContext(ctx) }, adjust...)
+}
+
+func (s *site) gatewayOn(l net.Listener, dial func(context.Context, string, string) (net.Conn, error), adjust ...func(*s3api.Config)) client {
 	config := s3api.Config{Store: s.store, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil }, Logger: slog.New(slog.DiscardHandler), Users: []users.User{
 		{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"},
 		{Name: "ada", AccessKey: "ada-reads", SecretKey: "ada-reads-secret", ReadOnly: true},
@@ -103,12 +115,10 @@ func (s *site) gateway(adjust ...func(*s3api.Config)) client {
 	}
 	server, err := s3api.New(config)
 	must(s.t, err)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(s.t, err)
 	ctx, stop := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(ctx, l) })
-	transport := &http.Transport{DisableCompression: true}
+	transport := &http.Transport{DisableCompression: true, DialContext: dial}
 	s.t.Cleanup(func() { transport.CloseIdleConnections(); running.Wait() })
 	return client{t: s.t, url: "http://" + l.Addr().String(), key: "ada", http: &http.Client{Transport: transport}, stop: stop, server: server}
 }

@@ -14,6 +14,7 @@ A tester of this fix found that a return with the same grants then ended a downl
 To note deletions in place of copies would cost a read in every write. To judge only by the present ACL lets the ticket revive at the next delete.
 
 **Test.** `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` and `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` in `internal/s3api`, which fail without the fix.
+`TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded` in `internal/s3api` shows the ticket that misses the note, and is expected to fail.
 
 **Cost.** Each copy reads and writes one more record, of up to about 400 bytes by its layout. The table's size and layout are as before, but copies now count towards the half a million changes that it remembers. No time was measured.
 The note does not say who was dropped, so [another guest's download can end too](another-guests-loss-ends-a-download.md).
