@@ -9,5 +9,6 @@
 **Fix.** The drain waits up to 2 s for them, and a body that it cut counts as broken.
 
 **Test.** `TestADrainWaitsForTheHandlersThatItCutsOff` in `internal/cluster/network/connlimit`, which fails without the fix.
+`TestADrainWaitsForAHandlerThatIsSlowToEnd` in `internal/cluster/network/connlimit` shows the handler that takes longer, and is expected to fail.
 
 **Cost.** A stop can take 2 s longer. The line of a handler that takes longer still is not counted as lost.

@@ -10,7 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 )
 
 func TestADrainTellsClientsToLeaveAndAnswersWatchersToItsEnd(t *testing.T) {
@@ -126,4 +130,53 @@ func TestARequestThatComesJustAfterTheStopOfALoneServerHasTheRestOfTheDrain(t *t
 	if answers, err := io.ReadAll(client); strings.Count(string(answers), "200 OK") != 2 {
 		t.Errorf("the answers were %q: %v", answers, err)
 	}
+}
+
+// memoryListener lets a server run on the fake clock.
+type memoryListener struct{ *backingtest.Listener }
+
+func (l memoryListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return memoryConn{c}, err
+}
+
+// get sends a request on a new connection, and reports whether it was answered. It fails only if that is refused.
+func (l memoryListener) get(ctx context.Context) (answered bool, _ error) {
+	c, err := l.DialContext(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	return (&client{c, bufio.NewReader(c)}).ask("GET / HTTP/1.1\r\nHost: h\r\n\r\n") != nil, nil
+}
+
+type memoryConn struct{ net.Conn }
+
+func (c memoryConn) ReadFrom(r io.Reader) (int64, error) { return io.Copy(c.Conn, r) }
+func (c memoryConn) CloseWrite() error                   { return c.Close() }
+
+func TestADrainWaitsForAHandlerThatIsSlowToEnd(t *testing.T) {
+	const unwinds = unwindLimit + time.Second
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		l := memoryListener{backingtest.Listen(4096)}
+		ctx, drain := context.WithCancel(t.Context())
+		defer drain()
+		var logged atomic.Bool
+		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			drain()
+			<-r.Context().Done()
+			time.Sleep(unwinds)
+			logged.Store(true)
+		})}
+		go l.get(t.Context())
+		if cutOff, err := Run(ctx, server, l, 10, time.Second); !cutOff || err != nil {
+			t.Fatalf("the request was not cut off: %v", err)
+		}
+		if !logged.Load() {
+			failure = errors.New("the server ended before its handler had logged the request")
+		}
+		time.Sleep(unwinds)
+	})
+	knownissue.Expect(t, "bugs/drain-loses-lines-of-the-access-log.md", failure)
 }
