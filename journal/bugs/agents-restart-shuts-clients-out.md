@@ -10,6 +10,7 @@
 From the signal on, each answer closes its connection. At first none did, and a tester showed that clients then never moved to a successor behind a Service.
 
 **Test.** `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` in `internal/agent`, which fails without the fix.
+`TestALoneServerFinishesATransferThatItTookAfterItsStop` in `internal/cluster/network/connlimit` shows a late transfer that is cut off, and is expected to fail.
 
 **Cost.** A stop can take 4 s longer, and the port is free only at its end. If there is no successor yet and long requests keep coming, the stop takes all of its time, and cuts those that are then running.
 

@@ -180,3 +180,24 @@ func TestADrainWaitsForAHandlerThatIsSlowToEnd(t *testing.T) {
 	})
 	knownissue.Expect(t, "bugs/drain-loses-lines-of-the-access-log.md", failure)
 }
+
+func TestALoneServerFinishesATransferThatItTookAfterItsStop(t *testing.T) {
+	const drainLimit, transfer = 30 * time.Second, 20 * time.Second
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		l := memoryListener{backingtest.Listen(4096)}
+		ctx, drain := context.WithCancel(t.Context())
+		defer drain()
+		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(transfer) })}
+		go RunAlone(ctx, server, l, 10, drainLimit)
+		go l.get(t.Context()) // which keeps the listener open
+		time.Sleep(time.Second)
+		drain()
+		time.Sleep(transfer - 2*time.Second)
+		if answered, refusal := l.get(t.Context()); refusal == nil && !answered {
+			failure = errors.New("a transfer that is shorter than the drain was taken, and then cut off")
+		}
+		time.Sleep(drainLimit)
+	})
+	knownissue.Expect(t, "bugs/agents-restart-shuts-clients-out.md", failure)
+}
