@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -95,4 +96,45 @@ func TestWhatAnotherGatewayRemembersDoesNotOutlastTheOutage(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		warmer := immutableSite(t, &away)("ref/")
+		if _, err := warmer.Lookup(t.Context(), "ref/a"); err != nil {
+			t.Fatal(err)
+		}
+		config := warmer.set.config
+		config.Links = []Link{config.Links[0]}
+		config.Links[0].ImmutablePrefixes = warmer.ImmutablePrefixes
+		config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
+		start := func() *Bucket {
+			set, err := New(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			b := set.Find("refs")
+			go func() { _ = b.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+			time.Sleep(time.Minute)
+			return b
+		}
+		read := func(b *Bucket) error { // in the steps of a GET
+			err := b.CheckPayer(t.Context(), nil)
+			if err == nil {
+				_, err = b.Lookup(t.Context(), "ref/a")
+			}
+			return err
+		}
+		earlier := start()
+		away.Store(true)
+		if err := read(earlier); err != nil {
+			t.Fatalf("a gateway that started before the outage gets %v", err)
+		}
+		if failure = read(start()); failure != nil && !errors.Is(failure, object.ErrUnavailable) {
+			t.Fatal(failure)
+		}
+	})
+	knownissue.Expect(t, "bugs/linked-warm-read-fails-in-an-outage.md", failure)
 }

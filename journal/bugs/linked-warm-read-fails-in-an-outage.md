@@ -12,3 +12,4 @@
 **Cost.** Up to 0.4 s more for a read that fails anyway.
 
 **Test.** `TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother` and `TestARestartDoesNotBeginTheHandoverOfPrefixesAgain` in `internal/linked` fail without the fix.
+`TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` in `internal/linked` shows the gateway that starts in the outage, and is expected to fail.
