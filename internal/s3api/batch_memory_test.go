@@ -3,12 +3,16 @@ package s3api_test
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/datapath/ledger"
 	"mayfly/internal/s3api"
 )
@@ -82,4 +86,28 @@ func TestSmallDocumentsCountAgainstTheMemoryLimit(t *testing.T) {
 		await("while they stall", func(counted int64) bool { return counted > senders*each })
 	}()
 	await("after they have left", func(counted int64) bool { return counted < 2*ledgersStep })
+}
+
+func TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime(t *testing.T) {
+	const batches, promised = 24, 10 * time.Second // there is room for 16
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		c := s.gatewayInMemory(func(c *s3api.Config) { c.MemoryLimit = 256 << 20 })
+		c.do("PUT /bkt", "").is("200")
+		s.bucket.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Hang })
+		began, took := time.Now(), make([]time.Duration, batches)
+		var clients sync.WaitGroup
+		for i := range batches {
+			clients.Go(func() {
+				c.do("POST /bkt?delete", strings.ReplaceAll(fullBatch, ">k<", fmt.Sprintf(">%d<", i))).is("503 ServiceUnavailable")
+				took[i] = time.Since(began)
+			})
+		}
+		clients.Wait()
+		if last := slices.Max(took); last > promised {
+			failure = fmt.Errorf("the first batch was refused after %v, and the last after %v", slices.Min(took), last)
+		}
+	})
+	knownissue.Expect(t, "bugs/batch-is-refused-late.md", failure)
 }

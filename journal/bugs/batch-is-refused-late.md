@@ -8,4 +8,4 @@
 
 **Fix.** None yet. A wait of 3 s was not tried.
 
-**Test.** None yet.
+**Test.** `TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime` in `internal/s3api` shows it on the fake clock, and is expected to fail.
