@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -100,4 +101,48 @@ func TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnObjectIsRememberedLongAfterACompleteHasFailedToReplaceIt(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			status := "200 OK"
+			if r.Method == http.MethodPost {
+				status = "502 Bad Gateway"
+			}
+			fmt.Fprintf(conn, "HTTP/1.1 %s\r\nETag: 1\r\nConnection: close\r\nContent-Length: 4\r\n\r\n<a/>", status)
+		}), nil)
+		keepNotes(b)
+		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		declared := b.declare(t.Context())
+		if complete(t.Context(), b, patientClient()) == nil {
+			t.Fatal("the Complete was acknowledged")
+		}
+		b.ImmutablePrefixes = []string{"k"}
+		if err := errors.Join(declared, b.declare(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		for range 24 {
+			time.Sleep(time.Hour)
+			for _, key := range []string{"k", "k2"} {
+				if _, err := b.Lookup(t.Context(), key); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if !b.remembered.Contains("k2") {
+			t.Fatal("the key's neighbour is not remembered")
+		}
+		if !b.remembered.Contains("k") {
+			failure = errors.New("a day later, each read of the key still needs the bucket")
+		}
+	})
+	knownissue.Expect(t, "bugs/linked-lost-complete-keeps-a-key-unremembered.md", failure)
 }

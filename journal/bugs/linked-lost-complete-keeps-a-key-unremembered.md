@@ -11,4 +11,5 @@ If it does not, a gateway would serve a replaced object until its restart, which
 
 **What a user can do.** Before you add the prefix, upload that key once more in parts through Mayfly.
 
-**Test.** `TestAKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer` in `internal/linked` is expected to fail.
+**Test.** `TestAKeyIsRememberedLongAfterItsCompleteHasLostItsAnswer` in `internal/linked` was expected to fail.
+`TestAnObjectIsRememberedLongAfterACompleteHasFailedToReplaceIt` in `internal/linked` shows the version that is not remembered, and is expected to fail.
