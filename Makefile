@@ -12,7 +12,7 @@ ARCH  ?= amd64
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: quick-unit quick-e2e stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -101,7 +101,13 @@ REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MO
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) -timeout 15m $(REAL_CLOCK)
+	+$(IN_TURN) unit-alone unit-together
+# One agent gives another only milliseconds. Beside the other packages, the race detector leaves no relay in time.
+ALONE := internal/agent
+unit-alone:
+	$(RACE) -parallel $$(( ($$(nproc) + 3) / 2 )) -timeout 15m ./$(ALONE)
+unit-together:
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) -timeout 15m $$(go list $(REAL_CLOCK) | grep -vxF mayfly/$(ALONE))
 
 models:
 	nice $(RACE) -timeout 45m $(MODELS)
