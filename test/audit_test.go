@@ -101,6 +101,7 @@ func testTinyEncrypted(t *testing.T, c *harness.Cluster) {
 			t.Errorf("with encryption %q, the bytes are on a member's disk: %v", asked, onDisk)
 		}
 	}
+	expectNoCrashes(t, c)
 }
 
 func testAccessLog(t *testing.T, c *harness.Cluster) {
