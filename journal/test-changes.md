@@ -1976,8 +1976,8 @@ Each check was by reading, by somebody who did not write the change.
 | test | change, and why | check |
 | --- | --- | --- |
 | the checker, `validate/chores.go` (aa1138fe) | It excused a self-copy's 412 only for a change since its first part. It now counts from the upload's beginning, as the guide does, and also fails one that succeeds after such a write. No run had failed. | a tester of the S3 interface: accepted, though it should also count other uploads' Completes |
-| the checker's direct client (c7fde727) | It took a 200 with an error in it for an object, which gave 18 violations with seed 840723047. Mayfly's answers are not filtered. That seed still fails, for one linked PUT that got 503 after such a 200: the checker does not count `rough` as a fault. | not checked |
-| the checker's client (a7d4245a) | It takes `PreconditionFailed` [in a slow answer's body](bugs/checker-misreads-a-slow-refusal.md) for a refusal, if the request had a condition. The history must then justify it. | not checked |
+| the checker's direct client (c7fde727) | It took a 200 with an error in it for an object, which gave 18 violations with seed 840723047. Mayfly's answers are not filtered. That seed still fails, for one linked PUT that got 503 after such a 200: the checker does not count `rough` as a fault. | an engineer who did not write it: only the client of the bucket itself is affected |
+| the checker's client (a7d4245a) | It takes `PreconditionFailed` [in a slow answer's body](bugs/checker-misreads-a-slow-refusal.md) for a refusal, if the request had a condition. The history must then justify it. | an engineer who did not write it: right, since a refusal is judged and a failure is not |
 | the recorder's `judge.py` | It accepts 501 for a linked read with `If-Unmodified-Since`, if the key held an upload in parts. The recorder was not run. | a tester of links: accepted, though it also allows 501 where an earlier date deserves 412 |
 | the profile `rough` (6c098707) | Harsher: 0.3 % of 200s are failures, and 10 % of pages are short. The storm on full cores was not run with it. | a tester of rebuilds: not weaker |
 | planted bugs, of the simulation and of `make planted` | Moved with their lines. The revoked key and the ignored expiry were not run. | testers of the log and of links: equivalent |
@@ -2012,12 +2012,14 @@ Each check was by reading, by somebody who did not write the change.
 | mock servers in `backing`, `linked`, `s3api`, `gateway`, `identity`, `cmd/mayfly` and `test` | They answer as S3 does, with an ETag, 204 and `IsTruncated`. | a tester of the operator's tools: the old was wrong, and the new is as strict |
 | backup's `atEachStep` | It waits until the run has paused or ended. With its 100 ms the package hung, since a backup now waits for the log. | a tester of the operator's tools: the old was wrong, and the new is as strict |
 | `TestAViewDoesNotTakeACollectedWriteForAFailedOne` | The log stands still until the view looks for bytes. | a tester of the operator's tools: no loss |
-| `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | a tester of the operator's tools: no loss in the first. The second was not checked |
+| `TestOnlyALaterRestoreVoidsANote`, backup's `acceptLoss` | The first moved to package `lineage`, with the same three cases. The second no longer records the restore itself. | a tester of the operator's tools: no loss in the first. Another reader: the second is stricter |
 | `awaitNotes` in `test/restore_test.go` | It lists the log again at each try, and still demands equality. It had once waited in vain, probably behind an idle entry. | a tester of the operator's tools: the old was wrong, and the new is as strict |
 | `recordLoad` in `etcdnode` (1442122f) | [On busy cores its large batches lost every race with its counter](bugs/large-batch-starves-in-a-test.md), and it gave up after 460 s. They now take turns. | a tester of the last fixes: accepted; only the race of its two writers is lost |
 | `TestLifecycleConfiguration` | Three bad rules got a filter, so that they still fail for their own reason. | a tester of the S3 interface: as strict, or stricter |
-| `TestWhatAnAuditorSees` | Its case of a tiny object failed in CI, since a store that has used KMS now gives each one a segment. It runs unchanged on a fresh store with AES256. | not checked |
+| `TestWhatAnAuditorSees` | Its case of a tiny object failed in CI, since a store that has used KMS now gives each one a segment. It runs unchanged on a fresh store with AES256. | a tester of the last fixes: the same assertions, but for the check for crashes, which is now back |
 | `TestABackupOrAnotherStoreCannotBeChangedThroughALink` | Its records have a record's fields, since [a name is no longer proof](bugs/look-for-a-backup-errs.md). | a tester of the last fixes: as strict for records, but it cannot show that either field alone is recognised |
 | `gc/absent_test.go`, `test/damaged_test.go` | One more argument, and a setup in parts. | a tester of the last fixes: no weaker |
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
-| `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss. `webidentity_test.go` was not checked |
+| `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss |
+| `make unit` | [The agent's package runs alone](bugs/relay-tests-starve-in-ci.md), with half as many tests at once. | a reader who did not write it: as strict in coverage and in failing. A modest slowdown of relays is not ruled out |
+| `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed once in CI, since its own writes could end out of order, or after the copy. They now take turns, and stop with the answer. | a reader who did not write it: the old was wrong; this is that reader's version |

@@ -17,4 +17,19 @@ The backup was of those 830 MB, to the same server. The rebuild followed 1,000 m
 | rebuild | 7,178, 7,139, 7,074 | 7,113, 7,155, 7,347 |
 | seconds that the cores waited for the host | 3.7, 0.3, 12.6 | 1.1, 0.5, 31.3 |
 
-A backup takes half a second longer. The other ranges overlap. Linked buckets, agents, KMS and heavy load were not measured.
+The same again, after the testers' finds had been mended:
+
+| | 505ead59 | 78a03969 |
+| --- | --- | --- |
+| PUT of 1 kB | 78.0, 80.5, 77.7 | 77.8, 76.7, 76.9 |
+| PUT of 100 kB | 81.0, 82.2, 82.9 | 80.1, 83.4, 81.1 |
+| 64 MiB in parts | 1,095, 1,089, 1,154 | 1,121, 1,065, 1,084 |
+| GET of 100 kB | 13.6, 14.3, 14.6 | 13.0, 12.4, 14.9 |
+| GET of 64 MiB | 109.3, 89.7, 94.5 | 93.6, 88.0, 93.1 |
+| copy | 82.1, 79.6, 82.4 | 78.0, 84.2, 81.8 |
+| backup | 4,645, 4,723, 4,944 | 4,803, 5,156, 4,782 |
+| backup again, with nothing new | 4,606, 4,607, 4,860 | 5,456, 5,630, 5,219 |
+| rebuild | 6,903, 7,527, 6,983 | 7,203, 7,275, 7,488 |
+| seconds that the cores waited for the host | 0.6, 0.3, 0.3 | 0.5, 0.2, 0.2 |
+
+A backup takes up to a second longer. The other ranges overlap. Linked buckets, agents, KMS and heavy load were not measured.

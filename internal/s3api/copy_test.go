@@ -108,16 +108,22 @@ func copyBesideWrites(t *testing.T, size int) error {
 	filler := strings.Repeat("x", size)
 	c.do("PUT /refs/k", filler+"first").is("200")
 	var writes atomic.Int64
+	var answered atomic.Bool
 	var writing sync.Mutex // so that the write with the highest number is the last
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("Range") != "" && c.locks.held() == 0 && writing.TryLock() {
+		if r.Header.Get("Range") != "" && c.locks.held() == 0 {
+			writing.Lock()
 			defer writing.Unlock()
-			c.do("PUT /refs/k", fmt.Sprint(filler, writes.Add(1))).is("200")
+			if !answered.Load() {
+				c.do("PUT /refs/k", fmt.Sprint(filler, writes.Add(1))).is("200")
+			}
 		}
 		return false
 	})
 	got := c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b")
-	writing.Lock() // for good, since a read that the copy has given up may still be on its way
+	answered.Store(true) // a read that the copy has given up may still be on its way
+	writing.Lock()
+	defer writing.Unlock()
 	after := c.direct.do("GET /refs/k", "").holds(fmt.Sprint(filler, writes.Load()))
 	if held := c.locks.held(); held != 0 {
 		t.Errorf("%d locks are left", held)

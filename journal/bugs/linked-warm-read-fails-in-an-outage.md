@@ -1,6 +1,6 @@
 # Warm reads under an immutable prefix did not outlast an outage
 
-**State:** fixed. **Found by:** two testers who did not write the code.
+**State:** fixed, but open for a gateway that starts in the outage. **Found by:** two testers who did not write the code.
 
 **How it showed.** They got 503 on any gateway but the one that had warmed the object, and after a reader had been added. By reading, so they did for six minutes after each restart, once the prefixes had ever been changed.
 
