@@ -102,7 +102,7 @@ REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MO
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
 unit: build
 	+$(IN_TURN) unit-alone unit-together
-# One agent gives another only milliseconds. Beside the other packages, the race detector leaves no relay in time.
+# Beside the other packages under the race detector, an agent takes the gateways in its own process for silent.
 ALONE := internal/agent
 unit-alone:
 	$(RACE) -parallel $$(( ($$(nproc) + 3) / 2 )) -timeout 15m ./$(ALONE)

@@ -2022,4 +2022,5 @@ Each check was by reading, by somebody who did not write the change.
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
 | `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss |
 | `make unit` | [The agent's package runs alone](bugs/relay-tests-starve-in-ci.md), with half as many tests at once. | a reader who did not write it: as strict in coverage and in failing. A modest slowdown of relays is not ruled out |
+| six tests in `agent/relay_test.go` | They run one at a time, for the same reason. | not checked |
 | `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed once in CI, since its own writes could end out of order, or after the copy. They now take turns, and stop with the answer. | a reader who did not write it: the old was wrong; this is that reader's version |

@@ -24,6 +24,10 @@ const (
 
 func eachTransport(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Parallel()
+	eachTransportInTurn(t, test)
+}
+
+func eachTransportInTurn(t *testing.T, test func(t *testing.T, tls bool)) {
 	t.Run("plain", func(t *testing.T) { test(t, false) })
 	t.Run("tls", func(t *testing.T) { test(t, true) })
 }

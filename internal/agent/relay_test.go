@@ -19,12 +19,15 @@ import (
 
 // An agent gives another only milliseconds, and a busy machine may take longer. That costs a fetch and
 // never a byte. So these tests check every byte of every try, and try until they have seen a relay.
+//
+// A try needs three downloads within the 1.5 s for which a home remembers a block's readers. Under the race detector
+// the other tests of this process slow them beyond that, so these do not run in parallel.
 
 const oneBlock = 3<<20 + 17
 
 func TestACrowdOfAgentsIsServedByTwoReadsOfEachBlock(t *testing.T) {
-	eachTransport(t, func(t *testing.T, tls bool) {
-		s := newSite(t, options{gateways: 1, tls: tls, mayKeep: true})
+	eachTransportInTurn(t, func(t *testing.T, tls bool) {
+		s := startSite(t, options{gateways: 1, tls: tls, mayKeep: true})
 		s.eventually("six agents have had a block that the gateway read twice", func() bool {
 			data := s.putLong("/bkt/k", oneBlock)
 			before := s.tier.opened.Load()
@@ -79,7 +82,6 @@ func seal(key relay.Key, plain []byte) []byte {
 }
 
 func TestAnotherAgentThatFailsGivesNobodyAWrongByte(t *testing.T) {
-	t.Parallel()
 	// Each is given the right answer, and says what it sends of it, and whether it then hangs up.
 	for name, spoil := range map[string]func(right []byte) (sent []byte, hangsUp bool){
 		"lies":                     func(b []byte) ([]byte, bool) { b[100] ^= 1; return b, true },
@@ -91,7 +93,7 @@ func TestAnotherAgentThatFailsGivesNobodyAWrongByte(t *testing.T) {
 		"has dropped the block":    func([]byte) ([]byte, bool) { return []byte("n"), true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, options{gateways: 1, mayKeep: true})
+			s := startSite(t, options{gateways: 1, mayKeep: true})
 			s.eventually("an agent has been sent to the impostor", func() bool {
 				data := s.putLong("/bkt/k", oneBlock)
 				plain, _ := io.ReadAll(data.cut(0, oneBlock))
@@ -121,7 +123,7 @@ func TestAnotherAgentThatFailsGivesNobodyAWrongByte(t *testing.T) {
 }
 
 func TestAnAgentWhoseSourceVanishesGetsTheRestFromAnother(t *testing.T) {
-	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s := startSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("the rest has come without a third read at the gateway", func() bool {
 		data := s.putLong("/bkt/k", oneBlock)
 		half, _ := io.ReadAll(data.cut(0, oneBlock/2))
@@ -141,7 +143,7 @@ func TestAnAgentWhoseSourceVanishesGetsTheRestFromAnother(t *testing.T) {
 }
 
 func TestATicketForTheEndOfABlockGetsNoKeyToItsStart(t *testing.T) {
-	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s := startSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("the block had sources to name", func() bool {
 		s.putLong("/bkt/k", oneBlock)
 		idle := func(net.Conn, relay.Key) {}
@@ -155,7 +157,7 @@ func TestATicketForTheEndOfABlockGetsNoKeyToItsStart(t *testing.T) {
 }
 
 func TestOnlyOneUsersAgentsAreSentToEachOther(t *testing.T) {
-	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s := startSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("an agent of the same user has been referred", func() bool {
 		s.putLong("/bkt/k", oneBlock)
 		s.do("PUT /bkt/k?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)
@@ -169,7 +171,7 @@ func TestOnlyOneUsersAgentsAreSentToEachOther(t *testing.T) {
 }
 
 func TestARevokedTicketIsReferredToNobody(t *testing.T) {
-	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s := startSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("the guest had been referred just before", func() bool {
 		s.putLong("/bkt/k", oneBlock)
 		s.do("PUT /bkt/k?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)

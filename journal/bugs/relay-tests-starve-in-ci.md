@@ -1,10 +1,11 @@
 # The agent's tests of relays failed beside the other packages
 
-**State:** fixed. **Found by:** two runs of CI.
+**State:** fixed. **Found by:** three runs of CI.
 
 **How it showed.** A dozen tests waited 20 s in vain to see one relay, and gateways in the same process were taken for silent. No byte was wrong.
 
-**Cause.** An agent gives another 4 to 60 ms. CI ran 32 of the agent's tests at once under the race detector, beside seven other packages.
+**Cause.** A try needs three downloads of 3 MiB within the 1.5 s for which a home remembers a block's readers. CI ran 32 of the agent's tests at once under the race detector, beside seven other packages.
 Starved on purpose, with 32 at once on three cores, 505ead59 fails 13 of these 16 tests and the new code 15. With three at once there, the package passes. Why CI passed at 505ead59 was not measured; the other packages have gained heavy tests.
 
-**Fix.** `make unit` runs that package first and alone, with about two cores for each test. No test has changed.
+**Fix.** `make unit` runs that package first and alone, with about two cores for each test. That was not enough: two of the tests still failed on an idle machine, beside the other tests of their own process.
+So the six that wait for a relay no longer run in parallel. Their limits, sizes and assertions are the same. One at a time, four of them took 0.30 to 0.80 s with 505ead59, and 0.29 to 0.82 s with the new code, in twelve runs each.
