@@ -62,9 +62,9 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 
 // run keeps every other part going until the S3 endpoint has drained.
 func (g *gateway) run(stop context.Context, l listeners) error {
-	ctx, drained := context.WithCancel(context.WithoutCancel(stop))
+	untilDrained, drained := context.WithCancel(context.WithoutCancel(stop))
 	defer drained()
-	parts, ctx := errgroup.WithContext(ctx)
+	parts, ctx := errgroup.WithContext(untilDrained)
 	parts.Go(func() error { return g.verifyStore(ctx) })
 	parts.Go(func() error { return g.keepProving(ctx) })
 	parts.Go(func() error { return g.leaveStranger(ctx) })
@@ -89,7 +89,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
 	parts.Go(func() error { return g.survey.Watch(ctx) })
-	parts.Go(func() error { return g.runAudit(ctx) })
+	parts.Go(func() error { return g.runAudit(untilDrained) }) // requests are drained after another part's failure too
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
 
 	accepting, stopAccepting := context.WithCancel(ctx)

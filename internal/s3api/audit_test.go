@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -55,5 +57,43 @@ func TestTheLogSaysWhoGotEachExpiringKey(t *testing.T) {
 	issued := ada.send(r).is("200")
 	if line := lineOf(issued); line.IssuedKey != issued.all("AccessKeyId") || line.IssuedFrom != "ada" {
 		t.Errorf("%s was issued, and the log has %+v", issued.all("AccessKeyId"), line)
+	}
+}
+
+// It does not wait for the handler's end, but for its line in the log.
+func TestADrainWaitsForAHandlerThatIsSlowToEnd(t *testing.T) {
+	for operation, request := range map[string][2]string{
+		"PutObject k []":     {"PUT /bkt/k", "x"},
+		"DeleteObjects  [k]": {"POST /bkt?delete", "<Delete><Object><Key>k</Key></Object></Delete>"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			lines := make(chan s3api.Served, 10)
+			var asked atomic.Int64
+			c := newSite(t).gatewayInMemory(func(config *s3api.Config) {
+				config.Audit = func(line s3api.Served) { lines <- line }
+				config.AllowWrite = func() error {
+					if asked.Add(1) == 0 { // just before the commit
+						time.Sleep(time.Hour)
+					}
+					return nil
+				}
+			})
+			c.do("PUT /bkt", "").is("200")
+			<-lines
+			asked.Store(-2)
+			go c.http.Do(c.request(request[0], request[1]))
+			time.Sleep(time.Second)
+			c.stop()
+			time.Sleep(time.Minute)
+			if len(lines) != 1 {
+				t.Errorf("the server ended with %d lines for %s", len(lines), request[0])
+			} else if line := <-lines; fmt.Sprintf("%s %s %v", line.Operation, line.Key, line.Attempted) != operation || line.User != "ada" || line.Code != "CutOff" {
+				t.Errorf("%s is logged as %+v", request[0], line)
+			}
+			time.Sleep(2 * time.Hour)
+			if len(lines) > 0 {
+				t.Errorf("%s was logged after the server's end", request[0])
+			}
+		})
 	}
 }

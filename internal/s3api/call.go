@@ -49,6 +49,7 @@ type call struct {
 	body   clientconn.Body
 	start  time.Time
 	served Served
+	draft  *Served // see draftLine
 
 	query      url.Values
 	hostBucket string
@@ -81,7 +82,6 @@ type call struct {
 	interim    sync.Mutex
 	keptAlive  bool // the answer has begun, ahead of its outcome
 	polled     bool // it is an agent's poll of the status, which comes twice a second and touches no data
-	audited    bool // the access log has its line already
 	speaksSTS  bool // its errors take STS's form
 	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
 }
@@ -123,6 +123,7 @@ func (c *call) run() error {
 		c.proveToEndedKey()
 		return err
 	}
+	c.draftLine()
 	if err := c.enter(); err != nil {
 		return err
 	}
@@ -268,7 +269,5 @@ func (c *call) report() {
 	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)
 	}
-	if c.config.Audit != nil && !c.polled && !c.audited {
-		c.config.Audit(c.served)
-	}
+	c.logLine(c.served)
 }

@@ -128,15 +128,10 @@ func (c *call) deleteObjects() error {
 	if err := refuseElements(request.Others); err != nil {
 		return err
 	}
+	c.noteBatch(request.Object, nil)
 	failures, err := c.deleteEach(request.Object)
 	release() // the answer may never be read
-	for i, o := range request.Object {
-		if failures != nil && failures[i] == nil {
-			c.served.Deleted = append(c.served.Deleted, o.Key)
-		} else {
-			c.served.Attempted = append(c.served.Attempted, o.Key[:min(len(o.Key), maxKeyBytes)])
-		}
-	}
+	c.noteBatch(request.Object, failures)
 	if err != nil {
 		return err
 	}
@@ -168,16 +163,12 @@ func (c *call) auditBatch(status, size int) {
 	line := c.served
 	c.served.Deleted = nil
 	c.served.Attempted = nil
-	if c.config.Audit == nil {
-		return
-	}
 	line.Status = status
 	line.BytesIn = c.body.Total()
 	line.BytesOut = int64(size)
 	line.Duration = time.Since(c.start)
 	line.FirstByte = line.Duration
-	c.config.Audit(line)
-	c.audited = true
+	c.logLine(line)
 }
 
 // deleteEach returns one error, or nil, for each object.

@@ -168,6 +168,7 @@ type Server struct {
 	md5s           md5lanes.Pool
 	downloads      atomic.Int64 // GETs under way
 	demand         demand
+	drafts         drafts
 	relays         *relay.Home
 	encryption     atomic.Pointer[seenEncryption]
 	ownKMS         *kmscheck.Checker
@@ -244,6 +245,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 	cutOff, err := connlimit.Run(ctx, server, l, most, drainLimit)
+	s.logDrafts()
 	if cutOff {
 		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")
 	}
@@ -252,6 +254,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	c := s.newCall(w, r)
+	c.draftLine()
 	defer c.leave()
 	defer c.report()
 	if err := c.run(); err != nil {
