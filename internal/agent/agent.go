@@ -96,7 +96,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	}
 	debug.SetMemoryLimit(int64(c.MemoryLimit) - programSize)
 	go a.cores.FollowCores(ctx)
-	l, err := network.Listen(c.Listen)
+	l, err := Listen(ctx, c.Listen, successionLimit)
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,12 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	if asksReadiness(r) {
+		yieldToSuccessor(w, r)
 		ignoreBody(w, r, func() { a.tellReadiness(w) })
+		return
+	}
+	if tooLateFor(r, r.ContentLength) {
+		ignoreBody(w, r, func() { refuseAsTooLate(w, r) })
 		return
 	}
 	a.crowd.requests.Add(1)

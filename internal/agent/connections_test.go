@@ -39,6 +39,27 @@ func TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader(t *testing.T) 
 	must(t, failure)
 }
 
+func TestASuccessorTakesThePortOfAStoppingAgentAndOfNoOther(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	data := s.putLong("/bkt/k", 12<<20)
+	a, err := agent.New(s.config, slog.New(slog.DiscardHandler))
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	address := s.serve(func(_ context.Context, l net.Listener) error { return a.Serve(ctx, l) })
+	s.url = "http://" + address
+	if l, err := agent.Listen(t.Context(), address, time.Second); err == nil {
+		l.Close()
+		t.Fatal("a running agent gave up its port")
+	}
+	slow := s.open("GET /bkt/k")
+	stop()
+	l, err := agent.Listen(t.Context(), address, 20*time.Second)
+	must(t, err)
+	l.Close()
+	s.expect(slow, 200, data)
+}
+
 func TestHtslibMustConnectAgainAfterARefusedPartOrComplete(t *testing.T) {
 	s := newSite(t, options{gateways: 1})
 	var failure error

@@ -151,6 +151,10 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	d := &download{Agent: a, ctx: ctx, path: r.URL.Path, skims: skims(r)}
 	defer d.close()
 	err := d.takeOver(found, key)
+	if err == nil && tooLateFor(r, d.length) {
+		refuseAsTooLate(w, r)
+		return nil
+	}
 	if err == nil && d.reader != nil {
 		d.topUp()
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))

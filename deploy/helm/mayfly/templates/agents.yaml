@@ -23,8 +23,8 @@ spec:
       labels: {{- include "mayfly.labels" $agent | nindent 8 }}
     spec:
       {{- include "mayfly.pod" $agent | nindent 6 }}
-      # The hook's sleep, 30 s to finish requests, and some slack.
-      terminationGracePeriodSeconds: 45
+      # The hook's sleep, up to 60 s to finish requests, and some slack.
+      terminationGracePeriodSeconds: 75
       containers:
         - {{- include "mayfly.container" $agent | nindent 10 }}
           args:

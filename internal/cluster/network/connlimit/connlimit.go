@@ -70,7 +70,7 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 }
 
 func prepare(server *http.Server, inner net.Listener, limit int) *listener {
-	l := &listener{Listener: inner, limit: limit, open: map[*conn]bool{}}
+	l := &listener{Listener: inner, limit: limit, open: map[*conn]bool{}, portClosed: make(chan struct{})}
 	handler := server.Handler
 	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -99,9 +99,14 @@ func prepare(server *http.Server, inner net.Listener, limit int) *listener {
 type listener struct {
 	net.Listener
 	limit    int
-	draining atomic.Bool
-	cut      atomic.Bool  // the drain is over
 	handlers atomic.Int64 // that are running
+
+	// These are the steps of a drain.
+	draining   atomic.Bool
+	finishing  atomic.Bool // see TooLate
+	yielded    atomic.Bool // see YieldPort
+	portClosed chan struct{}
+	cut        atomic.Bool // it is over
 
 	mu   sync.Mutex
 	open map[*conn]bool
@@ -117,7 +122,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: accepted.(Conn), listener: l, writing: new(Silence)}
+		c := &conn{Conn: accepted.(Conn), listener: l, late: l.draining.Load(), writing: new(Silence)}
 		if socket, ok := c.socket().(writesItself); ok {
 			c.writing = socket.Writing()
 		}
@@ -187,11 +192,13 @@ func (l *listener) forget(c *conn) {
 
 type conn struct {
 	Conn
-	listener *listener
-	serving  atomic.Bool               // a request's head has been read, and its answer has not ended
-	watching atomic.Bool               // its latest request was one for Watch
-	began    atomic.Pointer[time.Time] // its latest request
-	lines    atomic.Int64              // read since the last request
+	listener      *listener
+	late          bool                      // it was opened during a drain
+	serving       atomic.Bool               // a request's head has been read, and its answer has not ended
+	watching      atomic.Bool               // its latest request was one for Watch
+	began         atomic.Pointer[time.Time] // its latest request
+	beganInFinish atomic.Bool               // the listener was finishing by then
+	lines         atomic.Int64              // read since the last request
 
 	// These belong to the listener's lock.
 	line   *list.List
@@ -208,6 +215,7 @@ type conn struct {
 func (c *conn) beginRequest() {
 	c.began.Store(new(time.Now()))
 	c.serving.Store(true)
+	c.beganInFinish.Store(c.listener.finishing.Load())
 	c.watching.Store(false)
 	c.waited = 0
 	c.joinLine(nil)

@@ -17,10 +17,8 @@ const (
 	// lastCall is how long a connection must have been idle for its client to count as resting.
 	lastCall   = 500 * time.Millisecond
 	drainCheck = 10 * time.Millisecond
-	// briefRequest is how long a request may have run, and still be expected to end within lastDrain.
-	briefRequest = time.Second
-	// lastDrain is the least time that a server which is alone gives its last requests. SDKs retry for longer.
-	lastDrain = 2 * time.Second
+	// holdLimit is how long TooLate keeps a request waiting for the server's end. An SDK's three tries then span a drain.
+	holdLimit = 15 * time.Second
 	// unwindLimit is how long handlers get to notice that they have been cut off, and to log that.
 	unwindLimit = 2 * time.Second
 )
@@ -28,35 +26,95 @@ const (
 // Run is Serve until ctx ends. It then closes the listener, lets requests finish for up to
 // drainLimit, and closes the server. It reports whether any request was cut off.
 func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
-	return run(ctx, server, prepare(server, inner, limit), 0, drainLimit)
+	l := prepare(server, inner, limit)
+	return l.run(ctx, server, func() {
+		l.closePort()
+		waitWhile(drainLimit, func() bool { return l.has((*conn).inUse) })
+	})
 }
 
-// RunAlone is Run for a server whose clients may have no other, since its successor may start only when it has ended. It
-// goes on taking connections while it waits for the requests that were under way, and for any later long one.
+// RunAlone is Run for a server whose clients have no other, and whose successor may start only once it has ended. So it
+// keeps its port open for as long as it has requests to wait for, unless a successor asks for that (YieldPort).
+//
+//  1. While requests from before the stop are under way, it serves as usual.
+//  2. While it waits for those that it took meanwhile, it begins no long transfer (TooLate), or it might never end.
+//  3. It closes its port, and finishes the rest.
+//
+// Each request has drainLimit, from the stop or from its own start. The whole takes twice that at most.
 func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
-	return run(ctx, server, prepare(server, inner, limit), drainLimit, lastDrain)
+	l := prepare(server, inner, limit)
+	return l.run(ctx, server, func() {
+		stopped := time.Now()
+		await := func(which func(*conn) bool) {
+			waitWhile(2*drainLimit-time.Since(stopped), func() bool {
+				return l.has(func(c *conn) bool {
+					overdue := time.Since(stopped) >= drainLimit && c.servesSince(time.Now().Add(-drainLimit))
+					return which(c) && !overdue
+				})
+			})
+		}
+		await(func(c *conn) bool { return c.servesSince(stopped) })
+		l.finishing.Store(true)
+		finishing := time.Now()
+		await(func(c *conn) bool { return c.servesSince(finishing) || !c.late && c.serving.Load() })
+		l.closePort()
+		await((*conn).inUse)
+	})
 }
 
-// run drains for up to whileOpen before it closes the listener, and then for the rest of that time, or whileClosed if that is longer.
-func run(ctx context.Context, server *http.Server, l *listener, whileOpen, whileClosed time.Duration) (cutOff bool, err error) {
+// run serves until ctx ends, calls drain, and cuts off what is left.
+func (l *listener) run(ctx context.Context, server *http.Server, drain func()) (cutOff bool, err error) {
 	defer func() {
 		l.cut.Store(true)
 		server.Close()
 		waitWhile(unwindLimit, func() bool { return l.handlers.Load() > 0 })
 	}()
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(l) }()
+	var failure error
+	go func() {
+		defer close(l.portClosed)
+		failure = server.Serve(l)
+	}()
 	select {
-	case err := <-failed:
-		return false, err
+	case <-l.portClosed:
+		return false, failure
 	case <-ctx.Done():
 	}
 	l.draining.Store(true) // clients connect anew, and so find a successor if there is one
-	stopped := time.Now()
-	waitWhile(whileOpen, func() bool { return l.hasLongRequest(stopped) })
+	drain()
+	return l.has((*conn).inUse), nil
+}
+
+// closePort returns once no more connections are added.
+func (l *listener) closePort() {
 	l.Close()
-	<-failed // no connection is added from here on
-	return waitWhile(max(whileClosed, whileOpen-time.Since(stopped)), l.inUse), nil
+	<-l.portClosed
+}
+
+// YieldPort closes the port of r's server if that is stopping, and reports whether it is.
+func YieldPort(r *http.Request) bool {
+	l := connOf(r).listener
+	if !l.draining.Load() {
+		return false
+	}
+	l.yielded.Store(true)
+	l.closePort()
+	return true
+}
+
+// TooLate reports whether a long transfer must be left to the server's successor. If so it first waits for
+// the server's end, or for holdLimit, so that the client does not use up its tries in vain.
+func TooLate(r *http.Request) bool {
+	c := connOf(r)
+	l := c.listener
+	if !c.late || !c.beganInFinish.Load() {
+		return false
+	}
+	select {
+	case <-l.portClosed:
+	case <-r.Context().Done():
+	case <-time.After(holdLimit):
+	}
+	return !l.yielded.Load() // or else nobody waits for this server to end
 }
 
 func waitWhile(limit time.Duration, holds func() bool) (timedOut bool) {
@@ -68,16 +126,21 @@ func waitWhile(limit time.Duration, holds func() bool) (timedOut bool) {
 	return false
 }
 
-// hasLongRequest reports whether a request is under way that began before the stop, or is not brief.
-func (l *listener) hasLongRequest(stopped time.Time) bool {
+// has reports whether an open connection matches.
+func (l *listener) has(matches func(*conn) bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for c := range l.open {
-		if c.line == nil && (c.began.Load().Before(stopped) || time.Since(*c.began.Load()) > briefRequest) {
+		if matches(c) {
 			return true
 		}
 	}
 	return false
+}
+
+// servesSince reports whether a request is under way that had begun by then.
+func (c *conn) servesSince(then time.Time) bool {
+	return c.serving.Load() && !c.began.Load().After(then)
 }
 
 // CutOff reports whether a request has outlasted its server's drain.
@@ -93,15 +156,8 @@ func Watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// inUse reports whether a request is under way, or is likely to be on its way.
-func (l *listener) inUse() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for c := range l.open {
-		resting := c.line == &l.waiting && time.Since(c.joined) >= lastCall
-		if !resting && !c.watching.Load() {
-			return true
-		}
-	}
-	return false
+// inUse reports whether a request is under way, or is likely to be on its way. The caller holds the listener's lock.
+func (c *conn) inUse() bool {
+	resting := c.line == &c.listener.waiting && time.Since(c.joined) >= lastCall
+	return !resting && !c.watching.Load()
 }

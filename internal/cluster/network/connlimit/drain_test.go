@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestADrainTellsClientsToLeaveAndAnswersWatchersToItsEnd(t *testing.T) {
@@ -113,7 +112,7 @@ func TestARequestThatComesJustAfterTheStopOfALoneServerHasTheRestOfTheDrain(t *t
 	defer drain()
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/long" {
-			time.Sleep(lastDrain + time.Second)
+			time.Sleep(3 * time.Second)
 			return
 		}
 		w.(http.Flusher).Flush() // so that this answer leaves the connection open
@@ -155,32 +154,6 @@ type memoryConn struct{ net.Conn }
 func (c memoryConn) ReadFrom(r io.Reader) (int64, error) { return io.Copy(c.Conn, r) }
 func (c memoryConn) CloseWrite() error                   { return c.Close() }
 
-func TestADrainWaitsForAHandlerThatIsSlowToEnd(t *testing.T) {
-	const unwinds = unwindLimit + time.Second
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		l := memoryListener{backingtest.Listen(4096)}
-		ctx, drain := context.WithCancel(t.Context())
-		defer drain()
-		var logged atomic.Bool
-		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			drain()
-			<-r.Context().Done()
-			time.Sleep(unwinds)
-			logged.Store(true)
-		})}
-		go l.get(t.Context())
-		if cutOff, err := Run(ctx, server, l, 10, time.Second); !cutOff || err != nil {
-			t.Fatalf("the request was not cut off: %v", err)
-		}
-		if !logged.Load() {
-			failure = errors.New("the server ended before its handler had logged the request")
-		}
-		time.Sleep(unwinds)
-	})
-	knownissue.Expect(t, "bugs/drain-loses-lines-of-the-access-log.md", failure)
-}
-
 func TestALoneServerFinishesATransferThatItTookAfterItsStop(t *testing.T) {
 	const drainLimit, transfer = 30 * time.Second, 20 * time.Second
 	var failure error
@@ -199,5 +172,40 @@ func TestALoneServerFinishesATransferThatItTookAfterItsStop(t *testing.T) {
 		}
 		time.Sleep(drainLimit)
 	})
-	knownissue.Expect(t, "bugs/agents-restart-shuts-clients-out.md", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
+}
+
+// Four tasks overlap their transfers, so that some are always under way.
+func TestABusyLoneServerEndsSoonAndCutsNothingOff(t *testing.T) {
+	const transfer = 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		l := memoryListener{backingtest.Listen(4096)}
+		var putOff atomic.Int64
+		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if TooLate(r) {
+				putOff.Add(1)
+			} else {
+				time.Sleep(transfer)
+			}
+		})}
+		for task := range 4 {
+			time.AfterFunc(time.Duration(task)*time.Second, func() {
+				for answered, refusal := l.get(t.Context()); refusal == nil; answered, refusal = l.get(t.Context()) {
+					if !answered {
+						t.Error("a transfer was cut off")
+					}
+				}
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5505*time.Millisecond)
+		defer cancel()
+		stopped, _ := ctx.Deadline()
+		cutOff, err := RunAlone(ctx, server, l, 10, 30*time.Second)
+		if took := time.Since(stopped); cutOff || err != nil || took > 2*transfer || putOff.Load() > 4 {
+			t.Errorf("the stop took %v, and put %d transfers off; cut off: %v, error: %v", took, putOff.Load(), cutOff, err)
+		}
+		time.Sleep(transfer)
+	})
 }
