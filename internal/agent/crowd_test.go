@@ -6,7 +6,6 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"testing"
-	"time"
 )
 
 // With both a crowd's connections and their read-ahead in memory, the garbage collector never rests.
@@ -15,11 +14,11 @@ func TestNothingIsReadAheadBesideACrowd(t *testing.T) {
 	s := newSite(t, options{gateways: 1})
 	s.putLong("/bkt/stalled", 1<<20)
 	data := s.putLong("/bkt/k", 40<<20)
-	s.tier.queue.Store(int64(time.Hour))
+	s.tier.drip.Store(true) // a read that gets nothing ends after 25 s, and a busy machine takes longer to begin them all
 	for range crowd {
 		s.open("GET /bkt/stalled", "Range: bytes=0-")
 	}
-	s.tier.queue.Store(0)
+	s.tier.drip.Store(false)
 	s.expect(s.open("GET /bkt/k"), 200, data)
 	if n := s.count("ResumeRead OK"); n > 0 {
 		t.Errorf("it was read in %d blocks", n)

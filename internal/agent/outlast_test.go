@@ -39,14 +39,14 @@ func (p *pattern) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (k *linkedKey) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path != "/refs/k" {
+	data := k.data.Load()
+	if r.URL.Path != "/refs/k" || data == nil {
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 		return
 	}
 	if r.Method == http.MethodGet {
 		k.gets.Add(1)
 	}
-	data := k.data.Load()
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data.block[:16]))
 	http.ServeContent(w, r, "k.bin", time.Unix(1e9, 0), io.NewSectionReader(data, 0, data.to))
 }

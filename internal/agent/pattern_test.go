@@ -56,6 +56,7 @@ type repeatingTier struct {
 	blocks sync.Map                      // by stripe.Blob
 	start  atomic.Pointer[chan struct{}] // if set, a stream from offset 0 writes nothing until it is closed
 	queue  atomic.Int64                  // for how long a stream that has been opened waits for its turn at the link
+	drip   atomic.Bool                   // streams that are opened send a byte a second
 	opened atomic.Int64                  // bytes of all streams
 	rests  atomic.Int64                  // streams that begin in mid-object, and are longer than several blocks
 	linked linkedKey
@@ -89,6 +90,9 @@ func (t *repeatingTier) Open(ctx context.Context, blobs []stripe.Blob, offset, l
 	if start := t.start.Load(); start != nil && offset == 0 {
 		return stalled{&pattern{block.([]byte), 0, length}, *start}, nil
 	}
+	if t.drip.Load() {
+		return dripping{&pattern{block.([]byte), offset, offset + length}, ctx}, nil
+	}
 	return queued{&pattern{block.([]byte), offset, offset + length}, ctx, time.Duration(t.queue.Load())}, nil
 }
 
@@ -100,6 +104,21 @@ type stalled struct {
 func (s stalled) WriteTo(w io.Writer) (int64, error) {
 	<-s.until
 	return s.pattern.WriteTo(w)
+}
+
+// dripping is a stream that never ends, and that no agent gives up.
+type dripping struct {
+	*pattern
+	ctx context.Context
+}
+
+func (d dripping) WriteTo(w io.Writer) (sent int64, _ error) {
+	for ; sleep.For(d.ctx, time.Second); sent++ {
+		if _, err := d.cut(d.from+sent, d.from+sent+1).WriteTo(w); err != nil {
+			return sent, err
+		}
+	}
+	return sent, d.ctx.Err()
 }
 
 // queued is a stream that waits before it writes.

@@ -85,7 +85,9 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 					fault(home)
 					s.expect(response, response.StatusCode, data)
 					s.eventually("another gateway reports that it resumed the read", func() bool {
-						return s.count("ResumeRead OK")-home.count("ResumeRead OK") > ownBlocks[shape]
+						// If the two writes took seconds, the agent has taken this client for slow, and asks for the rest in one piece.
+						other := s.gateways[1-slices.Index(s.gateways, home)]
+						return other.count("ResumeRead OK") > ownBlocks[shape] || other.sentRest.Load()
 					})
 					s.do("GET /bkt/k", nil).is(404)
 				})

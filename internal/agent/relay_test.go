@@ -189,7 +189,7 @@ func TestARevokedTicketIsReferredToNobody(t *testing.T) {
 }
 
 func TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey(t *testing.T) {
-	s := newSite(t, options{gateways: 1, mayKeep: true})
+	s := startSite(t, options{gateways: 1, mayKeep: true})
 	s.eventually("an agent has relayed the block", func() bool {
 		data := s.putLong("/bkt/k", oneBlock)
 		plain, _ := io.ReadAll(data.cut(0, oneBlock))

@@ -57,6 +57,7 @@ type gateway struct {
 	cluster    atomic.Value
 
 	hidesHangUps atomic.Bool  // the relay keeps one end open when the other closes
+	sentRest     atomic.Bool  // it has resumed a read, and sent several blocks in one answer
 	relayed      atomic.Value // a func([]byte), which sees what the relay is about to pass on
 
 	mu       sync.Mutex
@@ -199,6 +200,9 @@ func (g *gateway) observe(served s3api.Served) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.served[served.Operation+" "+http.StatusText(served.Status)]++
+	if served.Operation == "ResumeRead" && served.BytesOut > long/4 {
+		g.sentRest.Store(true)
+	}
 }
 
 func (g *gateway) count(what string) int {
