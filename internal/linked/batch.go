@@ -79,7 +79,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 			outcomes[i] = object.ErrBusy
 		default:
 			changes[i].hold.Store(&hold)
-			outcomes[i] = changes[i].stopJoins(sending)
+			outcomes[i] = changes[i].findThreats(sending)
 			if outcomes[i] == nil {
 				_, outcomes[i] = changes[i].run(sending)
 			}

@@ -18,7 +18,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -82,9 +81,9 @@ func minTime(a, b time.Time) time.Time {
 	return b
 }
 
-// datedByStart reports whether an answer is of an upload in parts, whose ETag ends in their number, and may have replaced another version.
+// datedByStart reports whether an answer is of an upload in parts, and may have replaced another version.
 func (b *Bucket) datedByStart(key string, h http.Header) bool {
-	return strings.Contains(h.Get("ETag"), "-") && !b.lasting(key)
+	return madeOfParts(h.Get("ETag")) && !b.lasting(key)
 }
 
 // Unsealed reports whether the date of an answer that has just come must not be told to a client yet.

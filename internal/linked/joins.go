@@ -5,16 +5,21 @@ package linked
 // S3 may join the parts for minutes, which is longer than the lock of a dead gateway lasts. Only the Complete's
 // condition is then left, and a later change may leave that true: a delete, if the key was to be absent.
 //
-// So each Complete is noted in the catalog before it is sent, until its outcome is known. A change that might leave
-// the condition of a noted one true first aborts its upload. Any other change leaves the upload for its client to complete.
-// See journal/bugs/linked-complete-revives-a-key.md.
+// So each Complete is noted in the catalog before it is sent, until its outcome is known. A change that has left the
+// condition of a noted one true is acknowledged only once that upload is aborted, and the key is still as the change left it.
+// The abort comes last because only the bucket knows whether it will take a change. One that it refuses, like one that
+// breaks the condition, leaves the upload for its client to complete.
+// See journal/bugs/linked-complete-revives-a-key.md and malformed-change-aborts-an-upload.md.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,6 +32,8 @@ import (
 // maxJoins bounds a key's note. One more Complete aborts the upload of the oldest.
 const maxJoins = 16
 
+var errUndone = fmt.Errorf("%w: an earlier Complete of this key took effect just after this change", object.ErrBusy)
+
 // join is a Complete that the bucket may be at work on. A key's note is a list of them, as JSON.
 type join struct {
 	Key    string `json:"key"` // a note, like a lock, is shared by the spellings of one path
@@ -37,16 +44,23 @@ type join struct {
 	Try string `json:"try"`
 }
 
-func (c *change) joinsNote() string { return catalog.JoinsNote + c.keyName(c.request) }
+func (b *Bucket) joinsNote(key string) string {
+	return catalog.JoinsNote + b.keyName(Request{Key: key})
+}
+
+// readJoins returns a key's list, and the text of its note.
+func (b *Bucket) readJoins(ctx context.Context, key string) (joins []join, text string, err error) {
+	text, err = b.set.config.Note(ctx, b.joinsNote(key))
+	_ = json.Unmarshal([]byte(text), &joins) // it fails only if there is none
+	return joins, text, err
+}
 
 // editJoins replaces the key's list with what edit makes of it. It writes nothing if that is the same.
 func (c *change) editJoins(ctx context.Context, edit func([]join) ([]join, error)) error {
-	old, err := c.set.config.Note(ctx, c.joinsNote())
+	joins, old, err := c.readJoins(ctx, c.request.Key)
 	if err != nil {
 		return err
 	}
-	var joins []join
-	_ = json.Unmarshal([]byte(old), &joins) // it fails only if there is none
 	if joins, err = edit(joins); err != nil {
 		return err
 	}
@@ -57,7 +71,7 @@ func (c *change) editJoins(ctx context.Context, edit func([]join) ([]join, error
 	if string(text) == old {
 		return nil
 	}
-	err = c.set.config.ReplaceNote(ctx, c.joinsNote(), old, string(text))
+	err = c.set.config.ReplaceNote(ctx, c.joinsNote(c.request.Key), old, string(text))
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		return fmt.Errorf("%w: another change of this key is under way", object.ErrBusy)
 	}
@@ -79,7 +93,8 @@ func (c *change) noteJoin(ctx context.Context, conditions http.Header) error {
 		if len(joins) <= maxJoins {
 			return joins, nil
 		}
-		return joins[1:], c.abort(ctx, joins[0])
+		_, err := c.abort(ctx, joins[0])
+		return joins[1:], err
 	})
 }
 
@@ -88,72 +103,118 @@ func (c *change) forgetJoins(ctx context.Context, outcome error) {
 	if !c.request.completes() || c.inDoubt || outcome != nil && c.joins == nil {
 		return
 	}
+	c.dropJoins(ctx, func(j join) bool {
+		return slices.Contains(c.joins, j) || outcome == nil && j.Upload == c.request.Query.Get("uploadId")
+	})
+}
+
+func (c *change) dropJoins(ctx context.Context, ended func(join) bool) {
 	ctx, cancel := context.WithTimeout(ctx, forgetTime)
 	defer cancel()
 	_ = c.editJoins(ctx, func(joins []join) ([]join, error) { // one that stays is taken for one of unknown fate
-		return slices.DeleteFunc(joins, func(j join) bool {
-			return slices.Contains(c.joins, j) || outcome == nil && j.Upload == c.request.Query.Get("uploadId")
-		}), nil
+		return slices.DeleteFunc(joins, ended), nil
 	})
 }
 
-// stopJoins comes under the key's lock, before a change is sent.
-func (c *change) stopJoins(ctx context.Context) error {
-	return c.editJoins(ctx, func(joins []join) (left []join, _ error) {
-		if !slices.ContainsFunc(joins, c.mayBeUndoneBy) {
-			return joins, nil
-		}
-		if may, err := c.mayTakeEffect(ctx); !may {
-			return joins, err
-		}
-		for _, j := range joins {
-			if !c.mayBeUndoneBy(j) {
-				left = append(left, j)
-			} else if err := c.abort(ctx, j); err != nil {
-				return nil, err
-			}
-		}
-		return left, nil
-	})
+// threat is a join that might undo a change.
+type threat struct {
+	join
+	// open means that the bucket listed its upload before the change was sent. If that has ended by the time
+	// of the abort, it may have replaced the change's object by one with the same ETag.
+	open bool
 }
 
-// mayTakeEffect spares others' uploads a change that the bucket would refuse. One whose condition
-// fails is refused here, since that might hold by the time the bucket judges it.
-func (c *change) mayTakeEffect(ctx context.Context) (bool, error) {
-	r := c.request
-	if r.completes() {
-		_, err := c.UploadAlgorithm(ctx, r.Key, r.Query.Get("uploadId"))
-		if IsNoSuchUpload(err) { // it may be the repeat of one that has succeeded, so the bucket must answer it
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
+// findThreats comes under the key's lock, before a change is sent. It takes nothing from anybody.
+func (c *change) findThreats(ctx context.Context) error {
+	joins, _, err := c.readJoins(ctx, c.request.Key)
+	joins = slices.DeleteFunc(joins, func(j join) bool { return !c.mayBeUndoneBy(j) })
+	if err != nil || len(joins) == 0 {
+		return err
 	}
-	err := c.checkCondition(ctx)
+	for _, j := range joins {
+		open, err := c.settleIfEnded(ctx, j)
+		if err != nil && statusOf(err) == 0 {
+			return err
+		}
+		c.threats = append(c.threats, threat{j, open})
+	}
+	if !c.request.replaces() {
+		c.tagged, err = c.presentETag(ctx)
+	}
+	return err
+}
+
+// settleIfEnded reports whether the bucket lists a join's upload. If not, no client can use it any more. S3 might still be
+// joining it, so it is aborted all the same. A Refusal means that the bucket will not tell.
+func (b *Bucket) settleIfEnded(ctx context.Context, j join) (open bool, _ error) {
+	_, err := b.listParts(ctx, j.Key, j.Upload, object.MaxParts)
+	if IsNoSuchUpload(err) {
+		_, err := b.abort(ctx, j)
+		return false, err
+	}
 	return err == nil, err
 }
 
-// checkCondition refuses only what is certain to fail. The bucket judges the rest.
-func (c *change) checkCondition(ctx context.Context) error {
-	r := c.request
-	match := strings.Join(r.Header.Values("If-Match"), ",")
-	answer, err := c.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: r.Key, forChange: true})
-	needsObject := !r.replaces() || match != "" && r.Method != http.MethodDelete
-	switch {
-	case statusOf(err) == http.StatusNotFound && needsObject:
-		return errNoSuchKey
-	case statusOf(err) != 0:
+// stopThreats comes under the key's lock, once the bucket has made a change. Unless it succeeds, that must not be acknowledged.
+// The joins then stay in the note, since the bucket may answer the repeat of a Complete without doing anything.
+func (c *change) stopThreats(ctx context.Context, answer *http.Response) error {
+	if c.threats == nil {
 		return nil
-	case err != nil:
+	}
+	left := c.etagLeft(answer)
+	var stopped []join
+	undone := false
+	for _, t := range c.threats {
+		if !strings.Contains(t.Match, left) {
+			continue
+		}
+		existed, err := c.abort(ctx, t.join)
+		if err != nil {
+			return err
+		}
+		undone = undone || t.open && !existed && madeOfParts(left)
+		stopped = append(stopped, t.join)
+	}
+	if stopped == nil {
+		return nil
+	}
+	now, err := c.presentETag(ctx)
+	if err != nil {
 		return err
 	}
-	defer answer.Body.Close()
-	matches := match == "" || match == object.Any || strings.Contains(match, strings.Trim(answer.Header.Get("ETag"), `"`))
-	if r.replaces() && (!matches || r.Header.Get("If-None-Match") == object.Any || differs(r.Header, answer)) {
-		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold"}
+	if undone || now != left && madeOfParts(now) { // anything else is a direct writer's
+		return errUndone
 	}
+	c.dropJoins(ctx, func(j join) bool { return slices.Contains(stopped, j) })
 	return nil
+}
+
+// etagLeft is the ETag, without quotes, that a change with that answer has left its key with. It is empty after a delete.
+func (c *change) etagLeft(answer *http.Response) string {
+	made := struct{ ETag string }{answer.Header.Get("ETag")}
+	switch {
+	case !c.request.replaces():
+		return c.tagged
+	case c.request.Method == http.MethodDelete:
+		return ""
+	case c.request.completes():
+		document, _ := io.ReadAll(answer.Body) // it is in memory
+		answer.Body = io.NopCloser(bytes.NewReader(document))
+		_ = xml.Unmarshal(document, &made) // without an ETag, every threat is stopped
+	}
+	return strings.Trim(made.ETag, `"`)
+}
+
+// presentETag is without quotes, and empty if the key is absent. An error is no Refusal, which would say that nothing was changed.
+func (c *change) presentETag(ctx context.Context) (string, error) {
+	answer, err := c.ask(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
+	if statusOf(err) == http.StatusNotFound {
+		return "", nil
+	}
+	if err != nil {
+		return "", c.unavailable(err)
+	}
+	return strings.Trim(answer.Header.Get("ETag"), `"`), answer.Body.Close()
 }
 
 // mayBeUndoneBy reports whether a join's condition might hold after this change.
@@ -162,8 +223,8 @@ func (c *change) mayBeUndoneBy(j join) bool {
 	switch {
 	case j.Key != r.Key:
 		return false
-	case r.completes(): // the ETag that it makes ends in its number of parts
-		return j.Upload != r.Query.Get("uploadId") && strings.Contains(j.Match, "-")
+	case r.completes():
+		return j.Upload != r.Query.Get("uploadId") && madeOfParts(j.Match)
 	case !r.replaces(): // tags leave the ETag as it is
 		return j.Match != ""
 	case r.Method == http.MethodDelete:
@@ -172,14 +233,17 @@ func (c *change) mayBeUndoneBy(j join) bool {
 	return j.Match != "" && strings.Contains(j.Match, c.body.Digest())
 }
 
-// abort returns nil once the bucket has no such upload.
-func (c *change) abort(ctx context.Context, j join) error {
-	answer, err := c.ask(ctx, Request{Method: http.MethodDelete, Key: j.Key, Query: url.Values{"uploadId": {j.Upload}}, forChange: true})
+// madeOfParts goes by the number of parts, which ends the ETag that a Complete makes.
+func madeOfParts(etag string) bool { return strings.Contains(etag, "-") }
+
+// abort succeeds once the bucket has no such upload, and reports whether it had.
+func (b *Bucket) abort(ctx context.Context, j join) (existed bool, _ error) {
+	answer, err := b.ask(ctx, Request{Method: http.MethodDelete, Key: j.Key, Query: url.Values{"uploadId": {j.Upload}}, forChange: true})
 	if err == nil {
-		return answer.Body.Close()
+		return true, answer.Body.Close()
 	}
 	if statusOf(err) == http.StatusNotFound {
-		return nil
+		return false, nil
 	}
-	return c.unavailable(fmt.Errorf("aborting an upload whose Complete has an unknown fate: %w", err))
+	return false, b.unavailable(fmt.Errorf("aborting an upload whose Complete has an unknown fate: %w", err))
 }

@@ -56,13 +56,22 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
 // The only refusal that it returns is the one that IsNoSuchUpload reports.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
-	var upload struct{ ChecksumAlgorithm string }
-	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(object.MaxParts - 1)}} // no parts are wanted
-	err := b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &upload)
+	upload, err := b.listParts(ctx, key, id, object.MaxParts) // no parts are wanted
 	if statusOf(err) != 0 && !IsNoSuchUpload(err) {
 		return "", nil
 	}
 	return upload.ChecksumAlgorithm, err
+}
+
+type partListing struct {
+	ChecksumAlgorithm string
+}
+
+// listParts lists an upload's first part from a number on.
+func (b *Bucket) listParts(ctx context.Context, key, id string, from int) (listing partListing, err error) {
+	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(from - 1)}}
+	err = b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &listing)
+	return listing, err
 }
 
 // IsNoSuchUpload reports whether the bucket has said that a request's key has no open upload of its id.

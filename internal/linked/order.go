@@ -77,6 +77,9 @@ type change struct {
 	note, earlierNote string
 	// joins are those that stand for this Complete alone. See joins.go.
 	joins []join
+	// threats are the joins that might undo it. Beside any, tagged is the ETag of the object whose tags it changes.
+	threats []threat
+	tagged  string
 }
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
@@ -226,7 +229,7 @@ func (c *change) prepareKey(ctx context.Context) error {
 	if err := c.client.Check(); err != nil {
 		return err
 	}
-	return c.stopJoins(ctx)
+	return c.findThreats(ctx)
 }
 
 func (c *change) unlock() {
@@ -281,7 +284,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, err
 	}
 	if pinned && r.Method == http.MethodDelete && r.Header.Get("If-None-Match") != "" {
-		return c.deleteAbsent()
+		return c.deleteAbsent(ctx)
 	}
 	if err := c.limit.check(); err != nil {
 		return nil, err
@@ -313,6 +316,10 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, errOvertaken
 	case err == nil && c.etagMayNotLast(answer):
 		return nil, errPartInDoubt
+	case err == nil:
+		if err := c.stopThreats(ctx, answer); err != nil {
+			return nil, err
+		}
 	}
 	return answer, err
 }
@@ -324,9 +331,17 @@ func (c *change) etagMayNotLast(answer *http.Response) bool {
 }
 
 // deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.
-func (c *change) deleteAbsent() (*http.Response, error) {
+func (c *change) deleteAbsent(ctx context.Context) (*http.Response, error) {
 	if c.hold.Load() == nil {
 		return nil, errOvertaken
 	}
-	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+	answer := &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}
+	switch err := c.stopThreats(ctx, answer); err {
+	case nil:
+		return answer, nil
+	case errUndone: // there was nothing to undo
+		return nil, errOvertaken
+	default:
+		return nil, err
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,11 +113,103 @@ func TestACompleteWithAWrongPartLeavesTheUploadOfAFailedComplete(t *testing.T) {
 	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
 	_, finish := c.loseComplete()
 	c.do("POST "+c.beginWithAPart(), onePart(etagOf("another"))).is("400 InvalidPart")
-	var failure error
 	if status := finish(); status != http.StatusOK {
-		failure = fmt.Errorf("the first Complete got %d", status)
+		t.Errorf("the first Complete got %d", status)
 	}
-	knownissue.Expect(t, "bugs/malformed-change-aborts-an-upload.md", failure)
+}
+
+const oneTag = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+
+// besideALostComplete runs a test for each kind of change that leaves the condition of a lost Complete true.
+func besideALostComplete(t *testing.T, test func(t *testing.T, c *linkRig, change func() answer, finish func() int)) {
+	put := func(c *linkRig) answer { return c.do("PUT /refs/k", "old") }
+	upload := func(c *linkRig) answer { return c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))) }
+	tag := func(c *linkRig) answer { return c.do("PUT /refs/k?tagging", oneTag) }
+	for name, story := range map[string]struct{ before, between, change func(*linkRig) answer }{
+		"the same bytes":        {before: put, change: put},
+		"the same parts":        {before: upload, change: upload},
+		"tags":                  {before: put, change: tag},
+		"tags of the same ETag": {before: upload, change: tag},
+		"a delete":              {between: put, change: func(c *linkRig) answer { return c.do("DELETE /refs/k", "") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newLinkRig(t)
+			if story.before != nil {
+				story.before(c).is("200")
+			}
+			_, finish := c.loseComplete()
+			if story.between != nil {
+				story.between(c).is("200")
+			}
+			test(t, c, func() answer { return story.change(c) }, finish)
+		})
+	}
+}
+
+func isAbort(r *http.Request) bool {
+	return r.Method == http.MethodDelete && r.URL.Query().Has("uploadId")
+}
+
+func TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete(t *testing.T) {
+	t.Parallel()
+	besideALostComplete(t, func(t *testing.T, c *linkRig, change func() answer, finish func() int) {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+			denied := !reads && !isAbort(r) && !r.URL.Query().Has("uploads") && !r.URL.Query().Has("partNumber")
+			if denied {
+				refuse(w, http.StatusForbidden, "AccessDenied")
+			}
+			return denied
+		})
+		lost := c.direct.do("GET /refs?uploads", "").all("UploadId")
+		change().is("403 AccessDenied")
+		c.direct.do("GET /refs/k?uploadId="+lost, "").is("200").says("PartNumber: 1")
+	})
+}
+
+func TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort(t *testing.T) {
+	t.Parallel()
+	besideALostComplete(t, func(t *testing.T, c *linkRig, change func() answer, finish func() int) {
+		c.finishBeforeTheAbort(finish)
+		change().is("503 SlowDown")
+	})
+
+	c := newLinkRig(t)
+	_, finish := c.loseComplete()
+	c.finishBeforeTheAbort(finish)
+	c.do("DELETE /refs/k", "").is("204") // it had found nothing to delete, so it can go on
+	c.direct.do("HEAD /refs/k", "").is("404")
+}
+
+func (rig *linkRig) finishBeforeTheAbort(finish func() int) {
+	once := sync.OnceValue(finish)
+	rig.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if isAbort(r) && once() != http.StatusOK {
+			rig.t.Errorf("the late Complete got %d", once())
+		}
+		return false
+	})
+}
+
+func TestAnAcknowledgedChangeHasStoppedTheFailedCompleteThatCouldUndoIt(t *testing.T) {
+	t.Parallel()
+	besideALostComplete(t, func(t *testing.T, _ *linkRig, change func() answer, finish func() int) {
+		if changed, late := change().status, finish(); changed/100 != 2 || late != http.StatusNotFound {
+			t.Errorf("the change got %d, and the late Complete %d", changed, late)
+		}
+	})
+}
+
+func TestACompleteOfOtherPartsLeavesTheUploadOfAFailedComplete(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+	upload, _ := c.loseComplete()
+	other := c.beginCopy("/refs/k")
+	c.do("PUT "+other.upload+"&partNumber=1", "other").is("200")
+	other.complete("other").is("200")
+	c.do("PUT /refs/k?tagging", oneTag).is("200")
+	c.do("POST "+upload, onePart(etagOf("part"))).is("200")
 }
 
 func TestAChangeWhoseConditionHoldsStopsAFailedComplete(t *testing.T) {

@@ -1,11 +1,27 @@
-# A malformed change of a linked key can abort another client's upload
+# A change of a linked key that the bucket refused could abort another client's upload
 
-**State:** open. **Found by:** a tester of [an earlier fix](linked-complete-revives-a-key.md), who did not write it.
+**State:** fixed. **Found by:** a tester of [an earlier fix](linked-complete-revives-a-key.md), who did not write it.
 
-**How it shows.** A Complete gets 503. Another Complete of that key names a wrong part, and is refused. The first upload is gone, so its client must begin anew.
+**How it showed.** A Complete got 503. Another Complete of that key named a wrong part, and was refused. The first upload was gone, so its client had to begin anew.
 
-**Cause.** The upload must be aborted before a change that it could undo is sent. The gateway [foresees a failed condition](refused-change-aborts-an-upload.md), but not every refusal. Nor does it foresee an unknown upload id if the bucket will not list parts, as the lab's stand-in will not.
+**Cause.** The upload was aborted before the change that it could undo was sent. The gateway [foresaw a failed condition](refused-change-aborts-an-upload.md), but some refusals, as by a policy, only the bucket knows.
 
-**What is left to try.** To judge parts and tags in the gateway too. Some refusals, as by a policy, only the bucket knows.
+**Fix.** The abort comes after the bucket has made the change, and before that is acknowledged (`linked/joins.go`). The foreseeing has gone.
+A HEAD then shows whether the late Complete landed in between. If so, the change gets SlowDown, so no acknowledged change is undone.
+A late Complete may make the ETag that the key has already. It then shows by its upload, which was listed before the change and has gone by the abort.
 
-**Test.** `TestACompleteWithAWrongPartLeavesTheUploadOfAFailedComplete` in `internal/s3api` is expected to fail.
+The change's own ETag is known by then. So a Complete of other parts, or new tags on another version, no longer abort anything.
+
+| option | verdict |
+| --- | --- |
+| Judge parts and tags in the gateway | It misses policies, KMS and quotas. |
+| Try the change first with a condition that fails | S3 does not say in which order it judges, and tags take no condition. |
+| Send the change again if it was undone | It would take effect twice in one request. Only a delete that had found nothing goes on. |
+
+**What stays.** A change that succeeds still ends the upload of a Complete that could undo it. Its client had asked for that upload to end, and a delete or PUT would have taken its object too.
+So does the seventeenth Complete of a key behind sixteen of unknown fate, to bound the note.
+
+**Cost.** Two more requests, only beside a Complete of unknown fate. A change gets SlowDown if that Complete, over 45 s late, lands within one round trip after it.
+
+**Tests.** In `internal/s3api`, `TestACompleteWithAWrongPartLeavesTheUploadOfAFailedComplete`, `TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete` and `TestACompleteOfOtherPartsLeavesTheUploadOfAFailedComplete` fail without the fix.
+`TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` covers the new gap.

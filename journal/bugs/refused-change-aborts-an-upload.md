@@ -6,7 +6,7 @@
 
 **Cause.** That fix aborted the upload before the bucket had judged the later change.
 
-**Fix.** Where an upload is about to be aborted, the gateway first judges the change's condition by a HEAD, and asks whether a Complete's own upload exists. To abort after the change would leave the late Complete time to undo it.
+**Fix.** Where an upload is about to be aborted, the gateway first judges the change's condition by a HEAD, and asks whether a Complete's own upload exists. To abort after the change would leave the late Complete time to undo it. [A later fix](malformed-change-aborts-an-upload.md) does that all the same, and looks whether it has.
 
 **Cost.** One or two requests, only beside a Complete of unknown fate.
 
