@@ -16,12 +16,10 @@ package linked
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/object"
 )
 
 // publishTime is how long a bucket may take to show a version that it has dated.
@@ -45,29 +43,29 @@ func (b *Bucket) AskDated(ctx context.Context, r Request) (*http.Response, error
 
 // DateOfWritten returns the date of the version that a request has just written, once no later version can get it.
 // A version that has been replaced too soon for that is told an earlier date, on which no condition will pass.
-// An error wraps object.ErrUnavailable.
-func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string) (time.Time, error) {
+// It is zero if the bucket does not tell.
+func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string) time.Time {
 	earlier := b.clock.now().Add(-settleTime)
 	var seen time.Time // the version's own date
 	for {
 		answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: key})
 		if statusOf(err) == http.StatusNotFound {
-			return earlier, nil
+			return earlier
 		}
-		if err != nil { // not a Refusal, which would say that nothing was written
-			return time.Time{}, fmt.Errorf("%w: the date of what was written is not known: %v", object.ErrUnavailable, err)
+		if err != nil {
+			return time.Time{}
 		}
 		answer.Body.Close()
 		date, waited := dateOf(answer.Header), !seen.IsZero()
 		switch {
 		case date.IsZero():
-			return earlier, nil
+			return earlier
 		case waited && date.After(seen):
-			return seen, nil
+			return seen
 		case answer.Header.Get("ETag") != etag:
-			return minTime(earlier, date.Add(-time.Second)), nil
+			return minTime(earlier, date.Add(-time.Second))
 		case waited, !b.Unsealed(key, answer.Header):
-			return date, nil
+			return date
 		}
 		seen = date
 		sleep.For(ctx, b.restOfSecond(answer.Header))

@@ -2,7 +2,6 @@ package linked
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -119,12 +117,12 @@ func TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt(t *testing.T) {
 				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %s\r\nConnection: close\r\n\r\n",
 					time.Now().UTC().Format(http.TimeFormat), written.UTC().Format(http.TimeFormat), etag)
 			}), nil)
-			told, err := b.DateOfWritten(t.Context(), "k", "ours")
+			told := b.DateOfWritten(t.Context(), "k", "ours")
 			if c.silent != never {
-				if !errors.Is(err, object.ErrUnavailable) || time.Since(start) > outageTime {
-					t.Errorf("%s: it was told %v (%v), after %v", name, told, err, time.Since(start))
+				if !told.IsZero() || time.Since(start) > outageTime {
+					t.Errorf("%s: it was told %v, after %v", name, told, time.Since(start))
 				}
-			} else if err != nil || told.After(second) || told.Equal(second) != c.own || time.Since(start) > time.Second+publishTime {
+			} else if told.After(second) || told.Equal(second) != c.own || time.Since(start) > time.Second+publishTime {
 				t.Errorf("%s: a version of %v was told %v, after %v", name, second, told, time.Since(start))
 			}
 		})

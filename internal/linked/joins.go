@@ -147,7 +147,7 @@ func (c *change) findThreats(ctx context.Context) error {
 // settleIfEnded reports whether the bucket lists a join's upload. If not, no client can use it any more. S3 might still be
 // joining it, so it is aborted all the same. A Refusal means that the bucket will not tell.
 func (b *Bucket) settleIfEnded(ctx context.Context, j join) (open bool, _ error) {
-	_, err := b.listParts(ctx, j.Key, j.Upload, object.MaxParts)
+	_, err := b.describeUpload(ctx, j.Key, j.Upload)
 	if IsNoSuchUpload(err) {
 		_, err := b.abort(ctx, j)
 		return false, err

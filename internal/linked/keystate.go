@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"mayfly/internal/object"
 )
@@ -56,22 +57,55 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
 // The only refusal that it returns is the one that IsNoSuchUpload reports.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
-	upload, err := b.listParts(ctx, key, id, object.MaxParts) // no parts are wanted
+	upload, err := b.describeUpload(ctx, key, id)
 	if statusOf(err) != 0 && !IsNoSuchUpload(err) {
 		return "", nil
 	}
 	return upload.ChecksumAlgorithm, err
 }
 
-type partListing struct {
-	ChecksumAlgorithm string
+// ListedPart is a part that the bucket holds.
+type ListedPart struct {
+	Number       int    `xml:"PartNumber"`
+	ETag         string // without quotes
+	Size         int64
+	LastModified time.Time
 }
 
-// listParts lists an upload's first part from a number on.
-func (b *Bucket) listParts(ctx context.Context, key, id string, from int) (listing partListing, err error) {
-	query := url.Values{"uploadId": {id}, "max-parts": {"1"}, "part-number-marker": {strconv.Itoa(from - 1)}}
+type partListing struct {
+	ChecksumAlgorithm string
+	IsTruncated       bool
+	Parts             []ListedPart `xml:"Part"`
+}
+
+// listParts lists up to limit parts of an upload, from a number on.
+func (b *Bucket) listParts(ctx context.Context, key, id string, from, limit int) (listing partListing, err error) {
+	query := url.Values{"uploadId": {id}, "max-parts": {strconv.Itoa(limit)}, "part-number-marker": {strconv.Itoa(from - 1)}}
 	err = b.askXML(ctx, Request{Method: http.MethodGet, Key: key, Query: query}, &listing)
 	return listing, err
+}
+
+// describeUpload is listParts without the parts.
+func (b *Bucket) describeUpload(ctx context.Context, key, id string) (partListing, error) {
+	return b.listParts(ctx, key, id, object.MaxParts, 1)
+}
+
+// Parts returns all of an upload's parts, by number.
+func (b *Bucket) Parts(ctx context.Context, key, id string) (map[int]ListedPart, error) {
+	const page = 1000
+	parts := map[int]ListedPart{}
+	for from := 1; ; {
+		listing, err := b.listParts(ctx, key, id, from, page)
+		known := len(parts)
+		for _, p := range listing.Parts {
+			p.ETag = strings.Trim(p.ETag, `"`)
+			parts[p.Number] = p
+			from = p.Number + 1
+		}
+		if err != nil || !listing.IsTruncated || len(parts) == known {
+			return parts, err
+		}
+	}
 }
 
 // IsNoSuchUpload reports whether the bucket has said that a request's key has no open upload of its id.

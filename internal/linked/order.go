@@ -52,8 +52,6 @@ const (
 
 var errOvertaken = fmt.Errorf("%w: the key was changed by others while this change was being sent", object.ErrBusy)
 
-var errPartInDoubt = fmt.Errorf("%w: an earlier try of this part may still replace it, and change its ETag", object.ErrBusy)
-
 // change is one change on its way to the bucket, which may take several requests.
 type change struct {
 	*Bucket
@@ -195,7 +193,8 @@ func (c *change) lock(ctx context.Context) error {
 		return c.client.Waiting()
 	}
 	var after []string
-	if c.request.Query.Has("partNumber") {
+	isPart := c.request.Query.Has("partNumber")
+	if isPart {
 		after = []string{c.ending(c.request, http.MethodPost), c.ending(c.request, http.MethodDelete)}
 	}
 	client := c.client
@@ -208,10 +207,14 @@ func (c *change) lock(ctx context.Context) error {
 		h.Delayed(lost)
 		return h.Await(ctx, after...)
 	})
-	if err == nil {
-		c.hold.Store(&hold)
+	if err != nil {
+		return err
 	}
-	return err
+	c.hold.Store(&hold)
+	if !isPart {
+		return nil
+	}
+	return client.BeforePart(PartTry{Digest: c.body.Digest(), Size: c.body.Size, HasTwin: hold.PassedAnother()})
 }
 
 // mayBeJoining reports whether the bucket may be at work on a Complete, which can take longer than a lock takes to lapse.
@@ -314,20 +317,12 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		return nil, errOvertaken
 	case pinned && (x.cutOff() || c.lostRace(err)):
 		return nil, errOvertaken
-	case err == nil && c.etagMayNotLast(answer):
-		return nil, errPartInDoubt
 	case err == nil:
 		if err := c.stopThreats(ctx, answer); err != nil {
 			return nil, err
 		}
 	}
 	return answer, err
-}
-
-// etagMayNotLast reports whether an earlier try of a part could still replace it under another ETag. A part has
-// no condition to stop that. The same bytes get the same ETag only if that is their MD5, which under KMS it is not.
-func (c *change) etagMayNotLast(answer *http.Response) bool {
-	return c.request.Query.Has("partNumber") && (*c.hold.Load()).PassedAnother() && strings.Trim(answer.Header.Get("ETag"), `"`) != c.body.Digest()
 }
 
 // deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.

@@ -38,7 +38,8 @@ var (
 	recordKey      = regexp.MustCompile(`^(epochs/429\d{7}(\.opened)?|backups/\d{20}|probe/server-\w{16,}-\d+)$`)
 	recordPrefixes = []string{"epochs/429", "backups/0000000000", labelPrefix}
 	// catalogKey matches the log, its marks, and the checkpoints.
-	catalogKey = regexp.MustCompile(`^([a-z-]+/\d{20}|whole/end|servers/count-\d+$)`)
+	catalogKey = regexp.MustCompile(`^((log|log-copies|checkpoints|-applied|epoch-starts)/\d{20}(\.copy|\.\d+)?|marks/\d{20}(-[\w-]*)?|` +
+		`(checkpoint|salvage)-parts/\d{20}/.*|whole/end(\.copy)?|servers/count-\d+)$`)
 )
 
 var (

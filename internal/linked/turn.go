@@ -60,6 +60,8 @@ type Client struct {
 	Admit func() error
 	// Check is called, like Admit, when no other change of the names can take effect.
 	Check func() error
+	// BeforePart is called after those, and only for a part.
+	BeforePart func(PartTry) error
 	// Abandoned is asked just before each write to the bucket's socket, and ends the request
 	// by returning true. It must not block, and may be called even after the request has ended.
 	Abandoned func() bool
@@ -67,6 +69,14 @@ type Client struct {
 	Since time.Time
 
 	turn Hold // set by InTurn
+}
+
+// PartTry is a part that is about to be sent.
+type PartTry struct {
+	Digest string // see Body
+	Size   int64
+	// HasTwin means that an earlier try with the same bytes may land after this one. A part has no condition to stop that.
+	HasTwin bool
 }
 
 // InTurn waits for a change's turn before its body is made, so that no other change through Mayfly can come between a read

@@ -30,7 +30,7 @@ type source struct {
 }
 
 type copyResult struct {
-	LastModified string
+	LastModified string `xml:",omitempty"`
 	ETag         string
 	Checksum     *element
 	ChecksumType string `xml:",omitempty"`

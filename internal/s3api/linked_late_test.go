@@ -222,21 +222,99 @@ func TestAChangeWhoseConditionHoldsStopsAFailedComplete(t *testing.T) {
 	c.direct.do("GET /refs/k", "").holds("old")
 }
 
-func TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag(t *testing.T) {
+// kmsUpload is a bucket's upload of one part, which gets another ETag each time that it is stored.
+type kmsUpload struct {
+	mu          sync.Mutex
+	etag, bytes string
+	stored      int
+	loseNext    bool
+	lost        string
+	object      string
+}
+
+func (u *kmsUpload) store(bytes string) {
+	u.stored++
+	u.etag, u.bytes = etagOf(fmt.Sprint(u.stored)), bytes
+}
+
+func (u *kmsUpload) serve(w http.ResponseWriter, r *http.Request) bool {
+	if !r.URL.Query().Has("uploadId") {
+		return false
+	}
+	body, _ := io.ReadAll(r.Body)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case r.Method == http.MethodPut && u.loseNext:
+		u.loseNext, u.lost = false, string(body)
+		panic(http.ErrAbortHandler)
+	case r.Method == http.MethodPut:
+		u.store(string(body))
+		w.Header().Set("ETag", u.etag)
+	case r.Method == http.MethodGet:
+		fmt.Fprintf(w, "<ListPartsResult><Part><PartNumber>1</PartNumber><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></Part></ListPartsResult>",
+			u.etag, len(u.bytes), time.Now().UTC().Format("2006-01-02T15:04:05.000Z"))
+	case strings.Contains(string(body), strings.Trim(u.etag, `"`)):
+		u.object = u.bytes
+		fmt.Fprint(w, "<CompleteMultipartUploadResult><ETag>made-1</ETag></CompleteMultipartUploadResult>")
+	default:
+		refuse(w, http.StatusBadRequest, "InvalidPart")
+	}
+	return true
+}
+
+func (u *kmsUpload) locked(do func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	do()
+}
+
+func TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"nothing", "the try lands", "other bytes land"} {
+		c, u := newLinkRig(t), new(kmsUpload)
+		upload := c.beginCopy("/refs/k").upload
+		c.onRequest(u.serve)
+		fail := func(bytes string) {
+			u.locked(func() { u.loseNext = true })
+			c.do("PUT "+upload+"&partNumber=1", bytes).is("503 ServiceUnavailable")
+		}
+		fail("part")
+		etag := c.do("PUT "+upload+"&partNumber=1", "part").is("200").header.Get("ETag")
+		status, object := "200", "part"
+		if then == "other bytes land" {
+			c.locks.lapse()
+			fail("else")
+			status, object = "400 InvalidPart", ""
+		}
+		if then != "nothing" {
+			u.locked(func() { u.store(u.lost) })
+		}
+		c.do("POST "+upload, onePart(etagOf("never sent"))).is("400 InvalidPart")
+		c.do("POST "+upload, onePart(etag)).is(status)
+		u.locked(func() {
+			if u.object != object {
+				t.Errorf("%s: the object holds %q", then, u.object)
+			}
+		})
+	}
+}
+
+func TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	part := "PUT /refs/k?partNumber=1&uploadId=" + c.do("POST /refs/k?uploads", "").all("UploadId")
-	c.holdBack(http.MethodPut)
-	c.do(part, "part").is("503 ServiceUnavailable")
-	c.do(part, "part").is("200") // its ETag is its MD5, whichever try lands last
+	c.do("PUT /bkt/source", "copied").is("200")
+	var sent atomic.Bool
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		_, _ = io.Copy(io.Discard, r.Body)
-		w.Header().Set("ETag", etagOf("as under KMS"))
-		return true
+		if sent.Load() {
+			refuse(w, http.StatusInternalServerError, "InternalError")
+			return true
+		}
+		sent.CompareAndSwap(false, r.Method == http.MethodPut)
+		return false
 	})
-	c.do(part, "part").is("503 SlowDown")
-	c.locks.lapse()
-	c.do(part, "part").is("200")
+	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/source").is("200").says("ETag: "+etagOf("copied"), "LastModified")
+	c.direct.do("GET /refs/k", "").holds("copied")
 }
 
 func TestAChangeIsNotAcknowledgedOnceItsLinkLeadsElsewhere(t *testing.T) {

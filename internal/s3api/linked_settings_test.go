@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -231,6 +232,31 @@ func TestABackupThatHasJustBegunCannotBeDeletedThroughALink(t *testing.T) {
 	c.direct.do("PUT /refs/checkpoints/00000000000000000009", "manifest").is("200")
 	time.Sleep(time.Second)
 	c.do("DELETE /refs/checkpoints/00000000000000000009", "").is(denied)
+}
+
+func TestOnlyTheKeysOfAStoreNeedAListingToBeChanged(t *testing.T) {
+	t.Parallel()
+	const n = "00000000000000000009"
+	c := newLinkRig(t)
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		lists := r.URL.Query().Has("list-type")
+		if lists {
+			refuse(w, http.StatusInternalServerError, "InternalError")
+		}
+		return lists
+	})
+	time.Sleep(time.Second) // for which the first look serves
+	for _, key := range []string{"events/" + n + ".json", "events/" + n, "log/" + n + ".json", "checkpoints/" + n + ".pt"} {
+		c.do("PUT /refs/"+key, "mine").is("200")
+	}
+	var calls sync.WaitGroup // each takes seconds
+	for _, key := range []string{
+		"log/" + n, "log-copies/" + n, "checkpoints/" + n + ".copy", "checkpoint-parts/" + n + "/A/manifest", "salvage-parts/" + n + "/A/1",
+		"marks/" + n, "marks/" + n + "-0a", "-applied/" + n, "epoch-starts/" + n + ".2", "whole/end.copy", "servers/count-2",
+	} {
+		calls.Go(func() { c.do("DELETE /refs/"+key, "").is("503 ServiceUnavailable") })
+	}
+	calls.Wait()
 }
 
 func TestNoUserCanMakeALinkPassForAStore(t *testing.T) {

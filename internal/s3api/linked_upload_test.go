@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,6 +93,54 @@ func TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease(t *testing.T) {
 	p.copyRange(1, "/refs/copied", 0, 1).is("200")
 	p.copyRange(3, "/refs/copied", 2, 1).is("200")
 	p.complete("n", "l", "w").is("412 ConditionalRequestConflict")
+}
+
+func TestAPartThatTheEarlierReleaseCopiedFromItsOwnKeyCountsBesideOneThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	for _, earlierFirst := range []bool{true, false} {
+		c := newLinkRig(t)
+		c.do("PUT /refs/k", "old").is("200")
+		p := c.beginCopy("/refs/k")
+		steps := []func(){
+			func() { p.copyRange(2, "/refs/k", 0, 3, "X-Amz-Copy-Source-If-Match: "+etagOf("old")).is("200") },
+			func() { // as the earlier release copies
+				must(t, c.site.store.SetLinkedSource(t.Context(), "refs/"+p.id(), strings.Trim(etagOf("old"), `"`)))
+				c.direct.do("PUT "+p.upload+"&partNumber=1", "old").is("200")
+			},
+		}
+		if earlierFirst {
+			slices.Reverse(steps)
+		}
+		for _, step := range steps {
+			step()
+		}
+		c.do("PUT /refs/k", "new").is("200")
+		p.complete("old").is("412 ConditionalRequestConflict")
+		c.do("GET /refs/k", "").holds("new")
+	}
+}
+
+func TestAPartThatWasSentBeforeACopyOfItsOwnKeyIsNotTakenForOne(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	p := c.beginCopy("/refs/k")
+	c.do("PUT "+p.upload+"&partNumber=1", "sent").is("200")
+	p.copyRange(2, "/refs/k", 0, 3).is("200")
+	c.do("PUT /refs/k", "new").is("200")
+	p.complete("sent").is("200")
+}
+
+func TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	p := c.beginCopy("/refs/k")
+	c.holdBack(http.MethodPut)
+	p.copyRange(1, "/refs/k", 0, 3).is("503 ServiceUnavailable")
+	if got, err := c.site.store.LinkedSource(t.Context(), "refs/"+p.id()); `"`+got+`"` != etagOf("old") {
+		t.Errorf("its Complete would find the note %q (%v)", got, err)
+	}
 }
 
 func TestAnUploadThatEndsAtItsBucketLeavesNoNote(t *testing.T) {

@@ -67,8 +67,8 @@ func (c *call) copyVersionToLinked(source *store.Reading, wanted span, order obj
 		setTags(c.passed.Header, source.Version.Tags)
 	}
 	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
-	return c.copyToLinked(source, wanted, algorithm, client, func(etag string) (time.Time, error) {
-		return c.link.DateOfWritten(c.ctx, c.key, etag)
+	return c.copyToLinked(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
+		return c.link.DateOfWritten(c.ctx, c.key, answer.Get("ETag")), nil
 	})
 }
 
@@ -94,8 +94,9 @@ func (c *call) copyPartToLinked(number int) error {
 	if err := notes.BeforePart(c.ctx, part, c.linkedKeyState); err != nil {
 		return err
 	}
-	err = c.copyToLinked(source, wanted, algorithm, c.linkedClient(), func(etag string) (time.Time, error) {
-		return time.Now(), notes.AfterPart(c.ctx, part, unquoted(etag)) // no condition goes by a part's date
+	client, stored := notes.Follow(c.ctx, part, c.linkedClient())
+	err = c.copyToLinked(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
+		return time.Now(), stored(answer) // no condition goes by a part's date
 	})
 	if linked.IsNoSuchUpload(err) {
 		notes.ForgetUnknown(c.ctx)
@@ -105,9 +106,9 @@ func (c *call) copyPartToLinked(number int) error {
 
 // copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
 // never asked to copy, since it would judge the source by the link's rights and not by the caller's.
-// stored is called once the bucket has the bytes, and returns their date.
+// stored is called once the bucket has the bytes, and returns their date if that is known.
 func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client,
-	stored func(etag string) (time.Time, error)) error {
+	stored func(answer http.Header) (time.Time, error)) error {
 
 	c.passed.Header.Del("Content-Md5") // it is that of the copy's own, empty body
 	stream, err := c.openSource(source, wanted)
@@ -123,7 +124,7 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	var modified time.Time
 	if err == nil {
 		defer answer.Body.Close()
-		modified, err = stored(answer.Header.Get("ETag"))
+		modified, err = stored(answer.Header)
 	}
 	stop()
 	if err != nil {
@@ -135,7 +136,11 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	}
 	c.returnHeaders(answer.Header, c.linkedHeaders.reported)
 	sum := object.Checksum{Algorithm: string(algorithm), Value: answer.Header.Get(algorithm.Header())}
-	return c.replyXML(root, copyResult{LastModified: syntax.XMLTime(modified), ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)})
+	result := copyResult{ETag: answer.Header.Get("ETag"), Checksum: checksumElement(sum)}
+	if !modified.IsZero() { // the copy has been made, and no date is better than a wrong one
+		result.LastModified = syntax.XMLTime(modified)
+	}
+	return c.replyXML(root, result)
 }
 
 func (c *call) isOwnKey(source *store.Reading) bool {

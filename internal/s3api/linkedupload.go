@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +21,7 @@ import (
 )
 
 func (c *call) uploadNotes(id string) uploadnotes.Upload {
-	return uploadnotes.Upload{Store: c.store, Bucket: c.bucketName, Key: c.key, ID: id}
+	return uploadnotes.Upload{Store: c.store, Link: c.link, Bucket: c.bucketName, Key: c.key, ID: id}
 }
 
 func (c *call) linkedKeyState() (linked.KeyState, error) {
@@ -73,7 +75,7 @@ func (c *call) completeLinked(parts []byte) error {
 		}
 	}
 	stop := c.keepAlive()
-	answer, err := c.link.Change(c.ctx, request, documentBody(parts), client)
+	answer, err := c.sendComplete(request, parts, client, noted)
 	stop()
 	c.forgetIfEnded(notes, err)
 	if err != nil {
@@ -82,6 +84,31 @@ func (c *call) completeLinked(parts []byte) error {
 	document, _ := io.ReadAll(answer.Body) // it is in memory
 	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
 	return c.send(answer.StatusCode, bytes.TrimSpace(document))
+}
+
+// sendComplete sends a Complete again for as long as it fails because further parts have been replaced by their twins.
+func (c *call) sendComplete(request linked.Request, parts []byte, client linked.Client, noted uploadnotes.Noted) (*http.Response, error) {
+	for sent := parts; ; {
+		answer, err := c.link.Change(c.ctx, request, documentBody(sent), client)
+		if refusal, _ := errors.AsType[linked.Refusal](err); refusal.Code != "InvalidPart" {
+			return answer, err
+		}
+		chosen, _ := parseChosenParts(parts) // none has a twin then
+		landed, why := c.uploadNotes(c.query.Get("uploadId")).LandedTwins(c.ctx, noted, chosen)
+		if why != nil {
+			return nil, why
+		}
+		mended := parts
+		for old, now := range landed {
+			mended = bytes.ReplaceAll(mended, []byte(old), []byte(now))
+		}
+		if bytes.Equal(mended, sent) {
+			return nil, err
+		}
+		sent = mended
+		request.Header.Del("Content-Md5")
+		client.Since = time.Now()
+	}
 }
 
 // guardCopies judges the copied parts that a Complete chooses. If one is of the upload's own key, the Complete must

@@ -22,15 +22,27 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/uploadnotes"
 )
 
-// passUpload passes on the body of a PUT or a part as it arrives.
-func (c *call) passUpload() error {
+// passUpload passes on the body of a PUT as it arrives.
+func (c *call) passUpload() error { return c.relayChange(c.passBody(c.linkedClient())) }
+
+func (c *call) passPart(number int) error {
+	client, stored := c.uploadNotes(c.query.Get("uploadId")).Follow(c.ctx, uploadnotes.Part{Number: number}, c.linkedClient())
+	answer, err := c.passBody(client)
+	if err == nil {
+		err = stored(answer.Header)
+	}
+	return c.relayChange(answer, err)
+}
+
+func (c *call) passBody(client linked.Client) (*http.Response, error) {
 	promise, from, err := c.uploadSource()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return c.relayChange(c.sendToLinked(c.passed, promise, from, c.linkedClient()))
+	return c.sendToLinked(c.passed, promise, from, client)
 }
 
 // sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.

@@ -82,7 +82,7 @@ func (c *call) putOrCopyPart() error {
 		return c.copyPartToLinked(number)
 	}
 	if c.link != nil {
-		return c.passUpload()
+		return c.passPart(number)
 	}
 	u, err := c.store.Upload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
 	if err != nil && !c.tookEffectEarlier() { // the upload may have been closed since

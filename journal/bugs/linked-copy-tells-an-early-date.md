@@ -6,9 +6,10 @@
 
 **Cause.** To answer within 3 s, `DateOfWritten` made a date up rather than wait for the end of its second.
 
-**Fix.** It always waits. If the bucket does not tell the date, the copy gets 503. To tell the true date without the wait would bring back the earlier bug, and holding the lock meanwhile would not stop direct writers.
+**Fix.** It always waits. If the bucket does not tell the date, the result has no `LastModified`. A first fix answered 503 then, though the copy had been made.
+To tell the true date without the wait would bring back the earlier bug, and holding the lock meanwhile would not stop direct writers.
 Only a version that is replaced before its date is sealed is still told an earlier one, since its own may now be another version's.
 
 **Cost.** Such a copy takes up to 1.2 s longer, so one that a fault has delayed can pass 3 s.
 
-**Test.** `TestASlowLinkedCopyTellsItsObjectsDate` in `internal/s3api` fails without the fix.
+**Test.** `TestASlowLinkedCopyTellsItsObjectsDate` in `internal/s3api` fails without the fix, and `TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown` with the first one.

@@ -6,8 +6,14 @@
 
 **Cause.** A change need not wait for an earlier one with the same bytes. A part has no condition, and under KMS the same bytes may get another ETag.
 
-**Fix.** A part that has passed such a try is acknowledged only if its ETag is its MD5. Otherwise it gets SlowDown until that try has ended or lapsed. Making all parts wait would have failed ordinary uploads at each death of a gateway.
+**Fix.** A part that has passed such a try, and whose ETag is not its MD5, is noted as having a *twin* (`uploadnotes/twins.go`). If a Complete that chooses it gets InvalidPart, the gateway lists the parts, and sends the Complete again with the twin's ETag.
+Other bytes must not pass for the twin. So a part with other bytes removes the mark before it is sent, and the listed part must have the same size, and a date within a minute.
 
-**Cost.** Under KMS, that part gets SlowDown for up to 60 s.
+| option | verdict |
+| --- | --- |
+| Make all repeats wait for the lock | It fails ordinary uploads at each death of a gateway. |
+| SlowDown for such a part until the lock has lapsed | The first fix. It lasts about 45 s, which is longer than most SDKs repeat, so it failed uploads that 505ead59 completed. |
 
-**Test.** `TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag` in `internal/s3api` fails without the fix.
+**Cost.** One read of the catalog for each linked part, and a commit for one with a twin. ListParts shows the twin's ETag once that has landed, and either completes the upload. A gateway of 505ead59 still answers InvalidPart.
+
+**Test.** `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` in `internal/s3api` fails without the fix. It replaces `TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag`, which demanded the SlowDown.

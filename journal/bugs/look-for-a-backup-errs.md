@@ -16,3 +16,6 @@ Making every change wait would have tied all writes to listings. Refusing the na
 **Cost.** Three listings a second on each gateway, while such keys are being changed. An object with both the name and the content of a store's record gets 403.
 
 **Tests.** `TestABackupThatHasJustBegunCannotBeDeletedThroughALink`, `TestNoUserCanMakeALinkPassForAStore` and `TestALinkOpensThoughItsListingsFail` in `internal/s3api` fail without the fix.
+
+**A slip in that fix.** Any key of a folder and 20 digits, such as `events/00000000000000000009.json`, was taken for a store's, so its PUT got 503 while listings failed. A review found it.
+Only the forms of `docs/design/format.md` count now. `TestOnlyTheKeysOfAStoreNeedAListingToBeChanged` fails without that.

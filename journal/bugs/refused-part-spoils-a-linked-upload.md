@@ -16,7 +16,11 @@ The three notes of 505ead59 are still written, but only after the bucket has sto
 
 **Options.** One note for all parts makes parallel parts take turns. One for each part leaves up to 10,000 records if the bucket's own rule ends the upload. So there are 64. Noting a part only after the answer would save a commit, but a client can learn of an unanswered part from ListParts.
 
-**What is left.** An upload that ends at the bucket directly, and is never mentioned to Mayfly again, leaves its notes. If gateways of both releases copy parts of an upload's own key, and all those of the new one are then replaced, the others are not noticed.
+**Gateways of both releases.** A first fix could undo a write here. Both releases leave the same note for a part of the upload's own key. It was taken for the new one's if that had copied any such part, even one that was later replaced.
+Now, once that note exists, the new release notes every part that it stores, and a chosen part that it does not know counts as such a copy. The parts that the bucket held before the note are listed, and noted as harmless.
+The note is also written before the part is sent, if the bucket has listed the upload, since the part's answer may be lost. To go by the store's level instead would have refused right Completes in a new store's first hour.
+A part that is under way just as the note is first written is not known either. That costs a 412 only if the key has changed, and all real copies are left out.
+`TestAPartThatTheEarlierReleaseCopiedFromItsOwnKeyCountsBesideOneThatWasReplaced` and `TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost` fail without this.
 
 **Tests.** `TestARefusedPartLeavesNoNoteAndSpoilsNoUploadOfAnotherKey`, `TestPartsCanBeCopiedAgainFromANewVersion` and `TestACopiedPartThatIsReplacedOrLeftOutCountsForNothing` in `internal/s3api`, which fail without the fix.
 

@@ -7,8 +7,11 @@ package uploadnotes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -93,13 +96,54 @@ func (u Upload) adoptEarlier(ctx context.Context, etag string, look func() (link
 	return u.Store.SetLinkedSource(ctx, u.beganNote(), encode(now))
 }
 
-// earlierNotes tells of the parts that the earlier release has copied. It is not known which those are, so any may be chosen.
-type earlierNotes struct {
-	ontoItself bool
-	ranges     earlierRanges
+// beforeOwnKey tells the earlier release of the first part that is copied from the upload's own key. Until then it has copied
+// no such part itself, so the parts that the bucket holds are noted as harmless.
+func (u Upload) beforeOwnKey(ctx context.Context, etag string) error {
+	if told, err := u.Store.LinkedSource(ctx, u.earlierOwnKeyNote()); told != "" || err != nil {
+		return err
+	}
+	held, err := u.Link.Parts(ctx, u.Key, u.ID)
+	if _, refused := errors.AsType[linked.Refusal](err); refused {
+		return nil // the upload may be another key's. tellEarlier comes in any case
+	}
+	if err != nil {
+		return err
+	}
+	if told, err := u.Store.LinkedSource(ctx, u.earlierOwnKeyNote()); told != "" || err != nil {
+		return err
+	}
+	byNote := map[string][]Part{}
+	for _, p := range held {
+		byNote[u.partNote(p.Number)] = append(byNote[u.partNote(p.Number)], Part{Number: p.Number, ETag: p.ETag})
+	}
+	var noting errgroup.Group
+	noting.Go(func() error { return u.Store.SetLinkedSource(ctx, u.earlierOwnKeyNote(), etag) })
+	for name, harmless := range byNote {
+		noting.Go(func() error {
+			return edit(ctx, u.Store, name, func(parts []Part) []Part { return withNewNumbers(parts, harmless) })
+		})
+	}
+	return noting.Wait()
 }
 
-func (e earlierNotes) hasCopies() bool { return e.ontoItself || len(e.ranges) > 0 }
+func withNewNumbers(parts, more []Part) []Part {
+	for _, p := range more {
+		if !slices.ContainsFunc(parts, func(noted Part) bool { return noted.Number == p.Number }) {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}
+
+// earlierNotes tells of the parts that the earlier release has copied. It is not known which those are, so any may be chosen.
+type earlierNotes struct {
+	// ownKey means that a gateway of either release has copied from the upload's own key. Both leave the same note.
+	// So from then on this release notes all its parts, and any other may be such a copy.
+	ownKey bool
+	ranges earlierRanges
+}
+
+func (e earlierNotes) hasCopies() bool { return e.ownKey || len(e.ranges) > 0 }
 
 func (e earlierNotes) allRanges() (all []object.CopiedRange) {
 	for _, r := range e.ranges {
@@ -109,13 +153,11 @@ func (e earlierNotes) allRanges() (all []object.CopiedRange) {
 }
 
 func (u Upload) withEarlier(n Noted, texts map[string]string) (Noted, error) {
-	if etag := texts[u.earlierOwnKeyNote()]; etag != "" {
-		parts := slices.Concat(slices.Collect(maps.Values(n.parts))...)
-		n.earlier.ontoItself = !slices.ContainsFunc(parts, func(p Part) bool { return p.OwnKey == etag })
-	}
+	n.earlier.ownKey = texts[u.earlierOwnKeyNote()] != ""
 	n.Began.ETag = cmp.Or(n.Began.ETag, texts[u.earlierBeganNote()])
-	if n.earlier.ontoItself {
-		n.Began.ETag = texts[u.earlierOwnKeyNote()]
+	parts := slices.Concat(slices.Collect(maps.Values(n.parts))...)
+	if !slices.ContainsFunc(parts, func(p Part) bool { return p.OwnKey != "" }) { // the earlier release lets the key have been absent
+		n.Began.ETag = cmp.Or(n.Began.ETag, texts[u.earlierOwnKeyNote()])
 	}
 	ranges, err := decode[earlierRanges](texts[u.earlierRangesNote()])
 	if !ranges.repeated() {

@@ -12,7 +12,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"mayfly/internal/linked"
@@ -33,10 +35,11 @@ const (
 // Upload names an upload, which need not exist.
 type Upload struct {
 	Store           *store.Store
+	Link            *linked.Bucket
 	Bucket, Key, ID string
 }
 
-// Part is one attempt to copy a part.
+// Part is one attempt at a part. One that is no copy is noted only if that tells something: see Follow.
 type Part struct {
 	Number int
 	Range  object.CopiedRange `json:",omitzero"`
@@ -44,6 +47,7 @@ type Part struct {
 	OwnKey string `json:",omitzero"`
 	// ETag is the part's. It is empty until the bucket has answered.
 	ETag string `json:",omitzero"`
+	Twin twin   `json:",omitzero"`
 }
 
 func (p Part) needsNote() bool { return p != Part{Number: p.Number} }
@@ -81,6 +85,9 @@ func (u Upload) BeforePart(ctx context.Context, p Part, look func() (linked.KeyS
 		if err := u.checkOwnKey(ctx, p.OwnKey, look); err != nil {
 			return err
 		}
+		if err := u.beforeOwnKey(ctx, p.OwnKey); err != nil {
+			return err
+		}
 	}
 	return edit(ctx, u.Store, u.partNote(p.Number), func(parts []Part) []Part { return with(parts, p) })
 }
@@ -96,20 +103,39 @@ func (u Upload) checkOwnKey(ctx context.Context, etag string, look func() (linke
 	return object.ErrPreconditionFailed
 }
 
-// AfterPart is given the same part as BeforePart, once the bucket has stored it.
-func (u Upload) AfterPart(ctx context.Context, p Part, etag string) error {
-	if !p.needsNote() {
-		return nil
+// Follow returns the client to send any part with, and what must be given the bucket's answer if that has stored it.
+func (u Upload) Follow(ctx context.Context, p Part, client linked.Client) (_ linked.Client, stored func(http.Header) error) {
+	var try linked.PartTry
+	var besideOwnKey bool // see earlierNotes
+	client.BeforePart = func(next linked.PartTry) error {
+		texts, err := u.Store.Notes(ctx, u.partNote(p.Number), u.earlierOwnKeyNote())
+		if err != nil {
+			return err
+		}
+		try, besideOwnKey = next, texts[u.earlierOwnKeyNote()] != ""
+		return u.dropOtherTwins(ctx, texts[u.partNote(p.Number)], p.Number, try.Digest)
 	}
+	return client, func(answer http.Header) error {
+		stored := p
+		stored.ETag = strings.Trim(answer.Get("ETag"), `"`)
+		if try.HasTwin && stored.ETag != try.Digest {
+			stored.Twin = newTwin(try, answer)
+		} else if !p.needsNote() && !besideOwnKey {
+			return nil
+		}
+		return u.afterPart(ctx, p, stored)
+	}
+}
+
+// afterPart puts an attempt with its answer in place of the one that BeforePart has noted, if any.
+func (u Upload) afterPart(ctx context.Context, p, stored Part) error {
 	told := make(chan error)
 	go func() { told <- u.tellEarlier(ctx, p) }()
-	stored := p
-	stored.ETag = etag
 	err := edit(ctx, u.Store, u.partNote(p.Number), func(parts []Part) []Part {
 		return with(slices.DeleteFunc(parts, func(other Part) bool { return other == p }), stored)
 	})
 	if err := errors.Join(err, <-told); err != nil { // a refusal would say that the part is not stored
-		return fmt.Errorf("%w: noting a copied part: %v", object.ErrUnavailable, err)
+		return fmt.Errorf("%w: noting a part: %v", object.ErrUnavailable, err)
 	}
 	return nil
 }
@@ -154,11 +180,12 @@ func (n Noted) HasCopies() bool { return len(n.parts) > 0 || n.earlier.hasCopies
 
 // Check fails if the chosen parts cannot make an object. Otherwise it reports whether any is of the upload's own key.
 func (n Noted) Check(chosen []object.ChosenPart) (ontoItself bool, _ error) {
-	ontoItself = n.earlier.ontoItself
 	ranges := make([]object.CopiedRange, len(chosen))
 	all := n.earlier.allRanges()
 	for i, c := range chosen {
 		ranges[i] = n.earlier.ranges[c.Number].CopiedRange
+		known := slices.ContainsFunc(n.parts[c.Number], func(p Part) bool { return p.ETag == c.ETag })
+		ontoItself = ontoItself || n.earlier.ownKey && !known
 		for _, p := range n.attemptsAt(c) {
 			ontoItself = ontoItself || p.OwnKey != ""
 			ranges[i] = p.Range
@@ -174,14 +201,14 @@ func (n Noted) Check(chosen []object.ChosenPart) (ontoItself bool, _ error) {
 	return ontoItself, object.CheckCopiedRanges(ranges)
 }
 
-// attemptsAt returns the copies that may have made a chosen part: the last one that got its ETag, or else all that got no
-// answer. It returns none for a part that its client sent.
+// attemptsAt returns the attempts that may have made a chosen part: the last one that got its ETag, or else all that got no
+// answer, or whose twin got none.
 func (n Noted) attemptsAt(c object.ChosenPart) (unanswered []Part) {
 	for _, p := range slices.Backward(n.parts[c.Number]) {
 		if p.ETag == c.ETag {
 			return []Part{p}
 		}
-		if p.ETag == "" {
+		if p.ETag == "" || p.Twin != (twin{}) {
 			unanswered = append(unanswered, p)
 		}
 	}
