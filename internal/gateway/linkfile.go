@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/s3api/uploadnotes"
 )
 
 // watchLinks opens each linked bucket for use as soon as it has been checked, and waits out outages meanwhile.
@@ -26,6 +27,10 @@ func (g *gateway) watchLinks(ctx context.Context) error {
 	})
 	watching.Go(func() error {
 		g.compareLinks(ctx)
+		return nil
+	})
+	watching.Go(func() error {
+		(&uploadnotes.Sweeper{Catalog: g.catalog, Store: g.store, Links: g.linked}).Run(ctx)
 		return nil
 	})
 	w := linkWatchers{gateway: g, group: watching, stops: map[*linked.Bucket]context.CancelFunc{}}

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/uploadnotes"
 )
 
 func (p partCopy) id() string { return strings.TrimPrefix(p.upload, p.target+"?uploadId=") }
@@ -147,12 +147,22 @@ func TestAnUploadThatEndsAtItsBucketLeavesNoNote(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	c.do("PUT /refs/k", "old").is("200")
+	open := c.beginCopy("/refs/k")
+	open.copyRange(1, "/refs/k", 0, 3).is("200")
 	before := c.site.notes()
 	c.direct.do("DELETE "+c.beginCopy("/refs/k").upload, "").is("204")
-	c.do("GET /refs?uploads", "").says("UploadId")
-	var failure error
-	if left := c.site.notes() - before; left > 0 {
-		failure = fmt.Errorf("%d notes are left", left)
+	for _, target := range []string{"/refs/k", "/refs/a%20%22new%22%20key"} {
+		p := c.beginCopy(target)
+		p.copyRange(1, "/refs/k", 0, 2).is("200")
+		c.direct.do("DELETE "+p.upload, "").is("204")
 	}
-	knownissue.Expect(t, "bugs/ended-linked-upload-leaves-notes.md", failure)
+	sweeper := uploadnotes.Sweeper{Catalog: catalog.New(c.site.kv), Store: c.site.store, Links: c.links}
+	for _, want := range []int{c.site.notes(), before} {
+		must(t, sweeper.Pass(t.Context()))
+		if got := c.site.notes(); got != want {
+			t.Errorf("%d notes are left, and not %d", got, want)
+		}
+	}
+	c.do("PUT /refs/k", "new").is("200")
+	open.complete("old").is("412 ConditionalRequestConflict")
 }

@@ -1,9 +1,14 @@
 # A linked upload that ends at its bucket leaves its notes in the catalog
 
-**State:** open. **Found by:** reading, while [those notes](refused-part-spoils-a-linked-upload.md) were mended.
+**State:** fixed. **Found by:** reading, while [those notes](refused-part-spoils-a-linked-upload.md) were mended.
 
-**How it shows.** An upload of an existing key, or with copied ranges, is aborted by the bucket's own rule. Two records stay, or up to 68. No answer is affected.
+**How it showed.** An upload of an existing key, or with copied ranges, was aborted by the bucket's own rule. Two records stayed, or up to 68. No answer was affected.
 
-**Why it is open.** A sweep would have to ask the bucket about each upload, and the names of notes are hashed. None has been written.
+**Cause.** Notes went only with a request for their upload. The catalog hashes their names, so nothing else could find them.
 
-**Test.** `TestAnUploadThatEndsAtItsBucketLeavesNoNote` is expected to fail.
+**Fix.** An upload with notes has a label, whose text names it. Each gateway asks the bucket about those hourly, and forgets an upload that was unknown twice in a row (`uploadnotes/sweep.go`).
+Once would not do: S3 may not list an upload while it joins it. Notes that only 505ead59 has written name nothing, and stay.
+
+**Cost.** One ListParts an hour, by each gateway, for each open upload with notes. The first copied range of a new key waits for two more commits.
+
+**Test.** `TestAnUploadThatEndsAtItsBucketLeavesNoNote` in `internal/s3api`, which was expected to fail. It now runs the sweep.

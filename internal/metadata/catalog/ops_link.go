@@ -183,3 +183,14 @@ func (s *Snapshot) LinkedNames(ctx context.Context, visit func(UnlinkName)) erro
 		return err
 	})
 }
+
+// NoteTexts visits the text of each note. Their names are not kept.
+func (s *Snapshot) NoteTexts(ctx context.Context, visit func(string)) error {
+	return s.each(ctx, under(sourceKeys), func(p Pair) error {
+		text, err := codec.Decode(p.Value, codeSource)
+		if err == nil {
+			visit(text)
+		}
+		return err
+	})
+}

@@ -60,7 +60,7 @@ func (u Upload) beganNote() string          { return u.name("began") }
 func (u Upload) partNote(number int) string { return u.name(number % partNotes) }
 
 func (u Upload) names() []string {
-	names := []string{u.beganNote()}
+	names := []string{u.beganNote(), u.askedLabel(), u.takenLabel()}
 	for i := range partNotes {
 		names = append(names, u.partNote(i))
 	}
@@ -72,7 +72,7 @@ func (u Upload) Begin(ctx context.Context, held linked.KeyState) error {
 	if held.ETag == "" {
 		return nil
 	}
-	return u.Store.SetNotes(ctx, map[string]string{u.beganNote(): encode(held), u.earlierBeganNote(): held.ETag})
+	return u.Store.SetNotes(ctx, map[string]string{u.beganNote(): encode(held), u.earlierBeganNote(): held.ETag, u.takenLabel(): u.labelText()})
 }
 
 // BeforePart is called before a part is sent, since the bucket may store it although its answer is lost. It refuses a
@@ -80,6 +80,9 @@ func (u Upload) Begin(ctx context.Context, held linked.KeyState) error {
 func (u Upload) BeforePart(ctx context.Context, p Part, look func() (linked.KeyState, error)) error {
 	if !p.needsNote() {
 		return nil
+	}
+	if err := u.label(ctx, u.askedLabel()); err != nil {
+		return err
 	}
 	if p.OwnKey != "" {
 		if err := u.checkOwnKey(ctx, p.OwnKey, look); err != nil {
@@ -130,7 +133,7 @@ func (u Upload) Follow(ctx context.Context, p Part, client linked.Client) (_ lin
 // afterPart puts an attempt with its answer in place of the one that BeforePart has noted, if any.
 func (u Upload) afterPart(ctx context.Context, p, stored Part) error {
 	told := make(chan error)
-	go func() { told <- u.tellEarlier(ctx, p) }()
+	go func() { told <- errors.Join(u.label(ctx, u.takenLabel()), u.tellEarlier(ctx, p)) }()
 	err := edit(ctx, u.Store, u.partNote(p.Number), func(parts []Part) []Part {
 		return with(slices.DeleteFunc(parts, func(other Part) bool { return other == p }), stored)
 	})
@@ -221,18 +224,21 @@ func (n Noted) BeganWith(now linked.KeyState) bool {
 }
 
 // ForgetEnded removes the notes of an upload that has just been completed or aborted.
-func (u Upload) ForgetEnded(ctx context.Context) {
-	u.forget(ctx, append(u.names(), u.earlierNames()...))
-}
+func (u Upload) ForgetEnded(ctx context.Context) { u.forget(ctx, true) }
 
 // ForgetUnknown is called if the bucket says that the key has no such upload. Another key may have one of that id.
-func (u Upload) ForgetUnknown(ctx context.Context) { u.forget(ctx, u.names()) }
+func (u Upload) ForgetUnknown(ctx context.Context) { u.forget(ctx, false) }
 
-// forget goes on if the client leaves. If it fails, the notes stay, and do no harm but for their room.
-func (u Upload) forget(ctx context.Context, names []string) {
+// forget goes on if the client leaves. If it fails, the notes are left to the sweep.
+func (u Upload) forget(ctx context.Context, taken bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	notes, _ := u.Store.Notes(ctx, names...)
+	notes, _ := u.Store.Notes(ctx, append(u.names(), u.earlierNames()...)...)
+	if !taken && notes[u.takenLabel()] == "" {
+		for _, name := range u.earlierNames() {
+			delete(notes, name)
+		}
+	}
 	for name := range notes {
 		notes[name] = ""
 	}
