@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -104,7 +103,6 @@ func TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork(t *testing.T) {
 }
 
 func TestAnObjectIsRememberedLongAfterACompleteHasFailedToReplaceIt(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
 			defer conn.Close()
@@ -141,8 +139,7 @@ func TestAnObjectIsRememberedLongAfterACompleteHasFailedToReplaceIt(t *testing.T
 			t.Fatal("the key's neighbour is not remembered")
 		}
 		if !b.remembered.Contains("k") {
-			failure = errors.New("a day later, each read of the key still needs the bucket")
+			t.Error("a day later, each read of the key still needs the bucket")
 		}
 	})
-	knownissue.Expect(t, "bugs/linked-lost-complete-keeps-a-key-unremembered.md", failure)
 }

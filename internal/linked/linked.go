@@ -107,8 +107,11 @@ type Bucket struct {
 	complaints     rate.Sometimes
 	batches        *semaphore.Weighted         // of keys. See batch.go
 	remembered     *lru.Cache[string, *Object] // by key, and only under immutable prefixes
+	refreshes      singleflight.Group
 
-	declaration atomic.Pointer[declaration] // see prefixes.go
+	// See prefixes.go.
+	declaration atomic.Pointer[declaration]
+	datings     singleflight.Group
 
 	// See young.go.
 	knownSince *lru.Cache[string, time.Time] // by date and key
@@ -126,12 +129,13 @@ type Bucket struct {
 	storeLookedAt atomic.Pointer[time.Time]
 
 	// See vet.go.
-	vetted        chan struct{}
-	requesterPays atomic.Bool
-	shutOutAt     atomic.Pointer[time.Time]
-	vettedBy      atomic.Pointer[string] // the key that was read
-	failed        chan struct{}
-	trouble       atomic.Pointer[error]
+	vetted, vouched chan struct{}
+	requesterPays   atomic.Bool
+	othersPay       bool // set before vouched is closed
+	shutOutAt       atomic.Pointer[time.Time]
+	vettedBy        atomic.Pointer[string] // the key that was read
+	failed          chan struct{}
+	trouble         atomic.Pointer[error]
 }
 
 func (s *Set) newBucket(ctx context.Context, l Link, onS3 bool) (*Bucket, error) {
@@ -162,7 +166,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	remembered, _ := lru.New[string, *Object](immutableObjects) // fails only for a size of 0
 	b := &Bucket{
 		Link: l.withoutNames(), set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, onS3: onS3,
-		vetted: make(chan struct{}), failed: make(chan struct{}, 1),
+		vetted: make(chan struct{}), vouched: make(chan struct{}), failed: make(chan struct{}, 1),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},

@@ -45,6 +45,7 @@ type Object struct {
 
 	origin origin
 	under  *declaration // if it is remembered
+	asked  time.Time    // and when the bucket was last asked about it
 }
 
 // Remembered reports whether the bucket's answer is kept, and so may be old.
@@ -61,6 +62,7 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 		return nil, err
 	}
 	if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
+		b.refresh(ctx, known)
 		return known, nil
 	}
 	if !b.lastsUnder(now, key) {

@@ -6,7 +6,7 @@ package linked
 // its gateway's file nor that declaration freezes it. An object is remembered only if both do, and only while the same
 // declaration stands. A change that was admitted before the declaration may still be on its way, so nothing is remembered
 // for handoverTime. Only a Complete can take longer. So one that would replace an object leaves a note of that object's
-// ETag until its outcome is known, and a version with that ETag is not remembered.
+// ETag until its outcome is known, and a version with that ETag is not remembered for longestJoin.
 // See journal/bugs/linked-prefixes-differ-in-a-rollout.md.
 
 import (
@@ -28,6 +28,8 @@ import (
 const (
 	// handoverTime is ample for a change that was admitted before a declaration, and for its lock.
 	handoverTime = 6 * time.Minute
+	// longestJoin is far beyond the "several minutes" that AWS documents for a Complete.
+	longestJoin = 6 * time.Hour
 	// forgetTime outlasts an election.
 	forgetTime = 5 * time.Second
 )
@@ -142,7 +144,30 @@ func (b *Bucket) lastsUnder(d *declaration, key string) bool {
 // random text, so that the late removal of one try's note leaves that of the next.
 func (b *Bucket) completeNote(key string) string { return "joining\x00" + b.keyName(Request{Key: key}) }
 
-const noteStart = "if-match "
+// noteSeen is added to a note by the first reader that it holds up, with the bucket's time.
+const noteStart, noteSeen = "if-match ", " seen "
+
+// completeAtWork returns the note of a key's latest Complete, unless that must have ended by now.
+func (b *Bucket) completeAtWork(ctx context.Context, key string) (string, error) {
+	note, err := b.set.config.Note(ctx, b.completeNote(key))
+	_, when, _ := strings.Cut(note, noteSeen)
+	if seen, err := time.Parse(time.RFC3339, when); err == nil && b.clock.now().Sub(seen) > longestJoin {
+		return "", nil
+	}
+	return note, err
+}
+
+// dateNote begins the wait for longestJoin, unless that has been done. If it fails, the next reader tries.
+func (b *Bucket) dateNote(ctx context.Context, key, note string) {
+	if strings.Contains(note, noteSeen) {
+		return
+	}
+	b.datings.DoChan(note, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forgetTime)
+		defer cancel()
+		return nil, b.set.config.ReplaceNote(ctx, b.completeNote(key), note, note+noteSeen+b.clock.now().UTC().Format(time.RFC3339))
+	})
+}
 
 // mayBeReplaced reports whether the Complete of a note could still replace a version. A note that names no version covers all.
 func mayBeReplaced(note, etag string) bool {

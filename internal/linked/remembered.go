@@ -7,28 +7,56 @@ package linked
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
+
+// refreshGap is how old a remembered answer may be before a read has it renewed.
+const refreshGap = time.Minute
 
 // recallTime keeps a gateway that is silent too from holding up a read which nobody can serve.
 const recallTime = 400 * time.Millisecond
 
 // Recollection is one gateway's question to another. It is answered only for the same endpoint and the same declaration of prefixes.
-type Recollection struct{ Bucket, Place, Key, Declaration string }
+type Recollection struct {
+	Bucket, Place, Key, Declaration string
+	// Signer, in place of the last two, asks whether the link is open under those credentials.
+	Signer string
+}
 
 // Recalled is the answer. It is zero if the key is not remembered.
 type Recalled struct {
 	Header string // the bucket's answer to a HEAD, spelt as a URL's query, since it need not be UTF-8
 	Size   int64
+	// Open and RequesterPays answer a question with a Signer.
+	Open, RequesterPays bool
+}
+
+// signerName tells the link's credentials from others, without their secret.
+func (b *Bucket) signerName() string {
+	return fmt.Sprintf("%q %q %v", b.AccessKey, b.Profile, b.Anonymous)
+}
+
+// awaitVouching lets a gateway that starts in an outage serve what the others remember, if one of them has opened
+// the same link. It sends the bucket no client's request until it has vetted that itself.
+func (b *Bucket) awaitVouching(ctx context.Context) {
+	for ; !b.isOpen() && ctx.Err() == nil; sleep.For(ctx, vetGap) {
+		if answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Signer: b.signerName()}); answer.Open {
+			b.othersPay = answer.RequesterPays
+			close(b.vouched)
+			return
+		}
+	}
 }
 
 // lookUpLasting is Lookup for a key that lasts under a declaration, and that this gateway does not remember.
 func (b *Bucket) lookUpLasting(ctx context.Context, key string, under *declaration) (*Object, error) {
-	othersFirst := b.Troubled() // the bucket would take seconds to fail
+	othersFirst := b.Troubled() || !b.isOpen() // the bucket would take seconds to fail
 	if othersFirst {
 		if known := b.askOthersFor(ctx, key, under); known != nil {
 			return known, nil
@@ -44,7 +72,7 @@ func (b *Bucket) lookUpLasting(ctx context.Context, key string, under *declarati
 }
 
 func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaration) (*Object, error) {
-	complete, err := b.set.config.Note(ctx, b.completeNote(key)) // it is read first, since that Complete may end during the HEAD
+	complete, err := b.completeAtWork(ctx, key) // it is read first, since that Complete may end during the HEAD
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +82,9 @@ func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaratio
 		return nil, err
 	}
 	settled := !found.Young && !found.Archived() && asked.After(b.settlesAt(found.origin))
-	if settled && !mayBeReplaced(complete, found.Version.ETag) {
+	if mayBeReplaced(complete, found.Version.ETag) {
+		b.dateNote(ctx, key, complete)
+	} else if settled {
 		return b.remember(*found, under), nil
 	}
 	return found, nil
@@ -78,9 +108,27 @@ func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaratio
 
 // remember takes a copy, since other readers have the object too.
 func (b *Bucket) remember(found Object, under *declaration) *Object {
-	found.under = under
+	found.under, found.asked = under, time.Now()
 	b.remembered.Add(found.Version.Key, &found)
 	return &found
+}
+
+// refresh asks about an object again, since its tags, storage class and expiry may change though its bytes do not.
+// No read waits for that, or depends on its success.
+func (b *Bucket) refresh(ctx context.Context, known *Object) {
+	if time.Since(known.asked) < refreshGap {
+		return
+	}
+	key := known.Version.Key
+	b.refreshes.DoChan(key, func() (any, error) {
+		found, err := b.askBucketFor(context.WithoutCancel(ctx), key, known.under)
+		if err == nil && !found.Remembered() || errors.Is(err, object.ErrNoSuchKey) { // it has been archived, or has expired
+			b.remembered.Remove(key)
+		} else if now, _ := b.remembered.Peek(key); now == known {
+			b.remember(*known, known.under)
+		}
+		return nil, nil
+	})
 }
 
 // Recall answers another gateway's Config.Recall.
@@ -88,6 +136,9 @@ func (s *Set) Recall(r Recollection) Recalled {
 	b := s.Listed().Find(r.Bucket)
 	if b == nil || b.root.String() != r.Place {
 		return Recalled{}
+	}
+	if r.Signer != "" {
+		return Recalled{Open: b.isOpen() && r.Signer == b.signerName(), RequesterPays: b.requesterPays.Load()}
 	}
 	known, ok := b.remembered.Get(r.Key)
 	if !ok || known.under.ID != r.Declaration {

@@ -2,6 +2,7 @@ package linked
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -99,7 +99,6 @@ func TestWhatAnotherGatewayRemembersDoesNotOutlastTheOutage(t *testing.T) {
 }
 
 func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		var away atomic.Bool
 		warmer := immutableSite(t, &away)("ref/")
@@ -110,13 +109,16 @@ func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testi
 		config.Links = []Link{config.Links[0]}
 		config.Links[0].ImmutablePrefixes = warmer.ImmutablePrefixes
 		config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
+		watching, stop := context.WithCancel(t.Context())
+		defer time.Sleep(2 * idleLifetime) // a check that is stopped as it dials leaves its connection idle
+		defer stop()
 		start := func() *Bucket {
 			set, err := New(t.Context(), config)
 			if err != nil {
 				t.Fatal(err)
 			}
 			b := set.Find("refs")
-			go func() { _ = b.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+			go func() { _ = b.Watch(watching, "epochs/1", "STORE-ID") }()
 			time.Sleep(time.Minute)
 			return b
 		}
@@ -132,9 +134,54 @@ func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testi
 		if err := read(earlier); err != nil {
 			t.Fatalf("a gateway that started before the outage gets %v", err)
 		}
-		if failure = read(start()); failure != nil && !errors.Is(failure, object.ErrUnavailable) {
-			t.Fatal(failure)
+		if err := read(start()); err != nil {
+			t.Errorf("a gateway that started in the outage gets %v", err)
+		}
+		warmer.requesterPays.Store(true)
+		if err := read(start()); statusOf(err) != http.StatusForbidden {
+			t.Errorf("a reader that does not offer to pay gets %v", err)
+		}
+		config.Links[0].AccessKey, config.Links[0].SecretKey, config.Links[0].Anonymous = "another", "key", false
+		if err := read(start()); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("a link with other credentials gets %v", err)
 		}
 	})
-	knownissue.Expect(t, "bugs/linked-warm-read-fails-in-an-outage.md", failure)
+}
+
+func TestWhatIsRememberedOfAnObjectIsRenewedWhileItIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var class atomic.Value
+		var heads atomic.Int64
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && class.Load() != "" {
+				heads.Add(1)
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nX-Amz-Storage-Class: %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", class.Load())
+			}
+		}), nil)
+		keepNotes(b)
+		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		b.ImmutablePrefixes = []string{""}
+		if err := b.declare(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		var want, got string
+		for _, now := range []string{"STANDARD", "STANDARD_IA", "", "GLACIER"} { // the third is an outage
+			class.Store(now)
+			heads.Store(0)
+			want = cmp.Or(now, want)
+			for range 70 {
+				began := time.Now()
+				found, err := b.Lookup(t.Context(), "k")
+				if err != nil || time.Since(began) > 0 {
+					t.Fatalf("a read took %v, and got %v", time.Since(began), err)
+				}
+				got = found.Header.Get("X-Amz-Storage-Class")
+				time.Sleep(time.Second)
+			}
+			if got != want || now != "GLACIER" && heads.Load() > 2 {
+				t.Errorf("after %d HEADs the class is %s, and not %s", heads.Load(), got, want)
+			}
+		}
+	})
 }

@@ -45,6 +45,7 @@ func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go b.keepHandover(ctx)
+	go b.awaitVouching(ctx)
 	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
 		err := b.Vet(ctx, key, storeID)
 		if errors.Is(err, ErrOwnBucket) {
@@ -144,14 +145,22 @@ const PayerHeader, requester = "X-Amz-Request-Payer", "requester"
 
 // CheckPayer refuses a client that has not accepted the bucket's charges, as the bucket would. The gateway's own requests all accept them.
 func (b *Bucket) CheckPayer(ctx context.Context, client http.Header) error {
-	if err := b.awaitOpen(ctx); err != nil {
+	if err := b.awaitOpen(ctx, b.vouched); err != nil {
 		return err
 	}
-	if !b.requesterPays.Load() || strings.EqualFold(client.Get(PayerHeader), requester) {
+	if !b.asksToPay() || strings.EqualFold(client.Get(PayerHeader), requester) {
 		return nil
 	}
 	b.noteFailure() // its owner may have turned that off
 	return Refusal{http.StatusForbidden, "AccessDenied", "This is a Requester Pays bucket, so a request needs x-amz-request-payer: requester."}
+}
+
+// asksToPay is for a link that is open, or vouched for.
+func (b *Bucket) asksToPay() bool {
+	if b.isOpen() {
+		return b.requesterPays.Load()
+	}
+	return b.othersPay
 }
 
 func (b *Bucket) isOpen() bool {
@@ -200,11 +209,13 @@ func (b *Bucket) admit(ctx context.Context, r Request) error {
 	if err := b.checkReach(r); err != nil {
 		return err
 	}
-	return b.awaitOpen(ctx)
+	return b.awaitOpen(ctx, nil)
 }
 
-func (b *Bucket) awaitOpen(ctx context.Context) error {
+func (b *Bucket) awaitOpen(ctx context.Context, orElse <-chan struct{}) error {
 	select {
+	case <-orElse:
+		return nil
 	case <-b.vetted:
 		return nil
 	case <-ctx.Done():

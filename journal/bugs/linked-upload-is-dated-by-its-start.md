@@ -17,6 +17,15 @@ A conditional GetObjectAttributes no longer takes equal dates for one such versi
 
 Reads and listings still tell the bucket's dates, so two versions can be told with one. That also happens if both of one second's versions were seen and a later one has replaced them. No condition passes in either case.
 
+**Why that cannot be fixed.** The bucket itself gives both versions the date d, and Mayfly told d for the first before the second existed. For the second it can do one of three things:
+
+1. Tell d, as S3 does.
+2. Tell another date. That is a date which the object does not have: a sync that compares Mayfly's listing with the bucket's sees a change for ever, and the date fails as a condition at the bucket.
+   It also needs a record of each date that was ever told, since by then the bucket shows no trace of the first version.
+3. Tell none, which fails `aws s3 cp` and most other clients.
+
+Nor can Mayfly keep the two from arising, since both may be written directly. So it does the first, and lets no condition pass on d. Nobody else has checked this argument yet.
+
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 
 **Tests.** `TestNoConditionPassesOnTheDateOfALinkedUploadInParts` in `internal/s3api` and `TestAnUploadInPartsIsDatedByItsStart` in `lab/fakes3` fail without the fixes.

@@ -1,15 +1,17 @@
 # Warm reads under an immutable prefix did not outlast an outage
 
-**State:** fixed, but open for a gateway that starts in the outage. **Found by:** two testers who did not write the code.
+**State:** fixed. **Found by:** two testers who did not write the code.
 
 **How it showed.** They got 503 on any gateway but the one that had warmed the object, and after a reader had been added. By reading, so they did for six minutes after each restart, once the prefixes had ever been changed.
 
 **Cause.** Each gateway knew only the HEADs that it had sent itself. Any edit of a link forgot them. And each gateway timed the handover of prefixes from its own start.
 
 **Fix.** A gateway that gets no answer from the bucket asks the others, who answer for the same endpoint and declaration only (`linked/remembered.go`). Telling all gateways at `warm` would miss those that start later, and objects that reads have warmed.
-[Readers change in place](links-file-stops-revoking.md). A finished handover is noted in the catalog. A gateway that starts during the outage still cannot open the link, since it cannot tell the bucket from the store's own.
+[Readers change in place](links-file-stops-revoking.md). A finished handover is noted in the catalog.
+A gateway that starts during the outage cannot open the link, since it cannot tell the bucket from the store's own. But it serves what the others remember, once one of them says that it has opened the same endpoint with the same credentials.
+To open the link on their word was rejected: its own resolver might lead elsewhere, and it would then write there.
 
 **Cost.** Up to 0.4 s more for a read that fails anyway.
 
 **Test.** `TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother` and `TestARestartDoesNotBeginTheHandoverOfPrefixesAgain` in `internal/linked` fail without the fix.
-`TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` in `internal/linked` shows the gateway that starts in the outage, and is expected to fail.
+`TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` in `internal/linked` does so for the gateway that starts in the outage.

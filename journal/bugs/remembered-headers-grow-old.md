@@ -6,6 +6,17 @@
 
 **Cause.** A gateway remembers the whole HEAD, but the prefix promises only that nothing is replaced or deleted. [Copies now ask for the tags](linked-copy-drops-later-tags.md).
 
-**Fix.** None was tried.
+**What is mended.** They used to stay outdated until the gateway restarted. A read of an answer that is over a minute old now has it renewed in the background (`linked/remembered.go`), and an object that has been archived or has expired is forgotten.
+That costs up to one HEAD a minute for each key and gateway. `TestWhatIsRememberedOfAnObjectIsRenewedWhileItIsRead` in `internal/linked` fails without it.
+
+**Why the rest cannot be fixed.** P114 and the guide promise that a warm read sends the bucket nothing. Take two runs that differ only in a direct PutObjectTagging just before such a read. S3 tells Mayfly nothing unasked, so the gateway's state is the same in both, and so is its answer. One of them is outdated.
+
+| option | verdict |
+| --- | --- |
+| A HEAD for each read, with memory only for outages | It is right while the bucket answers, but gives up the promise, and with it the prefix's purpose. A link without the prefix does that already. |
+| Leave the four headers out | Their absence says "no tags" and "STANDARD", which is wrong for every read of such an object, and not only after a change. |
+| Wait for the renewal | Most reads of a large set of references would wait for a HEAD, and a minute's lag would stay. |
+
+Nobody else has checked this argument yet.
 
 **Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.
