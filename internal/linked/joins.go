@@ -136,7 +136,8 @@ func (c *change) findThreats(ctx context.Context) error {
 		if err != nil && statusOf(err) == 0 {
 			return err
 		}
-		c.threats = append(c.threats, threat{j, open})
+		mayBeOpen := err != nil && !c.request.completes() // any other change can be repeated after a false alarm
+		c.threats = append(c.threats, threat{j, open || mayBeOpen})
 	}
 	if !c.request.replaces() {
 		c.tagged, err = c.presentETag(ctx)
@@ -156,7 +157,6 @@ func (b *Bucket) settleIfEnded(ctx context.Context, j join) (open bool, _ error)
 }
 
 // stopThreats comes under the key's lock, once the bucket has made a change. Unless it succeeds, that must not be acknowledged.
-// The joins then stay in the note, since the bucket may answer the repeat of a Complete without doing anything.
 func (c *change) stopThreats(ctx context.Context, answer *http.Response) error {
 	if c.threats == nil {
 		return nil
@@ -182,10 +182,13 @@ func (c *change) stopThreats(ctx context.Context, answer *http.Response) error {
 	if err != nil {
 		return err
 	}
-	if undone || now != left && madeOfParts(now) { // anything else is a direct writer's
+	undone = undone || now != left && madeOfParts(now) // anything else is a direct writer's
+	if !undone || !c.request.completes() {             // the bucket may answer the repeat of a Complete without doing anything
+		c.dropJoins(ctx, func(j join) bool { return slices.Contains(stopped, j) })
+	}
+	if undone {
 		return errUndone
 	}
-	c.dropJoins(ctx, func(j join) bool { return slices.Contains(stopped, j) })
 	return nil
 }
 

@@ -181,6 +181,25 @@ func TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort(t *testing
 	c.direct.do("HEAD /refs/k", "").is("404")
 }
 
+func TestTagsAreNotLostToAFailedCompleteThoughPartsMayNotBeListed(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+	_, finish := c.loseComplete()
+	c.finishBeforeTheAbort(finish)
+	usual := *c.meddle.Load()
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && r.URL.Query().Has("uploadId") {
+			refuse(w, http.StatusForbidden, "AccessDenied")
+			return true
+		}
+		return usual(w, r)
+	})
+	c.do("PUT /refs/k?tagging", oneTag).is("503 SlowDown")
+	c.do("PUT /refs/k?tagging", oneTag).is("200")
+	c.direct.do("GET /refs/k?tagging", "").says("Key: a")
+}
+
 func (rig *linkRig) finishBeforeTheAbort(finish func() int) {
 	once := sync.OnceValue(finish)
 	rig.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {

@@ -257,3 +257,26 @@ func TestAnUploadInPartsIsDatedByItsStart(t *testing.T) {
 		t.Errorf("an upload that had begun by %v is dated %v", begun, head.LastModified)
 	}
 }
+
+func TestPartsAreListedInPages(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	name, key := aws.String(bucket), aws.String("listed")
+	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: name, Key: key})
+	must(t, err)
+	for _, n := range []int32{7, 2, 3} {
+		_, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: name, Key: key, UploadId: upload.UploadId, PartNumber: &n, Body: bytes.NewReader(random(10))})
+		must(t, err)
+	}
+	var got []int32
+	for pages := s3.NewListPartsPaginator(f.s3, &s3.ListPartsInput{Bucket: name, Key: key, UploadId: upload.UploadId, MaxParts: aws.Int32(2)}); pages.HasMorePages(); {
+		page, err := pages.NextPage(t.Context())
+		must(t, err)
+		for _, part := range page.Parts {
+			got = append(got, *part.PartNumber)
+		}
+	}
+	if !slices.Equal(got, []int32{2, 3, 7}) {
+		t.Errorf("the parts are %v", got)
+	}
+}

@@ -1,6 +1,7 @@
 package fakes3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -312,6 +313,37 @@ func (x *exchange) putPart() error {
 		return err
 	}
 	return x.store(func(part disk.Object) error { return x.disk.PutPart(x.upload(), number, part) })
+}
+
+func (x *exchange) listParts() error {
+	parts, err := x.disk.Parts(x.upload())
+	if err != nil {
+		return err
+	}
+	after, _ := strconv.Atoi(x.query.Get("part-number-marker")) // none is 0
+	limit, err := strconv.Atoi(cmp.Or(x.query.Get("max-parts"), "1000"))
+	if err != nil || limit < 0 {
+		return invalidArgument("max-parts is a count.")
+	}
+	type listed struct {
+		PartNumber         int
+		LastModified, ETag string
+		Size               int64
+	}
+	var page struct {
+		XMLName              xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
+		IsTruncated          bool
+		NextPartNumberMarker int
+		Part                 []listed
+	}
+	maps.DeleteFunc(parts, func(number int, _ disk.Object) bool { return number <= after })
+	for _, number := range slices.Sorted(maps.Keys(parts))[:min(limit, 1000, len(parts))] {
+		part := parts[number]
+		page.Part = append(page.Part, listed{number, part.Modified.UTC().Format(timeLayout), quote(part.ETag), part.Size})
+		page.NextPartNumberMarker = number
+	}
+	page.IsTruncated = len(page.Part) < len(parts)
+	return x.answerXML(http.StatusOK, page)
 }
 
 func (x *exchange) completeUpload() error {

@@ -67,6 +67,8 @@ func (x *exchange) route() operation {
 		op.run = x.beginUpload
 	case "PUT object?uploadId?partNumber":
 		op.run = x.putPart
+	case "GET object?uploadId":
+		op.run = x.listParts
 	case "POST object?uploadId":
 		op.run = x.completeUpload
 	case "DELETE object?uploadId":

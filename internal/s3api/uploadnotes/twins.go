@@ -7,6 +7,7 @@ package uploadnotes
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -64,6 +65,9 @@ func (u Upload) LandedTwins(ctx context.Context, n Noted, chosen []object.Chosen
 		return nil, nil
 	}
 	held, err := u.Link.Parts(ctx, u.Key, u.ID)
+	if _, refused := errors.AsType[linked.Refusal](err); refused { // the Complete's own refusal stands
+		return nil, nil
+	}
 	landed := map[string]string{}
 	for _, p := range twinned {
 		now, ok := held[p.Number]

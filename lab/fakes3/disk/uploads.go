@@ -51,6 +51,23 @@ func (d *Disk) PutPart(upload Upload, number int, part Object) error {
 	})
 }
 
+// Parts returns an upload's parts by number.
+func (d *Disk) Parts(upload Upload) (map[int]Object, error) {
+	found := map[int]Object{}
+	return found, d.index.View(func(tx *bolt.Tx) error {
+		parts := tx.Bucket([]byte(uploadsTable)).Bucket(upload.name())
+		if parts == nil {
+			return ErrNoUpload
+		}
+		return parts.ForEach(func(key, value []byte) (err error) {
+			if number := int(binary.BigEndian.Uint64(key)); number > 0 {
+				found[number], err = decode(value)
+			}
+			return err
+		})
+	})
+}
+
 // PartChoice is a part that an upload's client wants in the object.
 type PartChoice struct {
 	Number int
