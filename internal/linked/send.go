@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
 	"mayfly/internal/base/s3answer"
@@ -81,6 +82,12 @@ func (r Refusal) Error() string { return fmt.Sprintf("%d %s: %s", r.Status, r.Co
 // Is lets callers that hide an absent key know one. The answer to a HEAD has only its status for a code.
 func (r Refusal) Is(target error) bool {
 	return target == object.ErrNoSuchKey && (r.Code == "NoSuchKey" || r.Code == "NotFound")
+}
+
+// throttles reports whether the answer is only a rate limit. S3 passes that of KMS on as a 400.
+func (r Refusal) throttles() bool {
+	_, listed := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.Code, "KMS.")]
+	return listed || r.Status == http.StatusTooManyRequests
 }
 
 // statusOf is 0 unless err is a Refusal.
@@ -336,10 +343,10 @@ func (x *exchange) explain(status int, document io.Reader) error {
 	x.concluded = status < 500 || status == http.StatusNotImplemented || refusal.Code == "SlowDown"
 	faultsOfTheLink := []string{
 		"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "AuthorizationHeaderMalformed", "RequestTimeTooSkewed",
-		"NoSuchBucket",
+		"NoSuchBucket", "KMS.KMSInternalException", "KMS.DependencyTimeoutException", "KMS.KeyUnavailableException",
 	}
 	switch {
-	case refusal.Code == "SlowDown", refusal.Status == http.StatusTooManyRequests:
+	case refusal.throttles():
 		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrBusy, x.Bucket.Bucket, refusal)
 	case refusal.Status/100 != 4 && refusal.Status != http.StatusNotImplemented, slices.Contains(faultsOfTheLink, refusal.Code):
 		return x.unavailable(refusal)

@@ -423,3 +423,20 @@ func TestALinkedCompleteWithoutAConditionGetsNoConflict(t *testing.T) {
 	}
 	knownissue.Expect(t, "bugs/linked-complete-conflicts.md", failure)
 }
+
+func TestAPassingFaultOfKMSIsNotTakenForAChangeOfTheObject(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	for _, code := range []string{"KMS.ThrottlingException", "ThrottlingException", "KMS.KMSInternalException"} {
+		var gets atomic.Int64
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			fails := r.Method == http.MethodGet && r.URL.Path == "/refs/fixed/k" && gets.Add(1) <= 2
+			if fails {
+				refuse(w, http.StatusBadRequest, code)
+			}
+			return fails
+		})
+		c.do("GET /refs/fixed/k", "").is("200").holds("bytes")
+	}
+}
