@@ -74,8 +74,8 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 }
 
 // confirm asks the leader whether it finds the segments that this gateway has stored.
-func (g *gateway) confirm(ctx context.Context, blob stripe.Blob) error {
-	return identity.Node{Bucket: g.way.Bucket, Direct: g.direct}.Confirm(ctx, blob, g.etcd.Witness)
+func (g *gateway) confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
+	return identity.Node{Bucket: g.way.Bucket, Direct: g.direct && !witnessed}.Confirm(ctx, blob, g.etcd.Witness)
 }
 
 // keepProving repeats the proof until ctx ends.

@@ -32,7 +32,8 @@ type Tier interface {
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error
 	// Confirm returns nil only if a blob that Write has stored is in the right bucket, and not in a copy of it.
-	Confirm(ctx context.Context, blob stripe.Blob) error
+	// If witnessed is set, the leader looks for it even at S3 itself.
+	Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
 	// Follow is a hint that a download has asked for the bytes before blockEnd, and will go on to end.

@@ -27,12 +27,12 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 type MemoryTier struct {
 	*datapath.Tier
 	// AskLeader returns nil if the catalog's leader finds a blob's segments, or need not look. See identity.Node.Confirm.
-	AskLeader func(ctx context.Context, blob stripe.Blob) error
+	AskLeader func(ctx context.Context, blob stripe.Blob, witnessed bool) error
 }
 
 // Confirm implements Tier.
-func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob) error {
-	err := m.AskLeader(ctx, blob)
+func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
+	err := m.AskLeader(ctx, blob, witnessed)
 	if errors.Is(err, backing.ErrThrottled) {
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)
 	}

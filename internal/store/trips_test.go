@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,11 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 	} {
 		run(t, func(f fixture) {
 			f.slowBucket(backingtest.None, backingtest.None)
-			if got, want := tripsOf(c.prepare(f)), f.either(1, 2); got != want {
+			want := f.either(1, 2)
+			if strings.HasPrefix(c.name, "a PUT") { // one with segments is always witnessed
+				want = 2
+			}
+			if got := tripsOf(c.prepare(f)); got != want {
 				f.t.Errorf("%s takes %d trips, want %d", c.name, got, want)
 			}
 			f.rest()

@@ -108,11 +108,12 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 		}
 		return object.Part{}, catalog.Result{}, fmt.Errorf("storing the body: %w", err)
 	}
-	result, err := c.finish(ctx, opOf(part), func() error {
+	op := opOf(part)
+	result, err := c.finish(ctx, op, func() error {
 		if len(blobs) == 0 {
 			return nil
 		}
-		return s.tier.Confirm(ctx, part.Blob)
+		return s.tier.Confirm(ctx, part.Blob, catalog.NeedsClaim(op))
 	})
 	// With any other refusal, the log has released the bytes.
 	if err != nil && (!isRefusal(err) || errors.Is(err, object.ErrOvertaken) || errors.Is(err, object.ErrSuperseded)) {

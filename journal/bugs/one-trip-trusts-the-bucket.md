@@ -1,27 +1,47 @@
 # A direct write trusts the bucket in two ways
 
-**State:** open. No fix keeps a write at one trip. **Found by:** the project's own page of limits.
+**State:** the second is fixed. Of the first, a remainder is open. **Found by:** the project's own page of limits.
 
-**How it shows.**
+**How it showed.**
 
-1. With `--backing-is-s3`, one node whose address comes to lead to a copy of the bucket acknowledges writes there.
-2. If the bucket loses a new segment, and the whole catalog is lost within 0.2 s of the answer, the rebuild cancels the write, and logs that. The key has its earlier version.
+1. With `--backing-is-s3`, one node whose address came to lead to a copy of the bucket acknowledged writes there, until a gateway's search of the log noticed, up to 10 s later.
+   If that node was a gateway, each such object had no bytes in the real bucket, and the version before it was collected.
+2. If the bucket lost a new segment, and the whole catalog was lost within 0.2 s of the answer, the rebuild cancelled the write, and logged that. The key had its earlier version.
 
-**Why one trip cannot do better.**
+**Causes.**
 
-1. A copy that was made a moment ago gives every answer that the original would. So the node cannot tell, and another must look for what it wrote. That look can only follow the write.
-   A look beside the write, for something earlier, misses a move between the two, and the write's requests need not even share a route.
+1. A copy that was made a moment ago gives every answer that the original would. So the node cannot tell, and another must look for what it wrote. A direct gateway looked for nothing.
 2. The entry and the segments are sent together, so none of them can say that the others arrived. A bucket that has lost a segment then equals one that never got it, which any death of a gateway leaves.
    A rebuild that has only the bucket must treat both alike.
 
-**What a fix would cost.**
+**The fix.**
 
-| fix | ends | cost |
-| --- | --- | --- |
-| the witnessed way for every write | both | [a second trip](../direct-writes.md), which doubles a small write's time. `--backing-is-s3` would mean nothing |
-| put every key in doubt whose write lacks bytes | 2 | each rebuild under load leaves keys that answer 403 until their owners pick |
-| members note the writes that they have resolved | 2, if a disk survives | a list in each note. It was not tried |
+- No version is resolved before the log says that its bytes were stored. A rebuild that misses them then puts the key in doubt, as it did on other servers.
+  A Complete and a copy name only bytes that were stored before, so their intents are *claimed* from the start, at no cost.
+- A PUT with segments has to log its claim after them. That is a second trip, and the two looks of the witnessed way fit beside it. So such a PUT is always witnessed, which also ends point 1 for it.
+- Beside every direct write, the gateway reads the last entry that it has heard of. If it misses that, it takes the witnessed way. One entry parts a bucket from its copy, so the direct way ends with the first entry after a move.
+  A gateway that is led astray can still acknowledge a part, but not its Complete, which follows that part's entry.
 
-**What a user can do.** Give neither `--backing-is-s3` nor `--backing-owner`. Writes are then witnessed.
+**What it costs.** A PUT of over 4 KiB waits for two trips on S3 too, where it waited for one. Tiny PUTs, deletes, parts, Completes and copies keep one. [The timings](../what-the-fixes-cost.md).
+By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gateways, and 100 entries a second.
 
-**Tests.** Both in `internal/metadata/commitlog/onetrip_test.go`, which are expected to fail.
+**Options that were not taken.**
+
+| option | why not |
+| --- | --- |
+| put every key in doubt whose PUT lacks bytes | Each rebuild under load would leave keys that answer 403 until their owners pick, though nothing was lost. |
+| the gateway or a member notes the write after the answer | It keeps one trip, but helps only if that node survives. |
+| store each segment twice until it is settled | It doubles the fees and the bandwidth, and a loss of both is as before. |
+| answer only once the settling entry is applied | One rule for all, but a Complete would take two trips, and a witnessed write three. |
+
+**What is left.** It takes an operator's false word: `--backing-is-s3` says that the address can never lead to a copy. If it does, and the copy has the log's very last entry, the writes that are under way with the first entry after the move are acknowledged there.
+Those are parts if the gateway was moved, and any write but a PUT with segments if the leader was. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
+
+No write of one trip can end that. Take the run in which a node's address moves just before its request, and the run in which it does not. That node gets the same answers in both. So does every other node, until it sends a request that must arrive after the first one has, which is a second trip.
+Two nodes can race to create one key in a single trip, and so prove that those two requests met. But the entry and the segments are other requests, and need not take the same route.
+So the only fix is to ignore the flag, which anybody gets by not giving it. That doubles the time of every small write behind a proxy, and leaves the direct way, which S3 itself takes, without a test on real programs.
+
+**Tests.** In `internal/metadata/commitlog/onetrip_test.go`. Each case of these fails without the fix: `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack`,
+`TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
+
+The claim hid three planted bugs from the simulation, whose scripts use direct PUTs. Gateways of 505ead59 still send those, so the simulation got a way in which claims are left out.

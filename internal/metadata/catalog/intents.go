@@ -26,9 +26,12 @@ package catalog
 //     judge first changes the head, so that no earlier one can resolve. Then it settles or cancels what it finds.
 //     No two judges make the same entry (judge.go), so no two take one intent for their own.
 //  4. A rebuild cannot know which intents were resolved. It settles each whose bytes are there, cancels the
-//     others, and logs that before it serves (rebuild/intents.go).
+//     others unless they are claimed, and logs that before it serves (rebuild/intents.go).
 //  5. All commands of one write have the same Command.First, under which its success leaves a receipt. So a
 //     writer that does not know what became of its intent may always commit plainly.
+//
+// A bucket that has lost a segment looks like one that never got it. So no version is resolved before the log
+// says that its bytes were stored (Claim). Only a PUT needs a second trip for that.
 //
 // See journal/staged-writes.md.
 
@@ -93,7 +96,7 @@ type IntentState uint8
 // The states, in the order in which they are reached.
 const (
 	Open     IntentState = iota
-	Claimed              // its writer has logged that they are stored; see Claim
+	Claimed              // the log says that they were stored; see Claim
 	Resolved             // readers have seen the write
 	// Doubtful is never stored. It is a rebuild's verdict on a write that lacks bytes, and may or may not have been acknowledged.
 	Doubtful
@@ -201,6 +204,9 @@ func (s *state) stage(h preparedCommand) Result {
 		ID: h.ID, First: h.First, Bucket: h.bucket, Key: h.key, Blobs: h.brings, Encryption: h.Encryption, Fresh: len(h.brings) > 0,
 		entry: s.head.Number + 1, due: time.Now().Add(staleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
 		holders: s.holders(h.bucket),
+	}
+	if !in.Fresh {
+		in.State = Claimed // parts and versions name only bytes that were stored
 	}
 	before := s.head
 	s.staging = in
@@ -508,6 +514,13 @@ func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pai
 // Claim logs that the writer of an intent has seen all its bytes stored. If a rebuild misses some, it then puts
 // the key in doubt, so that an acknowledged write never gives way to the version before.
 type Claim struct{ Intent CommandID }
+
+// NeedsClaim reports whether an op makes a version of bytes that its own request stores. A part makes none: if
+// a rebuild cancels one that was acknowledged, its Complete fails.
+func NeedsClaim(op Op) bool {
+	_, isPart := op.(PutPart)
+	return !isPart && BroughtBytes(op) > 0
+}
 
 func (o Claim) code(c *codec.Coder) Op { codeID(c, &o.Intent); return o }
 func (o Claim) scope() scope           { return scope{} }

@@ -10,7 +10,8 @@ package commitlog
 // The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
 // The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
 // that opens after that search is no worse than one that opens just after the answer. Whenever the leader cannot vouch
-// for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way.
+// for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way. It also does if it
+// misses the last entry that it has heard of, and for a staged PUT, whose claim takes a second trip anyway.
 //
 // Only clients' commits wait for any of this. A repair must be able to commit while the leader writes to a copy, since
 // the repair's checkpoint is what puts those entries' effects into the right bucket. See
@@ -41,6 +42,33 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 			*r.entry = f.entry.Number
 		}
 	}
+}
+
+func awaitsClaim(c catalog.Command) bool { return c.Stage && catalog.NeedsClaim(c.Op) }
+
+// deliverDirect is deliver in the direct way.
+//
+// A node may be direct only by its operator's word. So the gateway meanwhile reads the last entry that it has heard
+// of. If it and the leader are led to different buckets, that ends the direct way as soon as one entry has parted them.
+func (l *Log) deliverDirect(ctx context.Context, offer Offer, bytes BytesCheck) (catalog.Outcome, error) {
+	looking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan bool, 1)
+	go func(last uint64) {
+		held := last == 0
+		if !held {
+			held, _ = l.gaps.Holds(looking, last) // the witnessed way reports what is wrong
+		}
+		found <- held
+	}(l.cfg.Catalog.Furthest().Number)
+
+	offer.Direct = true
+	outcome, err := l.deliver(ctx, offer, bytes)
+	defer time.AfterFunc(continuity.LateAfter, cancel).Stop()
+	if outcome.Direct = outcome.Direct && <-found; outcome.Direct {
+		l.gaps.Adopt(outcome.Searched)
+	}
+	return outcome, err
 }
 
 // submitDirect is submit in the direct way. It also fills in whether the appender vouches for the commands.

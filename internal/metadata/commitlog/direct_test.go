@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -45,13 +46,14 @@ func (e *elections) elect(bucket backing.Bucket, direct bool) {
 // counted counts the requests of one node that look for entries.
 type counted struct {
 	backing.Bucket
-	reads, listings *atomic.Int64
+	listings *atomic.Int64
+	keys     *sync.Map // that were read
 }
 
-func count(b backing.Bucket) counted { return counted{b, new(atomic.Int64), new(atomic.Int64)} }
+func count(b backing.Bucket) counted { return counted{b, new(atomic.Int64), new(sync.Map)} }
 
 func (c counted) Get(ctx context.Context, key string) ([]byte, error) {
-	c.reads.Add(1)
+	c.keys.Store(key, true)
 	return c.Bucket.Get(ctx, key)
 }
 
@@ -75,10 +77,9 @@ func TestADirectGatewayReadsEntriesBackOnlyUnderALeaderThatIsNotDirect(t *testin
 		w, members, asked := newDirect(t)
 		for _, direct := range []bool{true, false, true} {
 			members.elect(w.bucket, direct)
-			asked.reads.Store(0)
 			must(t, w.commitForAClient())
-			if reads := asked.reads.Load(); (reads == 0) != direct {
-				t.Errorf("the leader is direct: %v; the gateway sent %d reads", direct, reads)
+			if _, readBack := asked.keys.Load(entryKey(w.catalog.Furthest().Number)); readBack == direct {
+				t.Errorf("the leader is direct: %v; the gateway read its entry back: %v", direct, readBack)
 			}
 		}
 	})
@@ -137,8 +138,9 @@ func TestALeaderThatCannotReadTheLogLeavesTheSearchToTheGateway(t *testing.T) {
 		leaders.fromNow.Store(true)
 		began := time.Now()
 		must(t, w.commitForAClient())
-		if took := time.Since(began); took > 2*time.Second || asked.reads.Load() == 0 {
-			t.Errorf("it took %v, and the gateway sent %d reads", took, asked.reads.Load())
+		_, readBack := asked.keys.Load(entryKey(w.catalog.Furthest().Number))
+		if took := time.Since(began); took > 2*time.Second || !readBack {
+			t.Errorf("it took %v; the gateway read its entry back: %v", took, readBack)
 		}
 		time.Sleep(time.Minute) // for the leader's reads
 	})

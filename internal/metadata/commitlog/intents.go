@@ -49,8 +49,7 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
 //
 // In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the leader
-// find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored, since
-// only S3 itself is trusted not to lose a segment.
+// find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored.
 func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
 	if !s.outcome.Direct {

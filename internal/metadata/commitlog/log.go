@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,11 +147,12 @@ func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes BytesCheck, 
 		return nil, catalog.Outcome{}, err
 	}
 	searched, whole := l.gaps.Verified()
-	direct := fence != nil && l.cfg.Direct && whole
-	outcome, err := l.deliver(delivering, Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Direct: direct, Searched: searched, Commands: commands}, bytes)
-	if outcome.Direct {
-		l.gaps.Adopt(outcome.Searched)
+	offer := Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Searched: searched, Commands: commands}
+	deliver := l.deliver
+	if fence != nil && l.cfg.Direct && whole && !slices.ContainsFunc(commands, awaitsClaim) {
+		deliver = l.deliverDirect
 	}
+	outcome, err := deliver(delivering, offer, bytes)
 	return commands, outcome, err
 }
 

@@ -189,8 +189,8 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ datapath.Writer, bo
 }
 
 // Confirm implements store.Tier.
-func (t Tier) Confirm(ctx context.Context, blob stripe.Blob) error {
-	node := identity.Node(t)
+func (t Tier) Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
+	node := identity.Node{Bucket: t.Bucket, Direct: t.Direct && !witnessed}
 	return unavailable(node.Confirm(ctx, blob, node.Testify))
 }
 

@@ -247,7 +247,7 @@ func (c *Checker) lastUnread(ctx context.Context, first, last uint64) (uint64, e
 		defer cancel(nil)
 		giveUp = append(giveUp, cancel)
 		reads.Go(func() error {
-			held, err := c.holds(ctx, number)
+			held, err := c.Holds(ctx, number)
 			if held || context.Cause(ctx) == errCovered {
 				return nil
 			}
@@ -272,9 +272,9 @@ func (c *Checker) lastUnlisted(ctx context.Context, first, last uint64) (uint64,
 	return history.LastUnlisted(ctx, c.Bucket, first, last)
 }
 
-// holds reports whether the bucket has an entry or its copy. Either will do, so it asks for the copy well before the
+// Holds reports whether the bucket has an entry or its copy. Either will do, so it asks for the copy well before the
 // original is late.
-func (c *Checker) holds(ctx context.Context, number uint64) (bool, error) {
+func (c *Checker) Holds(ctx context.Context, number uint64) (bool, error) {
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
 	readCopy := func() {

@@ -28,7 +28,7 @@ type gate struct {
 }
 
 func runScript(t *testing.T, steps func(*script)) {
-	for _, way := range []way{direct, witnessed} {
+	for _, way := range []way{direct, witnessed, unclaimed} {
 		playScript(t, 1, settings{Way: way}, steps)
 	}
 }

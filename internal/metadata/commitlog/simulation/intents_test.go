@@ -34,7 +34,7 @@ func TestIntentIsResolvedAheadOfADeleteOfACopy(t *testing.T) {
 
 func TestIntentIsResolvedByALeaderThatIsDeposed(t *testing.T) {
 	runScript(t, func(s *script) {
-		asking := s.hold("gateway-0", "forward", map[way]int64{direct: 1, witnessed: 2}[s.tuning.Way])
+		asking := s.hold("gateway-0", "forward", map[way]int64{unclaimed: 1, direct: 2, witnessed: 2}[s.tuning.Way])
 		s.begin(0, request{put, 0, 2})
 		<-asking.reached
 		cancellation := s.hold("member-1", "bucket create", 0)

@@ -109,7 +109,7 @@ func openAll(gates []*gate, f fault) {
 }
 
 func mustPlay(t *testing.T, c succession) {
-	for _, way := range []way{direct, witnessed} {
+	for _, way := range []way{direct, witnessed, unclaimed} {
 		playScript(t, 1, settings{Way: way, HangUps: true}, func(s *script) {
 			if !s.play(c) {
 				t.Errorf("in the %v way, no successor met two late entries", way)

@@ -184,6 +184,11 @@ type catalogMembers struct {
 
 func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
 	w := m.from.world
+	if w.tuning.Way == unclaimed && len(offer.Commands) == 1 {
+		if _, isClaim := offer.Commands[0].Op.(catalog.Claim); isClaim {
+			return catalog.Outcome{Results: make([]catalog.Result, 1), Opening: offer.Seen.Opening}, nil
+		}
+	}
 	w.council.mu.Lock()
 	r := w.council.routes[m.gateway]
 	w.council.mu.Unlock()

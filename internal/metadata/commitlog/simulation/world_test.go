@@ -73,17 +73,19 @@ const (
 	witnessed way = iota
 	direct
 	mixed // all but one gateway and one member
+	// unclaimed is direct, with gateways that log no claim, as those of 505ead59. Their PUTs rest on the other rules alone.
+	unclaimed
 )
 
-func (w way) String() string { return [...]string{"witnessed", "direct", "mixed"}[w] }
+func (w way) String() string { return [...]string{"witnessed", "direct", "mixed", "unclaimed"}[w] }
 
-func (w way) isDirect(node int) bool { return w == direct || w == mixed && node != 1 }
+func (w way) isDirect(node int) bool { return w == direct || w == unclaimed || w == mixed && node != 1 }
 
 // inTurn gives the cases of a test the two ways in turn, so that it covers both and takes no longer.
 func inTurn(i int) way { return way(i % 2) }
 
 // wayOf draws on no dice, so a seed has the same faults in any way.
-func wayOf(seed uint64) way { return [...]way{witnessed, direct, witnessed, direct, mixed}[seed%5] }
+func wayOf(seed uint64) way { return [...]way{witnessed, direct, witnessed, unclaimed, mixed}[seed%5] }
 
 // world is a bucket, a catalog and the processes that use them.
 type world struct {
