@@ -12,7 +12,7 @@ ARCH  ?= amd64
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: exact-runtime replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -116,8 +116,21 @@ models:
 simulate-races:
 	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
 
-simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
-	$(TEST) -timeout 45m $(SIMULATION) ./internal/metadata/commitlog/intentmodel
+# With this runtime a seed gives one trace. That takes a single thread, so each test gets a process, the longest first.
+EXACT = -overlay $(BIN)/replay/overlay.json
+exact-runtime:
+	go run $(SIMULATION)/replay/overlay $(BIN)/replay
+
+simulate: exact-runtime ## all the seeds, which the race detector makes too slow, and the planted bugs
+	$(TEST) ./internal/metadata/commitlog/intentmodel
+	go test $(EXACT) -list '^Test' $(SIMULATION) > $(BIN)/replay/tests
+	{ grep 'Seeds$$' $(BIN)/replay/tests; grep '^Test' $(BIN)/replay/tests | grep -v 'Seeds$$'; } | \
+		xargs -P $(PACKAGES) -I {} $(TEST) $(EXACT) -timeout 45m $(SIMULATION) -parallel $(PACKAGES) -run '^{}$$'
+
+replay: RUN = TestSeeds
+replay: SEED = 0
+replay: exact-runtime ## repeat a test of the simulation exactly, or only one SEED of TestSeeds or TestUploadSeeds
+	go test $(EXACT) -count 1 -v $(SIMULATION) -run '^$(RUN)$$' -seed $(SEED)
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
 	cd deploy/aws && MAYFLY_TEST_BIN=$(abspath $(BIN)) node --test test/*.test.js

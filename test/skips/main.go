@@ -25,6 +25,7 @@ var excuses = []string{
 	"pass -keys=",
 	"no -earlier programs were given",
 	"runs without the race detector only",
+	"needs the runtime of make simulate",
 
 	// It depends on the machine, or on the checkout.
 	"needs the project's history",

@@ -310,5 +310,5 @@ func (h *history) String() string {
 		lines = append(lines, fmt.Sprintf("%13.9f to %13.9f s  %v: %+v", float64(op.Call)/1e9, min(float64(op.Return)/1e9, 999), op.Input, op.Output))
 	}
 	slices.Sort(lines)
-	return strings.Join(lines, "\n")
+	return strings.Join(append(lines, h.trace()), "\n")
 }

@@ -9,17 +9,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/simulation/replay"
 	"mayfly/internal/object"
 )
 
 // A part is staged, and its gateway dies before it sends the segment. The client lists it, completes the upload
 // with it all the same, and then sends it again. Random runs seldom come to the second step.
 func TestAStagedPartNeverArrives(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	replay.Run(t, func(t *testing.T) {
 		h := newUploadHistory(newWorld(1, eager), 1)
 		defer h.close()
 		h.inject(func(p *process, call string, _ *rand.Rand) fault {
@@ -127,7 +127,7 @@ func (c *uploadTally) add(h *uploadHistory) {
 func TestUploadSeeds(t *testing.T) {
 	run := func(t *testing.T, seed uint64) (h *uploadHistory) {
 		var err error
-		synctest.Test(t, func(*testing.T) { h, err = randomUploads(seed) })
+		replay.Run(t, func(*testing.T) { h, err = randomUploads(seed) })
 		if err != nil {
 			t.Fatalf("violation at seed %d: %v\n%v", seed, err, h)
 		}
@@ -175,7 +175,7 @@ func TestEveryStepOfAPart(t *testing.T) {
 		try := func(at nthCall, f fault) (made []nthCall) {
 			var h *uploadHistory
 			var err error
-			synctest.Test(t, func(*testing.T) { h, err = script.run(at, f, &made) })
+			replay.Run(t, func(*testing.T) { h, err = script.run(at, f, &made) })
 			if err != nil {
 				t.Fatalf("violation in %+v, with fault %d at %v: %v\n%v", script, f, at, err, h)
 			}
@@ -231,7 +231,7 @@ func (s partScript) run(at nthCall, f fault, made *[]nthCall) (*uploadHistory, e
 // TestARebuildMeetsAPartWithoutItsBytes needs three faults at once, which random runs seldom have.
 func TestARebuildMeetsAPartWithoutItsBytes(t *testing.T) {
 	for _, way := range []way{direct, witnessed} {
-		synctest.Test(t, func(t *testing.T) {
+		replay.Run(t, func(t *testing.T) {
 			h := newUploadHistory(newWorld(1, eager.in(way)), 1)
 			defer h.close()
 			h.request(0, partRequest{sendPart, 0, 1, 1})

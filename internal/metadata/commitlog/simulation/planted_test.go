@@ -1,13 +1,12 @@
 package simulation
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"mayfly/internal/base/overlay"
+	"mayfly/internal/metadata/commitlog/simulation/replay"
 )
 
 // Each bug is an edit to a copy of one source file, which only the compiler's overlay ever sees.
@@ -135,8 +134,8 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := plant(t, bug.file, bug.right, bug.wrong)
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
+			planted := plant(t, bug.file, bug.right, bug.wrong)
+			out, _ := exec.Command("go", "test", "-overlay", planted, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
 			if !violation.Match(out) {
 				t.Fatalf("not caught:\n%s", out)
 			}
@@ -147,17 +146,13 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 
 // plant returns an overlay file in which one text of a source file is replaced.
 func plant(t *testing.T, file, right, wrong string) string {
-	file, _ = filepath.Abs(file)
-	source, err := os.ReadFile(file)
-	if err != nil || strings.Count(string(source), right) != 1 {
-		t.Fatalf("%s does not hold %q exactly once: %v", file, right, err)
+	runtime, err := overlay.Runtime()
+	if err != nil {
+		t.Fatal(err)
 	}
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: edited}})
-	for path, data := range map[string][]byte{edited: []byte(strings.Replace(string(source), right, wrong, 1)), overlay: replace} {
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+	path, err := overlay.Write(t.TempDir(), append(replay.Edits(runtime, "replay"), overlay.Replace(file, right, wrong)))
+	if err != nil {
+		t.Fatal(err)
 	}
-	return overlay
+	return path
 }

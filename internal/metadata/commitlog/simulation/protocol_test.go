@@ -11,8 +11,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mayfly/internal/metadata/commitlog/simulation/replay"
 )
 
 var (
@@ -81,7 +82,7 @@ func randomRunOf(seed uint64, send sender) (*history, error) {
 }
 
 func inBubble(t *testing.T, run func() (*history, error)) (h *history, err error) {
-	synctest.Test(t, func(*testing.T) { h, err = run() })
+	replay.Run(t, func(*testing.T) { h, err = run() })
 	return h, err
 }
 

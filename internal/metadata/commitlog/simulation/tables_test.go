@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
@@ -14,6 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog/tables/tablestest"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/simulation/replay"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
@@ -26,7 +26,7 @@ func TestRivalCheckpointsKeepEachOthersTables(t *testing.T) {
 	for _, olderHasTables := range []bool{true, false} {
 		for _, first := range checkpointSteps {
 			for _, second := range checkpointSteps {
-				synctest.Test(t, func(t *testing.T) {
+				replay.Run(t, func(t *testing.T) {
 					if err := raceCheckpoints(t, olderHasTables, first, second); err != nil {
 						t.Fatalf("violation when checkpoints wait at %q and at %q (%v): %v", first, second, olderHasTables, err)
 					}

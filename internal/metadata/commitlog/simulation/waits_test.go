@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/simulation/replay"
 	"mayfly/internal/object"
 )
 
@@ -41,7 +41,7 @@ func (w waits) String() string {
 
 // load commits at random moments through the gateways from first on, while disturb runs.
 func load(t *testing.T, tuning settings, perSecond, seconds, first int, disturb func(*world)) (w waits) {
-	synctest.Test(t, func(*testing.T) {
+	replay.Run(t, func(*testing.T) {
 		h, dice := newHistory(newWorld(1, tuning)), rand.New(rand.NewPCG(1, 1))
 		defer h.close()
 		var mu sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
@@ -106,10 +107,20 @@ type world struct {
 	epoch    uint64
 	gateways [gateways]*process
 	bitten   [faultKinds]int
+	calls    hash.Hash64 // of all calls so far, in their order
+}
+
+const traceLabel = "trace "
+
+// trace is the same for two runs only if they made the same calls, at the same times and in the same order.
+func (w *world) trace() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return fmt.Sprintf("%s%016x", traceLabel, w.calls.Sum64())
 }
 
 func newWorld(seed uint64, tuning settings) *world {
-	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1}
+	w := &world{seed: seed, tuning: tuning, bucket: backingtest.New(), kv: memkv.New(), epoch: 1, calls: fnv.New64a()}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	w.heal()
 	if err := rebuild.Recover(w.ctx, quiet, catalog.New(w.kv), w.bucket, w.epoch); err != nil {
@@ -299,6 +310,7 @@ func (p *process) carry(name string, least, most time.Duration, perform func() e
 	}
 	w.mu.Lock()
 	w.bitten[f]++
+	fmt.Fprintln(w.calls, time.Now().UnixNano(), p.name, name, f)
 	w.mu.Unlock()
 
 	switch f {

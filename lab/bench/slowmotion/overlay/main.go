@@ -7,14 +7,12 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"log"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
+
+	"mayfly/internal/base/overlay"
 )
 
 // epoch is the instant at which a slowed wall clock showed the real time: 2026-01-01, in nanoseconds.
@@ -61,32 +59,14 @@ func main() {
 }
 
 func write(factor int, dir string) error {
-	root, err := exec.Command("go", "env", "GOROOT").Output()
-	if err != nil {
-		return fmt.Errorf("go env GOROOT: %w", err)
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	replace := map[string]string{}
-	for _, e := range edits(filepath.Join(strings.TrimSpace(string(root)), "src", "runtime")) {
-		text, err := os.ReadFile(e.path)
-		if err != nil {
-			return err
-		}
-		if strings.Count(string(text), e.old) != 1 {
-			return fmt.Errorf("%s has changed: expected one %q", e.path, e.old)
-		}
-		edited := strings.Replace(string(text), e.old, strings.ReplaceAll(e.new, "FACTOR", strconv.Itoa(factor)), 1)
-		// With another ending, the copy is not taken for a package of the project.
-		replace[e.path] = filepath.Join(dir, filepath.Base(e.path)+".txt")
-		if err := os.WriteFile(replace[e.path], []byte(edited), 0o644); err != nil {
-			return err
-		}
-	}
-	overlay, err := json.Marshal(struct{ Replace map[string]string }{replace})
+	runtime, err := overlay.Runtime()
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644)
+	var slowed []overlay.Edit
+	for _, e := range edits(runtime) {
+		slowed = append(slowed, overlay.Replace(e.path, e.old, strings.ReplaceAll(e.new, "FACTOR", strconv.Itoa(factor))))
+	}
+	_, err = overlay.Write(dir, slowed)
+	return err
 }
