@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -260,11 +258,29 @@ func TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan(t *test
 	})
 }
 
+// A leader of 505ead59 gives an upload the log's stamp, which is above that of a version that is only staged.
 func TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite(t *testing.T) {
-	const staged = 7
-	var failure error
-	if opened := (object.Upload{Stamp: staged + 1}); opened.RequiredStamp(staged) == staged { // that leader kept the log's stamp
-		failure = errors.New("its Complete accepts a version that took effect after it began")
+	const held, staged = 5, 7
+	opened := object.Upload{Stamp: staged + 1}
+	if opened.RequiredStamp(staged) == staged {
+		t.Error("its Complete accepts a version that took effect after it began")
 	}
-	knownissue.Expect(t, "bugs/earlier-upload-misses-a-staged-write.md", failure)
+	opened.NoteSeen(held)
+	if opened.RequiredStamp(staged) == staged || opened.RequiredStamp(held) != held {
+		t.Error("its Complete does not require what its gateway saw")
+	}
+}
+
+func TestAnUploadKeepsWhatItsGatewaySawOfItsKey(t *testing.T) {
+	run(t, func(f fixture) {
+		f.write("k", large(1))
+		held, err := f.Head(f.t.Context(), f.b, "k")
+		f.want(err, nil)
+		u, err := f.Upload(f.t.Context(), f.b, "k", f.upload().id)
+		f.want(err, nil)
+		u.Stamp += 2 // as a leader of 505ead59 would have it
+		if got := u.RequiredStamp(held.Stamp); got != held.Stamp {
+			f.t.Errorf("a copy of stamp %d needs %d", held.Stamp, got)
+		}
+	})
 }

@@ -1,9 +1,15 @@
-# An upload that a leader of 505ead59 opened can still miss a PUT that was under way then
+# An upload that a leader of 505ead59 opened could miss a PUT that was under way then
 
-**State:** open. **Found by:** reading, while [copies onto themselves](self-copy-in-parts-undoes-a-change.md) were mended.
+**State:** fixed. **Found by:** reading, while [copies onto themselves](self-copy-in-parts-undoes-a-change.md) were mended.
 
-**How it shows.** Such an upload copies its own key, and puts the old metadata on the PUT's bytes.
+**How it showed.** Such an upload copied its own key, and put the old metadata on the PUT's bytes.
 
-**Why it is open.** Its record has only a bound on stamps. The fix left to try is to refuse every copy onto itself whose upload has one, or whose source is also dated just before it. That fails sound copies for as long as the leader is old.
+**Cause.** Its record has only a bound on stamps, and any stamp below that passed.
 
-**Test.** `TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite` is expected to fail.
+**Fix.** The source must be the very version that the key is known to have held. Both the gateway and the leader require that, so it holds once either is new.
+A gateway also notes the stamp that it saw, in a field that an earlier leader keeps. So sound copies go on if the gateways are upgraded first.
+To believe a source that is dated long before the upload was rejected: a paused gateway can stage a version at any time after it has dated it.
+
+**Tests.** `TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite`, which fails without the fix, and `TestAnUploadKeepsWhatItsGatewaySawOfItsKey`, in `internal/store`.
+
+**Cost.** One more read of the catalog for each CreateMultipartUpload. A copy onto itself gets 412 if both its gateway and the leader were of 505ead59 when it began.

@@ -13,7 +13,7 @@
 
 **Options.** A new field would have needed a new level, and protected nobody for an hour after the upgrade. Stamping a version when it is resolved is impossible, since a resolution passes the log.
 
-**What is left.** An upload that a leader of 505ead59 opened has only the bound, so a PUT that was staged at that moment still passes. Nothing stored tells it from an earlier one, and refusing all would fail every such copy that spans the upgrade. On a link, such an upload's key is noted at its first copied part.
+**What is left.** An upload that a leader of 505ead59 opened has only the bound, which [no longer passes](earlier-upload-misses-a-staged-write.md). On a link, such an upload's key is noted at its first copied part.
 A direct writer who changes only tags or metadata between the last look and the Complete is not seen, since S3 has no condition for that.
 
 **Tests.** `TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan` in `internal/store` and `TestACopyOntoItselfInPartsNeedsItsKeyAsItWasWhenItBegan` in `internal/s3api` fail without the fix. `TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease` covers the upgrade.

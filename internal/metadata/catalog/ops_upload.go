@@ -220,6 +220,9 @@ func (o Complete) apply(s *state) error {
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
 		return object.ErrInvalidPart
 	}
+	if o.If.Stamp != 0 { // a copy onto itself, whose gateway may be of an earlier release
+		o.If.Stamp = load(s, uploadKey(o.Bucket.Name, v.Key, o.ID), codeUploadRecord).RequiredStamp(o.If.Stamp)
+	}
 	if err := o.If.Check(old); err != nil {
 		return err
 	}
