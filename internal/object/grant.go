@@ -21,17 +21,26 @@ type Grant struct {
 	Permission Permission `json:"permission"`
 }
 
-// KeepsReaders reports whether each account and group that one stored ACL lets read is known to be a reader in the next.
+// ReadersOf returns a grant of Read for each account and group that a stored ACL lets read. An owner needs none.
+func ReadersOf(stored string) (readers []Grant) {
+	var grants []Grant
+	if json.Unmarshal([]byte(stored), &grants) != nil {
+		return nil
+	}
+	for _, g := range grants {
+		if g.Permission == Read || g.Permission == FullControl {
+			g.Permission = Read
+			readers = append(readers, g)
+		}
+	}
+	return readers
+}
+
+// KeepsReaders reports whether each reader of one stored ACL is known to be a reader in the next.
 func KeepsReaders(stored, next string) bool {
-	if stored == "" || stored == next { // an owner needs no grant
+	if stored == "" || stored == next {
 		return true
 	}
-	var before, after []Grant
-	if json.Unmarshal([]byte(stored), &before) != nil || json.Unmarshal([]byte(next), &after) != nil {
-		return false
-	}
-	reads := func(g Grant) bool { return g.Permission == Read || g.Permission == FullControl }
-	return !slices.ContainsFunc(before, func(g Grant) bool {
-		return reads(g) && !slices.ContainsFunc(after, func(h Grant) bool { return reads(h) && h.Account == g.Account && h.Group == g.Group })
-	})
+	kept := ReadersOf(next)
+	return next != "" && !slices.ContainsFunc(ReadersOf(stored), func(g Grant) bool { return !slices.Contains(kept, g) })
 }

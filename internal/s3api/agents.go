@@ -11,7 +11,6 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/relay"
 	"mayfly/internal/s3api/acl"
@@ -184,16 +183,11 @@ func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
 		return nil
 	}
 	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.user.Name, acl.Read, false)
-	mark := catalog.MarkACL(c.bucketName, c.key, reading.Version.Content, reading.Version.ACL)
-	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named, ACL: mark}
+	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named}
 }
 
 // checkGrant fails if a ticket rests on an ACL or a link that no longer admits its user. Otherwise it brings t.Grant up
-// to date.
-//
-//   - If the version has been replaced or deleted, its download goes on, unless its ACL had changed since the grant
-//     was last checked. The ticket then ends, unless the last change left the very ACL that was checked.
-//   - Content that is copied back to a key that had lost it counts as such a change.
+// to date. The last ACL that the key had with the ticket's content decides, even if that version is gone.
 func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
@@ -201,18 +195,14 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 	if t.Grant == nil {
 		return nil
 	}
-	now, err := c.store.Grants(c.ctx, t.Origin.Bucket, t.Origin.Key, t.Blobs[0].Content)
+	now, err := c.store.Grants(c.ctx, t.Origin.Bucket, t.Origin.Key, t.Blobs[0].Content, t.Grant.Entry, acl.WaysToRead(t.Origin.User))
 	if err != nil {
 		return err
 	}
-	unchanged := now.Changed <= t.Grant.Entry || now.ChangedTo == t.Grant.ACL && t.Grant.ACL != catalog.ACLMark{}
-	allowed := unchanged && t.Grant.Entry <= now.Entry // a restored log may be shorter
-	if now.Current != nil {
-		list := acl.Decode(*now.Current, "") // a guest is not the owner
-		allowed = list.Allows(t.Origin.User, acl.Read, true)
-		t.Grant.ByGroup = !list.Allows(t.Origin.User, acl.Read, false)
-		t.Grant.ACL = catalog.MarkACL(t.Origin.Bucket, t.Origin.Key, t.Blobs[0].Content, *now.Current)
+	if !now.Unchanged {
+		t.Grant.ByGroup = !acl.List(now.Readers).Allows(t.Origin.User, acl.Read, false)
 	}
+	allowed := now.Unchanged || len(now.Readers) > 0
 	if !allowed || t.Grant.ByGroup && !c.config.AllowPublicACLs {
 		return apierr.AccessDenied()
 	}

@@ -3,8 +3,6 @@ package s3api_test
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -16,7 +14,6 @@ import (
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -291,15 +288,32 @@ func TestAGuestsTicketOutlastsAnotherGuestsLossAndItsVersion(t *testing.T) {
 	text := guestsTicket(ada, "X-Amz-Grant-Read: id=bob, uri=http://acs.amazonaws.com/groups/global/AllUsers")
 	ada.do("PUT /bkt/k?acl", "", "X-Amz-Grant-Read: id=bob").is("200")
 	ada.do("DELETE /bkt/k", "").is("204")
-	var failure error
-	if status := ada.as("bob").do("POST "+protocol.RenewPath, text).status; status != http.StatusOK {
-		failure = fmt.Errorf("the renewal got %d", status)
+	ada.as("bob").do("POST "+protocol.RenewPath, text).is("200")
+}
+
+func TestTheLastACLOfAVersionThatIsGoneDecidesAGuestsTicket(t *testing.T) {
+	const bob, all, private = "X-Amz-Grant-Read: id=bob", "X-Amz-Acl: public-read", "X-Amz-Acl: private"
+	for _, k := range []struct {
+		changes          []string
+		want, unlessOpen string
+	}{
+		{[]string{all}, "200", denied},
+		{[]string{all, bob}, "200", "200"},
+		{[]string{all, bob, private}, denied, denied},
+		{[]string{all, bob, "X-Amz-Grant-Read-Acp: id=bob"}, denied, denied},
+	} {
+		s, ada := withBucket(t, servesAgents, allowPublic)
+		text := guestsTicket(ada, bob)
+		for _, change := range k.changes {
+			ada.do("PUT /bkt/k?acl", "", change).is("200")
+		}
+		ada.do("DELETE /bkt/k", "").is("204")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is(k.want)
+		s.gateway(servesAgents).as("bob").do("POST "+protocol.RenewPath, text).is(k.unlessOpen)
 	}
-	knownissue.Expect(t, "bugs/another-guests-loss-ends-a-download.md", failure)
 }
 
 func TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		var meanwhile atomic.Pointer[func()]
 		ada := newSite(t).gatewayInMemory(servesAgents, func(c *s3api.Config) {
@@ -322,9 +336,6 @@ func TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded(t *testing.T) {
 		meanwhile.Store(nil)
 		bob.do("POST "+protocol.ResumePath, text, fromTheStart).is("403 AccessDenied")
 		ada.do("DELETE /bkt/k", "").is("204")
-		if bob.do("POST "+protocol.ResumePath, text, fromTheStart).status == http.StatusOK {
-			failure = errors.New("the ticket works again once the private object is deleted")
-		}
+		bob.do("POST "+protocol.ResumePath, text, fromTheStart).is("403 AccessDenied")
 	})
-	knownissue.Expect(t, "bugs/guest-ticket-outlives-a-return.md", failure)
 }

@@ -1,11 +1,14 @@
-# A guest's download ends if another guest loses the object just before it is replaced
+# A guest's download ended if another guest lost the object just before it was replaced
 
-**State:** open. No byte is wrong. **Found by:** review of [a fix](guest-ticket-outlives-a-return.md).
+**State:** fixed. **Found by:** review of [a fix](guest-ticket-outlives-a-return.md).
 
-**How it shows.** Between two renewals of a ticket, which are 8 s apart, the owner takes another reader out of the ACL, and then deletes or overwrites the key. The download through an agent breaks off.
+**How it showed.** Between two renewals of a ticket, which are 8 s apart, the owner took another reader out of the ACL, and then deleted or overwrote the key. The download through an agent broke off.
 
-**Cause.** The catalog notes that some reader was lost, and not which. Once the version is gone, the gateway must assume the worst.
+**Cause.** The catalog noted that some reader was lost, and not which. Once the version was gone, the gateway had to assume the worst.
 
-**Not tried.** One note for each reader that is lost. Gateways can rely on that only once every leader writes it, so it needs a level.
+**Fix.** With each note, the catalog names the readers that are left. So one rule holds whether or not the version is gone: the last ACL that the key had with that content decides.
+The first idea was to name the readers that are lost. That needs a level, since a name that an earlier leader fails to write would then grant something. This way it can only end a ticket.
 
-**Test.** `TestAGuestsTicketOutlastsAnotherGuestsLossAndItsVersion` in `internal/s3api` is expected to fail.
+**Tests.** `TestAGuestsTicketOutlastsAnotherGuestsLossAndItsVersion`, which fails without the fix, and `TestTheLastACLOfAVersionThatIsGoneDecidesAGuestsTicket`, in `internal/s3api`.
+
+**Cost.** A copy with grants, or an ACL that drops a reader, writes one more record of about 400 bytes for each reader. Not measured.

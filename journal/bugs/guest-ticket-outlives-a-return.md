@@ -9,12 +9,12 @@ And if the owner granted more and then overwrote the key, the guest's download b
 
 **Fix.** It notes just that: an ACL that drops a reader (`object.KeepsReaders`), and each copy that brings content to a key, since the key may have had it before.
 A staged copy is noted when it is settled, and until then the key's present ACL decides. At first it was noted at once, which kept copies from being staged, and the test of trips showed that.
-A ticket that is renewed between a copy's staging and its resolution misses the note. It is still refused while the private object lives, but not after that is deleted.
-A tester of this fix found that a return with the same grants then ended a download. So a hash of the new ACL follows each note, and a ticket that was checked against that very ACL goes on. Earlier gateways ignore both.
+The note was first dated by the staging, to spare guests who had been shown the new ACL. A ticket that was renewed before the resolution then missed it, and worked again once the private object was deleted.
+A tester of this fix found that a return with the same grants then ended a download. Both ended when the note came to [name the readers that are left](another-guests-loss-ends-a-download.md), and so could be dated by its own entry.
 To note deletions in place of copies would cost a read in every write. To judge only by the present ACL lets the ticket revive at the next delete.
 
 **Test.** `TestAGuestsTicketDoesNotEndAndReviveWithALaterObjectOfTheSameContent` and `TestAGuestsTicketStaysEndedOnceItsVersionIsGone` in `internal/s3api`, which fail without the fix.
-`TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded` in `internal/s3api` shows the ticket that misses the note, and is expected to fail.
+`TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded` in `internal/s3api` fails if the note is dated by the staging.
 
 **Cost.** Each copy reads and writes one more record, of up to about 400 bytes by its layout. The table's size and layout are as before, but copies now count towards the half a million changes that it remembers. No time was measured.
-The note does not say who was dropped, so [another guest's download can end too](another-guests-loss-ends-a-download.md).
+During an upgrade, a gateway of 505ead59 ends a guest's download that began within 0.1 s of a copy, if the key is replaced before the next renewal.

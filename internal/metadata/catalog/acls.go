@@ -4,12 +4,18 @@ package catalog
 //
 // A guest's download outlives its key, but must end with its grant. Once the key has been deleted or replaced, no ACL
 // is left to say which of the two happened. So the catalog keeps the entry at which each key and content may
-// last have lost a reader, in a table like those of origin.go. No op's outcome depends on that table.
+// last have lost a reader, and who could still read then, in a table like those of origin.go. No op's outcome depends on
+// that table. It holds three kinds of names:
+//
+//   - a note, for a key and content;
+//   - right behind it, a mark for the ACL that the change left, unless that was private;
+//   - in any slot, one for each reader of the ACL with a given mark.
+//
+// Whatever the table forgets can only end a ticket.
 //
 // See journal/bugs/guest-ticket-revived.md.
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,12 +45,11 @@ func (s *state) aclSlotsOf(commands []preparedCommand) (keys []string) {
 // noteACL is for a key that keeps its content, but changes its ACL to next. That needs a record only if it may end a ticket.
 func (s *state) noteACL(bucket, key string, old object.Version, next string) {
 	if !object.KeepsReaders(old.ACL, next) {
-		s.noteRegrant(bucket, key, old.Content, next, s.head.Number+1)
+		s.noteRegrant(bucket, key, old.Content, next)
 	}
 }
 
-// noteStagedCopy is for a copy that is being settled, since an intent may not write a shared record. The note is dated
-// by the staging, if that is known: guests may have been shown the new ACL since.
+// noteStagedCopy is for a copy that is being settled, since an intent may not write a shared record.
 func (s *state) noteStagedCopy(in *Intent) {
 	content := in.Blobs[0].Content
 	if len(in.dropped) > 0 && in.dropped[0].Content == content {
@@ -54,69 +59,75 @@ func (s *state) noteStagedCopy(in *Intent) {
 		if p.Key == versionKey(in.Bucket, in.Key) {
 			v, err := codec.Decode(p.Value, skimVersion)
 			s.check(err)
-			s.noteRegrant(in.Bucket, in.Key, content, v.ACL, cmp.Or(in.entry, s.head.Number+1))
+			s.noteRegrant(in.Bucket, in.Key, content, v.ACL)
 		}
 	}
 }
 
-// noteRegrant moves the note to the end of its slot. If the new ACL is not private, its mark follows.
-func (s *state) noteRegrant(bucket, key string, content stripe.ContentID, acl string, entry uint64) {
-	p := aclPlace(versionKey(bucket, key), content)
-	mark := MarkACL(bucket, key, content, acl)
-	slot := s.slotOf(p)
-	entry = max(entry, p.rankIn(slot))
-	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name || r.name == mark })
-	slot = append(slot, ranked{p.name, entry})
+// noteRegrant moves the note to the end of its slot, and adds the new ACL's mark and readers.
+func (s *state) noteRegrant(bucket, key string, content stripe.ContentID, acl string) {
+	entry := s.head.Number + 1
+	note := aclPlace(versionKey(bucket, key), content)
+	mark := placeOf(aclKeys, 1+uint64(len(acl)), acl+string(content[:])+versionKey(bucket, key)).name
+	readers := readerPlaces(note, mark, object.ReadersOf(acl))
+	s.prefetch(slotsOf(readers))
+	for _, p := range readers {
+		s.raiseRank(p, entry)
+	}
+	slot := slices.DeleteFunc(s.slotOf(note), func(r ranked) bool { return r.name == note.name || r.name == mark })
+	slot = append(slot, ranked{note.name, entry})
 	if acl != "" {
 		slot = append(slot, ranked{mark, entry})
 	}
-	s.put(p.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
+	s.put(note.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
 }
 
-// ACLMark stands for one ACL of one key and content.
-type ACLMark = [8]byte
-
-// MarkACL returns what Grants.ChangedTo is after a change to that ACL.
-func MarkACL(bucket, key string, content stripe.ContentID, acl string) ACLMark {
-	return placeOf(aclKeys, 1+uint64(len(acl)), acl+string(content[:])+versionKey(bucket, key)).name
+// readerPlaces depend on the note too, since what follows the note of a private ACL may be the mark of another key's.
+func readerPlaces(note place, mark [8]byte, readers []object.Grant) (places []place) {
+	for _, g := range readers {
+		places = append(places, placeOf(aclKeys, 1, fmt.Sprintf("%x%x%q%q", note.name, mark, g.Account, g.Group)))
+	}
+	return places
 }
 
-// Grants is what one read tells of the ACL that a key has, or had, with some content.
+// Grants is what the catalog knows of the readers that a key has, or had, with some content.
 type Grants struct {
 	Entry uint64 // the last one applied
-	// Current is the ACL, or nil if the key no longer has that content.
-	Current *string
-	// Changed is the last entry that may have taken a reader out of it, or 0.
-	Changed uint64
-	// ChangedTo is the mark of the ACL that this change left. If that is not known, it matches none.
-	ChangedTo ACLMark
+	// Unchanged means that the version is gone, and lost no reader after the given entry. Readers is then empty.
+	Unchanged bool
+	// Readers are those of the given ones whom its last known ACL lets read.
+	Readers []object.Grant
 }
 
-// Grants works even if the key or its bucket is gone.
-func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe.ContentID) (Grants, error) {
-	p := aclPlace(versionKey(bucket, key), content)
-	snapshot, records, err := c.read(ctx, versionKey(bucket, key), p.slot)
+// Grants asks about some readers, each as a grant of object.Read. It works even if the key or its bucket is gone.
+func (c *Catalog) Grants(ctx context.Context, bucket, key string, content stripe.ContentID, since uint64, asked []object.Grant) (Grants, error) {
+	note := aclPlace(versionKey(bucket, key), content)
+	snapshot, records, err := c.read(ctx, versionKey(bucket, key), note.slot)
 	if err != nil {
 		return Grants{}, err
 	}
 	g := Grants{Entry: snapshot.Head.Number}
 	if records[0] != nil && contentOf(records[0]) == content {
 		v, err := codec.Decode(records[0], skimVersion)
-		if err != nil {
-			return Grants{}, err
-		}
-		g.Current = &v.ACL
+		g.Readers = slices.DeleteFunc(object.ReadersOf(v.ACL), func(r object.Grant) bool { return !slices.Contains(asked, r) })
+		return g, err
 	}
-	if records[1] == nil {
+	slot, err := parseSlot(note.slot, records[1])
+	if err != nil || since > g.Entry { // a restored log may be shorter
+		return g, err
+	}
+	g.Unchanged = note.latestPossibleIn(slot) <= since
+	at := slices.IndexFunc(slot, func(r ranked) bool { return r.name == note.name })
+	if g.Unchanged || at < 0 || at+1 == len(slot) {
 		return g, nil
 	}
-	slot, err := codec.Decode(records[1], codeSlot)
-	if err != nil {
-		return Grants{}, fmt.Errorf("catalog key %q: %w", p.slot, err)
+	// A second read is safe, since the readers of one ACL never change.
+	places := readerPlaces(note, slot[at+1].name, asked)
+	slots, err := c.readSlots(ctx, places)
+	for i, slot := range slots {
+		if places[i].rankIn(slot) > 0 {
+			g.Readers = append(g.Readers, asked[i])
+		}
 	}
-	g.Changed = p.latestPossibleIn(slot)
-	if i := slices.IndexFunc(slot, func(r ranked) bool { return r.name == p.name }); i >= 0 && i+1 < len(slot) {
-		g.ChangedTo = slot[i+1].name
-	}
-	return g, nil
+	return g, err
 }

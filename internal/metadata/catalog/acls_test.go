@@ -17,7 +17,9 @@ func TestAChangedACLIsRememberedAfterItsKeyIsDeleted(t *testing.T) {
 	c, head := readyCatalog(t, memkv.New())
 	_, err := c.Apply(t.Context(), head, log.entries)
 	must(t, err)
-	if got, err := c.Grants(t.Context(), bucket.Name, "k", v.Content); err != nil || got != (catalog.Grants{Entry: 4, Changed: 3}) {
-		t.Errorf("got %+v, %v", got, err)
+	for since, unchanged := range map[uint64]bool{2: false, 3: true} {
+		if got, err := c.Grants(t.Context(), bucket.Name, "k", v.Content, since, nil); err != nil || got.Entry != 4 || got.Unchanged != unchanged {
+			t.Errorf("since entry %d: got %+v, %v", since, got, err)
+		}
 	}
 }

@@ -104,6 +104,33 @@ func (p place) latestPossibleIn(slot []ranked) uint64 {
 	return rank
 }
 
+func slotsOf(places []place) (keys []string) {
+	for _, p := range places {
+		keys = append(keys, p.slot)
+	}
+	return keys
+}
+
+func parseSlot(key string, record []byte) ([]ranked, error) {
+	if record == nil {
+		return nil, nil
+	}
+	slot, err := codec.Decode(record, codeSlot)
+	if err != nil {
+		return nil, fmt.Errorf("catalog key %q: %w", key, err)
+	}
+	return slot, nil
+}
+
+func (c *Catalog) readSlots(ctx context.Context, places []place) ([][]ranked, error) {
+	_, records, err := c.read(ctx, slotsOf(places)...)
+	slots := make([][]ranked, len(places))
+	for i := 0; i < len(records) && err == nil; i++ {
+		slots[i], err = parseSlot(places[i].slot, records[i])
+	}
+	return slots, err
+}
+
 func (s *state) slotOf(p place) []ranked {
 	if slot := load(s, p.slot, codeSlot); slot != nil {
 		return *slot
@@ -163,12 +190,8 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 		return false, nil
 	}
 	p := o.attemptPlace()
-	_, records, err := c.read(ctx, p.slot)
-	if err != nil || records[0] == nil {
-		return false, err
-	}
-	slot, err := codec.Decode(records[0], codeSlot)
-	return p.rankIn(slot) > o.Attempt, err
+	slots, err := c.readSlots(ctx, []place{p})
+	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
 // SignedLater reports whether ops could undo a write that the same signer signed clearly later. A request that is older
@@ -178,25 +201,11 @@ func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, er
 	for _, op := range ops {
 		places = append(places, o.datePlaces(op.scope().undoes)...)
 	}
-	keys := make([]string, len(places))
+	slots, err := c.readSlots(ctx, places)
 	for i, p := range places {
-		keys[i] = p.slot
-	}
-	_, records, err := c.read(ctx, keys...)
-	if err != nil {
-		return false, err
-	}
-	for i, p := range places {
-		if records[i] == nil {
-			continue
-		}
-		slot, err := codec.Decode(records[i], codeSlot)
-		if err != nil {
-			return false, fmt.Errorf("catalog key %q: %w", p.slot, err)
-		}
-		if p.latestPossibleIn(slot) >= o.Signed+ClearlyLater {
+		if p.latestPossibleIn(slots[i]) >= o.Signed+ClearlyLater {
 			return true, nil
 		}
 	}
-	return false, nil
+	return false, err
 }

@@ -71,6 +71,12 @@ func (l List) Allows(account string, p Permission, groups bool) bool {
 	})
 }
 
+// WaysToRead returns each grant of Read that would admit an account.
+func WaysToRead(account string) List {
+	all := List{{Account: account, Permission: Read}, {Group: AllUsers, Permission: Read}, {Group: AuthenticatedUsers, Permission: Read}}
+	return slices.DeleteFunc(all, func(g Grant) bool { return !List{g}.Allows(account, Read, true) })
+}
+
 // Public tells whether the list grants anything to a group.
 func (l List) Public() bool {
 	return slices.ContainsFunc(l, func(g Grant) bool { return g.Group != "" })

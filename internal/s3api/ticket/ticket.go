@@ -47,7 +47,6 @@ type Ticket struct {
 type Grant struct {
 	Entry   uint64 // of the log
 	ByGroup bool   // the ACL did not name that user
-	ACL     catalog.ACLMark
 }
 
 // Prolong puts the ticket's end off until a time, or as far as its bound allows.
