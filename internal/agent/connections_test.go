@@ -64,8 +64,8 @@ func TestHtslibMustConnectAgainAfterARefusedPartOrComplete(t *testing.T) {
 	s := newSite(t, options{gateways: 1})
 	var failure error
 	for _, url := range []string{s.url, "http://" + s.gateways[0].address} {
-		if got := s.do("DELETE "+url+"/bkt/k?uploadId=x", nil, "User-Agent: htslib/1.16").is(404); got.ContentLength >= 0 || got.TransferEncoding != nil {
-			t.Errorf("a failed Abort has the length %d and the encoding %v, so samtools would exit 0", got.ContentLength, got.TransferEncoding)
+		if got := s.do("DELETE "+url+"/bkt/k?uploadId=x", nil, "User-Agent: htslib/1.16").is(404); len(got.Header.Get("Retry-After")) < 20 || got.TransferEncoding != nil {
+			t.Errorf("a failed Abort has the headers %v and the encoding %v, so samtools would exit 0", got.Header, got.TransferEncoding)
 		}
 		for _, line := range []string{"PUT " + url + "/bkt/k?partNumber=1&uploadId=x", "POST " + url + "/bkt/k?uploadId=x"} {
 			if got := s.do(line, nil, "User-Agent: htslib/1.16"); got.StatusCode == http.StatusOK || !got.Close {

@@ -5,20 +5,25 @@ import (
 	"strings"
 )
 
-// ShowFailure closes the connection after an answer by which htslib may learn that its write has failed. htslib
-// reports a failed close only if errno is set, and it is once its Abort has had to connect again. A Complete may fail
-// inside a 200. Reading a Content-Length clears errno again, so the answer to an Abort that fails has none.
+// tooLargeANumber fits no 64 bits. libcurl ignores it as a Retry-After, but reading it leaves errno at ERANGE.
+const tooLargeANumber = "99999999999999999999"
+
+// ShowFailure lets htslib report that the end of its write was refused. It then sends an Abort, and reports the
+// failure only if errno is set after that, which no HTTP status does. Two things do:
+//
+//   - The Abort has to connect again. So a refusal closes its connection, as does a Complete, which may fail inside a 200.
+//   - The Abort's answer has tooLargeANumber. That also passes a proxy, and follows the Content-Length, whose reading
+//     clears errno.
+//
 // Call it just before the status is sent.
 func ShowFailure(w http.ResponseWriter, r *http.Request, status int) {
 	if !strings.Contains(r.URL.RawQuery, "uploadId=") || !strings.Contains(r.UserAgent(), "htslib") {
 		return
 	}
-	failed := status >= http.StatusMultipleChoices
-	if failed || r.Method == http.MethodPost {
+	if status >= http.StatusMultipleChoices || r.Method == http.MethodPost {
 		w.Header().Set("Connection", "close")
 	}
-	if failed && r.Method == http.MethodDelete {
-		w.Header().Del("Content-Length")
-		w.Header().Set("Transfer-Encoding", "identity") // net/http then ends the body by closing
+	if r.Method == http.MethodDelete {
+		w.Header().Set("Retry-After", tooLargeANumber)
 	}
 }
