@@ -2,17 +2,23 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog"
 )
 
 const (
-	// kmsNote names the catalog's note that some gateway has seen the bucket use a KMS key.
-	kmsNote      = "kms\x00"
 	kmsNoteEvery = 5 * time.Second
+	// These are the texts of catalog.KMSNote. The first is that of the releases that kept tiny objects in the log even under KMS.
+	tinyInLog      = "in use"
+	tinyInSegments = "in use, also for tiny objects"
+	// tinyWitness is written once, under the key that was the default when the store left those releases. It stands for their
+	// tiny objects, since the log and its checkpoints move on to each new default.
+	tinyWitness = "probe/tiny-objects"
 )
 
 // kmsUse implements s3api.KMS. A store that has never used KMS is spared all questions about keys.
@@ -27,23 +33,36 @@ type kmsUse struct {
 func (k *kmsUse) InUse() bool { return k.noted.Load() || backing.SawKMS(k.bare) }
 
 func (k *kmsUse) TryRead(ctx context.Context, segments ...string) error {
-	return backing.TryRead(ctx, k.bucket, segments...)
+	err := backing.TryRead(ctx, k.bucket, segments...)
+	if len(segments) > 0 {
+		return err
+	}
+	if earlier := backing.TryRead(ctx, k.bucket, tinyWitness); !errors.Is(earlier, backing.ErrNotFound) {
+		err = errors.Join(err, earlier)
+	}
+	return err
 }
 
 func (k *kmsUse) KeyOf(ctx context.Context, segment string) (string, error) {
 	return backing.KMSKeyOf(ctx, k.bucket, segment)
 }
 
-// shareKMSUse returns once the catalog has the note. After any error it tries again.
+// shareKMSUse returns once the catalog has the note, and the bucket the witness if it needs one. After any error it tries again.
 func (g *gateway) shareKMSUse(ctx context.Context) error {
-	for {
-		note, _ := g.store.LinkedSource(ctx, kmsNote)
-		if note != "" || backing.SawKMS(g.kms.bare) && g.store.ReplaceNote(ctx, kmsNote, "", "in use") == nil {
-			g.kms.noted.Store(true)
-			return nil
-		}
-		if !sleep.For(ctx, kmsNoteEvery) {
-			return nil
-		}
+	for !g.tryKMSNote(ctx) && sleep.For(ctx, kmsNoteEvery) {
 	}
+	return nil
+}
+
+func (g *gateway) tryKMSNote(ctx context.Context) (done bool) {
+	note, _ := g.store.LinkedSource(ctx, catalog.KMSNote)
+	if note == "" && (!backing.SawKMS(g.kms.bare) || g.store.ReplaceNote(ctx, catalog.KMSNote, "", tinyInSegments) != nil) {
+		return false
+	}
+	g.kms.noted.Store(true)
+	if note != tinyInLog {
+		return true
+	}
+	err := g.kms.bucket.Create(ctx, tinyWitness, []byte("witness"))
+	return err == nil || errors.Is(err, backing.ErrExists)
 }

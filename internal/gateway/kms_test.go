@@ -2,14 +2,17 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -41,5 +44,38 @@ func TestAGatewayLearnsOfAKMSKeyThatTheBucketNoLongerUses(t *testing.T) {
 		if err := g.shareKMSUse(ctx); err != nil || !g.kms.InUse() {
 			t.Errorf("KMS is not in use: %v", err)
 		}
+	}
+}
+
+// retiredKey is a bucket that refuses the key of some objects.
+type retiredKey struct {
+	backing.Bucket
+	under []string
+}
+
+func (b retiredKey) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if slices.Contains(b.under, key) {
+		return nil, object.ErrKeyRefused
+	}
+	return b.Bucket.GetRange(ctx, key, offset, length)
+}
+
+func TestTinyObjectsOfAnEarlierReleaseStayWithTheKeyOfTheUpgrade(t *testing.T) {
+	for note, want := range map[string]error{"in use": object.ErrKeyRefused, tinyInSegments: nil} {
+		rig := storetest.New(t)
+		upgraded := &gateway{store: rig.Store, kms: &kmsUse{bucket: rig.Backing}}
+		if err := errors.Join(rig.ReplaceNote(t.Context(), catalog.KMSNote, "", note), upgraded.shareKMSUse(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		later := &kmsUse{bucket: retiredKey{rig.Backing, rig.Backing.Keys()}}
+		if err := later.TryRead(t.Context()); !errors.Is(err, want) {
+			t.Errorf("with the note %q, the question about tiny objects gets %v", note, err)
+		}
+	}
+}
+
+func TestAFullCatalogTakesTheNoteThatKMSIsInUse(t *testing.T) {
+	if catalog.Grows(catalog.ReplaceNote{Name: catalog.KMSNote, New: tinyInSegments}) {
+		t.Error("it would be refused")
 	}
 }

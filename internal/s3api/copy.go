@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -164,7 +165,7 @@ func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
 	if c.config.KMS.InUse() {
 		source, err := c.store.Head(c.ctx, order.From, order.FromKey)
 		if err == nil {
-			err = c.checkOwnKMS(source, unknownAge, span{})
+			err = c.checkSharedKMS(source)
 		}
 		if err != nil {
 			return object.Version{}, err
@@ -216,14 +217,33 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 		c.lostSources >= sharingTries && len(seen.Parts) == 0: // an upload in parts would get another ETag
 		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
-		order.FromIf = object.Condition{Stamp: seen.Stamp}
-		v, err = c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
+		v, err = c.share(seen, order)
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
 			c.lostSources++
 			err = object.ErrChanged
 		}
+	}
+	return v, err
+}
+
+// share copies without moving bytes. A copy that has lost its source once, and has no conditions, takes whichever version
+// the source has at the commit, if it would have judged that alike.
+func (c *call) share(seen object.Version, order object.Copy) (object.Version, error) {
+	if err := c.checkSharedKMS(seen); err != nil {
+		return object.Version{}, err
+	}
+	when := c.writeCondition()
+	anyLikeIt := c.lostSources == 1 && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
+	order.FromIf = object.Condition{Stamp: seen.Stamp}
+	if anyLikeIt {
+		order.FromIf = object.Like(&seen)
+	}
+	v, err := c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, when, order)
+	if anyLikeIt && errors.Is(err, object.ErrPreconditionFailed) {
+		c.lostSources++
+		err = object.ErrChanged
 	}
 	return v, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/s3api"
 	"mayfly/internal/stripe"
 )
 
@@ -76,8 +77,43 @@ func TestACopyOntoItselfOutlastsOtherWritesOfItsKey(t *testing.T) {
 	t.Parallel()
 	s, c := withBucket(t)
 	replaceAtEachLook(s, c, strings.Repeat("x", 30_000), "X-Amz-Checksum-Crc32: dWWw/Q==")
+	c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: CRC32").is("200")
+}
+
+func TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	c.as("bob").do("PUT /bobs", "").is("200")
+	content := strings.Repeat("x", 30_000)
+	acls := []string{"X-Amz-Grant-Read: id=bob", "X-Amz-Acl: private"}
+	c.do("PUT /bkt/k", content, acls[0]).is("200")
+	var replacing sync.Mutex
+	s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if _, isSegment := stripe.ParseSegmentKey(call.Key); isSegment && call.Op == "head" && replacing.TryLock() {
+			defer replacing.Unlock()
+			if len(acls) > 0 {
+				c.do("PUT /bkt/k", content+acls[0], acls[0]).is("200")
+				acls = acls[1:]
+			}
+		}
+		return backingtest.None
+	})
+	c.as("bob").do("PUT /bobs/copy", "", "X-Amz-Copy-Source: bkt/k").is(denied)
+}
+
+func TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	content := strings.Repeat("x", 30_000)
+	c.do("PUT /bkt/k", content).is("200")
+	busy := s.gateway(func(config *s3api.Config) {
+		config.AllowWrite = func() error {
+			c.do("PUT /bkt/k", content).is("200")
+			return nil
+		}
+	})
 	var failure error
-	if got := c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: CRC32"); got.status != http.StatusOK {
+	if got := busy.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: SHA1"); got.status != http.StatusOK {
 		got.is("503 ServiceUnavailable")
 		failure = fmt.Errorf("got %d", got.status)
 	}

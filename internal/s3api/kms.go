@@ -21,7 +21,7 @@ import (
 type KMS interface {
 	// InUse reports whether the bucket may hold anything under such a key. It must answer from memory.
 	InUse() bool
-	// TryRead reads a byte of each segment from the bucket. Without any, it tries the bucket's default key.
+	// TryRead reads a byte of each segment from the bucket. Without any, it tries the keys of the objects that are in the log.
 	TryRead(ctx context.Context, segments ...string) error
 	// KeyOf is a kmscheck.KeyOf.
 	KeyOf(ctx context.Context, segment string) (string, error)
@@ -30,7 +30,7 @@ type KMS interface {
 // unknownAge is for the source of a copy. That shares its bytes under a new date, so a chain of copies would stay young.
 const unknownAge = kmscheck.Bound
 
-// checkKMS is called before a version's bytes are served or copied. wanted is empty if they are only shared.
+// checkKMS is called before a version's bytes are served or copied. wanted is empty until it is known which.
 func (c *call) checkKMS(reading *store.Reading, wanted span) error {
 	v := reading.Version
 	age := c.ageOf(v.Modified)
@@ -41,6 +41,15 @@ func (c *call) checkKMS(reading *store.Reading, wanted span) error {
 		age = unknownAge
 	}
 	return c.checkOwnKMS(v, max(age, c.ageOfContent(v)), wanted)
+}
+
+// checkSharedKMS is for a write that takes over all of a version's bytes. Asking about a huge one can take long.
+func (c *call) checkSharedKMS(v object.Version) error {
+	if !c.config.KMS.InUse() {
+		return nil
+	}
+	defer c.keepAlive()()
+	return c.checkOwnKMS(v, unknownAge, span{length: v.Size})
 }
 
 func (c *call) ageOf(date time.Time) time.Duration { return c.config.Clock.Now().Sub(date).Abs() }
@@ -107,20 +116,17 @@ func stripesIn(blobs []stripe.Blob, wanted span) iter.Seq2[int, stripe.Stripe] {
 	}
 }
 
-// checkPartsKMS keeps a Complete from replacing an object with one that cannot be read. It asks about the oldest part,
-// whose key is the likeliest to have been retired. Reads find any other.
+// checkPartsKMS keeps a Complete from replacing an object with one that cannot be read.
 func (c *call) checkPartsKMS(parts []object.Part) error {
-	if !c.config.KMS.InUse() {
-		return nil
-	}
-	stored := slices.DeleteFunc(slices.Clone(parts), func(p object.Part) bool { return p.Blob.Size == 0 })
-	if len(stored) == 0 {
-		return nil
-	}
-	oldest := slices.MinFunc(stored, func(a, b object.Part) int { return a.Modified.Compare(b.Modified) })
 	// The answer is not about the upload's whole content, so it is not remembered as that.
-	part := object.Version{Content: stripe.NewContentID(), Size: oldest.Size, Blobs: []stripe.Blob{oldest.Blob}}
-	return c.checkOwnKMS(part, c.ageOf(oldest.Modified), span{})
+	old := object.Version{Content: stripe.NewContentID()}
+	for _, p := range parts {
+		if p.Blob.Size > 0 && c.ageOf(p.Modified) >= kmscheck.Bound {
+			old.Blobs = append(old.Blobs, p.Blob)
+			old.Size += p.Size
+		}
+	}
+	return c.checkSharedKMS(old)
 }
 
 // kmsOfLink returns the Checker of one link, so that another's outage excuses none of its reads.

@@ -101,9 +101,14 @@ func TestNoBytesOutlastAnEarlierDefaultKey(t *testing.T) {
 	later := s.gateway(underKeys, minutesLater(t), func(config *s3api.Config) {
 		config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: s.tier, Clock: config.Clock})
 	})
+	for _, look := range []string{"A: b", "X-Amz-Checksum-Algorithm: CRC32"} {
+		s.gateway(underKeys).do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/middle", look).is(denied)
+	}
 	resumed.client, between.client = later, later
 	resumed.complete(part, part).is(denied)
-	between.complete(part, part, part)
+	between.complete(part, part, part).is(denied)
+	between.client = c // to which the parts are new
+	between.complete(part, part, part).is("200")
 	later.beginCopy("/bkt/copy").copyRange(1, "/bkt/middle", len(part), 1).is(denied)
 	for _, read := range []string{"middle?partNumber=2", "between?partNumber=2", "tiny"} {
 		later.do("GET /bkt/"+read, "").is(denied)

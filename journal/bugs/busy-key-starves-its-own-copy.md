@@ -1,11 +1,15 @@
 # A copy onto itself that names a checksum can get 503 beside other writes
 
-**State:** open. **Found by:** a tester of [an earlier fix](copy-of-a-busy-source-is-refused.md), who did not write it.
+**State:** fixed for copies that share bytes. Open for one onto itself that must compute a checksum or encrypt. **Found by:** a tester of [an earlier fix](copy-of-a-busy-source-is-refused.md), who did not write it.
 
 **How it shows.** Its key is replaced during each of its few tries. Nothing is lost, and SDKs repeat it.
 
 **Cause.** It must look at the version that it replaces, and must undo no later one. So [the way out for other copies](copy-loses-every-race.md) is closed to it, as it is to a copy of an upload in parts.
 
-**What is left to try.** To let the log judge the checksum, which needs a new level.
+**Fix.** After one loss, a copy without conditions lets the log take any version that has the same ACL and kind of checksum (`object.Like`). That needs no level: it is spelt as an ETag, which an earlier leader finds unequal, and the copy then goes on as before.
 
-**Test.** `TestACopyOntoItselfOutlastsOtherWritesOfItsKey` in `internal/s3api` is expected to fail.
+**What is left.** A copy onto itself that moves its bytes needs its key to stay for that long. To win, it would have to hold up the other writers. A copy with conditions also goes the old way.
+
+**Tests.** `TestACopyOntoItselfOutlastsOtherWritesOfItsKey` in `internal/s3api` fails without the fix, and `TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead` holds the other side. `TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey` is expected to fail.
+
+**Cost.** None.

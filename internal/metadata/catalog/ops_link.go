@@ -99,6 +99,9 @@ type ReplaceNote struct{ Name, Old, New string }
 // JoinsNote begins the name under which package linked keeps a key's Completes, until their outcome is known.
 const JoinsNote = "completing\x00"
 
+// KMSNote names the note that some gateway has seen the bucket use a KMS key. Even a full catalog takes it.
+const KMSNote = "kms\x00"
+
 func (o ReplaceNote) code(c *codec.Coder) Op {
 	c.Text(&o.Name)
 	c.Text(&o.Old)
@@ -108,7 +111,7 @@ func (o ReplaceNote) code(c *codec.Coder) Op {
 
 func (o ReplaceNote) scope() scope {
 	grows := o.Old == "" && o.New != "" && !strings.HasPrefix(o.Name, JoinsNote) // which is soon removed again
-	return scope{reads: []string{sourceKey(o.Name)}, grows: grows}
+	return scope{reads: []string{sourceKey(o.Name)}, grows: grows && o.Name != KMSNote}
 }
 
 func (o ReplaceNote) apply(s *state) error {
