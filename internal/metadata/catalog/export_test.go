@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
 
@@ -20,4 +21,13 @@ func KeysInTheDateSlotOf(signer uint64, b object.BucketRef, key string, count in
 		}
 	}
 	return keys
+}
+
+// TrimDateSlots cuts the slots of dates that an entry writes as a leader of 505ead59 would.
+func TrimDateSlots(e Entry) {
+	writes := e.writesIn(Range{signedKeys, spillStartKey})
+	for i, p := range writes {
+		slot, _ := parseSlot(p.Key, p.Value)
+		writes[i].Value = codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot)
+	}
 }

@@ -1,10 +1,8 @@
 package catalog_test
 
 import (
-	"errors"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/object"
@@ -19,9 +17,7 @@ func afterManyChanges(t *testing.T, deleted ...string) func(signed uint64) bool 
 	c, head := readyCatalog(t, memkv.New())
 	log := newChainOn(c, head)
 	remove := func(key string, signed uint64) {
-		command := log.command(catalog.Delete{Bucket: bucket, Key: key})
-		command.Fence = &catalog.Fence{Began: command.ID.Seen, Wanted: command.ID.Seen, Origin: catalog.Origin{Signer: signer, Signed: signed}}
-		log.add(command)
+		log.deleteSigned(key, catalog.Origin{Signer: signer, Signed: signed})
 	}
 	for _, key := range deleted {
 		remove(key, firstDate)
@@ -47,9 +43,47 @@ func TestAForgottenDateIsNotTakenForNone(t *testing.T) {
 }
 
 func TestASlowClockCanWriteAKeyThatNobodyHasChanged(t *testing.T) {
-	var failure error
-	if afterManyChanges(t)(firstDate - 300) {
-		failure = errors.New("the PUT is refused as late")
+	isLate := afterManyChanges(t)
+	for _, behind := range []uint64{0, 300, 800} {
+		if isLate(firstDate - behind) {
+			t.Errorf("a PUT that is %d s behind is refused as late", behind)
+		}
 	}
-	knownissue.Expect(t, "bugs/slow-clock-is-refused-in-a-busy-store.md", failure)
+	if !isLate(firstDate - 3600) {
+		t.Error("a PUT passes that is older than all the dates that are kept")
+	}
+}
+
+func TestADateIsNotTakenForNoneOnceAnEarlierLeaderHasTrimmedItsSlotOrItsSpillIsCleared(t *testing.T) {
+	const signer = 7
+	for _, trimmed := range []bool{true, false} {
+		c, head := readyCatalog(t, memkv.New())
+		log := newChainOn(c, head)
+		remove := func(signed uint64, keys ...string) {
+			for _, key := range keys {
+				log.deleteSigned(key, catalog.Origin{Signer: signer, Signed: signed})
+			}
+		}
+		if !trimmed {
+			remove(firstDate, "k")
+		}
+		remove(firstDate+1, catalog.KeysInTheDateSlotOf(signer, bucket, "k", 40)...)
+		if trimmed {
+			catalog.TrimDateSlots(log.entries[len(log.entries)-1])
+		} else {
+			remove(firstDate+3600, catalog.KeysInTheDateSlotOf(signer, bucket, "other", 40)...)
+		}
+		_, err := c.Apply(t.Context(), head, log.entries)
+		must(t, err)
+		put := catalog.Put{Bucket: bucket, Version: object.Version{Key: "k"}}
+		if late, err := c.SignedLater(t.Context(), catalog.Origin{Signer: signer, Signed: firstDate - 4}, []catalog.Op{put}); !late || err != nil {
+			t.Errorf("trimmed %v: the PUT passes: %v", trimmed, err)
+		}
+	}
+}
+
+func (log *chain) deleteSigned(key string, o catalog.Origin) {
+	command := log.command(catalog.Delete{Bucket: bucket, Key: key})
+	command.Fence = &catalog.Fence{Began: command.ID.Seen, Wanted: command.ID.Seen, Origin: o}
+	log.add(command)
 }

@@ -14,16 +14,15 @@ package catalog
 // decides what a key holds.
 //
 // Nobody can tell when such a record is no longer needed, so the records are kept in two tables of
-// fixed size, which forget what was noted longest ago. See journal/bugs/late-write-of-a-direct-client.md.
+// fixed size, which forget what was noted longest ago. Dates outlast theirs for a while (spill.go).
+// See journal/bugs/late-write-of-a-direct-client.md.
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
 )
@@ -145,9 +144,6 @@ func (s *state) raiseRank(p place, rank uint64) {
 	}
 	slot = slices.DeleteFunc(slot, func(r ranked) bool { return r.name == p.name })
 	slot = append(slot, ranked{p.name, rank})
-	if strings.HasPrefix(p.slot, signedKeys) { // dates do not come in order, and latestPossibleIn needs the earliest to go first
-		slices.SortStableFunc(slot, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
-	}
 	s.put(p.slot, codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot))
 }
 
@@ -180,7 +176,7 @@ func (s *state) noteOrigin(c preparedCommand) {
 		s.raiseRank(o.attemptPlace(), o.Attempt)
 	}
 	for _, p := range c.signed {
-		s.raiseRank(p, o.Signed)
+		s.noteDate(p, o.Signed)
 	}
 }
 
@@ -195,17 +191,11 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 }
 
 // SignedLater reports whether ops could undo a write that the same signer signed clearly later. A request that is older
-// than all that the table remembers could.
+// than all that the catalog remembers could.
 func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
 	var places []place
 	for _, op := range ops {
 		places = append(places, o.datePlaces(op.scope().undoes)...)
 	}
-	slots, err := c.readSlots(ctx, places)
-	for i, p := range places {
-		if p.latestPossibleIn(slots[i]) >= o.Signed+ClearlyLater {
-			return true, nil
-		}
-	}
-	return false, err
+	return c.anyDateFrom(ctx, places, o.Signed+ClearlyLater)
 }

@@ -78,9 +78,10 @@ func (s *state) fetchFor(commands []preparedCommand) {
 		return
 	}
 	accounts := s.accountsOf(buckets)
+	spills := s.spillsOf(commands)
 	scanned := make(chan error)
 	go func(v view) { scanned <- s.prescan(&v, ranges) }(*s.view) // a copy, since the next read changes it
-	s.prefetch(slices.Concat(s.sharesOf(keys), s.aclSlotsOf(commands), accounts))
+	s.prefetch(slices.Concat(s.sharesOf(keys), s.aclSlotsOf(commands), accounts, spills))
 	s.check(<-scanned)
 }
 
