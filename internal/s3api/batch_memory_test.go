@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/datapath/ledger"
 	"mayfly/internal/s3api"
 )
@@ -90,7 +89,6 @@ func TestSmallDocumentsCountAgainstTheMemoryLimit(t *testing.T) {
 
 func TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime(t *testing.T) {
 	const batches, promised = 24, 10 * time.Second // there is room for 16
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t)
 		c := s.gatewayInMemory(func(c *s3api.Config) { c.MemoryLimit = 256 << 20 })
@@ -106,8 +104,7 @@ func TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime(t *testing.T) {
 		}
 		clients.Wait()
 		if last := slices.Max(took); last > promised {
-			failure = fmt.Errorf("the first batch was refused after %v, and the last after %v", slices.Min(took), last)
+			t.Errorf("the first batch was refused after %v, and the last after %v", slices.Min(took), last)
 		}
 	})
-	knownissue.Expect(t, "bugs/batch-is-refused-late.md", failure)
 }

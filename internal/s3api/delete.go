@@ -94,13 +94,13 @@ func (o objectToDelete) deletion() (object.Deletion, error) {
 
 // holdKeys waits for room for a batch's keys. It comes before decoding, so that a batch that waits holds only its text.
 // release may be called more than once.
-func (c *call) holdKeys(text []byte) (release func(), _ error) {
+func (c *call) holdKeys(text []byte, deadline time.Time) (release func(), _ error) {
 	const tagsPerKey = 4 // at the least
 	keys := int64(min(bytes.Count(text, []byte("<"))/tagsPerKey, object.MaxPage))
 	if keys <= fewKeys || c.link != nil { // a linked batch takes places instead, and its bucket may be slow
 		return func() {}, nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit/3)
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	if c.batchKeys.Acquire(ctx, keys) != nil {
 		return nil, object.ErrBusy
@@ -113,11 +113,20 @@ func (c *call) deleteObjects() error {
 	if err != nil {
 		return err
 	}
-	release, err := c.holdKeys(text)
+	// An outage must be answered within 10 s. A commit gives up after 6, so a longer wait than 3 comes out of its time.
+	arrived := time.Now()
+	deadline := arrived.Add(c.config.StallLimit * 3 / 10)
+	release, err := c.holdKeys(text, deadline)
 	if err != nil {
 		return err
 	}
 	defer release()
+	ctx := c.ctx
+	if time.Since(arrived) > c.config.StallLimit/10 {
+		limited, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		ctx = limited
+	}
 	var request deleteRequest
 	if err := syntax.DecodeXML(text, &request); err != nil {
 		return err
@@ -129,7 +138,7 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	c.noteBatch(request.Object, nil)
-	failures, err := c.deleteEach(request.Object)
+	failures, err := c.deleteEach(ctx, request.Object)
 	release() // the answer may never be read
 	c.noteBatch(request.Object, failures)
 	if err != nil {
@@ -172,7 +181,7 @@ func (c *call) auditBatch(status, size int) {
 }
 
 // deleteEach returns one error, or nil, for each object.
-func (c *call) deleteEach(objects []objectToDelete) ([]error, error) {
+func (c *call) deleteEach(ctx context.Context, objects []objectToDelete) ([]error, error) {
 	if c.scope.isDear(objects) { // to wait would hold the budget for documents, which others need
 		alone := c.expensiveBatch.TryLock()
 		if !alone {
@@ -192,5 +201,5 @@ func (c *call) deleteEach(objects []objectToDelete) ([]error, error) {
 		d.Refusal = cmp.Or(c.scopeOfDeletion(o), err)
 		deletions[i] = d
 	}
-	return c.deleteMany(deletions)
+	return c.deleteMany(ctx, deletions)
 }

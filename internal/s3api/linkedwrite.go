@@ -5,6 +5,7 @@ package s3api
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -142,9 +143,9 @@ func contentMD5(text []byte) string {
 }
 
 // deleteMany deletes from the request's bucket, of either kind. If it fails halfway, it returns the outcomes too.
-func (c *call) deleteMany(deletions []object.Deletion) ([]error, error) {
+func (c *call) deleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error) {
 	if c.link == nil {
-		outcomes, err := c.change.DeleteMany(c.ctx, c.bucket.BucketRef, deletions)
+		outcomes, err := c.change.DeleteMany(ctx, c.bucket.BucketRef, deletions)
 		if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced) {
 			c.vouchUnmade()
 		}
