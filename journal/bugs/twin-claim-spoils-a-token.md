@@ -1,11 +1,13 @@
-# A claim such as `"Exp": "senior"` gets a token refused
+# A claim such as `"Exp": "senior"` got a token refused
 
-**State:** open. **Found by:** a tester of [an earlier fix](claim-in-another-case.md), who did not write it.
+**State:** fixed. **Found by:** a tester of [an earlier fix](claim-in-another-case.md), who did not write it.
 
-**How it shows.** A valid token gets no key if it has a claim that differs from a standard one only in case, and is of another type.
+**How it showed.** A valid token got no key if it had a claim that differs from a standard one only in case, and is of another type.
 
-**Cause.** The OpenID library decodes the claims too, without regard to case, and fails.
+**Cause.** The OpenID library's verifier decoded the claims too, without regard to case, and failed.
 
-**What is left to try.** To verify the signature with the library's key set alone. Mayfly must then check the issuer's algorithms itself.
+**Fix.** Only the library's key set is used, for the signature. Mayfly itself requires one of the issuer's algorithms.
 
-**Test.** `TestAClaimInAnotherCaseMayHaveAnyType` in `internal/s3api/webidentity` is expected to fail.
+**Test.** `TestAClaimInAnotherCaseMayHaveAnyType` in `internal/s3api/webidentity` fails without the fix.
+
+**Cost.** None.

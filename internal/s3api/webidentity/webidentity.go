@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -31,8 +32,8 @@ const (
 	fetchBurst = 4
 )
 
-// fetchFailed begins the library's error if it could not get the keys. It has no type, and wraps nothing.
-const fetchFailed = "failed to verify signature: fetching keys"
+// fetchFailed begins the library's error if it could not get the keys. It has no type.
+const fetchFailed = "fetching keys"
 
 // The reasons for which a token is refused, apart from being invalid.
 var (
@@ -50,8 +51,41 @@ type issuer struct {
 	pace *rate.Limiter
 
 	// Only the one discovery that is under way uses these.
-	provider *oidc.Provider
+	provider *signer
 	found    time.Time
+}
+
+// signer is what an issuer says of its signatures.
+type signer struct {
+	KeysURL    string                    `json:"jwks_uri"`
+	Algorithms []jose.SignatureAlgorithm `json:"id_token_signing_alg_values_supported"`
+	keys       *oidc.RemoteKeySet
+}
+
+func discover(client *http.Client, issuerURL string) (*signer, error) {
+	ctx := oidc.ClientContext(context.Background(), client)
+	document, err := oidc.NewProvider(ctx, issuerURL)
+	if err != nil {
+		return nil, err
+	}
+	var p signer
+	if err := document.Claims(&p); err != nil {
+		return nil, err
+	}
+	if len(p.Algorithms) == 0 {
+		p.Algorithms = []jose.SignatureAlgorithm{jose.RS256}
+	}
+	p.keys = oidc.NewRemoteKeySet(ctx, p.KeysURL)
+	return &p, nil
+}
+
+// verify returns what a token says, if it is signed by one of the issuer's keys and algorithms. The library's own
+// verifier would also decode that, and wrongly: see claims.go.
+func (p *signer) verify(ctx context.Context, token string) ([]byte, error) {
+	if _, err := jose.ParseSignedCompact(token, p.Algorithms); err != nil {
+		return nil, err
+	}
+	return p.keys.VerifySignature(ctx, token) // which takes only public-key algorithms, whatever the issuer lists
 }
 
 // Subject returns the subject of a valid token.
@@ -60,8 +94,7 @@ func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience strin
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	signatureOnly := &oidc.Config{SkipIssuerCheck: true, SkipClientIDCheck: true, SkipExpiryCheck: true} // see claims.go
-	verified, err := provider.Verifier(signatureOnly).Verify(ctx, token)
+	verified, err := provider.verify(ctx, token)
 	if err != nil && strings.HasPrefix(err.Error(), fetchFailed) {
 		return "", fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
@@ -69,7 +102,7 @@ func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience strin
 		return "", err
 	}
 	var signed claims
-	if err := verified.Claims(&signed); err != nil {
+	if err := signed.UnmarshalJSON(verified); err != nil {
 		return "", err
 	}
 	if err := signed.check(issuerURL, audience, time.Now()); err != nil {
@@ -79,7 +112,7 @@ func (v *Verifier) Subject(ctx context.Context, token, issuerURL, audience strin
 }
 
 // provider finds an issuer's keys anew now and then, because the library never forgets one.
-func (v *Verifier) provider(ctx context.Context, issuerURL string) (*oidc.Provider, error) {
+func (v *Verifier) provider(ctx context.Context, issuerURL string) (*signer, error) {
 	known, _ := v.issuers.LoadOrStore(issuerURL, &issuer{pace: rate.NewLimiter(rate.Every(fetchGap), fetchBurst)})
 	i := known.(*issuer)
 	discovery := v.discoveries.DoChan(issuerURL, func() (any, error) {
@@ -87,7 +120,7 @@ func (v *Verifier) provider(ctx context.Context, issuerURL string) (*oidc.Provid
 			return i.provider, nil
 		}
 		client := &http.Client{Transport: i, Timeout: fetchLimit}
-		provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), client), issuerURL)
+		provider, err := discover(client, issuerURL)
 		if err == nil {
 			i.provider = provider
 			i.found = time.Now()
@@ -96,7 +129,7 @@ func (v *Verifier) provider(ctx context.Context, issuerURL string) (*oidc.Provid
 	})
 	select {
 	case result := <-discovery:
-		return result.Val.(*oidc.Provider), result.Err
+		return result.Val.(*signer), result.Err
 	case <-ctx.Done(): // only a caller who keeps its connection may wait, so that the limit on those bounds the callers
 		return nil, ctx.Err()
 	}

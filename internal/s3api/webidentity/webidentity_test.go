@@ -15,8 +15,6 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
-
-	"mayfly/internal/base/knownissue"
 )
 
 // provider is an identity provider on loopback, with one token that it has signed.
@@ -153,5 +151,7 @@ func TestAClaimInAnotherCaseMayHaveAnyType(t *testing.T) {
 	p := newProvider(t)
 	members := fmt.Sprintf(`{"iss": %q, "aud": "mayfly", "sub": "job", "exp": %d, "Exp": "senior"}`, p.url, time.Now().Unix()+3600)
 	_, err := new(Verifier).Subject(t.Context(), oidctest.SignIDToken(p.key, "k", oidc.RS256, members), p.url, "mayfly")
-	knownissue.Expect(t, "bugs/twin-claim-spoils-a-token.md", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
