@@ -96,11 +96,15 @@ export class MayflyStack extends Stack {
   }
 
   addGateways(role, members) {
-    const { dnsName, linkedBuckets, name, tlsSecret } = this.options;
+    const { backupBuckets = [], dnsName, linkedBuckets, name, tlsSecret } = this.options;
     allow(role, ['lambda:InvokeFunction'], [this.functionArns]);
     allow(role, ['cloudwatch:PutMetricData'], ['*'], { StringEquals: { 'cloudwatch:namespace': 'Mayfly' } });
     for (const link of linkedBuckets.filter((link) => !link.endpoint && !link.anonymous)) {
       this.allowLinkedBucket(role, link);
+    }
+    for (const bucket of backupBuckets.map((backup) => this.bucketArn(backup))) {
+      allowStore(role, bucket, `${bucket}/*`);
+      this.allowKeysOf(role, bucket, ['kms:Decrypt', 'kms:GenerateDataKey']);
     }
 
     const zone = new route53.PrivateHostedZone(this, 'Zone', { zoneName: dnsName, vpc: this.network.vpc });
@@ -218,9 +222,7 @@ export class MayflyStack extends Stack {
   // nodeRole has what gateways and members both need: the bucket, and the cluster secret.
   nodeRole(id) {
     const role = new iam.Role(this, id, { assumedBy: new iam.ServicePrincipal('ec2.amazonaws.com') });
-    // The rights to see versions are for `mayfly fsck`, which has to run on a node to reach the catalog.
-    allow(role, ['s3:ListBucket', 's3:GetLifecycleConfiguration', 's3:GetIntelligentTieringConfiguration', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [this.bucket.bucketArn]);
-    allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [this.bucket.arnForObjects('*')]);
+    allowStore(role, this.bucket.bucketArn, this.bucket.arnForObjects('*'));
     allow(role, ['secretsmanager:GetSecretValue'], [this.clusterSecret.secretArn]);
     // An object stays under the key that it was written with, whatever kmsKey is now. So the role
     // may decrypt with any key, but only through S3 and for this bucket.
@@ -236,13 +238,25 @@ export class MayflyStack extends Stack {
 
   // A linked bucket that has only readers is one that the gateways cannot change either.
   allowLinkedBucket(role, link) {
-    const bucket = `arn:${this.partition}:s3:::${link.bucket}`;
+    const bucket = this.bucketArn(link.bucket);
     allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging', 's3:GetObjectAcl', 's3:GetBucketAcl',
-      's3:GetBucketVersioning'], [bucket, `${bucket}/*`]);
+      's3:GetBucketVersioning', 's3:GetObjectAttributes'], [bucket, `${bucket}/*`]);
+    this.allowKeysOf(role, bucket, link.users?.length > 0 ? ['kms:Decrypt', 'kms:GenerateDataKey'] : ['kms:Decrypt']);
     if (link.users?.length > 0) {
       allow(role, ['s3:PutObject', 's3:PutObjectTagging', 's3:DeleteObject', 's3:DeleteObjectTagging', 's3:AbortMultipartUpload',
-        's3:ListMultipartUploadParts', 's3:ListBucketMultipartUploads'], [bucket, `${bucket}/*`]);
+        's3:ListMultipartUploadParts', 's3:ListBucketMultipartUploads', 's3:PutObjectAcl'], [bucket, `${bucket}/*`]);
     }
+  }
+
+  // The stack knows neither the keys of somebody else's bucket nor its region. So it allows any, but only through S3 and for that bucket.
+  allowKeysOf(role, bucket, actions) {
+    allow(role, actions, [`arn:${this.partition}:kms:*:*:key/*`], {
+      StringLike: { 'kms:ViaService': 's3.*.amazonaws.com', 'kms:EncryptionContext:aws:s3:arn': [bucket, `${bucket}/*`] },
+    });
+  }
+
+  bucketArn(name) {
+    return `arn:${this.partition}:s3:::${name}`;
   }
 
   randomSecret(id, shape = {}) {
@@ -252,6 +266,12 @@ export class MayflyStack extends Stack {
   output(name, value) {
     new CfnOutput(this, name, { value });
   }
+}
+
+function allowStore(role, bucket, objects) {
+  // The rights to see versions are for `mayfly fsck`, which has to run on a node to reach the catalog.
+  allow(role, ['s3:ListBucket', 's3:GetLifecycleConfiguration', 's3:GetIntelligentTieringConfiguration', 's3:GetBucketVersioning', 's3:ListBucketVersions'], [bucket]);
+  allow(role, ['s3:GetObject', 's3:PutObject', 's3:DeleteObject'], [objects]);
 }
 
 const idsOf = (subnets) => subnets.map((subnet) => subnet.subnetId);

@@ -165,6 +165,11 @@ test('nodes have the rights to data that the guide lists, and functions have non
   }
 });
 
+const ofAnyKey = (statement) => statement.Resource === 'arn:partition:kms:*:*:key/*';
+const onlyFor = (name) => ({
+  StringLike: { 'kms:ViaService': 's3.*.amazonaws.com', 'kms:EncryptionContext:aws:s3:arn': [`arn:partition:s3:::${name}`, `arn:partition:s3:::${name}/*`] },
+});
+
 test('linked buckets and a KMS key add only their own rights', () => {
   const kmsKey = 'arn:aws:kms:us-east-1:123456789012:key/12345678-1234-1234-1234-123456789012';
   const other = synth({ kmsKey, linkedBuckets: [{ bucket: 'references', readers: ['a'] }, { bucket: 'results', users: ['a'] }] });
@@ -175,17 +180,21 @@ test('linked buckets and a KMS key add only their own rights', () => {
   assert.deepEqual(s3.filter((right) => /Put|Delete|Abort/.test(right) && right.includes('references')), []);
   assert.deepEqual(rights(other.statements('memberrole'), 's3'), rights(statements('memberrole'), 's3'));
   for (const role of ['gatewayrole', 'memberrole']) {
-    assert.deepEqual(rights(other.statements(role), 'kms'), [...rights(statements(role), 'kms'), `kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
+    assert.deepEqual(rights(other.statements(role).filter((s) => role === 'memberrole' || !ofAnyKey(s)), 'kms'), [...rights(statements(role), 'kms'), `kms:GenerateDataKey ${kmsKey}`, `kms:Decrypt ${kmsKey}`]);
   }
+  assert.deepEqual(other.statements('gatewayrole').filter(ofAnyKey).map((s) => [s.Action, s.Condition]),
+    [['kms:Decrypt', onlyFor('references')], [['kms:Decrypt', 'kms:GenerateDataKey'], onlyFor('results')]]);
   assert.throws(() => synth({ linkedBuckets: [{ bucket: 'b', secret_key: 'secret' }] }), /readable in the template/);
 });
 
-test('gateways have the rights that links and backups rely on', { todo: 'expected failure (journal/bugs/stack-lacks-rights.md)' }, () => {
-  const granted = synth({ linkedBuckets: [{ bucket: 'results', users: ['a'] }] }).statements('gatewayrole');
+test('gateways have the rights that links and backups rely on', () => {
+  const granted = synth({ linkedBuckets: [{ bucket: 'results', users: ['a'] }], backupBuckets: ['copies'] }).statements('gatewayrole');
   for (const action of ['s3:PutObjectAcl', 's3:GetObjectAttributes']) {
     assert.ok(rights(granted, 's3').includes(`${action} arn:partition:s3:::results/*`), action);
   }
   assert.ok(granted.some((s) => [s.Action].flat().includes('kms:Decrypt') && JSON.stringify(s).includes(':::results')), "the link's KMS key");
+  assert.ok(rights(granted, 's3').includes('s3:PutObject arn:partition:s3:::copies/*'));
+  assert.deepEqual(granted.filter(ofAnyKey).map((s) => [s.Action, s.Condition]), ['results', 'copies'].map((name) => [['kms:Decrypt', 'kms:GenerateDataKey'], onlyFor(name)]));
 });
 
 test('nodes can read what an earlier KMS key holds, but only through S3 and in their own bucket', () => {
