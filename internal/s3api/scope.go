@@ -72,7 +72,7 @@ func (c *call) serveInScope(r route) error {
 		}
 	}
 	if !c.inScope(r) {
-		return apierr.AccessDenied()
+		return c.refuseOutOfScope(r)
 	}
 	err := c.authorizeAndServe(r)
 	// As on S3, only someone who may list a key learns that it is absent.
@@ -83,11 +83,31 @@ func (c *call) serveInScope(r route) error {
 	return err
 }
 
+// refuseOutOfScope says that a bucket exists, in place of denying its creation, if the caller may work in it. rclone tries
+// to create its bucket before every upload, and goes on only after that refusal.
+func (c *call) refuseOutOfScope(r route) error {
+	if r.name != "CreateBucket" || c.sharesByHeader() || !c.scope.concerns(c.bucketName) {
+		return apierr.AccessDenied()
+	}
+	b, err := c.freshBucket(c.bucketName)
+	switch {
+	case err == nil && (c.controls(b) || c.link != nil && c.link.Admits(c.user.Name, true)):
+		return object.ErrBucketOwned
+	case err == nil, errors.Is(err, object.ErrNoSuchBucket):
+		return apierr.AccessDenied()
+	}
+	return err
+}
+
+func (s scope) concerns(bucket string) bool {
+	return !slices.ContainsFunc(s, func(p *policy.Policy) bool { return !p.Concerns(bucket) })
+}
+
 func (c *call) inScope(r route) bool {
 	action := actionOf(r.name)
 	switch {
 	case r.name == "DeleteObjects": // deleteEach asks scopeOfDeletion about each
-		return !slices.ContainsFunc(c.scope, func(p *policy.Policy) bool { return !p.Concerns(c.bucketName) })
+		return c.scope.concerns(c.bucketName)
 	case action == "", r.name == "CreateBucket" && c.sharesByHeader(), c.mayBeRewritten(c.bucketName, c.query.Get("prefix")):
 		return false
 	case c.link != nil && c.query.Has("tagging") && strings.HasSuffix(c.key, "/"): // versitygw drops that slash

@@ -68,7 +68,7 @@ func TestExpiringKeys(t *testing.T) {
 
 	t.Run("in use", func(t *testing.T) {
 		for name, test := range map[string]func(team){
-			"awscli": team.awscli, "go-sdk": team.goSDK, "web identities": team.webIdentities, "a trusting agent": team.trustingAgent,
+			"awscli": team.awscli, "rclone": team.rclone, "go-sdk": team.goSDK, "web identities": team.webIdentities, "a trusting agent": team.trustingAgent,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -180,6 +180,24 @@ func (m team) awscli() {
 		aws --endpoint-url $OTHER s3 cp reads.bam s3://team/run/cli.bam
 		curl -sf "$(aws --endpoint-url $OTHER s3 presign s3://team/run/cli.bam)" | cmp - reads.bam
 		(aws --endpoint-url $OTHER s3 ls s3://team/ 2>&1 || true) | grep AccessDenied`)
+}
+
+// rclone tries to create its bucket before it writes there.
+func (m team) rclone() {
+	files := m.tree()
+	m.shell(`sed -n '/^{"Version"/,/^]}/{s/:work/:team/;p;/^]}/q}' $PROJECT/docs/guide/identities.md >policy.json
+		read -r AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_SESSION_TOKEN < <(aws --endpoint-url $AWS_ENDPOINT_URL sts assume-role \
+			--role-arn ` + roleARN + `any --role-session-name rclone --policy file://policy.json \
+			--query 'Credentials.[AccessKeyId,SecretAccessKey,SessionToken]' --output text)
+		export AWS_SESSION_TOKEN RCLONE_CONFIG_HERE_TYPE=s3 RCLONE_CONFIG_HERE_ENDPOINT=$OTHER
+		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_UPLOAD_CUTOFF=8M RCLONE_RETRIES=1 RCLONE_LOW_LEVEL_RETRIES=1
+		rclone sync in here:team/run-42
+		rclone check in here:team/run-42
+		rclone move here:team/run-42/deep here:team/run-42/away
+		rclone copy here:team/run-42/away here:team/run-42/deep
+		rclone delete here:team/run-42/away
+		if rclone copy in/empty here:team/other || rclone mkdir here:other; then exit 1; fi`)
+	m.holds("run-42/", files)
 }
 
 func (m team) goSDK() {
