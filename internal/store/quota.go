@@ -35,8 +35,18 @@ func (s *Store) Accounts(ctx context.Context) ([]catalog.Account, error) {
 	return snapshot.Accounts(ctx)
 }
 
-// SetQuota sets the limits of a bucket or a user. It deletes nothing, even if more is stored already.
-func (s *Store) SetQuota(ctx context.Context, quota catalog.SetQuota) error {
-	_, err := s.log.Commit(ctx, quota)
-	return err
+// ChangeQuota sets the limits of a bucket or a user. It deletes nothing, even if more is stored already.
+func (w *Write) ChangeQuota(ctx context.Context, quota catalog.SetQuota) error {
+	return w.commit(ctx, quota)
 }
+
+// SetQuota is ChangeQuota for an operator who waits for as long as ctx lasts.
+func (s *Store) SetQuota(ctx context.Context, quota catalog.SetQuota) error {
+	return s.NewWrite(operator(ctx.Err), catalog.Origin{}, s.now()).ChangeQuota(ctx, quota)
+}
+
+// operator is a Client that has left once the function fails.
+type operator func() error
+
+func (operator) Allowed() error                    { return nil }
+func (o operator) Waiting(catalog.CommandID) error { return o() }

@@ -11,6 +11,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -164,7 +165,11 @@ func (s *Store) dropAbandoned(ctx context.Context, bucket string) error {
 		if err != nil || len(drops) == 0 {
 			return err
 		}
-		if _, err := s.log.CommitAll(ctx, drops); err != nil {
+		results, err := s.log.CommitAll(ctx, drops)
+		for _, result := range results {
+			err = cmp.Or(err, unlessRefusal(result.Err())) // after a refusal, the upload is not listed again
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"mayfly/internal/datapath"
@@ -116,10 +117,16 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 		return s.tier.Confirm(ctx, part.Blob, catalog.NeedsClaim(op))
 	})
 	// With any other refusal, the log has released the bytes.
-	if err != nil && (!isRefusal(err) || errors.Is(err, object.ErrOvertaken) || errors.Is(err, object.ErrSuperseded)) {
+	if err != nil && (!isRefusal(err) || isUnjudged(err)) {
 		s.abandon(blobs)
 	}
 	return part, result, err
+}
+
+// isUnjudged reports whether a refusal came before the op itself was looked at.
+func isUnjudged(err error) bool {
+	refusal, _ := errors.AsType[object.Refusal](err)
+	return slices.Contains([]object.Refusal{object.ErrOvertaken, object.ErrSuperseded, object.ErrCatalogFull, object.ErrTooLarge}, refusal)
 }
 
 // receive returns once the body has passed its checks, and its bytes are durable or inline. It stages the

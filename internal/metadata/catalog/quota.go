@@ -214,7 +214,9 @@ func (o SetQuota) code(c *codec.Coder) Op {
 	return o
 }
 
-func (o SetQuota) scope() scope { return scope{reads: []string{o.key(), bucketKey(o.Bucket)}} }
+func (o SetQuota) scope() scope {
+	return scope{reads: []string{o.key(), bucketKey(o.Bucket)}, undoes: []string{o.key()}, makes: []string{o.key()}}
+}
 
 func (o SetQuota) apply(s *state) error {
 	a := s.account(o.Holder)

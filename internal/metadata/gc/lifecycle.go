@@ -84,7 +84,7 @@ func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) 
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		for _, inHours := range []bool{true, false} {
-			set := ruleSet{b.BucketRef, inHours}
+			set := ruleSet{bucket: b.BucketRef, inHours: inHours}
 			if err := c.takeTurn(ctx, set, b, today); err != nil {
 				return err
 			}
@@ -95,10 +95,11 @@ func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) 
 	return unfinished, err
 }
 
-// ruleSet is those of a bucket's rules that count hours, or the others.
+// ruleSet is those of a bucket's rules that count hours, or that abort uploads, or the others.
 type ruleSet struct {
 	bucket  object.BucketRef
 	inHours bool
+	uploads bool
 }
 
 // expiry is a scan for a ruleSet, which is either under way or resting.
@@ -116,6 +117,7 @@ const (
 	restPerVersion = 200 * time.Microsecond
 	fewVersions    = 10_000
 	manyVersions   = 500_000
+	fewUploads     = 100
 
 	longestTurn = 10 * time.Second
 	leastTurn   = 100 * time.Millisecond // at any time scale
@@ -187,20 +189,31 @@ func (c *Collector) abortUploads(ctx context.Context, b object.Bucket, today cal
 	if !slices.ContainsFunc(b.Lifecycle, func(r object.Rule) bool { return r.AbortAfterDays > 0 }) {
 		return nil
 	}
+	set := ruleSet{bucket: b.BucketRef, uploads: true}
+	if last := c.expiries[set]; last.bucketStamp == b.Stamp && today.now.Before(last.restsUntil) {
+		return nil
+	}
+	delete(c.expiries, set)
 	snapshot, err := c.cfg.Catalog.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	aborts := batch{log: c.cfg.CommitLog, done: &c.aborted}
+	kept, anyDue := 0, false
 	err = snapshot.Uploads(ctx, b.Name, func(u object.Upload) error {
 		if !today.aborts(b.Lifecycle, u) {
+			kept++
 			return nil
 		}
+		anyDue = true
 		abort := catalog.Abort{Bucket: b.BucketRef, Key: u.Key, ID: u.ID}
 		return aborts.add(ctx, catalog.ExpireUpload{Abort: abort, BucketStamp: b.Stamp})
 	})
 	if err != nil {
 		return err
+	}
+	if kept >= fewUploads && !anyDue { // uploads fall due only at midnight
+		c.expiries[set] = expiry{bucketStamp: b.Stamp, restsUntil: today.now.Truncate(today.day).Add(today.day)}
 	}
 	return aborts.flush(ctx)
 }

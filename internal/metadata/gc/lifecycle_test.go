@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/lifecycle"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 func (r *rig) setRules(rules ...object.Rule) {
@@ -204,4 +205,27 @@ func TestALargeExpiryHoldsUpNoOtherBucketAndEarnsNoRest(t *testing.T) {
 	}
 	r.bucket = large
 	r.expectKeys()
+}
+
+func TestAScanOfManyUploadsRestsUntilSomeCanFallDue(t *testing.T) {
+	r := newRig(t)
+	var uploads []catalog.Op
+	began := time.Now()
+	for range fewUploads {
+		u := object.Upload{Key: "key", ID: object.NewUploadID(began, stripe.NewContentID()), Initiated: began}
+		uploads = append(uploads, catalog.CreateUpload{Bucket: r.bucket, Upload: u})
+	}
+	r.must(r.collector.commit(t.Context(), uploads...))
+	r.setRules(object.Rule{AbortAfterDays: 1})
+	b, err := r.Bucket(t.Context(), r.bucket.Name)
+	r.must(err)
+	const day = 24 * time.Hour
+	r.must(r.collector.abortUploads(t.Context(), b, calendar{began, day}))
+	if scan := r.collector.expiries[ruleSet{bucket: r.bucket, uploads: true}]; !scan.restsUntil.After(began) {
+		t.Error("the scan does not rest")
+	}
+	r.must(r.collector.abortUploads(t.Context(), b, calendar{began.Truncate(day).Add(2 * day), day}))
+	if left, err := r.Uploads(t.Context(), r.bucket, object.Query{Limit: 1}); err != nil || len(left.Items) > 0 {
+		t.Errorf("uploads that are due are left: %v", err)
+	}
 }
