@@ -246,6 +246,32 @@ func TestMembersThatAreKilledRightAfterAWriteRememberIt(t *testing.T) {
 	s.expectRefusals()
 }
 
+func TestNoWriteIsAcknowledgedBeforeMostMembersHaveSyncedTheirNotes(t *testing.T) {
+	s := newNotedStore(t)
+	must(t, s.c.API.Heal(t.Context()))
+	s.e.eventuallyHolds(t, "later", []byte("later"))
+	must(t, s.e.put(t.Context(), "first", nil))
+	s.awaitNotes()
+	for i := range 20 {
+		want := s.lastEntry() + 1
+		must(t, s.e.put(t.Context(), fmt.Sprint(i), nil))
+		if synced := slices.DeleteFunc(slices.Clone(s.notes), func(file string) bool { return syncedEntry(file) < want }); len(synced) < 2 {
+			t.Fatalf("entry %d was acknowledged when only %q had it", want, synced)
+		}
+	}
+}
+
+// syncedEntry returns the last entry in the slots that a member writes only to sync them. Those are all but the first.
+func syncedEntry(file string) (number uint64) {
+	text, _ := os.ReadFile(file + ".latest")
+	for at := 64 << 10; at < len(text); at += 64 << 10 {
+		var note lineage.Note
+		_ = json.NewDecoder(bytes.NewReader(text[at:])).Decode(&note)
+		number = max(number, note.Number)
+	}
+	return number
+}
+
 // notedEntry returns 0 unless the file holds a note.
 func notedEntry(file string) uint64 {
 	var note lineage.Note

@@ -48,6 +48,8 @@ type incarnation struct {
 	done   chan struct{}
 	// successor is set once the member's note may pass on to this catalog.
 	successor atomic.Pointer[lineage.Successor]
+	// secured is the last entry that this member has had a majority sync.
+	secured atomic.Uint64
 }
 
 func (l *incarnation) start(ctx context.Context, m *Member) {

@@ -164,6 +164,7 @@ func New(cfg Config) (*Member, error) {
 	m.peerCalls = m.newPeerCalls()
 	copyCall.Handle(m.peerCalls, m.sendTables)
 	saveCall.Handle(m.peerCalls, m.saveForPeer)
+	noteCall.Handle(m.peerCalls, m.noteForPeer)
 	m.polled.Store(new([]Status))
 	m.store.Store(&cfg.Store)
 	m.proofs.byName = map[string]*proof{}

@@ -118,7 +118,8 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 	r.noted = make([]rebuild.Noted, len(r.inForce))
 	for i, n := range r.inForce {
 		requests.Go(func() error {
-			parting, err := n.Parting(ctx, m.bucket(), epochs.Opened)
+			// Where this epoch goes on is compared with the notes by its rebuild, and by objection.
+			parting, err := n.Parting(ctx, m.bucket(), min(epochs.Opened, max(n.Epoch, l.epoch-1)))
 			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: parting}
 			return err
 		})
@@ -195,7 +196,7 @@ func (l *incarnation) reviewAsVoter(ctx context.Context, s *server, epochs ident
 	return l.member.restores(epochs).DropCalledOff(ctx, r.head.Opening)
 }
 
-// saveNotes syncs the note now and then, and at once when it passes to another catalog.
+// saveNotes saves the note now and then, and at once when it passes to another catalog.
 func (m *Member) saveNotes(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
 		select {

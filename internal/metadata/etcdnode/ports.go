@@ -71,7 +71,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch strings.TrimPrefix(r.URL.Path, rpc.PathPrefix) {
-	case string(witnessCall), string(leaderCall), string(copyCall), string(saveCall):
+	case string(witnessCall), string(leaderCall), string(copyCall), string(saveCall), string(noteCall):
 		m.peerCalls.ServeHTTP(w, r)
 		return
 	}

@@ -47,6 +47,7 @@ func (l *incarnation) newReplica(ctx context.Context, s *server) *replica.Replic
 	return replica.New(ctx, replica.Config{
 		Etcd: s.etcd, Dir: s.etcd.Cfg.DataDir + ".tables", Space: l.member.leastRoom, Logger: l.logger,
 		Bucket: l.member.checkpointBucket(), See: l.see,
+		Secure: func(ctx context.Context, head catalog.Head) error { return l.secure(ctx, s, head) },
 		Source: func(whole bool) (func(context.Context, tables.Request) (io.ReadCloser, error), bool) {
 			others := slices.DeleteFunc(l.withTables(*l.member.polled.Load()), func(o Status) bool { return whole && o.Space.Missing > 0 })
 			if len(others) == 0 {

@@ -25,6 +25,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
@@ -50,7 +51,7 @@ func (n Note) LackedBy(o catalog.Opening) bool {
 }
 
 // Parting says what shows that the bucket's history has left the note's before the noted entry, or returns "".
-// opened is the newest epoch that the bucket has opened.
+// opened is the newest epoch that may have gone on in the bucket.
 //
 // A copy of a bucket goes its own way only under a catalog of its own. If it was made before the note's epoch, it has
 // another record of that epoch, or none. If it was made during it, a later epoch began there before the noted entry.
@@ -72,12 +73,25 @@ func (n Note) Parting(ctx context.Context, bucket backing.Bucket, opened uint64)
 	if err := requests.Wait(); err != nil {
 		return "", err
 	}
+	unnamed := attribute(starts, n.Epoch, opened)
+	var saver catalog.Head
+	if unnamed > n.Epoch {
+		var err error
+		if saver, err = n.saverBeyond(ctx, bucket); err != nil {
+			return "", err
+		}
+	}
+	const goneOn = "another catalog has gone on there from entry %d"
 	var trace string
 	switch early := slices.IndexFunc(starts, n.cutShortBy); {
+	case saver.Ready && saver.Opening == n.Opening:
+		return "", nil
 	case opened < n.Epoch, founders != "" && founders != n.Founders:
 		trace = fmt.Sprintf("it never had the member's catalog of epoch %d", n.Epoch)
+	case saver.Ready && n.LackedBy(saver.Opening):
+		trace = fmt.Sprintf(goneOn, saver.Opening.Number)
 	case early >= 0:
-		trace = fmt.Sprintf("another catalog has gone on there from entry %d", starts[early].Number-1)
+		trace = fmt.Sprintf(goneOn, starts[early].Number-1)
 	default:
 		return "", nil
 	}
@@ -86,6 +100,38 @@ func (n Note) Parting(ctx context.Context, bucket backing.Bucket, opened uint64)
 		return "", err
 	}
 	return trace, nil
+}
+
+// attribute gives an epoch to the starts that an earlier release has left, which name none, and returns it. That is the last one
+// after the noted epoch that no start names. If there is none, they are a deposed leader's, and get the noted one, which means nothing.
+func attribute(starts []history.Start, noted, opened uint64) (unnamed uint64) {
+	numbers, epochs := map[uint64]bool{}, map[uint64]bool{}
+	for _, s := range starts {
+		numbers[s.Number] = numbers[s.Number] || s.Epoch > 0
+		epochs[s.Epoch] = true
+	}
+	for unnamed = opened; unnamed > noted && epochs[unnamed]; {
+		unnamed--
+	}
+	for i, s := range starts {
+		if !numbers[s.Number] {
+			starts[i].Epoch = unnamed
+		}
+	}
+	return unnamed
+}
+
+// saverBeyond returns the head of the catalog whose checkpoint has replaced the noted entry, if that can be read.
+// It shows even a catalog of an earlier release that began just where the note's did, and so has left no start.
+func (n Note) saverBeyond(ctx context.Context, bucket backing.Bucket) (head catalog.Head, _ error) {
+	m, err := history.NewestCheckpoint(ctx, bucket)
+	if err == nil && m.Position.Number > n.Number {
+		head, err = tables.SaverOf(ctx, bucket, m)
+	}
+	if errors.Is(err, checkpoint.ErrIncomplete) { // which the rebuild reports
+		return catalog.Head{}, nil
+	}
+	return head, err
 }
 
 // cutShortBy reports whether a later catalog than the note's has found the log without the noted entry.

@@ -3,12 +3,13 @@ package lineage
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"testing"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 )
@@ -61,20 +62,44 @@ func TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog(t *testing.T) {
 	expectParted(t, bucket, false, first)
 }
 
+// serveAsEarlierRelease leaves only the start that names no epoch.
+func serveAsEarlierRelease(t *testing.T, bucket *backingtest.Fake, opening, last uint64) Note {
+	n := serve(t, bucket, opening, last)
+	must(t, bucket.Delete(t.Context(), fmt.Sprint(history.Numbered(history.StartPrefix, opening+1), ".", n.Epoch)))
+	n.Opening.Nonce = n.Epoch
+	return n
+}
+
+// save has a note's catalog write a checkpoint.
+func save(t *testing.T, bucket backing.Bucket, by Note, number uint64) {
+	records, err := tables.Open(t.TempDir() + "/tables")
+	must(t, err)
+	must(t, records.Apply(catalog.SwapHead(catalog.Head{}, headAt(by.Opening, number)), tables.Position{Count: 1, Revision: 1}))
+	m, err := records.Save(t.Context(), bucket, nil)
+	must(t, errors.Join(err, m.WriteDraft(t.Context(), bucket), m.Publish(t.Context(), bucket), records.Close()))
+}
+
 func TestACopyThatOnlyAnEarlierReleaseHasServedIsKnownWithoutItsLog(t *testing.T) {
-	ctx, bucket := t.Context(), backingtest.New()
+	bucket := backingtest.New()
 	original := serve(t, bucket, 0, 10)
-	fork := serve(t, bucket, 5, 99)
+	putBack := bucket.Snapshot()
+	serveAsEarlierRelease(t, bucket, 5, 99)
+	expectParted(t, bucket, true, original)
+	serve(t, bucket, 99, 100)
 	expectParted(t, bucket, true, original)
 
-	// An earlier release leaves only the start that names no epoch.
-	start := history.Numbered(history.StartPrefix, fork.Opening.Number+1)
-	must(t, backing.Walk(ctx, bucket, start, start, func(e backing.Entry) error { return bucket.Delete(ctx, e.Key) }))
-	trace, err := original.Parting(ctx, bucket, fork.Epoch)
-	must(t, err)
-	var failure error
-	if trace == "" {
-		failure = errors.New("a note of entry 10 passes for a copy that has gone on from entry 5")
-	}
-	knownissue.Expect(t, "bugs/members-believe-a-forked-bucket.md", failure)
+	putBack()
+	save(t, bucket, serveAsEarlierRelease(t, bucket, 0, 99), 99)
+	expectParted(t, bucket, true, original)
+}
+
+func TestTheStartOfADeposedLeaderOfAnEarlierReleaseRaisesNoAlarm(t *testing.T) {
+	bucket := backingtest.New()
+	old := serve(t, bucket, 0, 10)
+	must(t, bucket.Create(t.Context(), history.Numbered(history.StartPrefix, 5)))
+	serve(t, bucket, 20, 30)
+	expectParted(t, bucket, false, old)
+	save(t, bucket, old, 20)
+	serveAsEarlierRelease(t, bucket, 30, 40)
+	expectParted(t, bucket, false, old)
 }

@@ -3,12 +3,17 @@ package lineage
 // A member keeps its note in two files:
 //
 //   - "history" is replaced whole and synced, in the background, so a power failure leaves the old note or the new one.
-//   - "history.latest" is overwritten in place before an entry is acknowledged or read, so the end of the process, however
-//     sudden, loses nothing. It is not synced, and counts only as a continuation of the first: an operator who removes
-//     that, or puts an old one back, need not know of the second.
+//   - "history.latest" is overwritten in place, which is quick enough for every batch. It counts only as a continuation
+//     of the first: an operator who removes that, or puts an old one back, need not know of the second.
+//
+// The second has three slots, of which the last to be written counts. See writes slot 0 before an entry is read, so the
+// end of the process loses nothing. Sync writes slots 1 and 2 in turn before an entry is acknowledged, so a power
+// failure can tear only a slot on which no answer rests yet.
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,15 +22,21 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 
 	"mayfly/internal/metadata/catalog"
 )
 
-const latestSuffix = ".latest"
+const (
+	latestSuffix = ".latest"
+	// slotSize keeps the slots on different pages, and holds a note that lists a thousand restores.
+	slotSize = 64 << 10
+)
 
 // Notebook holds one member's note. It is safe for concurrent use.
 type Notebook struct {
@@ -38,19 +49,32 @@ type Notebook struct {
 	mu      sync.Mutex // is held while the latest note is written, but not while one is saved
 	saved   *Note
 	latest  *os.File
-	failure error // of the last write to latest
+	writes  uint64 // to latest, by any process
+	failure error  // of a write to latest since the last Save
+
+	// syncing has a value while a sync runs, and guards syncs.
+	syncing  chan struct{}
+	syncs    int64
+	changes  atomic.Uint64 // of the note
+	synced   atomic.Uint64 // how many of those the last sync has covered
+	syncFile func(*os.File) error
 }
 
-// latestNote is the content of the second file.
+// latestNote is one slot of the second file.
 type latestNote struct {
 	Note
 	// After is the opening in the first file, when this one was written. It is zero if there was none.
 	After catalog.Opening `json:"after"`
+	// Write counts the writes to the file.
+	Write uint64 `json:"write"`
 }
 
 // NewNotebook returns an empty notebook for a member's directory.
 func NewNotebook(dir string) *Notebook {
-	return &Notebook{path: filepath.Join(dir, "history"), saved: new(Note), Begun: make(chan struct{}, 1)}
+	return &Notebook{
+		path: filepath.Join(dir, "history"), saved: new(Note), Begun: make(chan struct{}, 1),
+		syncing: make(chan struct{}, 1), syncFile: fileutil.Fdatasync,
+	}
 }
 
 // Open takes up the note that an earlier process has left. A damaged one counts as none.
@@ -59,8 +83,9 @@ func (b *Notebook) Open(member string, logger *slog.Logger) (err error) {
 		logger.Warn("this member's note of the store's history is damaged, and counts as none", "file", b.path, "error", err)
 	}
 	note := *b.saved
-	var latest latestNote
-	if readFile(b.path+latestSuffix, &latest) == nil && latest.continues(note) {
+	latest := readLatest(b.path + latestSuffix)
+	b.writes = latest.Write
+	if latest.continues(note) {
 		note = latest.Note
 	}
 	if note.Store != "" {
@@ -68,7 +93,20 @@ func (b *Notebook) Open(member string, logger *slog.Logger) (err error) {
 		b.note.Store(&note)
 	}
 	b.latest, err = os.OpenFile(b.path+latestSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	_ = b.syncDir() // Save reports a disk that fails
 	return err
+}
+
+// readLatest returns the zero value if no slot is sound.
+func readLatest(path string) (latest latestNote) {
+	data, _ := os.ReadFile(path) // a damaged note counts as none
+	for slot := range slices.Chunk(data, slotSize) {
+		var l latestNote
+		if parse(slot, &l) == nil && l.Write > latest.Write {
+			latest = l
+		}
+	}
+	return latest
 }
 
 func (l latestNote) continues(saved Note) bool {
@@ -79,7 +117,10 @@ func (l latestNote) continues(saved Note) bool {
 }
 
 // Close saves the note.
-func (b *Notebook) Close() error { return errors.Join(b.Save(), b.latest.Close()) }
+func (b *Notebook) Close() error {
+	b.syncing <- struct{}{} // for good, since a sync must not meet a closed file
+	return errors.Join(b.Save(), b.latest.Close())
+}
 
 // Note returns nil if there is none. It never waits for the disk.
 func (b *Notebook) Note() *Note { return b.note.Load() }
@@ -101,7 +142,8 @@ func (b *Notebook) See(head catalog.Head, next *Successor) {
 		return
 	}
 	b.note.Store(&note)
-	_, b.failure = b.latest.WriteAt(marshal(latestNote{note, b.saved.Opening}), 0)
+	b.changes.Add(1)
+	b.writeSlot(0)
 	if note.Opening != b.saved.Opening {
 		select {
 		case b.Begun <- struct{}{}:
@@ -135,15 +177,63 @@ func moveOn(last *Note, head catalog.Head, next *Successor) (note Note, moved bo
 	return note, moved
 }
 
-// Save makes the note outlast a power failure. It also reports if See could not write it.
+// writeSlot needs b.mu.
+func (b *Notebook) writeSlot(slot int64) {
+	b.writes++
+	_, err := b.latest.WriteAt(marshal(latestNote{*b.note.Load(), b.saved.Opening, b.writes}), slot*slotSize)
+	b.failure = cmp.Or(b.failure, err)
+}
+
+// Sync makes all that See has been told outlast a power failure. Callers share one sync. It fails only if ctx ends:
+// a disk that refuses is like one that is lost, which stops nothing, and Save reports it.
+func (b *Notebook) Sync(ctx context.Context) error {
+	for wanted := b.changes.Load(); b.synced.Load() < wanted; {
+		select {
+		case b.syncing <- struct{}{}:
+			go b.syncUpTo(wanted)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (b *Notebook) syncUpTo(wanted uint64) {
+	defer func() { <-b.syncing }()
+	if b.synced.Load() >= wanted {
+		return
+	}
+	b.syncs++
+	b.mu.Lock()
+	changes := b.changes.Load()
+	b.writeSlot(1 + b.syncs%2)
+	b.mu.Unlock()
+	if err := b.syncFile(b.latest); err != nil {
+		b.mu.Lock()
+		b.failure = err
+		b.mu.Unlock()
+	}
+	b.synced.Store(changes)
+}
+
+func (b *Notebook) syncDir() error {
+	dir, err := os.Open(filepath.Dir(b.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Save replaces the first file. It also reports if the second could not be written.
 func (b *Notebook) Save() error {
 	b.saving.Lock()
 	defer b.saving.Unlock()
 	b.mu.Lock()
 	note, saved, failure := b.note.Load(), b.saved, b.failure
+	b.failure = nil
 	b.mu.Unlock()
 	if note == nil || note == saved {
-		return nil
+		return failure
 	}
 	draft := b.path + ".new"
 	if err := ioutil.WriteAndSyncFile(draft, marshal(note), 0o600); err != nil {
@@ -152,10 +242,13 @@ func (b *Notebook) Save() error {
 	if err := os.Rename(draft, b.path); err != nil {
 		return err
 	}
+	if note.Opening != saved.Opening { // the slots are about to name this one
+		failure = errors.Join(failure, b.syncDir())
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.saved = note
-	_, b.failure = b.latest.WriteAt(marshal(latestNote{*b.note.Load(), note.Opening}), 0)
+	b.writeSlot(0)
 	return failure
 }
 

@@ -1,7 +1,7 @@
 package lineage
 
 import (
-	"errors"
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
 )
@@ -98,22 +97,33 @@ func TestTheNoteOfAnEarlierReleaseIsRead(t *testing.T) {
 }
 
 func TestANoteOutlastsAPowerFailureAtAnyMoment(t *testing.T) {
-	dir := t.TempDir()
-	b, next, opening := opened(t, dir), &Successor{Blank: Note{Store: "S"}}, catalog.Opening{Nonce: 1}
-	b.See(headAt(opening, 1), next)
-	must(t, b.Save())
-	onDisk, err := os.ReadFile(b.latest.Name())
-	must(t, err)
-	b.See(headAt(opening, 2), next)
-	must(t, os.WriteFile(b.latest.Name(), onDisk, 0o600)) // the power fails, and this file is never synced
-
-	got := opened(t, dir).Note()
-	if got == nil {
-		t.Fatal("the saved note is lost too")
+	b, next, opening := opened(t, t.TempDir()), &Successor{Blank: Note{Store: "S"}}, catalog.Opening{Nonce: 1}
+	var onDisk []byte
+	var acknowledged uint64
+	// The failure tears every slot that has been written since the last sync.
+	losePower := func() (cached []byte) {
+		cached, _ = os.ReadFile(b.latest.Name())
+		left := slices.Clone(onDisk)
+		for at := 0; at < len(left); at += slotSize {
+			if !bytes.HasPrefix(cached[at:], left[at:min(at+slotSize, len(left))]) {
+				left[at] = 0
+			}
+		}
+		path := filepath.Join(t.TempDir(), "history"+latestSuffix)
+		must(t, os.WriteFile(path, left, 0o600))
+		if got := opened(t, filepath.Dir(path)).Note(); acknowledged > 0 && (got == nil || got.Number < acknowledged) {
+			t.Errorf("entry %d was acknowledged, and the next process finds %+v", acknowledged, got)
+		}
+		return cached
 	}
-	var failure error
-	if got.Number < 2 {
-		failure = errors.New("the member has forgotten an entry that it may have acknowledged")
+	b.syncFile = func(*os.File) error {
+		onDisk = losePower()
+		return nil
 	}
-	knownissue.Expect(t, "bugs/members-forget-their-last-moment.md", failure)
+	for acknowledged < 4 {
+		b.See(headAt(opening, acknowledged+1), next)
+		must(t, b.Sync(t.Context()))
+		acknowledged++
+		losePower()
+	}
 }

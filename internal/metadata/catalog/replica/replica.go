@@ -69,7 +69,9 @@ type Config struct {
 	// Space is the room that the catalog has, for Usage.
 	Space func() (used, quota int64)
 	// See is told of each head before a read shows it, or the Write that has published it returns. Heads may come out of order.
-	See    func(catalog.Head)
+	See func(catalog.Head)
+	// Secure is told of a head that Write has published, after See. Write returns only once it has, and fails with it.
+	Secure func(context.Context, catalog.Head) error
 	Logger *slog.Logger
 }
 
@@ -112,10 +114,13 @@ func (r *Replica) announce(t *tables.Tables) {
 	close(r.state.Swap(next).replaced)
 }
 
-func (r *Replica) see(record []byte) {
-	if head, err := catalog.ParseHead(record); err == nil { // or else nobody can read it
-		r.cfg.See(head)
+func (r *Replica) see(record []byte) catalog.Head {
+	head, err := catalog.ParseHead(record)
+	if err != nil { // so nobody can read it
+		return catalog.Head{}
 	}
+	r.cfg.See(head)
+	return head
 }
 
 // HasTables is false while the member copies them.
@@ -281,7 +286,7 @@ func (r *Replica) Write(ctx context.Context, b catalog.Batch) error {
 			}
 			if err == nil {
 				r.published.Store(reply.Header.Revision)
-				r.see(headAfter(b))
+				return r.cfg.Secure(ctx, r.see(headAfter(b)))
 			}
 			// All that fills etcd is history, which its member drops within a moment.
 			if !errors.Is(err, etcderrors.ErrNoSpace) || !sleep.For(ctx, retryPause) {

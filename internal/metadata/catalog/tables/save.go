@@ -133,16 +133,20 @@ func (t *Tables) headOf(frozen string) (head catalog.Head, err error) {
 		return head, err
 	}
 	defer db.Close()
-	record, closer, err := db.Get([]byte(catalog.HeadKey))
-	if err != nil {
-		return head, err
-	}
-	defer closer.Close()
-	head, err = catalog.ParseHead(bytes.Clone(record))
+	head, err = headIn(db)
 	if err == nil && !head.Ready {
 		err = catalog.ErrNotReady
 	}
 	return head, err
+}
+
+func headIn(db *pebble.DB) (catalog.Head, error) {
+	record, closer, err := db.Get([]byte(catalog.HeadKey))
+	if err != nil {
+		return catalog.Head{}, err
+	}
+	defer closer.Close()
+	return catalog.ParseHead(bytes.Clone(record))
 }
 
 // readSound returns a file that is to leave this member, and fails the tables if it is damaged. Otherwise a block

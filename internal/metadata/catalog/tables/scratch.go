@@ -10,6 +10,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -50,6 +51,25 @@ func NewScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifes
 }
 
 func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+	t, o := newScratchTables(ctx)
+	return t.openCheckpoint(o, bucket, m)
+}
+
+// SaverOf returns the head of the catalog that saved a checkpoint. It is zero if none did, as for a backup.
+func SaverOf(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (catalog.Head, error) {
+	t, o := newScratchTables(ctx)
+	if err := t.openFiles(o, bucket, m); err != nil {
+		return catalog.Head{}, err
+	}
+	defer t.Close()
+	head, err := headIn(t.db)
+	if errors.Is(err, pebble.ErrNotFound) || m.Backup {
+		return catalog.Head{}, nil
+	}
+	return head, err
+}
+
+func newScratchTables(ctx context.Context) (*Tables, *pebble.Options) {
 	t := newTables(ctx, "scratch")
 	t.files.FS = vfs.NewMem()
 	t.files.recent, _ = lru.New[string, []byte](recentParts) // fails only for a size of 0
@@ -60,7 +80,7 @@ func openScratch(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 	o.DisableTableStats = true
 	o.L0StopWritesThreshold = math.MaxInt32
 	o.DisableConsistencyCheck = true // see WithoutLost
-	return t.openCheckpoint(o, bucket, m)
+	return t, o
 }
 
 // Close frees the memory.

@@ -122,7 +122,7 @@ func newTables(ctx context.Context, dir string) *Tables {
 	return t
 }
 
-func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+func (t *Tables) openFiles(o *pebble.Options, bucket backing.Bucket, m checkpoint.Manifest) error {
 	t.opened = m
 	t.files.bucket = bucket
 	t.files.opened = make(chan struct{})
@@ -134,10 +134,17 @@ func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m chec
 	}
 	if err != nil {
 		t.fail(err)
-		return nil, errors.Join(err, t.files.RemoveAll(t.dir))
+		return errors.Join(err, t.files.RemoveAll(t.dir))
+	}
+	return nil
+}
+
+func (t *Tables) openCheckpoint(o *pebble.Options, bucket backing.Bucket, m checkpoint.Manifest) (*Tables, error) {
+	if err := t.openFiles(o, bucket, m); err != nil {
+		return nil, err
 	}
 	// What sorts before the records, such as the head, belonged to the catalog that saved them.
-	err = t.db.DeleteRange([]byte(positionKey), []byte(catalog.AllRecords().From), pebble.NoSync)
+	err := t.db.DeleteRange([]byte(positionKey), []byte(catalog.AllRecords().From), pebble.NoSync)
 	t.views.add(&view{snapshot: t.db.NewSnapshot()})
 	if err != nil {
 		return nil, errors.Join(err, t.Close())
