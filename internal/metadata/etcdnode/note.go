@@ -106,15 +106,14 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 	m := l.member
 	m.pollPeers(ctx)
 	notes, restores := m.notes(), m.restores(epochs)
+	if restores.Founders, err = identity.FoundersOf(ctx, m.bucket(), l.epoch); err != nil {
+		return r, err
+	}
 	if r.inForce, err = restores.Use(ctx, notes); err != nil {
 		return r, err
 	}
-	blank := lineage.Note{Member: m.cfg.Name, Store: store, Epoch: l.epoch, Restores: restores.Known(notes)}
+	blank := lineage.Note{Member: m.cfg.Name, Store: store, Epoch: l.epoch, Founders: restores.Founders, Restores: restores.Known(notes)}
 	var requests errgroup.Group
-	requests.Go(func() (err error) {
-		blank.Founders, err = identity.FoundersOf(ctx, m.bucket(), l.epoch)
-		return err
-	})
 	r.noted = make([]rebuild.Noted, len(r.inForce))
 	for i, n := range r.inForce {
 		requests.Go(func() error {

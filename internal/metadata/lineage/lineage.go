@@ -41,6 +41,8 @@ type Note struct {
 	// Epoch and Founders are that catalog's too. The notes of earlier releases lack them.
 	Epoch    uint64 `json:"epoch,omitempty"`
 	Founders string `json:"founders,omitempty"`
+	// Time is when the member saw the entry, in Unix milliseconds. It too is lacking in those.
+	Time int64 `json:"time,omitempty"`
 	// Restores are known to have been recorded by then, in whichever bucket.
 	Restores []identity.Restore `json:"restores,omitempty"`
 }

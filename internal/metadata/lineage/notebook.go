@@ -25,6 +25,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
@@ -168,6 +169,7 @@ func moveOn(last *Note, head catalog.Head, next *Successor) (note Note, moved bo
 	if moved {
 		note.Opening = head.Opening
 		note.Number, note.Hash = head.Number, head.Hash
+		note.Time = time.Now().UnixMilli()
 	}
 	if last != nil && next != nil {
 		note.Epoch, note.Founders = next.Blank.Epoch, next.Blank.Founders

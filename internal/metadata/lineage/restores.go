@@ -1,7 +1,7 @@
 package lineage
 
 // A restore voids the notes that were written before it, and no later one. It is recorded while the members are stopped,
-// so it cannot name them, and no clock says which came first. Instead it is good for one use:
+// so it cannot name them, and no clock is trusted to say which came first. Instead it is good for one use:
 //
 //  1. Before members rebuild from a bucket with a new restore, they record there which notes it replaces.
 //  2. From then on it voids only those, and others of the same or an earlier catalog.
@@ -9,6 +9,9 @@ package lineage
 //     the bucket is put back to before rule 1.
 //  4. If most members' notes list a restore, they have served the history that it began. A note that lacks it
 //     is then from a disk that has come back late, and is void.
+//  5. Such a disk may also come back before the others have notes, or while one of them is down. So it is void too in the
+//     catalog that has used the restore, or beside as many notes that list it, but only if it is older than that use.
+//     A later one shows that the other history has gone on, as it does beside a drill.
 //
 // For example, a site fails over to its backup with restore A, and goes back with restore B. If it is later started
 // on the backup by mistake, A is still there, but has been used, and the notes of the time since stop the store.
@@ -18,6 +21,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +36,15 @@ type Restores struct {
 	Bucket   backing.Bucket
 	Listed   []identity.Restore
 	Majority int
+	// Founders are those of the members' catalog, as in a Note, if they have one yet.
+	Founders string
+}
+
+// use is the record of rule 1.
+type use struct {
+	Replaced []Note `json:"replaced"`
+	Founders string `json:"founders"`
+	Time     int64  `json:"time"` // as in a Note
 }
 
 // InForce returns the notes that no restore voids. It changes nothing.
@@ -42,7 +55,7 @@ func (rs Restores) InForce(ctx context.Context, notes []Note) ([]Note, error) {
 // Use is InForce for members that are about to serve the bucket, and follows rule 1.
 func (rs Restores) Use(ctx context.Context, notes []Note) ([]Note, error) {
 	return rs.sift(ctx, notes, func(r identity.Restore, replaced []Note) error {
-		record, _ := json.Marshal(replaced) // only numbers and strings
+		record, _ := json.Marshal(use{replaced, rs.Founders, time.Now().UnixMilli()}) // only numbers and strings
 		if err := rs.Bucket.Create(ctx, r.UsedKey(), record); !errors.Is(err, backing.ErrExists) {
 			return err
 		}
@@ -75,16 +88,21 @@ func (rs Restores) voidedBy(ctx context.Context, r identity.Restore, notes []Not
 		}
 	}
 	unaware := slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return slices.Contains(n.Restores, r) })
-	replaced, used, err := rs.readUse(ctx, r)
+	aware := len(notes) - len(unaware)
+	u, used, err := rs.readUse(ctx, r)
 	switch {
 	case err != nil:
 		return nil, err
 	case !used:
 		return unaware, unused(r, unaware)
-	case len(notes)-len(unaware) >= rs.Majority:
+	case aware >= rs.Majority:
 		return unaware, nil
 	}
-	return slices.DeleteFunc(unaware, func(n Note) bool { return !slices.ContainsFunc(replaced, n.goesWith) }), nil
+	joins := aware >= len(unaware) || u.Founders != "" && u.Founders == rs.Founders
+	return slices.DeleteFunc(unaware, func(n Note) bool {
+		cameLate := joins && n.Time < u.Time
+		return !cameLate && !slices.ContainsFunc(u.Replaced, n.goesWith)
+	}), nil
 }
 
 // goesWith reports whether n is given up when another note is. The members of one catalog may stop some entries apart.
@@ -93,29 +111,29 @@ func (n Note) goesWith(replaced Note) bool {
 	return n.Store == replaced.Store && (n.Opening == replaced.Opening || earlier)
 }
 
-func (rs Restores) readUse(ctx context.Context, r identity.Restore) (replaced []Note, used bool, _ error) {
+func (rs Restores) readUse(ctx context.Context, r identity.Restore) (u use, used bool, _ error) {
 	record, err := rs.Bucket.Get(ctx, r.UsedKey())
 	switch {
 	case errors.Is(err, backing.ErrNotFound) && r.IsFormer():
-		used, err = rs.rebuiltSince(ctx, r)
-		return nil, used, err
+		return rs.rebuiltSince(ctx, r)
 	case errors.Is(err, backing.ErrNotFound):
-		return nil, false, nil
-	case err != nil, json.Unmarshal(record, &replaced) != nil: // a damaged record names no note
-		return nil, true, err
+		return use{}, false, nil
+	case err != nil, json.Unmarshal(record, &u) != nil: // a damaged record names no note
+		return use{}, true, err
 	}
-	return replaced, true, nil
+	return u, true, nil
 }
 
-// rebuiltSince goes by the bucket's dates, which are all that shows an earlier release's use of a restore. They can only
-// keep a note in force. If a copy of the bucket has changed them, the operator has to record the restore again.
-func (rs Restores) rebuiltSince(ctx context.Context, r identity.Restore) (bool, error) {
+// rebuiltSince goes by the bucket's dates, which are all that shows an earlier release's use of a restore.
+// If a copy of the bucket has changed them, the operator may have to record the restore again.
+func (rs Restores) rebuiltSince(ctx context.Context, r identity.Restore) (_ use, used bool, _ error) {
 	recorded, _, err := backing.Find(ctx, rs.Bucket, r.Key())
 	if err != nil {
-		return false, err
+		return use{}, false, err
 	}
 	starts, err := history.ListStarts(ctx, rs.Bucket)
-	return slices.ContainsFunc(starts, func(s history.Start) bool { return s.Noted.After(recorded.Modified) }), err
+	used = slices.ContainsFunc(starts, func(s history.Start) bool { return s.Noted.After(recorded.Modified) })
+	return use{Time: recorded.Modified.Add(time.Second).UnixMilli()}, used, err // dates are cut to the second
 }
 
 // DropCalledOff deletes the records of salvages that will never be published. A catalog with that opening must have served

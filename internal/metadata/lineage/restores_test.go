@@ -1,14 +1,12 @@
 package lineage
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
@@ -73,14 +71,29 @@ func TestAnOldDiskBesideOneNewMemberDoesNotStopTheRestoredBucket(t *testing.T) {
 	bucket := backingtest.New()
 	must(t, identity.RecordRestore(t.Context(), bucket))
 	expectInForce(t, bucket, "")
-	restores := restoresIn(t, bucket)
-	inForce, err := restores.Use(t.Context(), []Note{noteOf("a", 1, 11, restores.Listed...), noteOf("c", 2, 25)})
-	must(t, err)
-	var failure error
-	if len(inForce) > 1 {
-		failure = errors.New("the note from before the restore is in force")
+	served, old := noteOf("a", 1, 11, restoresIn(t, bucket).Listed...), noteOf("c", 2, 25)
+	expectInForce(t, bucket, "a", served, old)
+
+	// Beside a drill, the original's members are more, or have gone on.
+	expectInForce(t, bucket, "abc", served, noteOf("b", 2, 25), old)
+	old.Time = time.Now().Add(time.Minute).UnixMilli()
+	expectInForce(t, bucket, "ac", served, old)
+}
+
+func TestAnOldDiskDoesNotStopTheRebuildThatUsesARestore(t *testing.T) {
+	bucket := backingtest.New()
+	must(t, identity.RecordRestore(t.Context(), bucket))
+	inForce := func(founders string, notes ...Note) int {
+		restores := restoresIn(t, bucket)
+		restores.Founders = founders
+		notes, err := restores.Use(t.Context(), notes)
+		must(t, err)
+		return len(notes)
 	}
-	knownissue.Expect(t, "bugs/old-disk-stops-a-restored-bucket.md", failure)
+	inForce("first")
+	if same, other := inForce("first", noteOf("c", 2, 25)), inForce("other", noteOf("c", 2, 25)); same != 0 || other != 1 {
+		t.Errorf("%d notes are in force in the catalog that has used the restore, and %d in another", same, other)
+	}
 }
 
 func TestARestoreOfAnEarlierReleaseIsGoodUntilARebuildHasFollowedIt(t *testing.T) {
