@@ -39,6 +39,7 @@ const (
 // Bucket is a Target that gives each object the key PREFIX/KEY.
 type Bucket struct {
 	client       *s3.Client
+	reader       backing.Bucket // the same bucket, whose downloads end if they stall
 	name, prefix string
 }
 
@@ -59,7 +60,7 @@ func OpenBucket(ctx context.Context, bare backing.Bucket, name, prefix string) (
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
-	return &Bucket{backing.ClientOf(bare), name, prefix}, nil
+	return &Bucket{backing.ClientOf(bare), bucket, name, prefix}, nil
 }
 
 // originOf includes the stamp, which changes with an object's tags too.
@@ -91,15 +92,28 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotFound) { // it is absent, or we may only write
 		return false, nil
 	}
-	return err == nil && found.Metadata[originName] == originOf(v) && mayHold(found, v), err
-}
-
-// mayHold reports whether an object can have a version's bytes. Whoever has changed them may have kept its metadata.
-func mayHold(found *s3.HeadObjectOutput, v object.Version) bool {
+	if err != nil || found.Metadata[originName] != originOf(v) || aws.ToInt64(found.ContentLength) != v.Size {
+		return false, err
+	}
 	etag := strings.Trim(aws.ToString(found.ETag), `"`)
 	underKMS := object.Encryption{Algorithm: string(found.ServerSideEncryption)}.UsesKMS()
-	areHashes := !strings.Contains(etag, "-") && !strings.Contains(v.ETag, "-") && !underKMS
-	return aws.ToInt64(found.ContentLength) == v.Size && (!areHashes || etag == v.ETag)
+	if areHashes := !strings.Contains(etag+v.ETag, "-") && !underKMS; areHashes || etag == v.ETag {
+		return etag == v.ETag, nil
+	}
+	return b.readsAs(ctx, key, v), ctx.Err()
+}
+
+// readsAs downloads an object whose ETag says nothing, since it is under KMS or in other parts than the version.
+func (b *Bucket) readsAs(ctx context.Context, key string, v object.Version) bool {
+	if v.Size == 0 {
+		return true
+	}
+	body, err := b.reader.GetRange(ctx, key, 0, v.Size)
+	if err != nil {
+		return false // so it is written again
+	}
+	defer body.Close()
+	return hasBytesOf(v, body)
 }
 
 // isPlainPath reports whether no other key has the same meaning as a path.

@@ -1,18 +1,19 @@
 package export
 
 import (
-	"errors"
+	"crypto/md5"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 )
 
@@ -32,7 +33,7 @@ func plainBucket(t *testing.T, meddle func(http.ResponseWriter, *http.Request) (
 	bare := backing.NewS3(backing.Config{
 		Endpoint: server.URL, Region: "us-east-1", Bucket: "plain", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 	})
-	return &Bucket{client: backing.ClientOf(bare), name: "plain"}
+	return &Bucket{client: backing.ClientOf(bare), reader: bare, name: "plain"}
 }
 
 // writeBytes writes an object in parts of one byte.
@@ -71,25 +72,34 @@ func TestAnObjectKeepsItsContentTypeAlsoIfThatIsTheDefault(t *testing.T) {
 	}
 }
 
-func TestAnObjectThatHasKeptOnlyItsMetadataIsNotThereAlready(t *testing.T) {
-	v := object.Version{Key: "k", Size: 1, Digest: object.Digest{ETag: "aa"}}
-	for found, want := range map[[2]string]bool{{"1", "aa"}: true, {"1", "bb-2"}: true, {"2", "bb-2"}: false, {"1", "bb"}: false} {
-		b := plainBucket(t, func(w http.ResponseWriter, _ *http.Request) bool {
+// expectHas asks about a version in buckets that have its metadata, each with some bytes and an ETag.
+func expectHas(t *testing.T, v object.Version, cases map[[2]string]bool) {
+	for found, want := range cases {
+		b := plainBucket(t, func(w http.ResponseWriter, r *http.Request) bool {
 			w.Header().Set("X-Amz-Meta-"+originName, originOf(v))
-			w.Header().Set("Content-Length", found[0])
 			w.Header().Set("ETag", `"`+found[1]+`"`)
+			if found[1] == "kms" {
+				w.Header().Set(object.EncryptionHeader, "aws:kms")
+			}
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(found[0]))
 			return true
 		})
 		if has, err := b.Has(t.Context(), v); err != nil || has != want {
-			t.Errorf("with the size and ETag %q: %v, %v", found, has, err)
+			t.Errorf("with the bytes and ETag %q: %v, %v", found, has, err)
 		}
 	}
 }
 
+func TestAnObjectThatHasKeptOnlyItsMetadataIsNotThereAlready(t *testing.T) {
+	v := object.Version{Key: "k", Size: 1, Digest: object.Digest{ETag: fmt.Sprintf("%x", md5.Sum([]byte("a")))}}
+	expectHas(t, v, map[[2]string]bool{
+		{"a", v.ETag}: true, {"a", "bb-2"}: true, {"a", "kms"}: true, {"aa", "bb-2"}: false, {"b", "bb"}: false, {"b", "bb-2"}: false, {"b", "kms"}: false,
+	})
+}
+
 func TestOtherBytesOfTheSameSizeDoNotPassForAnObjectInParts(t *testing.T) {
-	var failure error
-	if mayHold(&s3.HeadObjectOutput{ContentLength: new(int64(2)), ETag: new("other-2")}, object.Version{Size: 2, Digest: object.Digest{ETag: "aa-2"}}) {
-		failure = errors.New("they do, if the metadata was kept")
-	}
-	knownissue.Expect(t, "bugs/export-small-slips.md", failure)
+	first, second := md5.Sum([]byte("ab")), md5.Sum([]byte("c"))
+	v := object.Version{Key: "k", Size: 3, Parts: []object.Part{{Size: 2}, {Size: 1}}}
+	v.ETag = fmt.Sprintf("%x-2", md5.Sum(append(first[:], second[:]...)))
+	expectHas(t, v, map[[2]string]bool{{"abc", "other-2"}: true, {"abc", "other"}: true, {"abd", "other-2"}: false, {"xbc", "other"}: false})
 }

@@ -232,3 +232,12 @@ func TestEveryFolderOnAFilesWayIsSyncedAlsoIfAnEarlierExportWroteIt(t *testing.T
 		t.Errorf("synced %q", synced)
 	}
 }
+
+func TestAFileThatHasKeptOnlyItsSizeAndDateIsWrittenAgain(t *testing.T) {
+	r := newRig(t)
+	data, v := r.put("k", 100)
+	r.export("")
+	must(t, errors.Join(os.WriteFile(r.dir+"/k", make([]byte, 100), 0o600), os.Chtimes(r.dir+"/k", dateOf(v), dateOf(v))))
+	r.export("")
+	r.expectFiles(map[string][]byte{"k": data})
+}

@@ -183,14 +183,24 @@ func (f *Folder) look(v object.Version) (info fs.FileInfo, _ error) {
 }
 
 // Has implements Target.
-func (f *Folder) Has(_ context.Context, v object.Version) (bool, error) {
+func (f *Folder) Has(ctx context.Context, v object.Version) (bool, error) {
 	info, err := f.look(v)
-	if has := info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v))); !has {
+	if has := info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v)) && f.readsAs(ctx, v)); !has {
 		return false, err
 	}
 	f.placing.Lock()
 	defer f.placing.Unlock()
 	return true, f.noteUnsynced(v.Key) // the export that wrote it may have been killed
+}
+
+func (f *Folder) readsAs(ctx context.Context, v object.Version) bool {
+	file, err := f.root.Open(v.Key)
+	if err != nil {
+		return false // so it is written again
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	return hasBytesOf(v, file)
 }
 
 // HasFolders implements Target.
