@@ -52,6 +52,9 @@ type backupCommand struct {
 	// AllowWeakerEncryption gains a backup on a server without KMS. It is off because writers were told how their bytes are
 	// encrypted. Turn it on if the target is protected otherwise. Nothing was measured. See journal/backup-and-export.md.
 	AllowWeakerEncryption bool `help:"Accept a target whose default encryption is weaker than that of the store's bucket."`
+	// TrustTarget gains a backup that does not download its target. It is off because only a read shows bytes that have rotted there.
+	// Turn it on where that is dear, and the server checks its own disks. Nothing was measured. See journal/bugs/backup-misses-rot-in-its-target.md.
+	TrustTarget bool `help:"Do not read the bytes that earlier backups have left in the target."`
 	outputFlags
 }
 
@@ -60,8 +63,8 @@ func (*backupCommand) Help() string {
 write that was acknowledged before the command began.
 
 Run it again to bring the backup up to date, or to go on after it was killed. It
-sends only what the target lacks. The last finished backup stays whole until the
-next has finished, and is then replaced by it.
+reads what the target has, and sends only what is lacking or damaged. The last
+finished backup stays whole until the next has finished, and is then replaced by it.
 
 To restore, start members and gateways on the target, which then is a new store.
 mayfly export reads a backup without changing it.
@@ -108,7 +111,7 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backing.Bucket, logger *slog.Logger) (backup.Result, error) {
 	cfg := backup.Config{
 		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(target), TargetName: c.targetName(),
-		Progress: &backup.Progress{}, Logger: logger,
+		Progress: &backup.Progress{}, Logger: logger, TrustTarget: c.TrustTarget,
 		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bare, target, key, sum)
@@ -124,7 +127,7 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 	}
 	defer showProgress(func() string {
 		p := cfg.Progress
-		return fmt.Sprintf("copied %v in %d segments, and found %v more to copy", bytesize.Size(p.CopiedBytes.Load()), p.Copied.Load(), bytesize.Size(p.LackingBytes.Load()))
+		return fmt.Sprintf("copied %v in %d segments, and found %v more to copy or check", bytesize.Size(p.CopiedBytes.Load()), p.Copied.Load(), bytesize.Size(p.LackingBytes.Load()))
 	})()
 	return backup.Run(ctx, cfg)
 }

@@ -4,7 +4,7 @@
 // so members that open it draw a new store id. The package guarantees that
 //
 //   - a finished backup has all that was acknowledged before it began, and no write that the log has not made;
-//   - every segment of a finished backup was found in it;
+//   - every segment of a finished backup was found in it, and was sound when that run copied or read it;
 //   - an unfinished one never opens, and leaves the last finished one whole (target.go);
 //   - a store that has lost history or records does not replace its backup (source.go);
 //   - no backup replaces the catalog, or deletes the bytes, of a target that has been opened as a store.
@@ -56,15 +56,17 @@ type Config struct {
 	// CopyOnServer is backing.CopySegment for the two buckets.
 	CopyOnServer func(ctx context.Context, key string, sum uint32) error
 	// HasSum is backing.HasSum for the target.
-	HasSum   func(ctx context.Context, key string, sum uint32) bool
-	Progress *Progress
-	Logger   *slog.Logger
+	HasSum func(ctx context.Context, key string, sum uint32) bool
+	// TrustTarget takes the last backup's word, or the server's, that a segment is sound. Otherwise each that the target has is read.
+	TrustTarget bool
+	Progress    *Progress
+	Logger      *slog.Logger
 }
 
 // Progress counts segments while a backup runs.
 type Progress struct {
 	Copied, CopiedBytes atomic.Int64
-	// LackingBytes have been found missing in the target so far, and are yet to be copied.
+	// LackingBytes have been found so far, and are yet to be copied or read.
 	LackingBytes atomic.Int64
 	Deleted      atomic.Int64
 }

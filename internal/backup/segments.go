@@ -40,7 +40,7 @@ type inventory map[catalog.Attempt]*wanted
 type wanted struct {
 	blob stripe.Blob
 	// Each has a bit for each segment. A listed one is in its place in the target, with its right size. A sound one has
-	// passed its checksums, in this run or in one that has finished.
+	// passed its checksums, in this run or, with TrustTarget, in one that has finished.
 	listed, sound big.Int
 	// vouched is when the last backup was finished, if that names the blob.
 	vouched time.Time
@@ -74,7 +74,7 @@ func (r *run) checkRecords(d *draft) error {
 // vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
 // run that did not finish, and that may have ended between a copy and its check.
 func (r *run) vouch(ctx context.Context, all inventory, p piece) error {
-	if !r.last.Exists() {
+	if !r.last.Exists() || !r.TrustTarget {
 		return nil
 	}
 	manifest, _, err := backing.First(ctx, r.target, r.last.Key())
@@ -203,6 +203,15 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 		return surplus, err
 	}
 	r.Progress.LackingBytes.Store(lacking)
+	for _, listed := range []bool{false, true} { // the copies come first, so that a run which is killed has got on
+		if err := r.supplyAll(ctx, all, listed); err != nil {
+			return false, err
+		}
+	}
+	return all.find(ctx, r.target, p)
+}
+
+func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
 	begun := 0
@@ -210,6 +219,9 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 	for l := range all.lacking {
 		if copying.Err() != nil {
 			break
+		}
+		if l.listed != listed {
+			continue
 		}
 		begun++
 		if begun%copiesPerLook == 0 { // so that a run which has been overtaken soon stops
@@ -229,16 +241,13 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 			return err
 		})
 	}
-	if err := copies.Wait(); err != nil {
-		return false, err
-	}
-	return all.find(ctx, r.target, p)
+	return copies.Wait()
 }
 
 // supply sees to it that the target has a sound segment.
 func (r *run) supply(ctx context.Context, l lack) error {
 	if l.listed {
-		if r.HasSum(ctx, l.Key, l.stripe.SegmentSum(l.Segment)) {
+		if r.TrustTarget && r.HasSum(ctx, l.Key, l.stripe.SegmentSum(l.Segment)) {
 			return nil
 		}
 		if sound, err := r.keepIfSound(ctx, l.stripe, l.Segment); sound || err != nil {

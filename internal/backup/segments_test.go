@@ -10,7 +10,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -48,23 +47,27 @@ func TestABackupMendsAnOverwrittenSegmentAndReadsNoOther(t *testing.T) {
 			}
 			return backingtest.None
 		})
-		s.backUp(to)
+		trusting := s.config(to)
+		trusting.TrustTarget = true
+		_, err := Run(t.Context(), trusting)
+		must(t, err)
 		to.SetHook(nil)
 		expectOneOf(t, to, s.written)
 	})
 }
 
 func TestABackupMendsASegmentThatHasRottedInPlace(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
-		s, to := newSite(t, "a"), backingtest.New()
+		s, to := newSite(t, "a", "b"), backingtest.New()
 		s.backUp(to)
 		copySpoilt(t, to, to, segmentsIn(to)[0])
-		if s.backUp(undatedSegments{to}).Copied == 0 {
-			failure = errors.New("the spoilt segment stays")
+		cfg := s.config(undatedSegments{to})
+		cfg.HasSum = func(context.Context, string, uint32) bool { return true } // a server tells the sum that it once stored
+		if result, err := Run(t.Context(), cfg); err != nil || result.Copied != 1 {
+			t.Errorf("%d segments are copied: %v", result.Copied, err)
 		}
+		expectOneOf(t, to, s.written)
 	})
-	knownissue.Expect(t, "bugs/backup-misses-rot-in-its-target.md", failure)
 }
 
 // undatedSegments makes an overwrite look like damage on the server's disks.
