@@ -48,6 +48,8 @@ type salvager struct {
 	// owners are by a bucket's name. origins has the incarnations to which each candidate and key in doubt belongs. See owners.go.
 	owners  map[string]owners
 	origins map[suspectKey][]uint64
+	// byStamp gives the incarnation of each of a bucket's versions, if a table is lost. See revived.go.
+	byStamp map[string]func(uint64) uint64
 }
 
 type suspectKey struct{ bucket, key string }
@@ -92,14 +94,18 @@ func newSalvager(ctx context.Context, c *catalog.Catalog) (*salvager, error) {
 	r := &salvager{
 		Editor: editor, catalog: c, suspects: map[suspectKey]*suspect{}, versions: map[string]*object.Version{},
 		ownerless: map[string]bool{}, askers: map[string][]string{}, unsettled: map[string]bool{},
-		quotas: map[string]bool{}, owners: map[string]owners{}, origins: map[suspectKey][]uint64{},
+		quotas: map[string]bool{}, owners: map[string]owners{}, origins: map[suspectKey][]uint64{}, byStamp: map[string]func(uint64) uint64{},
 	}
-	// Each intent may have been acknowledged, or have been cancelled by an entry that is lost.
-	intended, err := editor.IntendedChanges(ctx)
+	return r, nil
+}
+
+// suspectIntents comes before distrust. Each intent may have been acknowledged, or have been cancelled by an entry that is lost.
+func (r *salvager) suspectIntents(ctx context.Context) error {
+	intended, err := r.IntendedChanges(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return r, r.suspect(ctx, intended)
+	return r.suspect(ctx, intended)
 }
 
 // distrust notes what an entry changes. Give it the entries in the order of their numbers.
@@ -153,6 +159,14 @@ func (r *salvager) incarnationOf(ctx context.Context, name string) (uint64, erro
 	return b.Incarnation, err
 }
 
+// originOf returns the incarnation of a version that the catalog has in a bucket, which is the trusted one unless a table is lost.
+func (r *salvager) originOf(bucket string, v object.Version, trusted uint64) uint64 {
+	if byStamp := r.byStamp[bucket]; byStamp != nil {
+		return byStamp(v.Stamp)
+	}
+	return trusted
+}
+
 // suspect adds to what keys may have held.
 func (r *salvager) suspect(ctx context.Context, changes []catalog.VersionChange) error {
 	for _, c := range changes {
@@ -165,6 +179,9 @@ func (r *salvager) suspect(ctx context.Context, changes []catalog.VersionChange)
 			incarnation, err := r.incarnationOf(ctx, c.Bucket)
 			if err != nil {
 				return err
+			}
+			if held != nil {
+				incarnation = r.originOf(c.Bucket, *held, incarnation)
 			}
 			r.suspects[name] = &suspect{origins: map[*object.Version]uint64{}}
 			r.add(r.suspects[name], held, incarnation)

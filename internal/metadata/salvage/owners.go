@@ -7,6 +7,7 @@ package salvage
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,6 +47,8 @@ func (o owners) at(stamp uint64) (found uint64) {
 	return found
 }
 
+func (o owners) first() uint64 { return slices.Min(slices.Collect(maps.Keys(o))) }
+
 // GiveBuckets gives each Ownerless bucket to the account that owner names for it, unless that is "". It is then private, and has no settings.
 func (s *Salvaged) GiveBuckets(ctx context.Context, owner func(bucket string) string) error {
 	asked := s.Ownerless
@@ -72,6 +75,9 @@ func (s *Salvaged) divide(ctx context.Context, name string, owner func(bucket st
 	homes, heirs := map[uint64]string{}, map[string]string{name: heir}
 	for incarnation, account := range known {
 		aside := fmt.Sprintf("salvaged-%d-%d", s.number, incarnation)
+		if incarnation%history.MaxCommands == 0 { // several names can have one that is unknown, or that a salvage has given
+			aside += fmt.Sprintf("-%.6x", sha256.Sum256([]byte(name)))
+		}
 		if account == "" && incarnation != last {
 			account = owner(aside)
 		} else if account == "" || succeeds && account == known[last] {
@@ -121,13 +127,9 @@ func (s *Salvaged) move(ctx context.Context, name string, homes map[uint64]strin
 			return nil, cmp.Or(err, fmt.Errorf("nothing was changed: salvage needs the name %q, which a bucket has", home))
 		}
 	}
-	// Only a key in doubt can have several.
+	// This is for candidates and keys in doubt. Only the latter can have several.
 	homesOf := func(key string) (all []string) {
-		incarnations := s.salvager.origins[suspectKey{name, key}]
-		if len(incarnations) == 0 {
-			incarnations = []uint64{trusted}
-		}
-		for _, incarnation := range incarnations {
+		for _, incarnation := range s.salvager.origins[suspectKey{name, key}] {
 			all = append(all, cmp.Or(homes[incarnation], name))
 		}
 		return slices.Compact(slices.Sorted(slices.Values(all)))
@@ -135,7 +137,11 @@ func (s *Salvaged) move(ctx context.Context, name string, homes map[uint64]strin
 	filled := map[string]bool{}
 	err = s.catalog.Versions(ctx, name, "", func(v object.Version) error {
 		err := s.salvager.SetVersion(ctx, catalog.VersionChange{Bucket: name, Key: v.Key})
-		for _, home := range homesOf(v.Key) {
+		all := homesOf(v.Key)
+		if len(all) == 0 {
+			all = []string{cmp.Or(homes[s.salvager.originOf(name, v, trusted)], name)}
+		}
+		for _, home := range all {
 			filled[home] = true
 			err = errors.Join(err, s.salvager.SetVersion(ctx, catalog.VersionChange{Bucket: home, Key: v.Key, Version: &v}))
 		}

@@ -97,20 +97,32 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 	if _, err := s.catalog.Apply(ctx, head, trusted); err != nil {
 		return nil, err
 	}
-	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil {
+	if err := s.putInDoubt(ctx, distrusted, len(lostTables) > 0); err != nil {
 		return nil, err
-	}
-	if len(s.Lost) > 0 {
-		if err := s.putInDoubt(ctx, distrusted); err != nil {
-			return nil, err
-		}
 	}
 	s.Objects = s.salvager.Head().Objects
 	s.Bytes = s.salvager.Head().Bytes
 	return s, nil
 }
 
-func (s *Salvaged) putInDoubt(ctx context.Context, entries []catalog.Entry) (err error) {
+func (s *Salvaged) putInDoubt(ctx context.Context, entries []catalog.Entry, lacksTables bool) (err error) {
+	var charged map[string][]string
+	if lacksTables {
+		if charged, err = claimants(ctx, s.catalog); err != nil {
+			return err
+		}
+	}
+	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil || len(s.Lost) == 0 {
+		return err
+	}
+	if lacksTables {
+		if err := s.salvager.findRevived(ctx, s.bucket, charged, entries); err != nil {
+			return err
+		}
+	}
+	if err := s.salvager.suspectIntents(ctx); err != nil {
+		return err
+	}
 	for _, e := range entries {
 		if err := s.salvager.distrust(ctx, e); err != nil {
 			return err

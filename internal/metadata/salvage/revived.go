@@ -1,0 +1,109 @@
+package salvage
+
+// A lost table takes deletions with it, so older tables bring records back. If a bucket's name has changed hands in that
+// table, one account's bucket would then hold another's objects. Either of two records may be the one that is back:
+//
+//   - The former owner's objects. Their stamps are lower than the bucket's incarnation, and they are moved aside.
+//   - The former owner's bucket. The present owner is then charged for more than the records give to that
+//     account, and the operator must say who gets the bucket.
+
+import (
+	"context"
+	"slices"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/history"
+	"mayfly/internal/object"
+)
+
+// claimants returns, by a bucket's name, the accounts beside its owner that may have been charged for it.
+// It must read the catalog before anything has counted that again.
+func claimants(ctx context.Context, c *catalog.Catalog) (map[string][]string, error) {
+	snapshot, err := c.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := snapshot.Accounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	buckets, err := snapshot.ListBuckets(ctx)
+	used := map[catalog.Holder]catalog.Amount{}
+	for _, a := range accounts {
+		used[a.Holder] = a.Used
+	}
+	for _, b := range buckets { // which leaves each user with what no bucket explains
+		all, part := used[catalog.Holder{User: b.Owner}], used[catalog.Holder{Bucket: b.Name}]
+		used[catalog.Holder{User: b.Owner}] = catalog.Amount{Objects: all.Objects - part.Objects, Bytes: all.Bytes - part.Bytes}
+	}
+	found := map[string][]string{}
+	for _, a := range accounts {
+		if a.Bucket != "" || used[a.Holder].Objects <= 0 {
+			continue
+		}
+		for _, b := range buckets {
+			holds, unexplained := used[catalog.Holder{Bucket: b.Name}].Objects, used[catalog.Holder{User: b.Owner}] != catalog.Amount{}
+			if unexplained && b.Owner != a.User && holds > 0 && holds <= used[a.Holder].Objects {
+				found[b.Name] = append(found[b.Name], a.User)
+			}
+		}
+	}
+	return found, err
+}
+
+// findRevived makes ownerless each bucket that has claimants, or a version from before its first known incarnation.
+// The entries may show an incarnation whose record is lost.
+func (r *salvager) findRevived(ctx context.Context, bucket backing.Bucket, claimants map[string][]string, entries []catalog.Entry) error {
+	starts, err := history.ListStarts(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	snapshot, err := r.catalog.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	buckets, err := snapshot.ListBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	for _, b := range buckets {
+		r.noteOwner(b.BucketRef, b.Owner)
+	}
+	for _, e := range entries {
+		for _, ref := range e.Buckets {
+			r.noteOwner(ref, "")
+		}
+	}
+	for name, accounts := range claimants {
+		r.ownerless[name] = true
+		r.askers[name] = append(r.askers[name], accounts...)
+	}
+	for name, known := range r.owners {
+		first := known.first()
+		given := slices.ContainsFunc(starts, func(s history.Start) bool { return isGivenBy(first, s.Number) })
+		r.byStamp[name] = func(stamp uint64) uint64 {
+			if given { // together with objects that are older
+				stamp = max(stamp, first)
+			}
+			return known.at(stamp)
+		}
+		err := snapshot.Versions(ctx, name, "", func(v object.Version) error {
+			if r.byStamp[name](v.Stamp) == 0 {
+				known[0] = ""
+				r.ownerless[name] = true
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isGivenBy reports whether the salvage that had a claim has made an incarnation. See give.
+// It took the first free number, which is at most one appender's entries beyond the log's end.
+func isGivenBy(incarnation, claim uint64) bool {
+	return incarnation%history.MaxCommands == 0 && history.SalvagedAt(claim)-incarnation/history.MaxCommands <= history.MaxDepth
+}
