@@ -16,6 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
@@ -154,12 +157,30 @@ func (c *cluster) logged(text string) int {
 
 func smallQuota(s *settings) { s.Quota = 8 << 20 }
 
+// awaitDroppedBatch returns once etcd's history lacks the first batch. Until then a new member rightly needs no copy.
+func (c *cluster) awaitDroppedBatch() {
+	const key = "mayfly/catalog/batch"
+	ctx, client := c.t.Context(), c.client(0, 1, 2)
+	var second int64
+	c.await("etcd has dropped the first batch", func() bool {
+		if second == 0 {
+			if last, err := client.Get(ctx, key); err == nil {
+				second = last.Kvs[0].CreateRevision + 1
+			}
+			return false
+		}
+		_, err := client.Get(ctx, key, clientv3.WithRev(second))
+		return errors.Is(err, rpctypes.ErrCompacted)
+	})
+}
+
 // The bucket is down in these tests, so a rebuild could not hide a failure.
 func TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes(t *testing.T) {
 	c := startCluster(t, smallQuota)
 	l := c.startRecordLoad()
 	c.stopBucket()
 	keys, value := l.store(40)
+	c.awaitDroppedBatch()
 	for i := range c.nodes { // in the end, no member has a byte that it was sent as a batch
 		c.kill(i)
 		c.start(i)
