@@ -15,7 +15,7 @@ log moves, and [continued by a second file](bugs/members-forget-their-last-momen
 | And one that finds a catalog serving without its entry? | It keeps the note, and exits with the reason. | Stopping that catalog: it may have acknowledged writes of its own by then, and only the operator can choose between two histories. |
 | How is a note given up? | `mayfly restore` or `salvage` leaves an object under `epochs/`. A note lists those that it knows, and one that it does not know voids it, [once](bugs/old-restore-admits-another-store.md). | Deleting the files: an old disk would bring its note back, as a false alarm. A flag on the members: it gets left on, as `--old-catalog-stopped` does under `mayfly up`. A date: it needs clocks. A counter: a bucket that was put back has lost it. |
 
-**What it cannot see.** The last half second before the power fails on all members, and anything if every disk is lost. These are on [the page of limits](../docs/limits.md).
+**What it cannot see.** Anything, if every disk is lost. That is on [the page of limits](../docs/limits.md).
 At first it also missed [a bucket that had gone another way](bugs/members-believe-a-forked-bucket.md).
 
 **A wrong first draft.** It read the head and then the restores. A member that is paused between the two would write a note of the abandoned history that already knows the restore, and so is never void.

@@ -9,14 +9,15 @@
 **Fix.** A copy goes its own way only under a catalog of its own, and truncation keeps the traces of catalogs. A note now names its epoch and that epoch's founders, and a rebuild notes its epoch beside the number at which it began.
 A bucket is refused if it has another record of the note's epoch, or if a later epoch began there before the noted entry. A member that joins a serving catalog makes the same test.
 
-**Options.** The numbers under `epoch-starts/` alone would do, but a deposed leader that wakes in its rebuild can leave one in the middle of its own epoch, which would be a false alarm. They are used only for a note of an earlier release.
+**Options.** The numbers under `epoch-starts/` alone would do, but a deposed leader that wakes in its rebuild can leave one in the middle of its own epoch, which would be a false alarm. They are used only where an earlier release has left nothing better.
 A chain of hashes in the manifest would be dropped by any member of an earlier release that saves a checkpoint.
 
 **A wrong guess.** The first draft also put the store's tag into the trace. That depends on the bucket's name, so the trace never matched.
 
-**What is left.** If only members of an earlier release have served the copy, its start names no epoch, and a new note of the same epoch passes.
+**Earlier releases** leave a start that names no epoch, so a copy that only they had served still passed. If an epoch after the note's has left no start of its own, two more things now count.
+One is such a start before the noted entry. The other is the head that every member's checkpoint carries in its tables, which says where its catalog began.
+That head also clears a deposed leader's start, if the note's own catalog saved it. A false alarm takes such a start, then a later catalog of an earlier release with a checkpoint, and then a disk from before both.
 
-**Cost.** One more empty object for each rebuild.
+**Cost.** One more empty object for each rebuild. In that last case, a few parts of the checkpoint are read.
 
-**Tests.** `TestMembersRefuseACopyThatHasGoneItsOwnWayBeyondACheckpoint` in `test`, and `TestACopyThatHasGoneItsOwnWayIsKnownWithoutItsLog` in `internal/metadata/lineage`.
-`TestACopyThatOnlyAnEarlierReleaseHasServedIsKnownWithoutItsLog` in `internal/metadata/lineage` shows what is left, and is expected to fail.
+**Tests.** `TestMembersRefuseACopyThatHasGoneItsOwnWayBeyondACheckpoint` in `test`, and `lineage_test.go` in `internal/metadata/lineage`.

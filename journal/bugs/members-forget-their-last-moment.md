@@ -8,12 +8,15 @@
 
 **Fix.** A member overwrites a second file, `history.latest`, before it acknowledges a batch or shows it to a reader. So the note outlasts any end of the process. The first file is still synced in the background, and now also at the end.
 
-**Options.** A last note at the end would not cover a kill. One file that is overwritten in place could be torn by a power failure, which loses the whole note.
-A sync for each batch would also cover the case below, but puts a slow disk in the way of every write.
+That still left the last half second to a power failure on all members. So the leader now asks all three to sync that file, and acknowledges an entry once two have ([`secure.go`](../../internal/metadata/etcdnode/secure.go)).
+Every rebuild takes two members, so one of them remembers. Syncs go to two slots in turn, and a torn one costs nothing.
 
-**What is left.** The last half second is not noted if the power fails on all members. That matters only if the bucket also loses what it had acknowledged in that time.
+**Options.** A last note at the end would not cover a kill. A sync on the leader alone would put one slow disk in the way of every write, and the other two could rebuild without it.
+A sync beside the entry's trip would note what the bucket may never get, which is a false alarm.
 
-**Cost.** One write of about 300 bytes to the page cache for each batch, on each member.
+**What it does not cover.** A member of 505ead59, or one whose disk gives errors, counts as having synced, or else it could stop all writes. A reader does not wait for the sync, so a write that nobody was told had succeeded can be seen and not noted.
 
-**Tests.** `TestMembersThatAreKilledRightAfterAWriteRememberIt` in `test`, and `TestANoteOutlastsItsProcessAtAnyMoment` in `internal/metadata/lineage`.
-`TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage` shows what a power failure takes, and is expected to fail.
+**Cost.** For each batch, a call to both peers and the second quickest of three `fdatasync`s. One took 1.1 to 2.0 ms at the median, and 7 to 15 ms at the 99th percentile, on a virtual disk that other tests were using.
+
+**Tests.** `TestMembersThatAreKilledRightAfterAWriteRememberIt` and `TestNoWriteIsAcknowledgedBeforeMostMembersHaveSyncedTheirNotes` in `test`.
+`TestANoteOutlastsItsProcessAtAnyMoment` and `TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage`. No power was cut.

@@ -13,10 +13,10 @@
 - Only the longer list: it is lost if all disks are replaced, and the original's members never hear of a restore that a drill has used.
 - Only the record of the use: it is lost if the bucket is put back to before it.
 - `mayfly restore` could name the notes itself, but the members are stopped then.
-- Dates: they need clocks, and a copy of the bucket changes them. They are used only for a restore of an earlier release, whose use nothing else shows, and there they can only refuse.
+- Dates: they need clocks, and a copy of the bucket changes them. They are used only for a restore of an earlier release, whose use nothing else shows.
 
 **What is left.** A restore that no members have ever used stays good for its one use.
 
-**Cost.** A rebuild waits for one more request in a row, and for one to three more in a bucket with restores. If members with empty disks have used a restore, an old disk that comes back is void only beside both of them. Otherwise it asks for another restore.
+**Cost.** A rebuild waits for one more request in a row, and for one to three more in a bucket with restores. At first, [an old disk could stop a restored bucket](old-disk-stops-a-restored-bucket.md).
 
 **Tests.** `TestTheRestoreOfOneFailoverAdmitsNoSecond` in `test`, and `restores_test.go` in `internal/metadata/lineage`.

@@ -14,4 +14,4 @@
 
 **Cost.** One more scan of a catalog, and a HEAD or GET for each segment that an unfinished run has left. Not measured.
 
-**What is left.** [Bytes that rot on the target's disks](backup-misses-rot-in-its-target.md) keep their date, and only an export finds them.
+**Since then.** [Bytes that rot on the target's disks](backup-misses-rot-in-its-target.md) keep their date, so this is now only the way of `--trust-target`.

@@ -10,8 +10,10 @@
 
 **Options.** Dropping them would lose data if the entry that deletes their bucket was void.
 
-**What is left.** If a table of the checkpoint is lost, older tables can bring back keys whose incarnation no record shows. Those stay under the name. That was seen only by reading.
+**A lost table** did the same, since older tables then bring records back ([`revived.go`](../../internal/metadata/salvage/revived.go)).
+A version whose stamp is older than its bucket is now moved aside too, and the operator is asked whose it is. The test also showed the reverse: the former owner's bucket came back, over the new owner's objects.
+The accounts show that, since the new owner is still charged for them, and the bucket is then ownerless. If every record of the new bucket is lost, nothing says where it began, so the operator's choice gets the objects of both.
 
-**Cost.** None, but in such a salvage.
+**Cost.** None, but in such a salvage: one more scan of the versions if a table is lost.
 
-**Test.** `TestSalvageGivesNobodyWhatAnotherHadUnderTheSameName` in `internal/metadata/salvage`.
+**Tests.** `TestSalvageGivesNobodyWhatAnotherHadUnderTheSameName` and `TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName` in `internal/metadata/salvage`.
