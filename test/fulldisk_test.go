@@ -1,13 +1,18 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,8 +21,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labtest"
@@ -95,24 +103,105 @@ func TestABurstOfRulesDoesNotStopASmallCatalog(t *testing.T) {
 	expectNoCrashes(t, c)
 }
 
-// A limit on the size of files stands for another program that takes every free byte.
-func TestReadsGoOnWhileTheMembersDisksTakeNoByte(t *testing.T) {
-	t.Parallel()
-	c := labtest.Start(t, "--max-instances=0")
-	e := gateway(c, 0)
-	e.makeBucket(t)
-	must(t, e.put(t.Context(), "key", []byte("value")))
-	for name, pid := range pids(t, c) {
-		if strings.HasPrefix(name, "catalog-") {
-			must(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+// hasOwnMounts runs the test again in a process whose mounts end with it, and reports whether this is that one.
+func hasOwnMounts(t *testing.T) bool {
+	const variable = "MAYFLY_TEST_OWN_MOUNTS"
+	if os.Getenv(variable) != "" {
+		return true
+	}
+	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), variable+"=1")
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	output, err := again.CombinedOutput()
+	if errors.Is(err, os.ErrPermission) {
+		t.Skipf("it needs mounts, and so root: %v", err)
+	}
+	if err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+	return false
+}
+
+// smallDisks mounts a disk for each of a cluster's members.
+func smallDisks(t *testing.T, dir string) (disks []string) {
+	for i := range 3 {
+		disk := filepath.Join(dir, fmt.Sprint("catalog-", i))
+		must(t, errors.Join(os.Mkdir(disk, 0o700), unix.Mount("none", disk, "tmpfs", 0, "size=320m")))
+		t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+		disks = append(disks, disk)
+	}
+	return disks
+}
+
+// keepFull is another program that takes every free byte, until it is told to give them back.
+func keepFull(t *testing.T, disk string) (giveBack func()) {
+	file, err := os.Create(filepath.Join(disk, "other"))
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	block := make([]byte, 1<<20)
+	fill := func() {
+		for err := error(nil); err == nil; {
+			_, err = file.Write(block)
 		}
 	}
-	_ = e.put(within(t, time.Second), "other", nil) // which may well be refused
-	var failure error
-	for began := time.Now(); failure == nil && time.Since(began) < 10*time.Second; {
-		failure = e.holds(within(t, 3*time.Second), "key", []byte("value"))
+	fill()
+	var filling sync.WaitGroup
+	filling.Go(func() {
+		for sleep.For(ctx, 5*time.Millisecond) {
+			fill()
+		}
+	})
+	giveBack = sync.OnceFunc(func() {
+		stop()
+		filling.Wait()
+		must(t, errors.Join(file.Truncate(0), file.Close()))
+	})
+	t.Cleanup(giveBack)
+	return giveBack
+}
+
+// makeMembersWrite has etcd take a snapshot, and the tables be flushed for a checkpoint.
+func makeMembersWrite(t *testing.T, c *harness.Cluster) {
+	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
+	must(t, err)
+	defer etcd.Close()
+	for range 600 {
+		_, err := etcd.Put(t.Context(), "filler", "")
+		must(t, err)
 	}
-	knownissue.Allow(t, "bugs/members-crash-on-full-disks.md", failure)
+	_, _ = remotekv.New(etcd).Save(within(t, 3*time.Second), checkpoint.Request{Token: history.LastKeys()[0]}) // which finds no room
+}
+
+func TestReadsGoOnWhileTheMembersDisksTakeNoByte(t *testing.T) {
+	t.Parallel()
+	if !hasOwnMounts(t) {
+		return
+	}
+	dir := t.TempDir()
+	disks := smallDisks(t, dir)
+	c := labtest.StartIn(t, dir, "--max-instances=0")
+	e := gateway(c, 0)
+	e.makeBucket(t)
+	must(t, errors.Join(e.put(t.Context(), "key", []byte("value")), e.put(t.Context(), "deleted", nil)))
+	var giveBacks []func()
+	for _, disk := range disks {
+		giveBacks = append(giveBacks, keepFull(t, disk))
+	}
+	_ = e.put(within(t, time.Second), "other", nil) // which may well be refused
+	makeMembersWrite(t, c)
+	for began := time.Now(); time.Since(began) < 10*time.Second; {
+		must(t, e.holds(within(t, 3*time.Second), "key", []byte("value")))
+		_, err := e.DeleteObject(within(t, 3*time.Second), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("deleted")})
+		must(t, err)
+	}
+	if err := e.put(t.Context(), "new", nil); httpStatus(err) != http.StatusInsufficientStorage {
+		t.Errorf("a new object gets %v", err)
+	}
+	for _, giveBack := range giveBacks {
+		giveBack()
+	}
+	labtest.Eventually(t, patience, func() error { return e.put(t.Context(), "new", nil) })
+	expectNoCrashes(t, c)
 }
 
 // fillUntilRefused returns how many keys it tried. Every refusal must say why.

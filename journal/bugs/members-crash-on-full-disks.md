@@ -1,14 +1,21 @@
 # Members crash on disks that another program keeps full
 
-**State:** open. Nothing is lost, and no answer is wrong. **Found by:** the project's own page of limits.
+**State:** fixed. Nothing was lost, and no answer was wrong. **Found by:** the project's own page of limits.
 
-**How it shows.** Once the ballast is used up too, two such members exit and rebuild the catalog again and again. Even reads get 503 meanwhile.
+**How it showed.** Once the ballast is used up too, two such members exit and rebuild the catalog again and again. Even reads get 503 meanwhile.
 
-**Cause.** etcd ends the process when it cannot write its log or its database.
+**Cause.** etcd ends the process when it cannot write its log. Any failed flush failed the tables, and Pebble panics if it cannot write its manifest.
 
-**What was weighed.** Nothing was built. etcd's files hold only seconds of changes, and no later process reads them, so they could live in memory or in room that is taken at the start.
-The tables would also have to outlast a flush that fails, and refuse writes until one succeeds. Today any such error fails them.
+**Fix.** Nobody reads etcd's log, so a member goes on without it after the first error. The tables take a full disk for no damage: batches stay in memory, flushes are tried again, and the manifest waits for room.
+Such a member declines to save a checkpoint. One that is about to start etcd on a full disk waits for 65 MiB, and says so.
 
-**What a user can do.** Give the members disks of their own.
+Memory bounds this: after 128 MiB of batches, which are deletes by then, the tables are given up. If that happens on all members, requests get 503 until there is room.
 
-**Test.** `TestReadsGoOnWhileTheMembersDisksTakeNoByte` in `test`, which is expected to fail.
+**Options.** Without any log, a leader whose disk hangs would go on leading. A directory under `/dev/shm` is small in a container, and outlives a killed process.
+
+**A second bug.** A batch that Pebble held back behind a failing flush never returned, so such tables could not be closed. Writes of failed tables now seem to succeed.
+
+**Cost.** The member reaches one private field of etcd.
+
+**Tests.** `TestReadsGoOnWhileTheMembersDisksTakeNoByte` in `test`, and `fulldisk_test.go` in `internal/metadata/catalog/tables`.
+The first now fills real file systems. Its limit on the size of files had also hit etcd's database, which is in memory.

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 )
 
-// A member refuses new objects long before its disk is full, but another program may fill the rest. etcd panics at
-// its next write then, and reads and deletes stop with it. So once the reserve is being used up, the member
+// A member refuses new objects long before its disk is full, but another program may fill the rest. No checkpoint
+// can be saved then, and deletes pile up in memory. So once the reserve is being used up, the member
 // takes a quarter of it as a file, and gives that back when nothing else is left. See journal/catalog-at-size.md.
 
 // ballast is that file.

@@ -27,7 +27,7 @@ func (m *Member) watchDisk(ctx context.Context) {
 	}
 }
 
-// touchDisk is called only to be timed. An etcd that gets an error from its disk stops by itself.
+// touchDisk is called only to be timed. Tables that get an error from the disk fail by themselves.
 func (m *Member) touchDisk() {
 	if probe, err := os.OpenFile(filepath.Join(m.cfg.Dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = probe.Write([]byte{0})

@@ -100,6 +100,9 @@ func (l *incarnation) votingState() (voter, led bool) {
 
 // run starts etcd and the replica, waits until they have caught up, and then serves until either stops.
 func (l *incarnation) run(ctx context.Context) error {
+	if err := l.member.awaitRoom(ctx, l.logger); err != nil {
+		return err
+	}
 	id, err := l.credentials(ctx)
 	if err != nil {
 		return err

@@ -168,6 +168,7 @@ func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 		etcd.Cleanup()
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
 	}
+	makeLogOptional(etcd)
 	etcd.Start()
 	options := []grpc.ServerOption{
 		grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit),

@@ -100,21 +100,15 @@ func (t *Tables) upload(ctx context.Context, bucket backing.Bucket, folder, froz
 func (t *Tables) freeze() (dir string, names []string, err error) {
 	dir = t.dir + ".frozen-" + rand.Text()
 	err = t.use(func() error {
-		flushed, err := t.db.AsyncFlush()
-		if err != nil {
+		if err := t.flush(); err != nil {
 			return err
 		}
-		select {
-		case <-flushed:
-			return t.db.Checkpoint(dir)
-		case <-t.Failed(): // Pebble would go on trying for ever
-			return t.Err()
-		}
+		return errors.Join(t.db.Checkpoint(dir), t.Err())
 	})
 	if err == nil {
 		names, err = t.files.List(dir)
 	}
-	if err != nil {
+	if err != nil && !isFull(err) {
 		t.fail(err) // nothing else reads Pebble's manifest back, so its damage shows only here
 	}
 	slices.Sort(names)

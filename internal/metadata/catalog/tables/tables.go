@@ -5,7 +5,7 @@
 //   - a read sees the records exactly as they were after one batch, or fails;
 //   - the state after each batch stays readable for minutes, and for as long as a scan goes on;
 //   - memory is bounded, whatever the number of records;
-//   - after any error from the disk, a block that fails its checksum included, every call fails.
+//   - after any error from the disk, a block that fails its checksum included, every call fails. That it is full is none (fulldisk.go).
 //
 // Nothing here is durable. The files mean something only to the process that wrote
 // them, or that has just fetched them from another (copy.go) or from a checkpoint (lazy.go).
@@ -82,7 +82,10 @@ type Tables struct {
 	inUse sync.RWMutex
 	// unflushed is about how many bytes of batches are only in memory.
 	unflushed atomic.Int64
-	closeOnce func() error
+	// isOpen says that Pebble has opened, and stalled that it holds a batch back. lastFull is when a write last found no room.
+	isOpen, stalled atomic.Bool
+	lastFull        atomic.Pointer[time.Time]
+	closeOnce       func() error
 	views
 }
 
@@ -93,6 +96,7 @@ func Open(dir string) (*Tables, error) {
 	if t.db, err = pebble.Open(dir, t.options()); err != nil {
 		return nil, err
 	}
+	t.isOpen.Store(true)
 	first := &view{snapshot: t.db.NewSnapshot()}
 	t.views.add(first)
 	values, _, err := t.Get(positionKey, catalog.HeadKey)
@@ -116,7 +120,7 @@ func OpenCheckpoint(ctx context.Context, dir string, bucket backing.Bucket, m ch
 func newTables(ctx context.Context, dir string) *Tables {
 	t := &Tables{id: rand.Text(), dir: dir}
 	t.alive, t.fail = context.WithCancelCause(ctx)
-	t.files = &lazyFS{FS: unsynced{vfs.Default}, alive: t.alive, turns: make(chan struct{}, parallelFetches)}
+	t.files = &lazyFS{FS: patientFS{unsynced{vfs.Default}, t}, alive: t.alive, turns: make(chan struct{}, parallelFetches)}
 	t.saved.Store(&t.opened.Tables)
 	t.closeOnce = sync.OnceValue(t.close)
 	return t
@@ -136,6 +140,7 @@ func (t *Tables) openFiles(o *pebble.Options, bucket backing.Bucket, m checkpoin
 		t.fail(err)
 		return errors.Join(err, t.files.RemoveAll(t.dir))
 	}
+	t.isOpen.Store(true)
 	return nil
 }
 
@@ -173,16 +178,22 @@ func (t *Tables) options() *pebble.Options {
 	o.LBaseMaxBytes = baseLevelSize
 	o.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) }
 	o.EventListener = &pebble.EventListener{
-		FlushEnd:        func(pebble.FlushInfo) { t.unflushed.Store(0) },
+		FlushEnd: func(info pebble.FlushInfo) {
+			if !isFull(info.Err) {
+				t.unflushed.Store(0)
+			}
+		},
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { t.stalled.Store(true) },
+		WriteStallEnd:   func() { t.stalled.Store(false) },
 		BackgroundError: t.failUnlessFetching,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { t.fail(info.Details) },
 	}
 	return o
 }
 
-// failUnlessFetching takes any error for the disk's, unless it is the bucket's.
+// failUnlessFetching takes any error for damage, unless it is the bucket's, or the disk is only full.
 func (t *Tables) failUnlessFetching(err error) {
-	if err != nil && !errors.Is(err, errNotFetched) {
+	if err != nil && !errors.Is(err, errNotFetched) && !isFull(err) {
 		t.fail(err)
 	}
 }
@@ -280,7 +291,7 @@ func (t *Tables) clear(batch *pebble.Batch, r catalog.Range) error {
 		}
 		_ = batch.Delete(keys.Key(), nil)
 	}
-	if err := keys.Close(); !errors.Is(err, errNotFetched) {
+	if err := keys.Close(); !errors.Is(err, errNotFetched) && !isFull(err) {
 		return err
 	}
 	return batch.DeleteRange([]byte(r.From), []byte(r.To), nil)
@@ -436,7 +447,7 @@ func (t *Tables) Forget(age time.Duration) {
 // last level at a time, because the old and the new files of a compaction exist side by side.
 func (t *Tables) Reclaim(ctx context.Context) error {
 	return t.use(func() error {
-		// A compaction that ran out of room would fail the tables, which can at least be read.
+		// A compaction that ran out of room would only take what is left.
 		if disk, err := vfs.Default.GetDiskUsage(t.dir); err != nil || int64(disk.AvailBytes) < min(t.size(), baseLevelSize) {
 			return errors.Join(errors.New("the disk has no room for a compaction"), err)
 		}
