@@ -48,7 +48,7 @@ func (b *Bucket) DateOfWritten(ctx context.Context, key, etag string) time.Time 
 	earlier := b.clock.now().Add(-settleTime)
 	var seen time.Time // the version's own date
 	for {
-		answer, err := b.ask(ctx, Request{Method: http.MethodHead, Key: key})
+		answer, err := b.head(ctx, Request{Method: http.MethodHead, Key: key})
 		if statusOf(err) == http.StatusNotFound {
 			return earlier
 		}

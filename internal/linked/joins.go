@@ -210,7 +210,7 @@ func (c *change) etagLeft(answer *http.Response) string {
 
 // presentETag is without quotes, and empty if the key is absent. An error is no Refusal, which would say that nothing was changed.
 func (c *change) presentETag(ctx context.Context) (string, error) {
-	answer, err := c.ask(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
+	answer, err := c.head(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
 	if statusOf(err) == http.StatusNotFound {
 		return "", nil
 	}

@@ -117,6 +117,9 @@ type Bucket struct {
 	knownSince *lru.Cache[string, time.Time] // by date and key
 	openDates  *lru.Cache[string, time.Time] // by key, the last date that AwaitSealed found unsealed
 
+	// namesAbsence means that the server says NoSuchKey, so a 404 without a code is somebody else's.
+	namesAbsence atomic.Bool
+
 	heads heads // see heads.go
 
 	// See turn.go.

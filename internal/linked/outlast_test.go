@@ -48,7 +48,7 @@ func linkToFadingObject(t *testing.T, data []byte, replaced time.Time) (b *Bucke
 		var first int
 		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first)
 		if r.URL.Path != "/refs/k" || time.Now().After(replaced) {
-			fmt.Fprint(conn, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+			fmt.Fprint(conn, "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>")
 			return
 		}
 		_, err = fmt.Fprintf(conn, "HTTP/1.1 206 Partial Content\r\nETag: 1\r\nContent-Range: bytes %d-%d/%d\r\nContent-Length: %d\r\n\r\n", first, len(data)-1, len(data), len(data)-first)

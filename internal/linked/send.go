@@ -42,6 +42,9 @@ const (
 	// the parts of an upload sends only a space now and then.
 	completionStall = 25 * time.Second
 
+	// maxHeads allows for a key that is deleted and written again between a HEAD and its GET, time after time.
+	maxHeads = 8
+
 	complaintGap = 10 * time.Second
 	maxErrorBody = 16 << 10
 	unsignedBody = "UNSIGNED-PAYLOAD"
@@ -108,31 +111,29 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 	return b.ask(ctx, r)
 }
 
-// head is ask for a HEAD, whose refusal has no code. The key may be absent or the whole bucket, and the
-// request may be wrong or the link's credentials. So a small GET of the same thing has to tell.
+// head is ask for a HEAD, whose refusal has no code. The key may be absent, or the whole bucket, or a proxy's route.
+// The request may be wrong, or the link's credentials. So a refusal counts only if a small GET of the same thing gets it too.
 func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
-	answer, err := b.ask(ctx, r)
-	if !slices.Contains([]int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound}, statusOf(err)) {
-		return answer, err
-	}
 	probe := Request{Method: http.MethodGet, Key: r.Key, Header: http.Header{"Range": {"bytes=0-0"}}}
 	if r.Key == "" {
 		probe = Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
 	}
 	probe.forChange = r.forChange
-	answer, why := b.ask(ctx, probe)
-	if why == nil {
-		answer.Body.Close()
-	} else if statusOf(why) == 0 {
-		return nil, why
+	for try := range maxHeads {
+		answer, err := b.ask(ctx, r)
+		status := statusOf(err)
+		mayBeLinks := try == 0 && (status == http.StatusBadRequest || status == http.StatusForbidden) // if it comes again, it is the HEAD's own
+		if status != http.StatusNotFound && !mayBeLinks {
+			return answer, err
+		}
+		answer, why := b.ask(ctx, probe)
+		if why == nil {
+			answer.Body.Close()
+		} else if statusOf(why) == 0 || statusOf(why) == status {
+			return nil, why
+		}
 	}
-	switch {
-	case statusOf(err) == http.StatusNotFound:
-		return nil, err
-	case statusOf(why) == statusOf(err):
-		return nil, why
-	}
-	return b.ask(ctx, r) // the link may have been let in again
+	return nil, b.unavailable(errors.New("its HEADs miss a key that its GETs find"))
 }
 
 // headBeforeChange is head, but for a 404, which the change itself will explain.
@@ -286,7 +287,7 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 		return answer, nil
 	}
 	defer answer.Body.Close()
-	err = x.explain(answer.StatusCode, answer.Body)
+	err = x.explain(r.Method, answer.StatusCode, answer.Body)
 	if x.refusal.Code == "AccessDenied" && statusOf(err) != 0 && x.shutOut(x.ctx, r) {
 		return nil, x.unavailable(errShutOut)
 	}
@@ -332,12 +333,16 @@ func (x *exchange) sign(request *http.Request, bodyHash string, date time.Time) 
 
 // explain keeps only the code and the message of an error, because S3 quotes the request and its
 // credentials in the rest. What is wrong with the link is the operator's business, not the client's.
-func (x *exchange) explain(status int, document io.Reader) error {
+func (x *exchange) explain(method string, status int, document io.Reader) error {
 	if status == http.StatusNotModified { // how some servers refuse a change for its If-None-Match
 		status = http.StatusPreconditionFailed
 	}
 	refusal := Refusal{Status: status}
 	_ = xml.NewDecoder(io.LimitReader(document, maxErrorBody)).Decode(&refusal) // the answer to a HEAD has no body
+	if status == http.StatusNotFound && refusal.Code == "NoSuchKey" {
+		x.namesAbsence.Store(true)
+	}
+	fromProxy := status == http.StatusNotFound && refusal.Code == "" && method != http.MethodHead && (x.onS3 || x.namesAbsence.Load())
 	refusal.Code = cmp.Or(refusal.Code, strings.ReplaceAll(http.StatusText(refusal.Status), " ", ""))
 	x.refusal = refusal
 	x.concluded = status < 500 || status == http.StatusNotImplemented || refusal.Code == "SlowDown"
@@ -348,7 +353,7 @@ func (x *exchange) explain(status int, document io.Reader) error {
 	switch {
 	case refusal.throttles():
 		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrBusy, x.Bucket.Bucket, refusal)
-	case refusal.Status/100 != 4 && refusal.Status != http.StatusNotImplemented, slices.Contains(faultsOfTheLink, refusal.Code):
+	case refusal.Status/100 != 4 && refusal.Status != http.StatusNotImplemented, slices.Contains(faultsOfTheLink, refusal.Code), fromProxy:
 		return x.unavailable(refusal)
 	case refusal.Code == "AccessDenied":
 		refusal.Message = "The linked bucket denied access." // AWS names the link's identity

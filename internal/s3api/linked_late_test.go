@@ -440,3 +440,51 @@ func TestAPassingFaultOfKMSIsNotTakenForAChangeOfTheObject(t *testing.T) {
 		c.do("GET /refs/fixed/k", "").is("200").holds("bytes")
 	}
 }
+
+func TestAProxysOwn404IsNotTakenForAnAbsentKey(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "bytes").is("200")
+	var left atomic.Int64
+	noRoute := func(w http.ResponseWriter, r *http.Request) bool {
+		lost := left.Add(-1) >= 0
+		if lost {
+			http.NotFound(w, r)
+		}
+		return lost
+	}
+	c.onRequest(noRoute)
+	left.Store(1 << 30)
+	var calls sync.WaitGroup // each takes seconds
+	for _, line := range []string{"GET /refs/k", "DELETE /refs/k", "GET /refs/k?tagging", "GET /refs"} {
+		calls.Go(func() { c.do(line, "").is("503 ServiceUnavailable") })
+	}
+	calls.Go(func() {
+		c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("503 ServiceUnavailable")
+	})
+	unvetted := newUnvettedLinkRig(t)
+	unvetted.onRequest(noRoute)
+	if unvetted.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
+		t.Error("a link was opened that may lead to the store's own bucket")
+	}
+	calls.Wait()
+
+	left.Store(1)
+	c.do("GET /refs/k", "").is("200")
+	left.Store(1)
+	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("200")
+	c.direct.do("HEAD /refs/k", "").is("404")
+}
+
+func TestAProxysOwn404IsNotTakenForAnAbort(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.loseComplete()
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if isAbort(r) {
+			http.NotFound(w, r)
+		}
+		return isAbort(r)
+	})
+	c.do("DELETE /refs/k", "").is("503 ServiceUnavailable")
+}
