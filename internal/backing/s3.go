@@ -95,7 +95,7 @@ func (b *S3) probe() {
 
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	if !isSegment(key) {
+	if !isSegment(key) || key == mockSegmentKey { // probes of any size share that key
 		return b.put(ctx, key, required, nil, ChecksumOf(body...), body)
 	}
 	if err := b.put(ctx, key, required, aws.String("*"), ChecksumOf(body...), body); !errors.Is(err, ErrExists) {
