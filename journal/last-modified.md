@@ -90,6 +90,7 @@ Then [every client did](bugs/two-slow-clocks-outvote-the-bucket.md), and then [c
 | **The bucket's clock** | Chosen (`internal/base/clock`). Any number of wrong gateways and members change nothing. |
 
 With a wrong clock on the object server, dates are as wrong as for its direct clients, by 15 minutes at most, since it refuses signatures beyond that. Expiry and the sweep still need both clocks, because they delete.
+That bound was wrong, since [the refusals carry a Date too](bugs/buckets-clock-leaps.md).
 A linked bucket keeps a follower of its own, which must never be ahead of that bucket and so drops its readings after 10 s.
 
 ## Testing it with wrong clocks

@@ -22,17 +22,49 @@ func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
 		if !clock.Earlier().IsZero() || !clock.Later().Equal(time.Now()) {
 			t.Errorf("before any answer: %v and %v", clock.Earlier(), clock.Later())
 		}
-		for _, skew := range []time.Duration{0, time.Hour, -time.Hour, 0} {
+		for _, skew := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute, 0, time.Hour, -time.Hour, 0} {
 			ahead.Store(int64(skew))
 			for range 10 {
 				time.Sleep(300 * time.Millisecond)
 				bucket.Get(t.Context(), "key")
 			}
-			if earlier, later := time.Until(clock.Earlier()), time.Until(clock.Later()); earlier != min(0, skew) || later != max(0, skew) {
+			believed := skew % time.Hour // a leap of an hour is not
+			if earlier, later := time.Until(clock.Earlier()), time.Until(clock.Later()); earlier != min(0, skew) || later != max(0, believed) {
 				t.Errorf("the bucket is %v ahead, and the clock gives %v and %v", skew, earlier, later)
 			}
 		}
 	})
+}
+
+func TestABucketsClockThatLeapsDatesNothing(t *testing.T) {
+	const leap = 400 * 24 * time.Hour
+	type answer struct {
+		ahead  time.Duration
+		status int
+	}
+	for _, answers := range [][]answer{
+		{{0, 200}, {-leap, 200}},
+		{{0, 200}, {leap, 200}},
+		{{0, 200}, {-leap, 403}},
+		{{-leap, 403}},
+		{{0, 200}, {10 * time.Minute, 502}},
+		{{-leap, 200}, {0, 200}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var next atomic.Pointer[answer]
+			bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Date", time.Now().Add(next.Load().ahead).UTC().Format(http.TimeFormat))
+				w.WriteHeader(next.Load().status)
+			})
+			for _, a := range answers {
+				next.Store(&a)
+				bucket.Get(t.Context(), "key")
+			}
+			if ahead := time.Until(backing.ClockOf(bucket).Now()); ahead != 0 {
+				t.Errorf("after %v, a write is dated %v ahead", answers, ahead)
+			}
+		})
+	}
 }
 
 func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {

@@ -88,7 +88,7 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 		cancel(err)
 		return nil, context.Cause(ctx)
 	}
-	t.clock.Note(sent, response.Header)
+	t.clock.Note(sent, response)
 	watchdog := time.AfterFunc(t.stall, func() { abandon(ErrStalled) })
 	watchdog.Stop()
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}

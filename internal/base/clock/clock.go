@@ -13,11 +13,34 @@ import (
 	"time"
 )
 
+// mostSkew is how far apart two clocks may be before S3 refuses the signatures of one by the other.
+const mostSkew = 15 * time.Minute
+
 // Clock follows the Date of the bucket's answers. The zero value has heard none, and a nil Clock is this machine's alone.
 type Clock struct {
 	mu sync.Mutex
-	// The bucket's clock had reached date when the answer was heard.
-	date, heard time.Time
+	// told follows every answer, and believed only those that are not outvoted. See Note.
+	told, believed reading
+}
+
+// reading says that the bucket's clock had reached date when an answer was heard.
+type reading struct{ date, heard time.Time }
+
+// at is at most about a second behind the bucket's clock at a moment. It is zero unless an answer has been heard.
+func (r reading) at(moment time.Time) time.Time {
+	if r.heard.IsZero() {
+		return time.Time{}
+	}
+	return r.date.Add(moment.Sub(r.heard))
+}
+
+func (r *reading) note(sent time.Time, answer reading) {
+	// A Date is cut to whole seconds, so the best is the one that was stamped earliest in its second.
+	better := answer.date.After(r.at(answer.heard))
+	putBack := answer.date.Add(time.Second).Before(r.at(sent))
+	if better || putBack {
+		*r = answer
+	}
 }
 
 // Now dates writes and answers.
@@ -26,9 +49,9 @@ func (c *Clock) Now() time.Time { return c.At(time.Now()) }
 // At returns the time of a moment that this process has noted. An HTTP date has whole
 // seconds, so this machine's clock stands if it is within one second of the bucket's.
 func (c *Clock) At(moment time.Time) time.Time {
-	theirs, heard := c.bucketTime()
-	theirs = theirs.Add(-time.Since(moment))
-	if !heard || moment.Round(0).Sub(theirs).Abs() <= time.Second {
+	_, believed := c.readings()
+	theirs := believed.at(moment)
+	if theirs.IsZero() || moment.Round(0).Sub(theirs).Abs() <= time.Second {
 		return moment
 	}
 	return theirs
@@ -36,49 +59,49 @@ func (c *Clock) At(moment time.Time) time.Time {
 
 // Later returns the later of the bucket's time and this machine's. It begins a span that must not end early.
 func (c *Clock) Later() time.Time {
-	own := time.Now().Round(0)
-	if theirs, _ := c.bucketTime(); theirs.After(own) {
+	own := time.Now()
+	_, believed := c.readings()
+	if theirs := believed.at(own); theirs.After(own) {
 		return theirs
 	}
-	return own
+	return own.Round(0)
 }
 
 // Earlier returns the earlier of the two, and the zero time until the bucket has answered. It judges whether a span has ended.
 func (c *Clock) Earlier() time.Time {
-	own := time.Now().Round(0)
-	if theirs, _ := c.bucketTime(); c != nil && theirs.Before(own) {
+	own := time.Now()
+	told, _ := c.readings()
+	if theirs := told.at(own); c != nil && theirs.Before(own) {
 		return theirs
 	}
-	return own
+	return own.Round(0)
 }
 
-// bucketTime is at most about a second behind the bucket's clock. It is zero unless an answer has been heard.
-func (c *Clock) bucketTime() (_ time.Time, heard bool) {
+func (c *Clock) readings() (told, believed reading) {
 	if c == nil {
-		return time.Time{}, false
+		return reading{}, reading{}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.heard.IsZero() {
-		return time.Time{}, false
-	}
-	return c.date.Add(time.Since(c.heard)), true
+	return c.told, c.believed
 }
 
 // Note takes in the bucket's answer to a request that was sent at a moment.
-func (c *Clock) Note(sent time.Time, answer http.Header) {
+//
+// A server's clock can be far off for a moment, as after its start, and an object would keep such a date for good. So a
+// Date is outvoted if it is far from both this machine's clock and the bucket's earlier answers.
+func (c *Clock) Note(sent time.Time, answer *http.Response) {
 	now := time.Now()
-	date, err := http.ParseTime(answer.Get("Date"))
-	if err != nil {
+	date, err := http.ParseTime(answer.Header.Get("Date"))
+	if err != nil || answer.StatusCode >= http.StatusInternalServerError { // which may be a proxy's
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A Date is cut to whole seconds, so the best is the one that was stamped earliest in its second.
-	better := c.heard.IsZero() || date.After(c.date.Add(now.Sub(c.heard)))
-	putBack := date.Add(time.Second).Before(c.date.Add(sent.Sub(c.heard)))
-	if better || putBack {
-		c.date = date
-		c.heard = now
+	c.told.note(sent, reading{date, now})
+	near := func(t time.Time) bool { return date.Sub(t).Abs() <= mostSkew }
+	firstSuccess := c.believed.heard.IsZero() && answer.StatusCode < http.StatusMultipleChoices
+	if near(now) || near(c.believed.at(now)) || firstSuccess {
+		c.believed.note(sent, reading{date, now})
 	}
 }
