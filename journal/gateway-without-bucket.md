@@ -17,7 +17,7 @@ failed all their tries beside two healthy gateways. The wrong guess was written 
 Each second a gateway looks at what the bucket has answered. If anything was answered and nothing rejected, it sends no probe. If it heard nothing, it reads
 one key, which at list prices costs an idle gateway about a dollar a month. It also writes, but only after a rejection or while the bucket is lost, because a
 policy may refuse writes alone. A probe that times out while other requests are answered does not count, or a bucket that is merely slow would make
-gateways take turns at being unready. [`gateway/bucketwatch.go`](../internal/gateway/bucketwatch.go) has the rules.
+gateways take turns at being unready. [`gateway/bucketwatch`](../internal/gateway/bucketwatch) has the rules. Agents get [an earlier warning](bugs/write-waits-at-a-gateway-without-the-bucket.md).
 
 ## What was measured
 

@@ -33,6 +33,8 @@ type Evidence struct {
 	// Answers to reads and writes show that the bucket serves this node, though perhaps by asking it to slow down.
 	Answers    uint64
 	Rejections uint64
+	// Open is how many reads and writes are waiting for their answers now.
+	Open int
 	// Misses counts the rejections, and the requests that failed or were late while no write of the same kind was
 	// answered promptly.
 	Misses uint64
@@ -120,12 +122,14 @@ func (l *ledger) observe(ctx context.Context, like *Tally, request func() error)
 
 // count makes a read or a write that belongs in the given tallies.
 func (l *ledger) count(ctx context.Context, like *Tally, tallies []*Tally, request func() error) error {
-	l.update(func(*Evidence) {
+	l.update(func(e *Evidence) {
+		e.Open++
 		for _, t := range tallies {
 			t.Begun++
 			t.SincePrompt++
 		}
 	})
+	defer l.update(func(e *Evidence) { e.Open-- })
 	began := time.Now()
 	err := l.observe(ctx, like, request)
 	if !IsAnswer(err) {

@@ -61,7 +61,7 @@ func (g *gateway) agentStatus() protocol.Status {
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
-			status.Slow = member.Slow
+			status.Slow = member.Slow || g.bucketWatch.Unheard()
 		}
 	}
 	return status

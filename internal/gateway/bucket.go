@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
@@ -18,6 +19,9 @@ const askProbe rpc.Method[bucketwatch.ProbeRequest, struct{}] = "ProbeBucket"
 
 // watchBucket checks until ctx ends. Before the bucket has been vetted, the gateway is unready anyway.
 func (g *gateway) watchBucket(ctx context.Context) error {
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { g.bucketWatch.Listen(ctx) })
 	for sleep.For(ctx, bucketwatch.Interval) {
 		if g.bucket.Passed() {
 			g.bucketWatch.Check(ctx)

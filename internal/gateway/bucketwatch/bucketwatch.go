@@ -60,6 +60,8 @@ type Watch struct {
 	failedSize int64
 	// failedForPeer is when this gateway could not store the segment that another asked for. It is nil after a success.
 	failedForPeer atomic.Pointer[time.Time]
+	// unheardAt is the count of answers at which Listen last found that the bucket answers only others.
+	unheardAt atomic.Pointer[uint64]
 }
 
 // silence counts the checks since a request of some kind began, while none has been answered.

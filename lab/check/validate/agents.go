@@ -51,21 +51,6 @@ func (w *activeFaults) mustRepeat(op *history.Op) bool {
 	return !op.Linked() && op.Bytes <= largestRepeated && !w.throttled.touch(op) && !w.withoutBucket[op.Via].touch(op)
 }
 
-// movedInTime reports whether a write through an agent may have waited at a gateway that had lost only the bucket,
-// and succeeded within the time that agents have to leave such a gateway.
-func (w *activeFaults) movedInTime(op *history.Op) bool {
-	if op.Kind.Reads() || !op.Outcome.Succeeded() {
-		return false
-	}
-	for _, outages := range w.withoutBucket {
-		outage, found := outages.first(op.Call, op.Return)
-		if found && op.Return <= outage.from+divertLimit && op.Stall <= divertLimit {
-			return true
-		}
-	}
-	return false
-}
-
 // refusedLate reports whether an excused write waited too long for its 503. The limit counts from the fault, if the
 // write is older: an agent cannot give up on a gateway that is still sound. The wait before that may add one stall.
 func (w *activeFaults) refusedLate(op *history.Op) bool {

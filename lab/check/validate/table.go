@@ -134,7 +134,7 @@ func (t table) checkWait(op *history.Op, row Row) {
 	if excused && t.faults.refusedLate(op) {
 		t.breach(RuleAgentGivesUp, op, fmt.Sprintf("after %.2f s", op.Stall.Seconds()))
 	}
-	oneNode := row == OneNode || row == BehindAgent && !excused && !t.faults.movedInTime(op)
+	oneNode := row == OneNode || row == BehindAgent && !excused
 	if oneNode && !op.Crowd && op.Stall > stallLimit {
 		t.breach(RuleStall, op, fmt.Sprintf("stalled %.2f s", op.Stall.Seconds()))
 	}

@@ -1,0 +1,47 @@
+package bucketwatch
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+)
+
+// silentReads also leaves every read unanswered.
+type silentReads struct{ slowSegments }
+
+func (silentReads) Get(ctx context.Context, _ string) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAgentsAreSoonToldOfABucketThatAnswersOnlyOthers(t *testing.T) {
+	slow := slowSegments{backingtest.New()}
+	for name, c := range map[string]struct {
+		bucket          backing.Bucket
+		othersCan, told bool
+	}{
+		"silent for this gateway": {silentReads{slow}, true, true},
+		"silent for all":          {silentReads{slow}, false, false},
+		"one slow upload":         {slow, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			watched := backing.WithWatching(c.bucket)
+			w := newWatch(nil, c.othersCan)
+			w.Bucket, w.Evidence = watched, watched.Evidence
+			go w.Listen(t.Context())
+			go watched.Put(t.Context(), "00/segment", backing.AnyEncryption)
+			time.Sleep(1300 * time.Millisecond)
+			if w.Unheard() != c.told || w.Loss() != nil {
+				t.Errorf("%s: unheard is %v, and the loss %+v", name, w.Unheard(), w.Loss())
+			}
+			time.Sleep(3 * time.Second)
+			if w.Unheard() {
+				t.Errorf("%s: the bucket has answered, and agents are still turned away", name)
+			}
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# A write through an agent waited over 5 s at a gateway that had lost the bucket
+
+**State:** fixed. **Found by:** the soak of 84ee85f. The checker was then loosened, and an engineer who did not write that change put its 3 s back.
+
+**How it showed.** Under `long-gateway-cut_bucket`, writes through agents succeeded after up to 5.9 s: 111 of them in one cut of a soak, and 8 under a light load. No answer was wrong.
+
+**Cause.** Agents waited for the verdict that also takes a gateway out of DNS. That needs a second without answers, and a probe that fails after 1.5 s. They then waited one more second, as they must for an election.
+
+**Fix.** A gateway tells agents that it is slow once the bucket has answered it nothing for 0.3 s, nor a probe in 0.3 s more, and another gateway's probe has succeeded ([`unheard.go`](../../internal/gateway/bucketwatch/unheard.go)). The bucket's next answer ends that.
+Agents already leave a slow gateway at once, with writes that they can repeat and no others. Nothing new is sent, so those of 505ead59 do too.
+
+**Options.** Shorter times for the verdict would take gateways out of DNS for a hiccup, and fail writes that cannot be repeated. An agent that repeated every late write would double the load of a bucket that is slow for all.
+
+**What is left.** A gateway whose reads are answered while its writes vanish is still noticed only after some seconds, within the promised 10.
+
+**Test.** `TestAgentsMoveWritesFromAGatewayWithoutTheBucketWithin3Seconds` in `test`: with its flags the longest stall of a write that succeeded was 5.26 s without the fix, and 1.87 s with it. `TestAgentsAreSoonToldOfABucketThatAnswersOnlyOthers` has the rule.
+
+**Cost.** One more lock for each request to the bucket. A gateway whose only request is late reads one key about three times a second. Not measured.
