@@ -3,6 +3,7 @@
 package planted
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -81,7 +82,7 @@ func TestTheCheckerCatches(t *testing.T) {
 				return values, revision, err
 			}
 			func (kv *KV) getAfresh(`},
-			"--only=instances-kill", validate.RuleLinearizable},
+			"--only=chased-writes --clients=16 --rate=100", validate.RuleLinearizable},
 		{"a stale catalog read, from one member's own copy", bug{"internal/metadata/catalog/replica/replica.go",
 			"&pb.RangeRequest{Key: []byte(headKey)}", "&pb.RangeRequest{Key: []byte(headKey), Serializable: true}"},
 			"--only=alone", validate.RuleNoMajority},
@@ -111,7 +112,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
-			"--only=^catalog-wipe$ --duration=45s --retries --small --clients=48 --rate=400", validate.RuleLinearizable},
+			"--only=wipe-behind-a-write --clients=8 --rate=30", validate.RuleLinearizable},
 		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
 			"	if err == nil {\n		return verified()", "	if err == nil || c.staging != nil {\n		return verified()"},
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
@@ -166,7 +167,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
-			"--only=instances-kill --chores --duration=60s", validate.RuleLinearizable},
+			"--only=outrun-expiry --clients=16 --rate=100", validate.RuleLinearizable},
 		{"a stale linked read, from a lookup that is kept for 200 ms", bug{"internal/linked/object.go",
 			"func (b *Bucket) Lookup(", `var pastLookups, pastLock = map[string]*Object{}, make(chan bool, 1)
 			func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
@@ -219,7 +220,7 @@ func TestTheCheckerCatches(t *testing.T) {
 				t.Parallel()
 			}
 			bin := t.TempDir()
-			if output, err := run("go", "build", "-overlay", c.bug.plant(t), "-o", bin, "./cmd/...", "./lab/cmd/..."); err != nil {
+			if output, err := run("go", "build", "-overlay", plant(t, c.bug), "-o", bin, "./cmd/...", "./lab/cmd/..."); err != nil {
 				t.Fatalf("%v\n%s", err, output)
 			}
 			flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
@@ -240,7 +241,7 @@ func TestTheLinkTestsCatch(t *testing.T) {
 			"case r.instance().Generation.Compare(inst.Generation) > 0:", "case false:"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "Superseded", "./internal/fleet/link")
+			output, err := run("go", "test", "-overlay", plant(t, b), "-vet=off", "-run", "Superseded", "./internal/fleet/link")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}
@@ -257,15 +258,43 @@ func TestTheStoreTestsCatch(t *testing.T) {
 			"c.checkWanted(); err != nil {", "c.checkWanted(); err != nil && !c.sent {"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", b.plant(t), "-vet=off", "-run", "AnAbandoned", "./internal/store")
+			output, err := run("go", "test", "-overlay", plant(t, b), "-vet=off", "-run", "AnAbandoned", "./internal/store")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
+		})
+	}
+}
+
+// These take out the fixes of three losses that the checker missed. Each needs requests in an order that only a script gives.
+func TestTheScriptsCatch(t *testing.T) {
+	for _, c := range []struct {
+		name, folder, test, complaint string
+		edits                         []bug
+	}{
+		{"an entry without its judge's name", "./internal/metadata/commitlog/simulation", "TestLateSeeds", "violation",
+			[]bug{{"internal/metadata/catalog/judge.go", "s.put(judgeKeys+j.name, nil)", ""}}},
+		{"a backup that decides open intents by itself", "./internal/backup", "TestABackupHasNoWriteThatTheLogGoesOnToCancel", "the backup has",
+			[]bug{{"internal/metadata/rebuild/undecided.go", "	mark := v.lastEntry\n", `if head, err := v.Head(ctx); err == nil {
+					return FindFates(ctx, v.Catalog, head, v.bucket)
+				}
+				mark := v.lastEntry
+				`}}},
+		{"a copy onto itself that takes a staged write for an earlier one", "./internal/store", "TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan", "",
+			[]bug{
+				{"internal/metadata/catalog/ops_upload.go", ", versionKey(name, o.Upload.Key)}", "}"},
+				{"internal/metadata/catalog/ops_upload.go", "load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion)", "&s.head"},
+				{"internal/object/upload.go", "RequiredStamp(source uint64) uint64 {", "RequiredStamp(source uint64) uint64 { if source <= u.Stamp { return source };"},
+			}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			output, err := run("go", "test", "-overlay", plant(t, c.edits...), "-vet=off", "-run", "^"+c.test+"$", c.folder)
+			expect(t, `--- FAIL: .*\n *\w+\.go:.*`+c.complaint+`.*`, output, err)
 		})
 	}
 }
 
 // The checker meets this bug before a read's first byte, and this test in the middle of its body.
 func TestTheLinkedTestsCatch(t *testing.T) {
-	output, err := run("go", "test", "-overlay", goingOnInANewVersion().plant(t), "-vet=off", "-run", "AReadFinishAfterAnOverwrite", "./internal/s3api")
+	output, err := run("go", "test", "-overlay", plant(t, goingOnInANewVersion()), "-vet=off", "-run", "AReadFinishAfterAnOverwrite", "./internal/s3api")
 	expect(t, `--- FAIL: .*\n.*`, output, err)
 }
 
@@ -301,7 +330,7 @@ func TestTheAgentTestsCatch(t *testing.T) {
 			"ASlowGateway"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", c.bug.plant(t), "-vet=off", "-run", c.tests, "./internal/agent")
+			output, err := run("go", "test", "-overlay", plant(t, c.bug), "-vet=off", "-run", c.tests, "./internal/agent")
 			expect(t, `--- FAIL: .*\n.*`, output, err)
 		})
 	}
@@ -324,23 +353,29 @@ func run(program string, args ...string) ([]byte, error) {
 	return command.CombinedOutput()
 }
 
-// plant returns the path of an overlay that has the bug. With -short it ends the test
-// instead, once it has seen that the bug still fits the source and compiles.
-func (b bug) plant(t *testing.T) string {
+// plant returns the path of an overlay that has the edits. With -short it ends the test
+// instead, once it has seen that they still fit the source and compile.
+func plant(t *testing.T, edits ...bug) string {
 	t.Helper()
-	source, err := os.ReadFile(filepath.Join(root, b.file))
-	if err != nil || strings.Count(string(source), b.right) != 1 {
-		t.Fatalf("%s must hold %q exactly once; if the code has moved, move the bug with it (%v)", b.file, b.right, err)
-	}
-	edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-	mapping, _ := json.Marshal(map[string]any{"Replace": map[string]string{b.file: edited}})
-	for path, data := range map[string]string{edited: strings.Replace(string(source), b.right, b.wrong, 1), overlay: string(mapping)} {
+	write := func(name, data string) string {
+		path := filepath.Join(t.TempDir(), name)
 		if err := os.WriteFile(path, []byte(data), 0o600); err != nil {
 			t.Fatal(err)
 		}
+		return path
 	}
+	replaced := map[string]string{}
+	for _, b := range edits {
+		source, err := os.ReadFile(cmp.Or(replaced[b.file], filepath.Join(root, b.file)))
+		if err != nil || strings.Count(string(source), b.right) != 1 {
+			t.Fatalf("%s must hold %q exactly once; if the code has moved, move the bug with it (%v)", b.file, b.right, err)
+		}
+		replaced[b.file] = write("edited.go", strings.Replace(string(source), b.right, b.wrong, 1))
+	}
+	mapping, _ := json.Marshal(map[string]any{"Replace": replaced})
+	overlay := write("overlay.json", string(mapping))
 	if testing.Short() {
-		if output, err := run("go", "build", "-overlay", overlay, "./"+filepath.Dir(b.file)); err != nil {
+		if output, err := run("go", "build", "-overlay", overlay, "./"+filepath.Dir(edits[0].file)); err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}
 		t.SkipNow()

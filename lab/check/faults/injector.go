@@ -27,6 +27,9 @@ type Load interface {
 	PrepareNibbling(ctx context.Context) (start func() (stop func()), err error)
 	LeaveYoungObjects(ctx context.Context) error
 	Rush(ctx context.Context) (stop func())
+	Chase(ctx context.Context) (stop func())
+	OutrunExpiry(ctx context.Context) (stop func())
+	WriteOnce(ctx context.Context, inParts bool)
 	BetweenWrites(do func())
 	Lull(ctx context.Context, length time.Duration)
 	Litter(ctx context.Context) error

@@ -78,7 +78,7 @@ func (c *client) copyInParts(ctx context.Context, uploads *watchedUploads) histo
 	if last.Outcome == history.Done {
 		last = target.note(c.complete(ctx, op, &id, parts))
 		if last.Outcome == history.Done {
-			return last
+			return c.listUploads(ctx, op.Upload)
 		}
 	}
 	c.abort(ctx, op, &id)

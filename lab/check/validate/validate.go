@@ -227,6 +227,27 @@ func (v *Verdict) checkAudit(h *history.History) {
 			v.breach(RuleDurable, op, "")
 		}
 	}
+	for _, op := range unfinishedUploads(h.Ops, h.Phases[at].From) {
+		v.breach(RuleDurable, op, "its parts are listed or were acknowledged, but make no object")
+	}
+}
+
+// unfinishedUploads returns the last Complete of each upload that the audit tried in vain to finish.
+// A part cannot be read, so that is how a client learns of its loss.
+func unfinishedUploads(ops []history.Op, audit history.Time) map[string]*history.Op {
+	unfinished := map[string]*history.Op{}
+	for i := range ops {
+		switch op := &ops[i]; {
+		case op.Call < audit:
+		case op.Kind == history.Complete && !op.Outcome.Succeeded():
+			unfinished[op.Upload] = op
+		case op.Kind == history.Complete:
+			delete(unfinished, op.Upload)
+		case op.Outcome == history.Absent: // a listing shows that the failed Complete took effect
+			delete(unfinished, op.Key)
+		}
+	}
+	return unfinished
 }
 
 func (v *Verdict) checkNodes(h *history.History, demands Demands) {

@@ -200,3 +200,25 @@ func TestASavedHistoryGetsTheSameVerdict(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAnUploadThatTheAuditCannotFinishIsLost(t *testing.T) {
+	complete := func(from float64, status int) history.Op {
+		op := request(history.Complete, from, from+1, status)
+		op.Upload = "u"
+		return op
+	}
+	listed, closed := get(1000, 1001, 200), ending(get(1004, 1005, 404), history.Absent)
+	listed.Key, closed.Key = "u", "u"
+	for name, c := range map[string]struct {
+		ops  []history.Op
+		lost bool
+	}{
+		"fails to the end":       {[]history.Op{listed, complete(1002, 503)}, true},
+		"succeeds when repeated": {[]history.Op{listed, complete(1002, 503), complete(1004, 200)}, false},
+		"fails, but took effect": {[]history.Op{listed, complete(1002, 503), closed}, false},
+	} {
+		if got := broken(run(nil, c.ops...), Demands{}); slices.Contains(got, RuleDurable) != c.lost {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
