@@ -1958,14 +1958,25 @@ Second reading: rightly deleted with their code. Each asserted only a time or an
 
 Second reading: accepted. The first rule is looser than before, but the old one demanded more than the promise, which has given those writes 10 s since 45033b0. The other three ask no less of the product than the guides do.
 
-## Loosened before 505ead59, and not yet restored
+## Loosened before 505ead59
 
-A review of 505ead59 listed these changes, each of which came after a failure. Some have a second reading above. None has been put back, or read again since that review.
+A review of 505ead59 listed these changes, each of which came after a failure. An engineer who wrote none of them then judged each.
+The earlier demand is back, unless the earlier test was wrong and its replacement is as strict. [The runs](checks-that-can-fail.md) have their own entry.
 
-- The checker's 3 s became 10 s for agents' writes under `cut_bucket`, and the caches of the soak's `direct` went from 256 to 24 MiB. The soak was not run again.
-- The trials `export`, `backup`, `putback` and `lengthy`, and the judge of linked 409s, accept more.
-- `TestUploadSeeds` and the test of a rebuild right behind many deletes demand less.
-- Five expected failures were deleted, inverted or skipped.
+| change | verdict | now |
+| --- | --- | --- |
+| The checker's 3 s became 10 s for agents' writes under `cut_bucket` | Not as strict: it excused every agent's write, whichever gateway had it | **Restored.** It failed, and [the product is fixed](bugs/write-waits-at-a-gateway-without-the-bucket.md) |
+| The caches of the soak's `direct` went from 256 to 24 MiB | Not as strict: no cluster was left with a cache of the lab's usual size | **Restored.** It then lacks the evidence that instances serve reads, so it also has a client that reads more than the caches hold. No other load or demand changed |
+| The checker and the recorder's judge accept 409 for any linked Complete | The old demand was right. S3 gives that answer only to a request with a condition, and this client sent none | **Restored** in both. Runs with `linked-conflicts` or `bucket-conflicts` can fail for [that open bug](bugs/linked-complete-conflicts.md), which has an expected failure. CI has no such run |
+| The trial `lengthy` accepts SlowDown under one gateway's fault | Not as strict: one such line in a log excused any failure, of every copy | **Restored** |
+| The trial `putback` accepts 403 for one key | The old test was wrong: it wanted an old version served, though the log names a later write. The new one was not as strict, since the old bytes could be gone | The restored bytes must be among that key's candidates |
+| The trial `backup` accepts a moment after a paused run's resumption | The old test was wrong: a run that was paused before its claim is the later one. Every further moment is later than the old ones, so it lacks no write that they had | Confirmed, and stricter: if the paused run succeeds, the target may no longer be as it was |
+| The trial `export` lets `c//d` and `./e` be left out of a server that is not S3 | The old test was wrong: a server that keeps files puts those over `c/d` and `e` in silence. The new one demands the report, exit code 1, and those two keys' own bytes. But nothing was left to show that S3 is not refused them | Confirmed, with `TestS3ItselfIsAskedForEveryKeyAsItIs` |
+| `TestUploadSeeds` wants one acknowledged part for two that fail, not for one | The old ratio was that of a rig which skipped half of a write's calls, and so of its faults. But it left 8 % of slack, and the new one 38 % | Three for four, which leaves 7 %: all seeds give 23,797 for 29,405. The judge, seeds and faults are the same |
+| `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` waits 3 s | Not as strict | **Restored**, as [an expected failure](bugs/rebuild-right-behind-batch-deletes.md). The case with the wait stays, under another name |
+| Five expected failures went: `TestAClientWhoseClockIsBehindSucceedsOnNewConnections`, `TestARebuildGetsPastAKeyThatIsTakenButAbsent`, `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` on old kernels, `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce`, `TestAWriteInTheSecondOfADownloadIsModifiedSince` | None was fixed. A test that demands the failure is no replacement for one that wants it gone | **All restored** as expected failures. The tests that replaced them stay |
+
+The review did not name the five. They are what is left of all expected failures that went between 45033b0 and 505ead59, without those that became plain tests or cases of one, and those whose feature was removed: writes to linked servers other than S3, times of effect, and claims of encryption in reads.
 
 ## The fixes after 505ead59
 

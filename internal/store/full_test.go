@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
@@ -59,20 +60,30 @@ func TestAnIdleCatalogDoesNotKeepTheRecordsOfManyDeletes(t *testing.T) {
 	})
 }
 
-// It counts what the rebuild has stored, since that is what takes the time.
+// rebuildBehindDeletes counts what the rebuild has stored, since that is what takes the time.
+func (f fixture) rebuildBehindDeletes(wait time.Duration) error {
+	f.deleteBatches(20)
+	time.Sleep(wait)
+	kv, err := tables.NewScratch(f.t.Context(), f.Backing, checkpoint.Manifest{})
+	f.want(err, nil)
+	defer kv.Close()
+	rebuilt := &countingWrites{Scratch: kv}
+	f.want(rebuild.Recover(f.t.Context(), quiet, catalog.New(rebuilt), f.Backing, 2), nil)
+	if rebuilt.records > 10_000 {
+		return fmt.Errorf("the rebuild of an empty store has stored %d records", rebuilt.records)
+	}
+	return nil
+}
+
+func TestARebuildSoonAfterManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
+	const checkpointWait = 3 * time.Second // the longest that a due checkpoint waits, however many batches there were
+	run(t, func(f fixture) { f.want(f.rebuildBehindDeletes(checkpointWait), nil) })
+}
+
 func TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords(t *testing.T) {
-	run(t, func(f fixture) {
-		f.deleteBatches(20)
-		time.Sleep(3 * time.Second) // the longest that a due checkpoint waits, however many batches there were
-		kv, err := tables.NewScratch(f.t.Context(), f.Backing, checkpoint.Manifest{})
-		f.want(err, nil)
-		defer kv.Close()
-		rebuilt := &countingWrites{Scratch: kv}
-		f.want(rebuild.Recover(f.t.Context(), quiet, catalog.New(rebuilt), f.Backing, 2), nil)
-		if rebuilt.records > 10_000 {
-			f.t.Errorf("the rebuild of an empty store has stored %d records", rebuilt.records)
-		}
-	})
+	var failure error
+	run(t, func(f fixture) { failure = f.rebuildBehindDeletes(0) })
+	knownissue.Expect(t, "bugs/rebuild-right-behind-batch-deletes.md", failure)
 }
 
 type countingWrites struct {

@@ -25,6 +25,6 @@ A PUT without a condition could overwrite an entry that has been acknowledged, a
 
 **What a user can do.** Stop all nodes, [copy the bucket](../../docs/guide/stand-ins.md#other-servers-and-faults) through the S3 API to a server that is fit, and start them there. Such a key is not listed, so it is left behind. A store of 32b5cf1 that had stuck after 39 kills was moved so, and served again.
 
-**Test.** `TestAServerThatKeepsMetadataApartFromTheBytesIsRefused` in `internal/backing`, `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` in `test`, and `TestAKeyThatIsTakenButAbsentIsNamed` in `internal/metadata/commitlog` fail without the fix.
+**Test.** `TestAServerThatKeepsMetadataApartFromTheBytesIsRefused` in `internal/backing`, `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` in `test`, and `TestAKeyThatIsTakenButAbsentIsNamed` in `internal/metadata/commitlog` fail without the fix. `TestARebuildGetsPastAKeyThatIsTakenButAbsent` is expected to fail.
 
 **Cost.** A store on versitygw with `--sidecar` must be copied to another server before this version serves it. Linked buckets are not tested so. Each node makes four more requests to each server at its start, beside the others.

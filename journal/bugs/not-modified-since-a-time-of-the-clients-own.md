@@ -1,6 +1,6 @@
 # A client that quotes the time of its download can get a stale 304
 
-**State:** ended. [The store no longer believes a time after a replacement's date](../last-modified.md#a-time-of-the-clients-own), which removes the stall below. The second itself is [a limit of HTTP](../../docs/limits.md#a-date-has-whole-seconds). The rest of this entry is from before. **Found by:** review of ced245f.
+**State:** ended. [The store no longer believes a time after a replacement's date](../last-modified.md#a-time-of-the-clients-own), which removes the stall below. The second itself is [a limit of HTTP](../../docs/limits.md#a-date-has-whole-seconds). `TestAWriteInTheSecondOfADownloadIsModifiedSince` is expected to fail. The rest of this entry is from before. **Found by:** review of ced245f.
 
 **How it showed.** A client downloads a key at 12:00:05.2, the key is replaced at 12:00:05.8, and `If-Modified-Since: 12:00:05` gets 304. So does a write that was dated just before the download and committed just after it. No clock need be wrong. S3 answers the same.
 

@@ -10,6 +10,6 @@
 
 **What a user can do.** Run gateways and agents on Linux 6.15 or later.
 
-**Test.** `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` in `internal/cluster/network` is skipped on an older kernel. That it fails there was seen by asking for an option that no kernel has.
+**Test.** `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` in `internal/cluster/network` is allowed to fail on an older kernel. That it fails there was seen by asking for an option that no kernel has.
 
 **Cost.** None on an older kernel, where the option does nothing. On a newer one, a reader that has gone silent is sent a packet every second, and is given up after 5 minutes. Not measured.

@@ -1,6 +1,6 @@
 # Right behind many batch deletes, a rebuild takes longer than the promised 20 s
 
-**State:** fixed. **Found by:** a tester.
+**State:** open for the batches of the last 3 s, which no checkpoint holds yet. **Found by:** a tester.
 
 **How it showed.** `test/recorder/trials.py OUT SEED cleanup` loses every node right behind 500 batches of 1,000 keys. The empty store was back after 38.3 s on overloaded cores (seed 271700849),
 and after 21.1 s on quiet ones (493714441), against 7 s before the batches. Only time was lost.
@@ -13,4 +13,4 @@ One record for a whole batch might do, and would change the stored format.
 
 **How it ended.** A rebuild now [opens the checkpoint's tables](../checkpoints-of-tables.md), and stores only what the log's tail holds. The trial with the second seed took 10.0 s, against 6.4 before the batches, on four cores of a busy machine.
 
-**Test.** `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` in `internal/store` counts the records that a rebuild stores after 20 batches. Only the trial measures the time.
+**Test.** `TestARebuildRightBehindManyDeletesDoesNotLoadTheirRecords` in `internal/store` counts the records that a rebuild stores after 20 batches: 40,056, where it allows 10,000, so it is expected to fail. `TestARebuildSoonAfterManyDeletesDoesNotLoadTheirRecords` waits 3 s first, and passes. Only the trial measures the time.

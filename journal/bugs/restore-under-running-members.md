@@ -1,6 +1,6 @@
 # A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version
 
-**State:** what is left, that a restore which goes object by object stops writes about 10 s late, is [a limit](../../docs/limits.md#the-bucket). The stack's bucket policy prevents it. **Found by:** a tester.
+**State:** what is left, that a restore which goes object by object stops writes about 10 s late, is [a limit](../../docs/limits.md#the-bucket). The stack's bucket policy prevents it. `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` is expected to fail. **Found by:** a tester.
 
 **How it showed.** The object server came back on a snapshot of its disk, while the members ran on. `status` found no problem. After a restart a replaced key gave 503 for good, and none of the snapshot's segments was left.
 

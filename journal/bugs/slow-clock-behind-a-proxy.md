@@ -12,7 +12,7 @@ clock by reading the refusal and trying again on the same connection. nginx open
 **Fix.** None. One could take a second attempt with the same lag for proof, on any connection. But a proxy that holds every request for a minute
 delivers exactly that, after its client has given up both attempts and made a later call. That would trade a refusal for lost data.
 
-**Test.** `TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock` in `internal/s3api` holds the store to the refusal.
+**Test.** `TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock` in `internal/s3api` holds the store to the refusal. `TestAClientWhoseClockIsBehindSucceedsOnNewConnections` is expected to fail.
 
 **Cost.** None.
 

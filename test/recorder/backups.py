@@ -155,7 +155,7 @@ def backup(c):
                 verdicts[fate, code] += 1
                 demand(
                     f"P170 after a backup that is {fate}, the target has one of its moments, or is as it was",
-                    code and state == last or state and any(line.has_moment(state, *span) for span in spans),
+                    code and len(spans) == 1 and state == last or state and any(line.has_moment(state, *span) for span in spans),
                     (code, round(t1 - t0), said[-300:]),
                 )
                 last = state

@@ -365,12 +365,6 @@ def main():
                 races.append((r, key))  # it lost one, perhaps to a version with the same ETag
             elif last[3] == 412 or last[4] == "NoSuchKey":
                 add(last[1], last[2], refused if last[3] == 412 else among(None))
-            elif (
-                key[0] == "lnk"
-                and last[3] == 409
-                and any(f["action"] == "conflicts" and f["t0"] < last[2] and last[1] < f["undone"] for f in notes["faults"])
-            ):
-                pass  # the bucket has ended the upload, which only its client can begin again. It must have had no effect
             else:
                 report("P13 Complete was refused", r)
 
@@ -503,15 +497,8 @@ def main():
             failed = status == 0 or status >= 500
             if silence > 30 and not any(f["action"] == "pause" or f["role"] == "relay" for f in mine):
                 report("P33 a hang", r, name)
-            conflict = (
-                r["bucket"] == "lnk"
-                and name == "CompleteMultipartUpload"
-                and status == 409
-                and any(f["action"] == "conflicts" for f in near)
-            )
             if (
                 400 <= status < 500
-                and not conflict
                 and not has_cause(r, name, status, code)
                 or status >= 500
                 and status != 503

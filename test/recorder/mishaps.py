@@ -401,6 +401,9 @@ def putback(c):
     demand("P124 and a gateway says so", any(map(says_so, s.gateways)))
     print("after a restart:", s.rebuild() or s.tool("salvage", "--accept-loss"), flush=True)
     if s.serves() and read(s.gateways[0].s3, "own", "new") == 403:  # the entry that settles the last write went to the restored bucket
+        s3 = s.gateways[0].s3
+        candidates = {read(s3, "own", o["Key"]) for o in listed(s3, "own", Prefix=".salvaged/new/")}
+        demand("P133 a key in doubt has its restored bytes as a candidate", earlier["new"] in candidates, candidates)
         earlier["new"] = 403
     demand(
         "P124 every restored key has its bytes",

@@ -423,10 +423,6 @@ def lengthy(c):
             print(time.strftime("%T"), key, repr(e)[:150], flush=True)
             return "failed"
 
-    def got_slow_down(key):
-        """boto3 does not tell the code of an error that follows a 200, so this asks the access logs."""
-        return any(f'"{key}"' in line and '"SlowDown"' in line for f in glob.glob(c.dir + "/logs/access-*") for line in open(f))
-
     for action, count in ("kill", 1), ("pause", 1), ("cut", 1), ("kill", -1):
         keys = [f"{action}{count}/{n}" for n in range(6)]
         c.fault("backing", "throttle", total_mb_s=20)
@@ -437,9 +433,9 @@ def lengthy(c):
         c.undo()
         for key, answer in zip(keys, answers):
             got = read(c.patient, "own", key)
-            excused = answer == "failed" and got in (404, md5(body)) and (count < 0 or got_slow_down(key))
+            excused = answer == "failed" and got in (404, md5(body)) and count < 0
             demand(
-                "P23, P31, P62 a copy succeeds whole, or fails for the slow bucket or the last gateway",
+                "P23, P31, P62 a copy succeeds whole, or fails with the last gateway",
                 answer == got == md5(body) or excused,
                 (key, answer, got),
             )

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/network"
 )
 
@@ -60,7 +61,7 @@ func TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond(t *testing.T) {
 			err = fmt.Errorf("it has backed off to %v", pause)
 		}
 		if _, unknown := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); unknown != nil {
-			t.Skip("this kernel cannot bound the pause: see docs/limits.md")
+			knownissue.Allow(t, "bugs/old-kernel-stalls-a-reader.md", err)
 		}
 		check(t, err)
 	})

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/rebuild"
@@ -50,4 +51,8 @@ func TestAKeyThatIsTakenButAbsentIsNamed(t *testing.T) {
 			t.Errorf("%s: the rebuild says %q", key, said)
 		}
 	}
+}
+
+func TestARebuildGetsPastAKeyThatIsTakenButAbsent(t *testing.T) {
+	knownissue.Expect(t, "bugs/key-taken-but-absent.md", rebuildWithHalfWritten(t, copyKey(2)))
 }

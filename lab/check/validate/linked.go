@@ -110,9 +110,8 @@ func (t table) metLock(op *history.Op) bool {
 }
 
 // metConflict reports whether a linked write with a condition of its client's got the 409 that its bucket may give to such a write.
-// So may any Complete: it has the gateway's condition, and after a 409 only its client can begin the upload again.
 func (t table) metConflict(op *history.Op) bool {
-	conditional := op.IfAbsent || op.IfMatch != 0 && op.Kind != history.Copy || op.Kind == history.Complete
+	conditional := op.IfAbsent || op.IfMatch != 0 && op.Kind != history.Copy
 	return op.Linked() && conditional && op.Code == "ConditionalRequestConflict" && t.faults.conflicts.touch(op)
 }
 

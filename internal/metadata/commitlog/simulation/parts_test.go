@@ -156,7 +156,8 @@ func TestUploadSeeds(t *testing.T) {
 	if thorough { // in the few seeds of the race detector, chance outweighs the margin
 		failed += total.unread
 	}
-	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || 2*total.acknowledged < failed) {
+	// Under these faults about four parts succeed for five that fail.
+	if passed && (min(total.unknown, total.completed, total.rejected) == 0 || 4*total.acknowledged < 3*failed) {
 		t.Fatal("the runs were too tame, or too wild, to show anything")
 	}
 }
