@@ -5,6 +5,7 @@ import collections
 import concurrent.futures
 import contextlib
 import glob
+import json
 import os
 import random
 import re
@@ -423,6 +424,11 @@ def lengthy(c):
             print(time.strftime("%T"), key, repr(e)[:150], flush=True)
             return "failed"
 
+    def got_slow_down(key):
+        """boto3 does not tell the code of an error that follows a 200, so this asks the access logs about the copy's last try."""
+        tries = [json.loads(line) for f in glob.glob(c.dir + "/logs/access-*") for line in open(f) if f'"{key}"' in line and "Copy" in line]
+        return "SlowDown" in max(tries, key=lambda t: t["time"], default={}).values()
+
     for action, count in ("kill", 1), ("pause", 1), ("cut", 1), ("kill", -1):
         keys = [f"{action}{count}/{n}" for n in range(6)]
         c.fault("backing", "throttle", total_mb_s=20)
@@ -431,7 +437,10 @@ def lengthy(c):
             time.sleep(12)
             c.fault("gateway", action, count=count)
         c.undo()
-        for key, answer in zip(keys, answers):
+        answers = dict(zip(keys, answers))
+        slowed = [key for key in keys if answers[key] == "failed" and got_slow_down(key)]
+        demand("P31 the slow bucket refuses a third of the copies at most", len(slowed) <= len(keys) / 3, slowed)
+        for key, answer in (answers | {key: copy(key) for key in slowed}).items():  # as an SDK would repeat them
             got = read(c.patient, "own", key)
             excused = answer == "failed" and got in (404, md5(body)) and count < 0
             demand(
