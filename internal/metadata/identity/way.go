@@ -41,6 +41,9 @@ func NewWay(bare backing.Bucket, at Store, exit func(error)) *Way {
 func (w *Way) Trip() time.Duration { return backing.Trip(w.Bucket) }
 
 func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) error {
+	if place > 0 && !w.labelled.Load() {
+		return nil
+	}
 	if place > 0 {
 		return w.findLabel(ctx, place, server)
 	}
@@ -105,9 +108,6 @@ func labelKey(id string, place int) string { return fmt.Sprintf("probe/server-%s
 func (w *Way) labelKey(place int) string { return labelKey(w.known.Load().id, place) }
 
 func (w *Way) findLabel(ctx context.Context, place int, server backing.Bucket) error {
-	if !w.labelled.Load() {
-		return nil
-	}
 	err := w.seeLabel(ctx, place, server)
 	if errors.Is(err, backing.ErrNotFound) {
 		return fmt.Errorf("%w: server %d of %v lacks %s: is its disk mounted?", backing.ErrNotOurs, place+1, w.at, w.labelKey(place))
