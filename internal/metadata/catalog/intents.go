@@ -309,7 +309,7 @@ func (s *state) settleInDoubt(in *Intent) {
 	in.bytes += more.Bytes
 	in.growth = in.growth.plus(more)
 	in.writes[at].Value = codec.Encode(placeholder, codeVersion)
-	in.First = CommandID{} // so that nobody is told that it has succeeded
+	in.result = Result{Refusal: object.ErrSuperseded} // or a writer that is still at work could give the bytes a second name
 	s.settle(in)
 }
 
