@@ -243,7 +243,7 @@ func (g *gateway) buildStore() {
 		Members:   commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		OnRelease: g.tier.Forget, Logger: g.logger,
 	})
-	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Logger: g.logger})
+	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Term: g.etcd.Term, Logger: g.logger})
 	g.watchdog = g.upkeep.NewWatchdog()
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, AskLeader: g.confirm}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,8 +17,10 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
@@ -144,6 +147,21 @@ func TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce(t *testing.T) {
 		s := newOldStore(t)
 		s.acknowledgeAndCancel(s.put("k", 7000))
 		storetest.StartLog(t, s.catalog, s.bucket)
+		time.Sleep(5 * time.Second)
+		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
+			t.Errorf("after a rebuild the key has %d bytes", size)
+		}
+	})
+}
+
+func TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		var term atomic.Uint64
+		go storetest.NewLog(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket}, upkeep.Config{Term: term.Load}).Run(t.Context())
+		time.Sleep(time.Minute)
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		term.Add(1)
 		time.Sleep(5 * time.Second)
 		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
 			t.Errorf("after a rebuild the key has %d bytes", size)

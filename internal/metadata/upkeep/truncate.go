@@ -50,7 +50,7 @@ func (k *Keeper) keepCheckpoints(ctx context.Context) {
 			began := time.Now()
 			err = k.checkAndRepair(ctx, snapshot.Head.Position)
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
-		case !names.ended():
+		case names.due(k.cfg.Term(), snapshot.Head):
 			err = k.saveIfNameless(ctx, &names, snapshot)
 		}
 		if err != nil && ctx.Err() == nil {
