@@ -80,24 +80,27 @@ func (g *gateway) takeBill() audit.Spent {
 	return audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
 }
 
-// watchCopies keeps audit.spared fresh while that is needed. A look can read the whole catalog, so it rests a hundred times as long.
+// watchCopies keeps audit.spared fresh while that is needed.
 func (g *gateway) watchCopies(ctx context.Context, needed func() bool) {
 	var looked catalog.Position
-	for rest := time.Second; sleep.For(ctx, max(rest, time.Second)); {
-		rest = 0
+	var last audit.CopyScan
+	for sleep.For(ctx, time.Second) {
 		if !needed() {
 			g.audit.spared.Store(nil)
 			continue
 		}
 		snapshot, err := g.catalog.Snapshot(ctx)
-		if err != nil || snapshot.Head.Position == looked && g.audit.spared.Load() != nil {
+		if err != nil || g.audit.spared.Load() != nil && (snapshot.Head.Position == looked || !last.Outdated(snapshot.Head.Bytes)) {
 			continue
 		}
 		began := time.Now()
 		if spared, err := snapshot.SparedByCopies(ctx); err == nil {
 			g.audit.spared.Store(&spared)
 			looked = snapshot.Head.Position
-			rest = 100 * time.Since(began)
+			last = audit.CopyScan{Ended: time.Now(), Took: time.Since(began), Bytes: looked.Bytes}
+			for _, bytes := range spared {
+				last.Spared += bytes
+			}
 		}
 	}
 }

@@ -11,4 +11,7 @@
 **Test.** `TestTheBillLeavesOutTheBytesThatCopiesShare` in `test`, which fails without the fix.
 `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` in `internal/admin/audit` shows the bill from a log of 505ead59, and is expected to fail.
 
-**Cost.** With an access log and any copy, a scan for a hundredth of the time. So in a large catalog new copies are billed in full until the next scan. Logs of 505ead59 still overstate.
+**Cost.** With an access log and any copy, a scan for a hundredth of the time. At first that was a fixed share, so a large catalog billed new copies in full for many minutes.
+Now a change of a hundredth of the stored bytes brings the next scan on, for up to half of the time (`TestNewCopiesInALargeCatalogLeaveTheBillOfADayRight`).
+
+**Left.** Logs of 505ead59 still overstate, and no program can mend that. A log that begins after a copy was made is byte for byte that of a store in which the same bytes were uploaded twice.
