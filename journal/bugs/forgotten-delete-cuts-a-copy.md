@@ -12,4 +12,7 @@
 
 **Test.** `TestACopyInPartsIsNotCutOnceTheSourcesDeletionIsForgotten` in `internal/s3api`, which fails without the fix.
 
-**Cost.** One more read for a range without an ETag. After about 16,000 deletes in a store, most copies of only an object's start need `x-amz-copy-source-if-match`. Whole copies are not affected.
+**Cost.** One more read for a range without an ETag. Whole copies are not affected.
+At first, most copies of only an object's start got 412 after about 16,000 deletes in a store. Each slot now also has a Bloom filter of all its names (`catalog/deleted.go`), at 270 bytes more for each delete and 1.1 MB in all.
+By calculation, 2 % of such copies are then refused after a million deleted keys, and half after four million. `TestAKeyIsKnownNeverToHaveBeenDeletedAmongManyThatWere` fails without it.
+No bounded record can end those refusals, since the same requests come from a client that means the start, and from one that saw a shorter version. A slot that an earlier release has filled stays as it was.

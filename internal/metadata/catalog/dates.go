@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -80,10 +79,12 @@ func deletedName(bucket, key string) [8]byte {
 
 func codeDeletions(c *codec.Coder, d *deletions) {
 	c.Time(&d.latest)
-	codec.List(c, &d.recent, func(c *codec.Coder, d *deletion) {
-		c.Fixed(d.name[:])
-		codec.Number(c, &d.entry)
-	})
+	codec.List(c, &d.recent, codeDeletion)
+}
+
+func codeDeletion(c *codec.Coder, d *deletion) {
+	c.Fixed(d.name[:])
+	codec.Number(c, &d.entry)
 }
 
 // mayInclude reports whether a key may have been deleted after an entry. That is so if the slot names the key, or if it
@@ -100,16 +101,6 @@ func (d deletions) lastDateOf(name [8]byte, now time.Time) time.Time {
 		return time.Time{}
 	}
 	return d.latest
-}
-
-// NeverDeleted reports whether a key is known never to have been deleted. Its slot must not have forgotten any name.
-func (c *Catalog) NeverDeleted(ctx context.Context, bucket, key string) (bool, error) {
-	_, values, err := c.read(ctx, deletedKey(bucket, key))
-	if err != nil || values[0] == nil {
-		return err == nil, err
-	}
-	d, err := codec.Decode(values[0], codeDeletions)
-	return err == nil && d.excludes(deletedName(bucket, key)), err
 }
 
 // excludes is false of a slot without names, which an earlier format has left.
@@ -144,7 +135,9 @@ func (s *state) noteDeletion(bucket, key string, date time.Time) {
 	if date.Unix() > d.latest.Unix() {
 		d.latest = date
 	}
-	d.recent = append(d.recent, deletion{name: deletedName(bucket, key), entry: s.head.Number + 1})
+	next := deletion{name: deletedName(bucket, key), entry: s.head.Number + 1}
+	s.filterDeletion(bucket, key, next)
+	d.recent = append(d.recent, next)
 	d.recent = d.recent[max(0, len(d.recent)-namesPerSlot):]
 	s.put(deletedKey(bucket, key), codec.Encode(d, codeDeletions))
 }

@@ -31,3 +31,18 @@ func TrimDateSlots(e Entry) {
 		writes[i].Value = codec.Encode(slot[max(0, len(slot)-slotDepth):], codeSlot)
 	}
 }
+
+// KeysInTheDeletionSlotOf returns other keys whose deletions share a slot with key's.
+func KeysInTheDeletionSlotOf(bucket, key string, count int) (keys []string) {
+	for i := 0; len(keys) < count; i++ {
+		if deletedKey(bucket, strconv.Itoa(i)) == deletedKey(bucket, key) {
+			keys = append(keys, strconv.Itoa(i))
+		}
+	}
+	return keys
+}
+
+// DropFilters makes an entry note its deletions as a leader of 505ead59 would.
+func DropFilters(e *Entry) {
+	e.Writes = slices.DeleteFunc(e.Writes, func(p Pair) bool { return under(deletedKeys).Contains(p.Key) && len(p.Key) > len(deletedKey("", "")) })
+}
