@@ -84,7 +84,7 @@ func (c *call) serveInScope(r route) error {
 }
 
 // refuseOutOfScope says that a bucket exists, in place of denying its creation, if the caller may work in it. rclone tries
-// to create its bucket before every upload, and goes on only after that refusal.
+// to create its bucket before an upload, and goes on only after that refusal.
 func (c *call) refuseOutOfScope(r route) error {
 	if r.name != "CreateBucket" || c.sharesByHeader() || !c.scope.concerns(c.bucketName) {
 		return apierr.AccessDenied()

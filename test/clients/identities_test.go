@@ -182,7 +182,7 @@ func (m team) awscli() {
 		(aws --endpoint-url $OTHER s3 ls s3://team/ 2>&1 || true) | grep AccessDenied`)
 }
 
-// rclone tries to create its bucket before it writes there.
+// rclone tries to create its bucket before it writes there, unless it has listed it.
 func (m team) rclone() {
 	files := m.tree()
 	m.shell(`sed -n '/^{"Version"/,/^]}/{s/:work/:team/;p;/^]}/q}' $PROJECT/docs/guide/identities.md >policy.json
@@ -191,6 +191,7 @@ func (m team) rclone() {
 			--query 'Credentials.[AccessKeyId,SecretAccessKey,SessionToken]' --output text)
 		export AWS_SESSION_TOKEN RCLONE_CONFIG_HERE_TYPE=s3 RCLONE_CONFIG_HERE_ENDPOINT=$OTHER
 		export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_UPLOAD_CUTOFF=8M RCLONE_RETRIES=1 RCLONE_LOW_LEVEL_RETRIES=1
+		rclone copy in/empty here:team/run-42
 		rclone sync in here:team/run-42
 		rclone check in here:team/run-42
 		rclone move here:team/run-42/deep here:team/run-42/away
