@@ -230,7 +230,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
 	})
-	g.memory = ledger.New(int64(c.MemoryLimit), c.Clients.TLSCert != "", g.tier)
+	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)
 	return nil
 }
 

@@ -62,8 +62,8 @@ func (h *idleHolder) AllowMemory(bytes int64) { h.allowance.Store(bytes) }
 func TestSmallDocumentsCountAgainstTheMemoryLimit(t *testing.T) {
 	const senders, each, ledgersStep = 100, 110 << 10, 1 << 20 // a request and its connection count for 76 KiB
 	var holder idleHolder
-	memory := ledger.New(2e9, false, &holder)
-	memory.CountConnections(5000) // more than are paid for in advance
+	memory := ledger.New(2e9, &holder)
+	memory.CountConnections(5000 * 20 << 10) // more than are paid for in advance
 	_, c := withBucket(t, func(c *s3api.Config) { c.Memory = memory })
 	whole := holder.allowance.Load()
 	await := func(what string, holds func(counted int64) bool) {

@@ -7,28 +7,37 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/datapath/ledger"
+	"mayfly/internal/s3api"
 )
 
 func TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice(t *testing.T) {
-	const senders, price = 400, 20 << 10 // the ledger's
-	c := newSite(t).gateway()
-	head := "GET / HTTP/1.1\r\nHost: x\r\n"
-	for i := range 190 {
-		head += fmt.Sprintf("H%d: %s\r\n", i, strings.Repeat("v", 150))
+	const senders = 400
+	for lines, length := range map[int]int{190: 150, 250: 1, 1: 30_000} {
+		t.Run(fmt.Sprint(lines, " lines"), func(t *testing.T) {
+			var holder idleHolder
+			memory := ledger.New(2e9, &holder)
+			memory.CountConnections(100 << 20) // more than is paid for in advance
+			c := newSite(t).gateway(func(c *s3api.Config) { c.Memory = memory })
+			head := "GET / HTTP/1.1\r\nHost: x\r\n"
+			for i := range lines {
+				head += fmt.Sprintf("H%d: %s\r\n", i, strings.Repeat("v", length))
+			}
+			before, whole := liveHeap(), holder.allowance.Load()
+			for range senders {
+				conn := c.dial()
+				defer conn.Close()
+				_, err := io.WriteString(conn, head)
+				must(t, err)
+			}
+			for range 20 {
+				time.Sleep(50 * time.Millisecond)
+				held := liveHeap() - before
+				const slack = 2 << 20 // the ledger's step, and the senders' own ends
+				if counted := whole - holder.allowance.Load(); held > counted+slack {
+					t.Fatalf("each holds %d KiB, and counts for %d", held/senders>>10, counted/senders>>10)
+				}
+			}
+		})
 	}
-	before := liveHeap()
-	for range senders {
-		conn := c.dial()
-		defer conn.Close()
-		_, err := io.WriteString(conn, head)
-		must(t, err)
-	}
-	var failure error
-	for end := time.Now().Add(10 * time.Second); failure == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if each := (liveHeap() - before) / senders; each > price {
-			failure = fmt.Errorf("each holds %d KiB", each>>10)
-		}
-	}
-	knownissue.Expect(t, "bugs/requests-hold-more-than-their-price.md", failure)
 }

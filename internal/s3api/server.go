@@ -230,10 +230,9 @@ func (s *Server) Users() *users.File { return s.users }
 // requests finish for up to 30 s, and returns nil.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	connections := clientconn.Config{StallLimit: s.config.StallLimit, Downloads: &s.downloads, TLS: s.config.TLS, Logger: s.config.Logger}
-	most := maxConnections
-	if memory := s.config.Memory; memory != nil {
-		connections.Count = memory.CountConnections
-		most = min(most, memory.MostConnections())
+	var memory connlimit.Memory
+	if ledger := s.config.Memory; ledger != nil {
+		memory = connlimit.Memory{Room: ledger.RoomForConnections(), Count: ledger.CountConnections}
 	}
 	l = clientconn.Listen(l, connections)
 	server := &http.Server{
@@ -244,7 +243,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-	cutOff, err := connlimit.Run(ctx, server, l, most, drainLimit)
+	cutOff, err := connlimit.Run(ctx, server, l, maxConnections, memory, drainLimit)
 	s.logDrafts()
 	if cutOff {
 		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")

@@ -3,7 +3,7 @@
 // The limit pays for these, in this order:
 //
 //  1. A margin, the program's image, an idle gateway's heap, and the garbage collector's slack.
-//  2. Connections and the requests on them, at a fixed price each. They are counted as they come, because
+//  2. Connections, as package connlimit prices them, and requests at a fixed price. They are counted as they come, because
 //     a crowd arrives faster than the heap can be measured.
 //  3. Whatever else the last measurement of the heap found, so that nothing is left out for want of a price.
 //  4. Object bytes. The data path gets the rest as its allowance, and fits its cache and budgets into that.
@@ -29,8 +29,6 @@ const (
 	// slackShare of the heap is left for garbage. With less, the collector would run without a pause.
 	slackShare = 8
 
-	perPlainConnection = 20 << 10
-	perTLSConnection   = 56 << 10
 	// perRequest includes the small block through which a slow client's bytes pass.
 	perRequest = 56 << 10
 	// prepaid is set aside for clients before they come. A crowd arrives in less time than readers and writers
@@ -56,13 +54,12 @@ type Holder interface {
 
 // Ledger is one gateway's account. It is safe for concurrent use.
 type Ledger struct {
-	holder        Holder
-	room          int64 // for all but the first item above
-	forClients    int64 // the most of that for connections and requests
-	perConnection int64
+	holder     Holder
+	room       int64 // for all but the first item above
+	forClients int64 // the most of that for connections and requests
 
 	mu          sync.Mutex
-	connections int64
+	connections int64 // in bytes
 	requests    int64
 	byUser      map[fair.User]int64 // those requests
 	weights     float64             // of the users in byUser
@@ -71,21 +68,18 @@ type Ledger struct {
 }
 
 // New returns the ledger of a process with that limit, and gives the holder its first allowance.
-func New(limit int64, encrypted bool, holder Holder) *Ledger {
+func New(limit int64, holder Holder) *Ledger {
 	heap := HeapLimit(limit) - idleSize
-	l := &Ledger{holder: holder, room: heap - heap/slackShare, perConnection: perPlainConnection, byUser: map[fair.User]int64{}}
-	if encrypted {
-		l.perConnection = perTLSConnection
-	}
+	l := &Ledger{holder: holder, room: heap - heap/slackShare, byUser: map[fair.User]int64{}}
 	l.forClients = l.room - holder.LeastMemory()
 	l.update(func() {})
 	return l
 }
 
-// MostConnections is how many connections leave room for requests on some of them.
-func (l *Ledger) MostConnections() int { return int(l.forClients * 3 / 4 / l.perConnection) }
+// RoomForConnections is how many bytes they may hold, and leave room for requests on some of them.
+func (l *Ledger) RoomForConnections() int64 { return l.forClients * 3 / 4 }
 
-// CountConnections notes that so many have been opened, or closed if change is negative.
+// CountConnections notes that they hold so many bytes more, or fewer if change is negative.
 func (l *Ledger) CountConnections(change int64) { l.update(func() { l.connections += change }) }
 
 // Enter counts a request, or reports that there is no room for it. If it reports true, call Leave.
@@ -139,7 +133,7 @@ func (l *Ledger) Measured(live int64) {
 	l.update(func() { l.unpriced = max(0, live-idleSize-l.clients()-l.holder.HeldMemory()) })
 }
 
-func (l *Ledger) clients() int64 { return l.connections*l.perConnection + l.requests*perRequest }
+func (l *Ledger) clients() int64 { return l.connections + l.requests*perRequest }
 
 // update makes a change, and tells the holder what is then left for it.
 func (l *Ledger) update(change func()) {

@@ -6,7 +6,7 @@ import (
 	"mayfly/internal/base/fair"
 )
 
-const leastLimit, floor = 256 << 20, 44 << 20
+const leastLimit, floor, connection = 256 << 20, 44 << 20, 20 << 10
 
 type holder struct{ allowance, held int64 }
 
@@ -17,9 +17,9 @@ func (h *holder) AllowMemory(bytes int64) { h.allowance = bytes }
 // flood makes requests, each on a connection of its own, until one is refused.
 func flood(l *Ledger, u fair.User) (admitted int) {
 	for ; ; admitted++ {
-		l.CountConnections(1)
+		l.CountConnections(connection)
 		if entered := l.Enter(u, false); !entered {
-			l.CountConnections(-1)
+			l.CountConnections(-connection)
 			return admitted
 		}
 	}
@@ -27,7 +27,7 @@ func flood(l *Ledger, u fair.User) (admitted int) {
 
 func TestClientsTakeTheAllowanceDownToItsFloorAndGiveItBack(t *testing.T) {
 	h, user := &holder{}, fair.User{Name: "a"}
-	l := New(leastLimit, false, h)
+	l := New(leastLimit, h)
 	whole := h.allowance
 	admitted := flood(l, user)
 	if admitted < 1100 || h.allowance < floor || h.allowance > floor*5/4 {
@@ -35,7 +35,7 @@ func TestClientsTakeTheAllowanceDownToItsFloorAndGiveItBack(t *testing.T) {
 	}
 	for range admitted {
 		l.Leave(user)
-		l.CountConnections(-1)
+		l.CountConnections(-connection)
 	}
 	if h.allowance <= whole-step {
 		t.Errorf("%d bytes of %d came back", h.allowance, whole)
@@ -45,7 +45,7 @@ func TestClientsTakeTheAllowanceDownToItsFloorAndGiveItBack(t *testing.T) {
 func TestWhatHasNoPriceCountsOnceItIsMeasured(t *testing.T) {
 	const unpriced = prepaid + 30<<20
 	h := &holder{held: 50 << 20}
-	l := New(leastLimit, false, h)
+	l := New(leastLimit, h)
 	whole := h.allowance
 	l.Measured(idleSize + h.held + unpriced)
 	if h.allowance != whole+prepaid-unpriced {
@@ -54,12 +54,12 @@ func TestWhatHasNoPriceCountsOnceItIsMeasured(t *testing.T) {
 }
 
 func TestAFloodLeavesRoomForOtherUsersAndForWorkThatHasBegun(t *testing.T) {
-	l, greedy := New(leastLimit, false, &holder{}), fair.User{Name: "greedy"}
+	l, greedy := New(leastLimit, &holder{}), fair.User{Name: "greedy"}
 	flood(l, greedy)
 	if entered := l.Enter(greedy, true); !entered {
 		t.Error("work that has begun was refused")
 	}
-	l.CountConnections(1000)
+	l.CountConnections(1000 * connection)
 	if admitted := flood(l, fair.User{Name: "modest"}); admitted < 50 || admitted > 200 {
 		t.Errorf("another user had room for %d requests", admitted)
 	}

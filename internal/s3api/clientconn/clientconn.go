@@ -23,15 +23,13 @@ type Config struct {
 	StallLimit time.Duration
 	// Downloads counts the GETs under way on all connections. The caller keeps it up to date.
 	Downloads *atomic.Int64
-	// Count, if set, is called with 1 for each connection that is accepted, and with -1 when it is closed.
-	Count  func(change int64)
-	TLS    *tls.Config // nil for plain HTTP
-	Logger *slog.Logger
+	TLS       *tls.Config // nil for plain HTTP
+	Logger    *slog.Logger
 }
 
 // Listen returns a listener whose connections implement Conn. Its server must have WithConn as its ConnContext.
 func Listen(l net.Listener, cfg Config) net.Listener {
-	l = watchedListener{Listener: l, stall: readerStalls * cfg.StallLimit, downloads: cfg.Downloads, count: cfg.Count}
+	l = watchedListener{Listener: l, stall: readerStalls * cfg.StallLimit, downloads: cfg.Downloads}
 	if cfg.TLS != nil {
 		l = newSecureListener(l, cfg.TLS, cfg.Logger)
 	}

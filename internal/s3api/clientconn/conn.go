@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +33,6 @@ type watchedListener struct {
 	net.Listener
 	stall     time.Duration
 	downloads *atomic.Int64
-	count     func(change int64)
 }
 
 func (l watchedListener) Accept() (net.Conn, error) {
@@ -43,12 +41,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	network.LimitUnread(c)
-	watched := &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}
-	if l.count != nil {
-		l.count(1)
-		watched.uncount = sync.OnceFunc(func() { l.count(-1) })
-	}
-	return watched, nil
+	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
 }
 
 // watchedConn is a Conn without TLS, whose writes fail once the client has stalled.
@@ -60,14 +53,6 @@ type watchedConn struct {
 	downloads *atomic.Int64 // on all connections
 	crowded   atomic.Bool   // the socket has its limit for a crowd
 	writing   connlimit.Silence
-	uncount   func() // may be nil
-}
-
-func (c *watchedConn) Close() error {
-	if c.uncount != nil {
-		defer c.uncount()
-	}
-	return c.Conn.Close()
 }
 
 // Writing lets a full server find the readers that have stalled.

@@ -1,7 +1,8 @@
 // Package connlimit bounds what an HTTP server's connections hold before they have made a request.
 //
 // It guarantees that:
-//   - there are never more connections than the limit;
+//   - there are never more connections than the limit, nor do they hold more than their memory (memory.go).
+//     Those that are idle in a crowd hold next to none (park.go);
 //   - a connection with no request under way never keeps a newcomer out. When the server is
 //     full, the one that has waited longest for a request is closed to make room;
 //   - nor does one whose request has been dismissed, and there are never more than 1,024 of those;
@@ -15,7 +16,6 @@ package connlimit
 
 import (
 	"bytes"
-	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -99,6 +99,9 @@ func prepare(server *http.Server, inner net.Listener, limit int) *listener {
 type listener struct {
 	net.Listener
 	limit    int
+	memory   Memory
+	parking  *parking     // nil if none are parked
+	held     atomic.Int64 // the price of all connections
 	handlers atomic.Int64 // that are running
 
 	// These are the steps of a drain.
@@ -110,10 +113,12 @@ type listener struct {
 
 	mu   sync.Mutex
 	open map[*conn]bool
-	// These two lines are of *conn, the longest wait first. A connection with a request under way is in neither.
-	waiting   list.List // for a request
-	dismissed list.List
-	searched  time.Time // when DropStalled last found nothing
+	// These lines are of *conn, the longest wait first. A connection with a request under way is in neither.
+	waiting    list.List // for a request
+	dismissed  list.List
+	parked     list.List
+	heldParked int64     // the price of those
+	searched   time.Time // when DropStalled last found nothing
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -126,35 +131,18 @@ func (l *listener) Accept() (net.Conn, error) {
 		if socket, ok := c.socket().(writesItself); ok {
 			c.writing = socket.Writing()
 		}
-		loser := l.admit(c)
-		if loser != nil {
-			loser.socket().Close()
-		}
-		if loser != c {
+		parked := false
+		admitted := l.settle(c, func() {
+			l.open[c] = true
+			parked = l.crowded() && l.parking.park(c, l.parking.headLimit)
+			if !parked {
+				l.move(c, &l.waiting)
+			}
+		})
+		if admitted && !parked {
 			return c, nil
 		}
 	}
-}
-
-// admit returns the connection that must be closed, if the server is full. That is c itself if
-// all the others have requests that move: an SDK retries this at once, and would hang in the backlog.
-func (l *listener) admit(c *conn) (loser *conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.open[c] = true
-	l.move(c, &l.waiting)
-	if len(l.open) <= l.limit {
-		return nil
-	}
-	loser = l.waiting.Front().Value.(*conn)
-	if first := l.dismissed.Front(); first != nil && (loser == c || first.Value.(*conn).joined.Before(loser.joined)) {
-		loser = first.Value.(*conn)
-	}
-	if loser == c {
-		loser = cmp.Or(l.longestSilent(leastSilence), c)
-	}
-	l.forget(loser)
-	return loser
 }
 
 // dismiss returns the connection that must be closed, if too many have been dismissed.
@@ -172,11 +160,19 @@ func (l *listener) dismiss(c *conn) (loser *conn) {
 
 // move puts c at the end of another line, or of none. The caller holds the lock.
 func (l *listener) move(c *conn, line *list.List) {
-	if !l.open[c] || c.line == line {
-		return
+	if l.open[c] && c.line != line {
+		c.changeLine(line)
+		l.charge(c)
 	}
+}
+
+func (c *conn) changeLine(line *list.List) {
 	if c.line != nil {
 		c.line.Remove(c.place)
+	}
+	if c.unpark != nil {
+		c.unpark()
+		c.unpark = nil
 	}
 	c.line = line
 	if line != nil {
@@ -186,8 +182,9 @@ func (l *listener) move(c *conn, line *list.List) {
 }
 
 func (l *listener) forget(c *conn) {
-	l.move(c, nil)
+	c.changeLine(nil)
 	delete(l.open, c)
+	l.charge(c)
 }
 
 type conn struct {
@@ -198,12 +195,19 @@ type conn struct {
 	watching      atomic.Bool               // its latest request was one for Watch
 	began         atomic.Pointer[time.Time] // its latest request
 	beganInFinish atomic.Bool               // the listener was finishing by then
-	lines         atomic.Int64              // read since the last request
+	leaving       atomic.Bool               // net/http has been told that it has ended, so that it can be parked
+
+	// These count from the end of the last request.
+	lines, headBytes, bodyBytes atomic.Int64
+	deadlines                   atomic.Int64
+	largestRequest              atomic.Int64 // of those before
 
 	// These belong to the listener's lock.
-	line   *list.List
-	place  *list.Element
-	joined time.Time
+	line                   *list.List
+	place                  *list.Element
+	joined                 time.Time
+	unpark                 func() // set while it is parked
+	charged, chargedParked int64  // its parts of held and heldParked
 
 	reading Silence
 	writing *Silence
@@ -223,6 +227,8 @@ func (c *conn) beginRequest() {
 
 func (c *conn) awaitRequest() {
 	c.lines.Store(0)
+	c.deadlines.Store(0)
+	c.largestRequest.Store(max(c.largestRequest.Load(), c.headBytes.Swap(0)+c.bodyBytes.Swap(0)))
 	c.serving.Store(false)
 	c.joinLine(&c.listener.waiting)
 }
@@ -233,30 +239,46 @@ func (c *conn) joinLine(line *list.List) {
 	c.listener.move(c, line)
 }
 
-// Read judges a head's lines only when more are asked for, because the read that ends a
-// head may also hold the first lines of its body.
 func (c *conn) Read(p []byte) (int, error) {
+	idle := c.betweenRequests(p)
 	if len(p) <= readAheadBuffer {
 		p = p[:min(len(p), readAheadLimit)]
 	}
-	if c.serving.Load() {
+	switch {
+	case c.serving.Load():
 		return c.readBody(p)
+	case idle && c.listener.crowded() && c.rawSocket() != nil:
+		return c.readOrLeave(p)
 	}
+	return c.readHead(p)
+}
+
+// readHead judges a head's lines only when more are asked for, because the read that ends a
+// head may also hold the first lines of its body.
+func (c *conn) readHead(p []byte) (int, error) {
 	if c.lines.Load() > maxHeadLines {
 		return 0, errTooManyLines
 	}
 	n, err := c.Conn.Read(p)
 	c.lines.Add(int64(bytes.Count(p[:n], []byte{'\n'})))
+	c.headBytes.Add(int64(n))
+	if l := c.listener; c.headPrice() > 0 {
+		l.settle(c, func() { l.charge(c) })
+	}
 	return n, err
 }
 
 func (c *conn) Close() error {
-	err := c.Conn.Close()
 	l := c.listener
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.forget(c)
-	return err
+	parked := false
+	if c.leaving.Swap(false) {
+		l.settle(c, func() { parked = l.parking.park(c, l.parking.idleLimit) })
+	}
+	if parked {
+		return nil
+	}
+	defer l.settle(c, func() { l.forget(c) })
+	return c.Conn.Close()
 }
 
 // socket is what lies under any TLS. Closing it never blocks, whereas closing a TLS connection may.

@@ -25,8 +25,13 @@ const (
 
 // Run is Serve until ctx ends. It then closes the listener, lets requests finish for up to
 // drainLimit, and closes the server. It reports whether any request was cut off.
-func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
+// If memory is bounded, the server must have a ReadHeaderTimeout and an IdleTimeout.
+func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int, memory Memory, drainLimit time.Duration) (cutOff bool, err error) {
 	l := prepare(server, inner, limit)
+	l.memory = memory
+	if memory.Room > 0 {
+		l.startParking(server)
+	}
 	return l.run(ctx, server, func() {
 		l.closePort()
 		waitWhile(drainLimit, func() bool { return l.has((*conn).inUse) })
@@ -158,6 +163,7 @@ func Watch(w http.ResponseWriter, r *http.Request) {
 
 // inUse reports whether a request is under way, or is likely to be on its way. The caller holds the listener's lock.
 func (c *conn) inUse() bool {
-	resting := c.line == &c.listener.waiting && time.Since(c.joined) >= lastCall
+	idle := c.line == &c.listener.waiting || c.line == &c.listener.parked
+	resting := idle && time.Since(c.joined) >= lastCall
 	return !resting && !c.watching.Load()
 }

@@ -35,7 +35,7 @@ func TestADrainTellsClientsToLeaveAndAnswersWatchersToItsEnd(t *testing.T) {
 	defer drain()
 	ended := make(chan bool, 1)
 	go func() {
-		cutOff, _ := Run(ctx, server, l, 10, 20*time.Second)
+		cutOff, _ := Run(ctx, server, l, 10, Memory{}, 20*time.Second)
 		ended <- cutOff
 	}()
 	clients := map[string]*client{}
@@ -94,7 +94,7 @@ func TestADrainWaitsForTheHandlersThatItCutsOff(t *testing.T) {
 		logged.Store(true)
 	})}
 	go http.Get("http://" + l.Addr().String())
-	_, failure := Run(ctx, server, l, 10, time.Millisecond)
+	_, failure := Run(ctx, server, l, 10, Memory{}, time.Millisecond)
 	if !logged.Load() {
 		failure = errors.New("the server ended before its handler had logged the request")
 	}
