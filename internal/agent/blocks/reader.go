@@ -214,7 +214,7 @@ func (c *Claim) Release() {
 	defer t.mu.Unlock()
 	e.claims--
 	if c.held {
-		defer t.unpin(e)
+		defer t.countHold(e, -1)
 	}
 	if e.claims > 0 || e.err != nil {
 		return
@@ -234,15 +234,28 @@ func (c *Claim) Opened(ctx context.Context) error {
 }
 
 // Hold returns once all the claim's bytes have come. They then stay until Release, even if they leave the table.
+// It fails with ErrDropped if holds would take the half of the table that borrowers may need.
 func (c *Claim) Hold(ctx context.Context) error {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
 	err := c.await(ctx, func(e *extent) bool { return e.from+e.filled >= c.To })
-	if err == nil {
-		c.held = true
-		c.extent.pins++
+	if err != nil {
+		return err
 	}
-	return err
+	if t, e := c.table, c.extent; e.holds == 0 && t.held+len(e.frames) > t.frames.total/2 {
+		return ErrDropped
+	}
+	c.held = true
+	c.table.countHold(c.extent, 1)
+	return nil
+}
+
+func (t *Table) countHold(e *extent, change int) {
+	if e.holds == 0 || e.holds+change == 0 {
+		t.held += change * len(e.frames)
+	}
+	e.holds += change
+	t.freeUnused(e)
 }
 
 // Copy passes the claim's bytes to give as they arrive. It fails with give's error,
@@ -256,11 +269,14 @@ func (c *Claim) Copy(ctx context.Context, give func([]byte) error) error {
 			return err
 		}
 		bytes := e.frameAt(next, min(end, e.filled))
-		e.pins++
+		frame := int(next / frameSize)
+		e.giving = append(e.giving, frame)
 		t.mu.Unlock()
 		err := give(bytes)
 		t.mu.Lock()
-		t.unpin(e)
+		i := slices.Index(e.giving, frame)
+		e.giving = slices.Delete(e.giving, i, i+1)
+		t.freeUnused(e)
 		if err != nil {
 			return err
 		}

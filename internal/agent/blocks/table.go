@@ -4,7 +4,7 @@
 //   - downloads that want the same bytes at about the same time fetch them once;
 //   - bytes are found only by the id that a gateway gave for them, in its answer to the
 //     client's own request. So the table never decides who may read, nor which version is current;
-//   - it never has more than its budget, and nobody waits for room: a download that finds none
+//   - it never has more than its budget, and no download waits for room: one that finds none
 //     fetches for itself;
 //   - bytes are gone within Life of their arrival, whoever still wants them. Only a download that could not
 //     get them again may Hold them for longer, and no other finds them then.
@@ -71,8 +71,11 @@ type Table struct {
 	idle     []*extent          // the longest idle first
 	claimed  int                // frames of extents that are not idle, and those that are borrowed
 	borrowed int
+	held     int // frames of extents that have a Hold
 	filling  int
-	large    int // objects that have a large download
+	ending   int       // of those that are filling, the ones that have been dropped
+	ended    sync.Cond // for a change of that
+	large    int       // objects that have a large download
 	rest     *time.Timer
 }
 
@@ -86,7 +89,7 @@ type object struct {
 type extent struct {
 	object   *object
 	from, to int64
-	frames   [][]byte // nil once they have been freed
+	frames   [][]byte // each is nil once it has been freed
 	cancel   context.CancelFunc
 
 	opened  bool
@@ -97,13 +100,18 @@ type extent struct {
 	claims   int
 	expected bool // one of those is kept for a download that has yet to begin
 	spent    bool // it only lingers, and no download finds it
-	pins     int  // goroutines that are using its frames outside the lock
+
+	// These use its frames outside the lock, and so keep them after a drop.
+	filling bool
+	holds   int
+	giving  []int // the indexes of the frames that are being copied
 }
 
 // New returns a table that holds at most budget bytes.
 func New(budget int64) (*Table, error) {
 	frames, err := mapFrames(budget)
 	t := &Table{frames: frames, objects: map[string]*object{}}
+	t.ended.L = &t.mu
 	t.rest = time.AfterFunc(restAfter, t.Trim)
 	return t, err
 }
@@ -133,7 +141,7 @@ func (t *Table) add(o *object, from, to int64, canWait bool, fetch Fetch) *exten
 		t.drop(t.idle[0], ErrDropped)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	e := &extent{object: o, from: from, to: to, frames: t.frames.take(count), cancel: cancel, changed: make(chan struct{}), pins: 1}
+	e := &extent{object: o, from: from, to: to, frames: t.frames.take(count), cancel: cancel, changed: make(chan struct{}), filling: true}
 	o.extents = append(o.extents, e)
 	t.claimed += count
 	t.filling++
@@ -155,6 +163,11 @@ func (t *Table) fill(e *extent, source Source) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.filling--
+	e.filling = false
+	if e.err != nil {
+		t.ending--
+		t.ended.Broadcast()
+	}
 	if err != nil {
 		t.drop(e, fmt.Errorf("%w: %w", ErrSource, err))
 	} else {
@@ -162,7 +175,7 @@ func (t *Table) fill(e *extent, source Source) {
 		e.signal()
 		time.AfterFunc(Life, func() { t.expire(e) })
 	}
-	t.unpin(e)
+	t.freeUnused(e)
 }
 
 // publish lets readers have what has been filled. It fails if nobody wants the rest.
@@ -219,8 +232,10 @@ func (t *Table) drop(e *extent, why error) {
 	e.signal()
 	e.object.extents = remove(e.object.extents, e)
 	t.forgetIfUnused(e.object)
-	e.pins++
-	t.unpin(e)
+	if e.filling {
+		t.ending++
+	}
+	t.freeUnused(e)
 }
 
 // wake ends an extent's idleness, if it is idle.
@@ -231,12 +246,17 @@ func (t *Table) wake(e *extent) {
 	}
 }
 
-func (t *Table) unpin(e *extent) {
-	e.pins--
-	if e.pins == 0 && e.err != nil {
-		t.claimed -= len(e.frames)
-		t.frames.give(e.frames)
-		e.frames = nil
+// freeUnused frees those frames of a dropped extent that nobody is using. A slow client so keeps one frame, and not all.
+func (t *Table) freeUnused(e *extent) {
+	if e.err == nil || e.filling || e.holds > 0 {
+		return
+	}
+	for i := range e.frames {
+		if e.frames[i] != nil && !slices.Contains(e.giving, i) {
+			t.claimed--
+			t.frames.give(e.frames[i : i+1])
+			e.frames[i] = nil
+		}
 	}
 }
 
