@@ -37,7 +37,7 @@ const (
 // storeFolders begin the keys of everything but segments. See docs/design/format.md.
 var storeFolders = []string{
 	"log/", "log-copies/", "checkpoints/", "checkpoint-parts/", "salvage-parts/", "epochs/", "epoch-starts/", "-applied/",
-	"marks/", "whole/", "servers/", "gateways/", "leases/", "probe/", "holds/", "backups/", "backed-up/",
+	"marks/", "whole/", "servers/", "gateways/", "leases/", "pins/", "probe/", "holds/", "backups/", "backed-up/",
 }
 
 // segmentPrefix matches whatever a segment's key may begin with.

@@ -29,7 +29,7 @@ const (
 var errClaimLost = errors.New("the shard's claim has changed")
 
 // shardRecords is the keepers' records in the catalog. Every write is conditional on the
-// shard's claim. None of it is in the bucket: it is all rebuilt by running.
+// shard's claim. Only the pins are in the bucket too: the rest is rebuilt by running.
 type shardRecords struct{ etcd *etcdclient.Client }
 
 type claimRecord struct {
@@ -64,7 +64,7 @@ func (l shardRecords) read(ctx context.Context) (r ownership.Reading, recovering
 	return r, int(reply.Responses[2].GetResponseRange().Count), nil
 }
 
-// take replaces the expected claim, and returns what the last owner saved.
+// take replaces the expected claim, and returns what the last owner saved. Its Pins are nil only if they have no record.
 func (l shardRecords) take(ctx context.Context, shard int, expect ownership.Claim, self claimRecord) (c ownership.Claim, handoff pool.Handoff, err error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
@@ -86,7 +86,7 @@ func (l shardRecords) take(ctx context.Context, shard int, expect ownership.Clai
 		handoff = pool.Handoff{} // the shard starts cold
 	}
 	if saved := reply.Responses[4].GetResponseRange().Kvs; len(saved) > 0 {
-		handoff.Pins = decodePins(saved[0].Value, time.Now())
+		handoff.Pins = append([]pool.Pin{}, decodePins(saved[0].Value, time.Now())...)
 	}
 	c = ownership.Claim{Owner: self.Owner, Address: self.Address, Term: uint64(reply.Header.Revision)}
 	c.Epoch, err = epochOf(reply)

@@ -114,7 +114,13 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 	previous := k.table.Claim(index)
 	running := k.shards[index]
 	k.mu.RUnlock()
+	firstOwnerEver := claim.Epoch == 1 && expect.Term == 0
 	pins := handoff.Pins
+	if pins == nil && running == nil && !firstOwnerEver {
+		if pins, err = readPinCopy(k.ctx, k.cfg.Bucket, index); err != nil {
+			k.cfg.Logger.Warn("a shard's pins may be lost; pin them again", "shard", index, "error", err)
+		}
+	}
 	if handed != nil {
 		handoff = *handed
 	} else if running != nil {
@@ -122,7 +128,6 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 		running.with(func(p *pool.Pool, now time.Duration) { pins = p.Pins(now, mostSavedPins) })
 	}
 	handoff.Pins = pins
-	firstOwnerEver := claim.Epoch == 1 && expect.Term == 0
 	if firstOwnerEver {
 		handoff.Complete = true
 	}

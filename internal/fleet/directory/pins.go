@@ -28,6 +28,8 @@ type savedPin struct {
 // recordPins saves the pins whenever they have changed.
 func (s *shard) recordPins() {
 	saved := [2]int{-1} // no version, since a catalog that was rebuilt has none
+	copier, copied := pinCopier{bucket: s.k.cfg.Bucket, shard: s.index, claim: s.claim}, saved
+	everPinned := false // a shard without pins costs the bucket nothing
 	for pause := saveGap; sleep.For(s.ctx, pause); {
 		var pins []pool.Pin
 		var version [2]int
@@ -36,16 +38,25 @@ func (s *shard) recordPins() {
 		s.with(func(p *pool.Pool, now time.Duration) {
 			taken = now
 			version = p.PinsVersion()
-			if version != saved {
+			if version != saved || everPinned && version != copied {
 				pins = p.Pins(now, mostSavedPins)
 			}
 			ends = endsOf(pins, now)
 			for id, end := range ends { // a save that fails may still land
 				s.recordedPins[id] = max(s.recordedPins[id], end)
 			}
+			everPinned = everPinned || len(s.recordedPins) > 0
 		})
 		record := encodePins(pins, time.Now())
 		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
+		// The copy comes first, so that it is there when the operator is answered. If it fails, it is tried again.
+		if everPinned && version != copied {
+			if err := copier.write(s.ctx, record); err == nil {
+				copied = version
+			} else {
+				pause = max(pause, time.Second)
+			}
+		}
 		if version == saved {
 			continue
 		}

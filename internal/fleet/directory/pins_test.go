@@ -7,7 +7,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
@@ -114,5 +113,24 @@ func TestAPinOutlastsTheLossOfTheCatalogWithItsOwner(t *testing.T) {
 	c, a, b := pinnedCluster(t)
 	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
 	c.must(err)
-	knownissue.Expect(t, "bugs/restart-ends-a-pin.md", c.checkPinsAfterCrash(a, b))
+	c.must(c.checkPinsAfterCrash(a, b))
+}
+
+func TestAPinThatWasEndedDoesNotReturnFromTheBucket(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	for i := range c.blob.Stripes() {
+		c.must(a.Pin(t.Context(), c.blob.Stripe(i), 0))
+	}
+	c.eventually("the pins are off the record", func() bool { return c.pinsOnRecord() == 0 })
+	c.awaitSaved(a, b)
+	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
+	c.must(err)
+	a.crash()
+	c.readFromMemory(b)
+	c.settle(b)
+	for i := range c.blob.Stripes() {
+		if state, err := b.Stat(t.Context(), c.blob.Stripe(i)); err != nil || state.PinnedFor > 0 {
+			t.Errorf("stripe %d is pinned for %v: %v", i, state.PinnedFor, err)
+		}
+	}
 }

@@ -1,0 +1,70 @@
+package directory
+
+// This file keeps a copy of a shard's pins in the bucket, for when the catalog is lost together with the shard's owner.
+//
+// Each copy has a key of its own, since a PUT that was given up may land late. The last key in order counts.
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/fleet/ownership"
+	"mayfly/internal/fleet/pool"
+)
+
+const (
+	pinFolder = "pins/"
+	// pinCopyTimeout is how long a bucket in trouble may hold up the catalog's record, or a new owner.
+	pinCopyTimeout = 2 * time.Second
+)
+
+func listPinCopies(ctx context.Context, bucket backing.Bucket, shard int) (copies []backing.Entry, err error) {
+	err = backing.Walk(ctx, bucket, key(pinFolder, shard)+"/", "", func(e backing.Entry) error {
+		copies = append(copies, e)
+		return nil
+	})
+	return copies, err
+}
+
+func readPinCopy(ctx context.Context, bucket backing.Bucket, shard int) ([]pool.Pin, error) {
+	ctx, cancel := context.WithTimeout(ctx, pinCopyTimeout)
+	defer cancel()
+	copies, err := listPinCopies(ctx, bucket, shard)
+	if err != nil || len(copies) == 0 {
+		return nil, err
+	}
+	record, err := bucket.Get(ctx, copies[len(copies)-1].Key)
+	return decodePins(record, time.Now()), err
+}
+
+// pinCopier writes the copies of one owner.
+type pinCopier struct {
+	bucket backing.Bucket
+	shard  int
+	claim  ownership.Claim
+	tries  int
+}
+
+// write replaces the earlier copies. An empty record is written too, since it must outrank one that lands late.
+func (c *pinCopier) write(ctx context.Context, record []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, pinCopyTimeout)
+	defer cancel()
+	c.tries++
+	own := fmt.Sprintf("%s/%016x-%016x-%08x", key(pinFolder, c.shard), c.claim.Epoch, c.claim.Term, c.tries)
+	if err := c.bucket.Put(ctx, own, backing.AnyEncryption, record); err != nil {
+		return err
+	}
+	copies, err := listPinCopies(ctx, c.bucket, c.shard)
+	var earlier []string
+	for _, other := range copies {
+		if other.Key < own {
+			earlier = append(earlier, other.Key)
+		}
+	}
+	if err != nil || len(earlier) == 0 {
+		return err
+	}
+	return c.bucket.Delete(ctx, earlier...)
+}
