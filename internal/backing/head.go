@@ -27,7 +27,7 @@ type refusal struct {
 // Only the answer that the key is missing waits for a check, so ask only for a key that no other store can have.
 func (g guarded) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	var answer headAnswer
-	err := sendInTurn(ctx, g.heads, "", func() (err error) {
+	p, err := sendInTurn(ctx, g.heads, "", func(context.Context, *place) (err error) {
 		answer, err = g.insistOnHead(ctx, key, required)
 		if errors.Is(answer.err, ErrThrottled) {
 			return ErrThrottled
@@ -38,7 +38,8 @@ func (g guarded) Head(ctx context.Context, key string, required object.Encryptio
 	case errors.Is(err, ErrRejected):
 		g.checker.refused.Store(&refusal{key, time.Now()})
 	case err == nil:
-		g.heads.leaveServed("", true)
+		p.cancel(nil)
+		g.heads.leaveServed(p, true)
 		if answer.err != nil {
 			return 0, g.afterCheck(ctx, time.Now(), answer.err)
 		}

@@ -74,11 +74,10 @@ func (b *InTurn) ReadsAreThrottled() bool { return b.gets.throttledLately() }
 
 // GetRange implements Bucket. The turn lasts until the body is closed.
 func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	body := &bodyInTurn{window: b.gets, content: contentIn(key)}
-	err := sendInTurn(ctx, b.gets, body.content, func() (err error) {
-		began := time.Now()
-		body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length)
-		body.longestWait = time.Since(began)
+	body := &bodyInTurn{window: b.gets}
+	_, err := sendInTurn(ctx, b.gets, contentIn(key), func(ctx context.Context, p *place) (err error) {
+		body.place = p
+		body.longestWait = p.await(func() { body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length) })
 		return err
 	})
 	if err != nil {
@@ -91,23 +90,23 @@ func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64)
 type bodyInTurn struct {
 	io.ReadCloser
 	window      *window
-	content     string
+	place       *place
 	longestWait time.Duration
 	leave       sync.Once
 }
 
-func (b *bodyInTurn) Read(p []byte) (int, error) {
-	began := time.Now()
-	n, err := b.ReadCloser.Read(p)
-	b.longestWait = max(b.longestWait, time.Since(began))
+func (b *bodyInTurn) Read(p []byte) (n int, err error) {
+	waited := b.place.await(func() { n, err = b.ReadCloser.Read(p) })
+	b.longestWait = max(b.longestWait, waited)
 	if n > 0 {
-		b.window.noteWait(time.Since(began))
+		b.window.noteWait(waited)
 	}
 	return n, err
 }
 
 func (b *bodyInTurn) Close() error {
-	defer b.leave.Do(func() { b.window.leaveServed(b.content, b.longestWait < longWait) })
+	defer b.place.cancel(nil)
+	defer b.leave.Do(func() { b.window.leaveServed(b.place, b.longestWait < longWait) })
 	return b.ReadCloser.Close()
 }
 
@@ -141,9 +140,10 @@ func (b *InTurn) Delete(ctx context.Context, keys ...string) error {
 }
 
 func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
-	err := sendInTurn(ctx, b.puts, "", write)
+	p, err := sendInTurn(ctx, b.puts, "", func(context.Context, *place) error { return write() }) // it never has to make room
 	if err == nil {
-		b.puts.leaveServed("", true) // package admission follows the bucket's bandwidth
+		p.cancel(nil)
+		b.puts.leaveServed(p, true) // package admission follows the bucket's bandwidth
 	}
 	return err
 }
@@ -158,34 +158,41 @@ func contentIn(key string) string {
 	return content
 }
 
-// sendInTurn sends a request when the window has room, and again for as long as it is throttled.
+// sendInTurn sends a request when the window has room, and again for as long as it is throttled or must make room.
 // If it returns nil, the request still has its turn.
-func sendInTurn(ctx context.Context, w *window, content string, send func() error) error {
+func sendInTurn(ctx context.Context, w *window, content string, send func(context.Context, *place) error) (*place, error) {
 	arrived := time.Now()
 	pauses := newPauses()
 	for {
-		if err := w.enter(ctx, arrived, content); err != nil {
-			return err
+		sending, cancel := context.WithCancelCause(ctx)
+		p := &place{arrived: arrived, content: content, cancel: cancel}
+		if err := w.enter(ctx, p); err != nil {
+			cancel(nil)
+			return nil, err
 		}
 		began := time.Now()
-		err := send()
+		err := send(sending, p)
+		if err != nil && context.Cause(sending) == errYielded {
+			continue
+		}
 		pause := pauses.NextBackOff() + w.extraPause()
 		if ctx.Err() == nil {
 			w.note(began, err)
 		}
 		if err == nil {
-			return nil
+			return p, nil
 		}
+		cancel(nil)
 		throttled := errors.Is(err, ErrThrottled)
 		if throttled {
 			sleep.For(ctx, pause) // in its turn, or the next in line would be sent at once
 		}
-		w.leave(content)
+		w.leave(p)
 		switch {
 		case !throttled || ctx.Err() != nil:
-			return err
+			return nil, err
 		case time.Since(arrived) > throttledLimit:
-			return errThrottledTooLong
+			return nil, errThrottledTooLong
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 )
 
 // readBesideStalled returns how long a sound segment takes behind requests for so many objects that get no answer.
@@ -46,10 +45,9 @@ func TestObjectsThatStallDoNotKeepTheWindowFromOthers(t *testing.T) {
 }
 
 func TestNoNumberOfObjectsThatStallKeepsTheWindowFromOthers(t *testing.T) {
-	var heldUp error
-	requests := 100*runtime.GOMAXPROCS(0) + 1000
-	if took := readBesideStalled(t, requests/10, requests); took > 3*time.Second {
-		heldUp = fmt.Errorf("a read took %v", took)
+	for _, requests := range []int{100*runtime.GOMAXPROCS(0) + 1000, 8000} {
+		if took := readBesideStalled(t, requests/10, requests); took > 3*time.Second {
+			t.Errorf("beside %d objects, a read took %v", requests/10, took)
+		}
 	}
-	knownissue.Expect(t, "bugs/many-stalled-reads-hold-up-others.md", heldUp)
 }

@@ -3,8 +3,13 @@ package backing
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"mayfly/internal/base/fair"
 )
@@ -21,6 +26,10 @@ const (
 	// widest. See mayPass.
 	passAfter   = 500 * time.Millisecond
 	mostPassing = 512
+	// One that has passed, and has then waited yieldAfter for the bucket, may have to make room. See makeRoomFor.
+	yieldAfter = time.Second
+	// mostTried is more contents than a gateway has requests for, and triedFor outlasts a request.
+	mostTried, triedFor = 16 << 10, 30 * time.Second
 )
 
 // window bounds the requests of one kind that are under way. It narrows by one for each that the
@@ -34,8 +43,10 @@ type window struct {
 	mu        sync.Mutex
 	width     float64
 	running   int
-	byContent map[string]int     // of those running
-	waiting   fair.Queue[*place] // may still hold places that have left the line
+	byContent map[string]int                // of those running
+	waiting   fair.Queue[*place]            // may still hold places that have left the line
+	passed    []*place                      // those running that have bypassed the window, the oldest first
+	tried     *simplelru.LRU[string, trial] // by content
 	heard     time.Time
 	silent    time.Time // when the first request since then was sent that stalled; zero if none
 	throttled time.Time
@@ -43,16 +54,39 @@ type window struct {
 	trickled  time.Time // when bytes last came after a wait
 }
 
-// place is one request in line.
+// errYielded ends a request whose place has gone to another.
+var errYielded = fmt.Errorf("%w, and has made room for another", ErrStalled)
+
+// trial is what is known of a content that was read while the window was being bypassed.
+type trial struct {
+	at    time.Time
+	sound bool // its latest request was served promptly
+}
+
+// place is one request, in line or running.
 type place struct {
 	arrived time.Time
 	content string // that it reads; empty for a write
 	verdict chan error
 	left    bool
+
+	cancel  context.CancelCauseFunc   // ends the request
+	yielded bool                      // it no longer counts as running
+	awaits  atomic.Pointer[time.Time] // since when it has been waiting for the bucket, if it is
+}
+
+// await calls ask, which waits for the bucket, and returns how long that took.
+func (p *place) await(ask func()) time.Duration {
+	began := time.Now()
+	p.awaits.Store(&began)
+	defer p.awaits.Store(nil)
+	ask()
+	return time.Since(began)
 }
 
 func newWindow(narrowest, widest, growth float64) *window {
-	return &window{narrowest: narrowest, widest: widest, growth: growth, width: widest, byContent: map[string]int{}}
+	tried, _ := simplelru.NewLRU[string, trial](mostTried, nil) // fails only for a size of 0
+	return &window{tried: tried, narrowest: narrowest, widest: widest, growth: growth, width: widest, byContent: map[string]int{}}
 }
 
 // update makes a change, and then lets in as many as there is room for.
@@ -94,8 +128,35 @@ func (w *window) mayPass(p *place) bool {
 		return false
 	}
 	busy := time.Since(w.throttled) < narrowFor || time.Since(w.trickled) < narrowFor
-	hasRoom := w.byContent[p.content] < fewestGets && w.running < int(w.widest)+mostPassing
-	return !busy && hasRoom
+	return !busy && w.byContent[p.content] < fewestGets
+}
+
+// makeRoomFor reports whether a read that may pass has a place.
+//
+// Enough objects that stall fill any number of places. So then the one that has been stalled for longest is ended, and
+// goes back into the line. That is done for one request of each content, and for the others if the bucket serves that.
+func (w *window) makeRoomFor(p *place) bool {
+	if w.running < int(w.widest)+mostPassing {
+		return true
+	}
+	last, _ := w.tried.Peek(p.content)
+	untried := w.byContent[p.content] == 0 && time.Since(last.at) > triedFor
+	if !untried && !last.sound {
+		return false
+	}
+	i := slices.IndexFunc(w.passed, func(other *place) bool {
+		since := other.awaits.Load()
+		return since != nil && time.Since(*since) >= yieldAfter
+	})
+	if i < 0 {
+		return false
+	}
+	stalled := w.passed[i]
+	w.release(stalled)
+	stalled.yielded = true
+	stalled.cancel(errYielded)
+	w.tried.Add(stalled.content, trial{at: time.Now()})
+	return true
 }
 
 func (w *window) longestWait() (longest time.Duration) {
@@ -106,12 +167,13 @@ func (w *window) longestWait() (longest time.Duration) {
 }
 
 // enter waits for a turn. If it returns nil, call leave.
-func (w *window) enter(ctx context.Context, arrived time.Time, content string) error {
-	p := &place{arrived: arrived, content: content, verdict: make(chan error, 1)}
-	w.update(func() { w.waiting.Push(fair.UserOf(ctx), p, arrived, 1) })
+func (w *window) enter(ctx context.Context, p *place) error {
+	p.verdict = make(chan error, 1)
+	w.update(func() { w.waiting.Push(fair.UserOf(ctx), p, p.arrived, 1) })
 	for ctx.Err() == nil {
 		w.update(func() {
-			if w.mayPass(p) {
+			if w.mayPass(p) && w.makeRoomFor(p) {
+				w.passed = append(w.passed, p)
 				w.admit(p)
 			}
 		})
@@ -126,32 +188,39 @@ func (w *window) enter(ctx context.Context, arrived time.Time, content string) e
 	select {
 	case err := <-p.verdict:
 		if err == nil {
-			w.leave(content)
+			w.leave(p)
 		}
 	default:
 	}
 	return context.Cause(ctx)
 }
 
-func (w *window) leave(content string) { w.update(func() { w.release(content) }) }
+func (w *window) leave(p *place) { w.update(func() { w.release(p) }) }
 
-func (w *window) release(content string) {
+func (w *window) release(p *place) {
+	if p.yielded {
+		return
+	}
+	w.passed = slices.DeleteFunc(w.passed, func(other *place) bool { return other == p })
 	w.running--
-	w.byContent[content]--
-	if w.byContent[content] == 0 {
-		delete(w.byContent, content)
+	w.byContent[p.content]--
+	if w.byContent[p.content] == 0 {
+		delete(w.byContent, p.content)
 	}
 }
 
 // leaveServed is leave for a request that the bucket has served, promptly or not.
-func (w *window) leaveServed(content string, promptly bool) {
+func (w *window) leaveServed(p *place, promptly bool) {
 	w.update(func() {
 		if promptly {
 			w.width = min(w.widest, w.width+w.growth)
 		} else {
 			w.narrow()
 		}
-		w.release(content)
+		if len(w.passed) > 0 && !p.yielded {
+			w.tried.Add(p.content, trial{time.Now(), promptly})
+		}
+		w.release(p)
 	})
 }
 
