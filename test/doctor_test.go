@@ -147,12 +147,27 @@ func exactly(problems []health.Problem, want []health.Kind, allowed ...health.Ki
 	return nil
 }
 
-func TestDoctorFindsEachMistakeWithTheFunctions(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
+func siteWithoutFunctions(t *testing.T) (s site, killScheduler func()) {
+	s = newSite(t)
 	s.start(9200, "mayfly-lab", "objectserver --listen IP:9200 --dir data --panel panel --bucket mayfly --profile brief")
 	s.startMember(0, "m0=IP:2380")
-	killScheduler := s.startScheduler("--prefix=")
+	return s, s.startScheduler("--prefix=")
+}
+
+func TestAnIdleStoreReportsFunctionsThatItCouldNotCall(t *testing.T) {
+	t.Parallel()
+	s, killScheduler := siteWithoutFunctions(t)
+	s.startGateway(0, "--etcd IP:2370 --max-instances 6")
+	s.statusFinds(health.FunctionsMissing)
+
+	killScheduler()
+	s.startScheduler("")
+	s.statusFinds()
+}
+
+func TestDoctorFindsEachMistakeWithTheFunctions(t *testing.T) {
+	t.Parallel()
+	s, killScheduler := siteWithoutFunctions(t)
 	link := s.startFirewall(9510, 9500)
 	const fleet = "--etcd IP:2370 --max-instances 6 --min-instances 6 "
 	s.startGateway(0, fleet+"--link-advertise IP:9510 --name g1") // it outranks g0 for the one shard

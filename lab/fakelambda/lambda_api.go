@@ -73,6 +73,12 @@ func invokeHandler(account *account, fleet *fleet) lambdaHandler {
 		if !fleet.awaitZones(r, name) {
 			return nil
 		}
+		if r.Header.Get("X-Amz-Invocation-Type") == "DryRun" {
+			return account.with(name, func(*function) *apiError {
+				w.WriteHeader(http.StatusNoContent)
+				return nil
+			})
+		}
 		if refusal := account.admit(name); refusal != nil {
 			return refusal
 		}
@@ -97,8 +103,8 @@ func invokeHandler(account *account, fleet *fleet) lambdaHandler {
 }
 
 func readPayload(r *http.Request) ([]byte, *apiError) {
-	if kind := r.Header.Get("X-Amz-Invocation-Type"); kind != "" && kind != "RequestResponse" {
-		return nil, invalid("the stand-in has only RequestResponse invocations")
+	if kind := r.Header.Get("X-Amz-Invocation-Type"); kind != "" && kind != "RequestResponse" && kind != "DryRun" {
+		return nil, invalid("the stand-in has only RequestResponse and DryRun invocations")
 	}
 	payload, err := io.ReadAll(io.LimitReader(r.Body, payloadLimit+1))
 	switch {

@@ -15,7 +15,7 @@ import (
 // vacant slots in turn. The wall clock picks the slot, so a new owner carries on where the
 // last one stopped, and nothing need be stored.
 //
-// A shard with no instances makes no calls, because an idle store must cost nothing. After
+// A shard with no instances runs no function, because an idle store must cost nothing. After
 // 14 idle days, reads come from the bucket until the functions are back.
 
 // keepActiveEvery gives each of 128 slots a turn every 32 hours, or ten turns in 14 days.
@@ -43,4 +43,21 @@ func vacantSlotDue(now time.Time, slots int, instances []pool.Known) (index int,
 	}
 	index = int(now.UnixNano() / int64(keepActiveEvery) % int64(slots))
 	return index, !slices.ContainsFunc(instances, func(in pool.Known) bool { return in.Index == index })
+}
+
+// A shard with no instances has checkedSlots of its functions checked every checkEvery. That is enough, and often
+// enough, for package health to report their failure for as long as it lasts.
+const (
+	checkEvery   = 10 * time.Second
+	checkedSlots = 3
+)
+
+// checkWhileIdle takes the highest slots, which a fleet that is too small lacks first.
+func (s *shard) checkWhileIdle() {
+	slots := s.k.cfg.Fleet.Shard(s.index).Slots
+	for sleep.For(s.ctx, checkEvery) {
+		for index := max(0, slots-checkedSlots); index < slots && len(s.handoff().Instances) == 0; index++ {
+			s.k.cfg.Hub.Check(s.ctx, wire.NewSlot(s.index, index))
+		}
+	}
 }

@@ -40,6 +40,7 @@ type Hub interface {
 	Dismiss(ctx context.Context, slot wire.Slot, g wire.Generation) error
 	Duplicated(in wire.Instance) bool
 	KeepActive(ctx context.Context, slot wire.Slot) error
+	Check(ctx context.Context, slot wire.Slot)
 	HungUp() <-chan wire.Instance
 }
 

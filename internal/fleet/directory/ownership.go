@@ -161,6 +161,7 @@ func (k *Keeper) install(index int, s *shard) {
 	k.table.Took(k.now(), index, s.claim)
 	k.tasks.start(s.tick)
 	k.tasks.start(s.keepActive)
+	k.tasks.start(s.checkWhileIdle)
 	k.tasks.start(s.record)
 	k.tasks.start(s.recordPins)
 }

@@ -78,7 +78,7 @@ func NewLambda(ctx context.Context, clients []*lambda.Client, function func(wire
 
 // Invoke implements Invoker.
 func (l *Lambda) Invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err error) {
-	response, err := l.post(ctx, w)
+	response, err := l.post(ctx, w, "")
 	if err != nil {
 		return woke, fmt.Errorf("%w: %v", ErrPlatform, err)
 	}
@@ -116,7 +116,8 @@ func refusal(response *http.Response, answer []byte) error {
 	return fmt.Errorf("%w: %s: %.200s", ErrPlatform, response.Status, answer)
 }
 
-func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) {
+// post sends an invocation of that kind, or a usual one if kind is empty.
+func (l *Lambda) post(ctx context.Context, w wire.Wake, kind string) (*http.Response, error) {
 	slot := w.Instance.Slot
 	e := &l.endpoints[int(slot)%len(l.endpoints)]
 	payload, err := json.Marshal(w)
@@ -126,6 +127,9 @@ func (l *Lambda) post(ctx context.Context, w wire.Wake) (*http.Response, error) 
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.functions+l.function(slot)+"/invocations", bytes.NewReader(payload))
 	if err != nil {
 		return nil, err
+	}
+	if kind != "" {
+		request.Header.Set("X-Amz-Invocation-Type", kind)
 	}
 	credentials, err := e.Credentials.Retrieve(ctx)
 	if err != nil {

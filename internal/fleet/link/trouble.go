@@ -121,6 +121,17 @@ func (t *troubleRecord) invoked(w wire.Wake, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	slot := w.Instance.Slot
+	t.notePlatform(slot, err)
+	switch {
+	case err == nil:
+		t.crashed.succeeded(slot)
+	case errors.Is(err, ErrExited) && w.Mode != wire.Dismiss:
+		t.crashed.extend(slot, err)
+	}
+}
+
+// notePlatform takes what the outcome of a call says of the platform. The caller holds the lock.
+func (t *troubleRecord) notePlatform(slot wire.Slot, err error) {
 	if ran := err == nil || errors.Is(err, ErrExited); ran {
 		t.refused = streak{}
 		// That other functions exist says nothing about the missing ones.
@@ -129,15 +140,11 @@ func (t *troubleRecord) invoked(w wire.Wake, err error) {
 		}
 	}
 	switch {
-	case err == nil:
-		t.crashed.succeeded(slot)
 	case errors.Is(err, errNoFunction):
 		t.refused = streak{}
 		t.missing.extend(slot, err)
 	case undelivered(err), errors.Is(err, ErrInactive):
 		t.refused.extend(slot, err)
-	case errors.Is(err, ErrExited) && w.Mode != wire.Dismiss:
-		t.crashed.extend(slot, err)
 	}
 }
 
