@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ const transfersPerPeer = 256
 
 // Client calls any number of gateways.
 type Client struct {
+	network   *network.Network
 	http      *http.Client
 	transfers *http.Client
 	codec     codec
@@ -22,6 +24,11 @@ type Client struct {
 	token     string
 	options   connect.Option
 	stubs     sync.Map // URL to *connect.Client
+}
+
+// PortIsClosed reports whether a peer's own machine says that the peer has ended. See network.Network.PortIsClosed.
+func (c *Client) PortIsClosed(ctx context.Context, address string) bool {
+	return c.network.PortIsClosed(ctx, address)
 }
 
 // NewClient returns a client that dials through n.
@@ -43,7 +50,7 @@ func NewClient(n *network.Network, secret string) *Client {
 		IdleConnTimeout:     90 * time.Second,
 	}
 	c := &Client{
-		http: &http.Client{Transport: transport}, transfers: &http.Client{Transport: transfers},
+		network: n, http: &http.Client{Transport: transport}, transfers: &http.Client{Transport: transfers},
 		scheme: "http://", token: token(secret), options: messageOptions(), codec: newCodec(),
 	}
 	if transport.TLSClientConfig != nil {

@@ -34,7 +34,7 @@ func (c *Collector) askAbsent(ctx context.Context, count *contentsInUse) (silent
 	var dead, awaited []string
 	for i, r := range absent {
 		now := c.cfg.Clock.Earlier()
-		refuses := errors.Is(failures[i], syscall.ECONNREFUSED) && !r.showsLife(now)
+		refuses := errors.Is(failures[i], syscall.ECONNREFUSED) && !r.showsLife(now) && c.cfg.Peers.PortIsClosed(ctx, r.peer)
 		switch {
 		case failures[i] == nil && replies[i].Boot == r.boot:
 			count.add(replies[i])

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/stripe"
 )
@@ -104,6 +105,19 @@ func TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead(t *testing.T) {
 
 	itsRoster.age.Store(0)
 	expectEntries(1, url.QueryEscape(self.Peer))
+}
+
+// Such a firewall answers just as a closed port does, so one stands in for it here.
+func TestAGatewayBehindForgedResetsIsNotTakenForDead(t *testing.T) {
+	r := newRig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(errors.Join(err, listener.Close()))
+	r.register("WALLED", listener.Addr().String())
+	read := r.put("key", nil)
+	r.delete("key")
+	r.collect()
+	_, failure := r.Backing.Get(t.Context(), read.Blobs[0].SegmentKeys()[0])
+	knownissue.Allow(t, "bugs/rejected-gateway-is-taken-for-dead.md", failure) // another test may take the port
 }
 
 func TestAFullFilterSparesNothingOfLaterMinutes(t *testing.T) {
