@@ -20,6 +20,9 @@ const (
 	leastHeadroom = 4 << 20
 	// slowFor is the least time for which a slow upload is remembered.
 	slowFor = 5 * time.Second
+	// A bucket that has not shown its speed for knownFor gets slowHeadroom, until it has. What has been sent cannot be taken
+	// back, and a very slow bucket would finish none of calmHeadroom in time.
+	knownFor = time.Minute
 )
 
 // uploadLimiter follows the bucket's speed. The limit is what the bucket took in the last
@@ -32,6 +35,7 @@ type uploadLimiter struct {
 	delivered int64         // their sum
 	round     time.Duration // somewhat more than uploads take of late, up to the horizon
 	slowUntil time.Time
+	measured  time.Time
 	// swampedUntil is set by an upload that ran out of time. The bucket still works on such bytes, and
 	// may never catch up if it is sent slowHeadroom more each time. See journal/bugs/swamped-bucket-never-catches-up.md.
 	swampedUntil time.Time
@@ -66,6 +70,9 @@ func (w *uploadLimiter) end(now time.Time, u upload, taken bool) {
 		w.deliver(now, u.size, took)
 	} else if took > maxStall/2 {
 		w.swampedUntil = now.Add(maxStall)
+	}
+	if w.delivered >= leastHeadroom/2 || took > horizon { // a few small uploads are quick at any bucket
+		w.measured = now
 	}
 }
 
@@ -106,6 +113,18 @@ func (w *uploadLimiter) keepingUp(now time.Time) bool {
 	return !w.strained(now) && (len(w.started) == 0 || now.Sub(w.started[0].at) < horizon/2)
 }
 
+// forNow is how much of a limit may be sent before more is known of the bucket.
+func (w *uploadLimiter) forNow(now time.Time, limit int64) int64 {
+	if now.Sub(w.measured) > knownFor {
+		return min(limit, w.shareOf(slowHeadroom))
+	}
+	return limit
+}
+
+func (w *uploadLimiter) shareOf(headroom int64) int64 {
+	return max(leastHeadroom, headroom*headroomsInAll/int64(max(headroomsInAll, w.gateways)))
+}
+
 func (w *uploadLimiter) size(now time.Time) int64 {
 	for len(w.recent) > 0 && now.Sub(w.recent[0].at) > w.round {
 		w.delivered -= w.recent[0].size
@@ -118,5 +137,5 @@ func (w *uploadLimiter) size(now time.Time) int64 {
 	if now.Before(w.swampedUntil) {
 		headroom = leastHeadroom
 	}
-	return w.delivered + max(leastHeadroom, headroom*headroomsInAll/int64(max(headroomsInAll, w.gateways)))
+	return w.delivered + w.shareOf(headroom)
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"mayfly/internal/base/knownissue"
 )
 
 // As in the tier, a write is given up when its client has waited for maxStall, and the bucket takes its bytes all the same.
@@ -87,9 +85,9 @@ func TestASwampedBucketCatchesUp(t *testing.T) {
 }
 
 func TestTheFirstWritesToAVerySlowBucketBecomeObjects(t *testing.T) {
-	var failure error
-	if share := shareOfAVerySlowBucket(t, 1, 3*mb, 0, time.Minute); share < 0.7 {
-		failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
+	for _, gateways := range []int{1, 3} {
+		if shareOfAVerySlowBucket(t, gateways, float64(gateways)*3*mb, 0, time.Minute) < 0.7 {
+			t.Error("too little of the bandwidth became objects")
+		}
 	}
-	knownissue.Expect(t, "bugs/very-slow-bucket-loses-the-first-writes.md", failure)
 }

@@ -193,9 +193,10 @@ func (q *queue) grantTurns(now time.Time) (granted []*Pass) {
 		fits := q.turns.used+reserved+p.size <= limit || own+reserved+p.size <= (share+limit)/2
 		return reserved == 0 || fits || deadlocked && q.turns.used == 0
 	}
+	sendable := q.limiter.forNow(now, limit)
 	for {
 		p := q.choose(now, &q.turns, eligible)
-		if p == nil || q.turns.used > 0 && q.turns.used+p.size > limit && !q.turns.mayOverdraw(p, limit) {
+		if p == nil || q.turns.used > 0 && q.turns.used+p.size > sendable && !q.turns.mayOverdraw(p, limit) {
 			return granted
 		}
 		q.turns.withdraw(p)
