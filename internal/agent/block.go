@@ -44,6 +44,7 @@ type block struct {
 	*Agent
 	ctx    context.Context
 	ticket *atomic.Pointer[string]
+	holder string // of the ticket
 	key    route.Key
 	slack  time.Duration // how long its bytes can be put off at this machine's link
 	// ahead is further slack, for a block that its client does not need yet. due is its place in the line for the link.
@@ -121,7 +122,7 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
 	secured := b.secured
 	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
-		r := b.signer.own(http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
+		r := b.signer.own(ctx, b.holder, http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		if secured != "" {

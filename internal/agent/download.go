@@ -70,10 +70,11 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
-	ctx   context.Context
-	path  string
-	slack time.Duration
-	skims bool // the client will probably hang up early
+	holder string // of its ticket
+	ctx    context.Context
+	path   string
+	slack  time.Duration
+	skims  bool // the client will probably hang up early
 
 	ticket       atomic.Pointer[string] // the latest
 	began        time.Time
@@ -114,6 +115,7 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
 	d.slack = time.Duration(slack) * time.Millisecond
 	d.began = time.Now()
+	d.holder = found.holder
 	d.ticket.Store(new(takeTicket(found.Header)))
 	time.AfterFunc(firstRenewal, d.keepRenewing)
 	if found.Header.Get(protocol.PlanHeader) == "" {
@@ -171,7 +173,7 @@ func takeTicket(header http.Header) string {
 }
 
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
-	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, key: key, slack: d.slack, next: from, end: to}
+	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, holder: d.holder, key: key, slack: d.slack, next: from, end: to}
 	if d.place.MayVanish {
 		b.secured = protocol.ByAgent
 	}
@@ -415,7 +417,7 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 }
 
 func (d *download) renewAt(ctx context.Context, address string) error {
-	r := d.signer.own(http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
+	r := d.signer.own(ctx, d.holder, http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
 	r.header.Set(protocol.ProlongHeader, "1")
 	header, err := d.pool.call(ctx, address, r)
 	if err != nil {

@@ -65,7 +65,7 @@ func (p *pool) greet(ctx context.Context, c *conn, key aws.Credentials, rested t
 	if p.store.Load() != status.Cluster {
 		return status, fmt.Errorf("gateway %s belongs to another store than the one that this agent began with: restart the agent if its store has moved", c.address)
 	}
-	p.signer.holder.Store(&status.Holder)
+	p.signer.noteHolder(status.Holder, key)
 	return status, nil
 }
 

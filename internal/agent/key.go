@@ -78,5 +78,9 @@ func (a *Agent) fetchKey(ctx context.Context) (aws.Credentials, error) {
 	if err != nil {
 		return aws.Credentials{}, err
 	}
-	return source.Retrieve(ctx)
+	key, err := source.Retrieve(ctx)
+	if err == nil {
+		a.signer.fetched.Store(&sourcedKey{key, source})
+	}
+	return key, err
 }

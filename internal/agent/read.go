@@ -26,7 +26,8 @@ const (
 type answer struct {
 	*http.Response
 	address string
-	lapsed  bool // see request.hasLapsed
+	holder  string // of its ticket, if it has one
+	lapsed  bool   // see request.hasLapsed
 
 	whole []byte // in memory, and the connection has been given back
 	conn  *conn  // still on the connection
@@ -215,7 +216,7 @@ func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool
 	if err != nil {
 		return nil, err
 	}
-	found := &answer{Response: response, address: address}
+	found := &answer{Response: response, address: address, holder: r.header.Get(protocol.HolderHeader)}
 	size := response.ContentLength
 	if response.Body == http.NoBody {
 		size = 0

@@ -19,6 +19,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
@@ -39,10 +40,14 @@ type signer struct {
 
 	current atomic.Pointer[aws.Credentials] // empty until keepKey has got one, unless the flags gave it
 	holder  atomic.Pointer[string]          // under which gateways give it tickets
+
+	fetched  atomic.Pointer[sourcedKey] // current, if keepKey has got it
+	byHolder *lru.Cache[string, sourcedKey]
 }
 
 func newSigner(c Config) *signer {
 	s := &signer{v4: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), region: c.Region}
+	s.byHolder, _ = lru.New[string, sourcedKey](mostHolders) // fails only for a size of 0
 	s.agent = agentName(c.Listen, networkName())
 	s.current.Store(&aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey})
 	s.holder.Store(&c.AccessKey)
@@ -70,13 +75,13 @@ func networkName() string {
 
 func (s *signer) key() aws.Credentials { return *s.current.Load() }
 
-// own returns one of the agent's own calls, signed.
-func (s *signer) own(method, address, path, body string) request {
+// own returns one of the agent's own calls, signed as that holder.
+func (s *signer) own(ctx context.Context, holder, method, address, path, body string) request {
 	r := request{method: method, host: address, body: body, header: http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}}}
 	if body != "" {
 		r.header.Set("Content-Length", strconv.Itoa(len(body)))
 	}
-	s.sign(&r, url.URL{Path: path}, s.key())
+	s.sign(&r, url.URL{Path: path}, s.keyOf(ctx, holder))
 	return r
 }
 

@@ -70,9 +70,6 @@ func (a *Agent) connectToSTS(ctx context.Context, source aws.CredentialsProvider
 		}
 	}
 	address := resolve(ctx, a.monitor.seeds[mathrand.IntN(len(a.monitor.seeds))])
-	if a.pool.tls != nil {
-		return a.pool.dial(ctx, address)
-	}
 	c, announced, err := a.pool.dialWithoutKey(ctx, address, source)
 	if announced != "" { // the seed is a balancer, or another name for a gateway
 		c, _, err = a.pool.dialWithoutKey(ctx, announced, source)
@@ -83,12 +80,16 @@ func (a *Agent) connectToSTS(ctx context.Context, source aws.CredentialsProvider
 	return c, err
 }
 
-// dialWithoutKey returns a plain connection on which to ask for a key. If the agent has had an expiring one, the other
-// end must prove that it is a gateway at this address. If it proves to be one at another, that comes with the error.
+// dialWithoutKey returns a connection on which to ask for a key. Without TLS, if the agent has had an expiring one, the
+// other end must prove that it is a gateway at this address. If it proves to be one at another, that comes with the error.
 // Before its first key, the agent only sees to it that it has not met some other program by accident.
 func (p *pool) dialWithoutKey(ctx context.Context, address string, source aws.CredentialsProvider) (_ *conn, announced string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
+	if p.tls != nil { // the certificate is the proof
+		c, err := p.dial(ctx, address)
+		return c, "", err
+	}
 	key, challenge := p.signer.key(), rand.Text()
 	hadKey := strings.HasPrefix(key.SessionToken, object.TokenPrefix)
 	if source != nil { // gateways know this key even if the cluster's secret has changed

@@ -11,7 +11,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
 )
 
 // fakeSTS returns an address at which greetings go to greeted, and counts the calls to STS there.
@@ -104,6 +108,36 @@ func TestAnAgentWhoseKeyHasEndedFindsAGatewayBehindABalancer(t *testing.T) {
 			if atGateway.Load()+atBalancer.Load() != 1 || !newSecret && atBalancer.Load() > 0 {
 				t.Errorf("%s, new secret %v: %d calls at the gateway, %d at the balancer: %v", name, newSecret, atGateway.Load(), atBalancer.Load(), err)
 			}
+		}
+	}
+}
+
+func TestOverHTTPSAKeyIsAskedOfAKnownGatewayIfTheFirstIsGone(t *testing.T) {
+	var asked atomic.Bool
+	gateway := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Store(true)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer gateway.Close()
+	err := askForKey(t, "127.0.0.1:1", endedKey, func(a *Agent) {
+		a.pool.tls = gateway.Client().Transport.(*http.Transport).TLSClientConfig
+		a.pool.tls.ServerName = "127.0.0.1"
+		a.monitor.current.Store(&route.View{{Address: gateway.Listener.Addr().String(), Health: route.Silent}})
+	})
+	if !asked.Load() {
+		t.Error(err)
+	}
+}
+
+func TestAFormerHoldersKeyIsRenewedFromItsOwnSource(t *testing.T) {
+	s := newSigner(Config{AccessKey: "of the second"})
+	expired := aws.Credentials{AccessKeyID: "expired", CanExpire: true}
+	s.fetched.Store(&sourcedKey{expired, credentials.NewStaticCredentialsProvider("of the first", "secret", "")})
+	s.noteHolder("first", expired)
+	s.noteHolder("second", s.key())
+	for _, holder := range []string{"first", "second"} {
+		if key := s.keyOf(t.Context(), holder); key.AccessKeyID != "of the "+holder {
+			t.Errorf("the %s holder's key is %q", holder, key.AccessKeyID)
 		}
 	}
 }
