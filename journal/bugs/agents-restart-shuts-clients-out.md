@@ -6,13 +6,24 @@
 
 **Cause.** The drain closed the listener first, as a gateway's should. But an agent's clients have no other, and its successor starts only when it has ended.
 
-**Fix.** An agent keeps listening while it waits, for up to 30 s. Then it drains for 2 s at most. To cut all requests at once would have broken those that were about to end.
-From the signal on, each answer closes its connection. At first none did, and a tester showed that clients then never moved to a successor behind a Service.
+**Fix.** A stop has three steps (`connlimit.RunAlone`), and from the signal on each answer closes its connection.
 
-**Test.** `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` in `internal/agent`, which fails without the fix.
-`TestALoneServerFinishesATransferThatItTookAfterItsStop` in `internal/cluster/network/connlimit` shows a late transfer that is cut off, and is expected to fail.
+1. While requests from before the signal run, the agent serves as usual.
+2. While it waits for those that it took meanwhile, it still serves all but new transfers of over 1 MiB. Those wait for its end, or for 15 s, and get SlowDown.
+3. It closes its port, and finishes the rest.
 
-**Cost.** A stop can take 4 s longer, and the port is free only at its end. If there is no successor yet and long requests keep coming, the stop takes all of its time, and cuts those that are then running.
+Each request has 30 s, from the signal or from its own start. A successor that finds the port taken asks for it, and a stopping agent frees it at once (`agent/succession.go`).
 
-**A later find.** A tester saw a task's next download cut after 2 s, because it began just as the listener closed. Such a request now has the rest of the 30 s, as in 505ead59
-(`TestARequestThatComesJustAfterTheStopOfALoneServerHasTheRestOfTheDrain` in `internal/cluster/network/connlimit`). New connections are refused meanwhile, so the first bug is left in that case.
+**What failed.** The first fix had no second step. Overlapping downloads of 4 s then kept the agent open for all of its 30 s, three of them were cut, and a successor could not bind the port: all worse than in 505ead59.
+At first no answer closed its connection either, so clients never moved to a successor behind a Service. Socket activation was not built, since it helps only under systemd.
+
+| four tasks that download for 4 s each | the stop takes | failed tries | cut |
+| --- | --- | --- | --- |
+| 505ead59 | 7 s | 12 to 16 | 0 |
+| the first fix | 32 s | 1 | 3 |
+| now, in one run | 7 s | 1 | 0 |
+
+**Tests.** In `internal/agent`, `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` and `TestASuccessorTakesThePortOfAStoppingAgentAndOfNoOther`.
+In `internal/cluster/network/connlimit`, `TestALoneServerFinishesATransferThatItTookAfterItsStop`, which failed with the first fix, and `TestABusyLoneServerEndsSoonAndCutsNothingOff`.
+
+**Cost.** A stop can take 62 s, so the unit allows 65 and the chart 75. If no successor is started before the end, a large transfer can be put off for up to 30 s, as 505ead59 refused it.

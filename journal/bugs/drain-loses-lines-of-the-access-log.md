@@ -8,7 +8,12 @@
 
 **Fix.** The drain waits up to 2 s for them, and a body that it cut counts as broken.
 
-**Test.** `TestADrainWaitsForTheHandlersThatItCutsOff` in `internal/cluster/network/connlimit`, which fails without the fix.
-`TestADrainWaitsForAHandlerThatIsSlowToEnd` in `internal/cluster/network/connlimit` shows the handler that takes longer, and is expected to fail.
+No wait is enough, since a change of a linked bucket outlasts its client, and a longer one would meet the supervisor's SIGKILL. So each request keeps a draft of its line (`s3api/accesslog.go`).
+Those that are left at the end are logged with the error `CutOff`, and a batch's keys as attempted.
 
-**Cost.** A stop can take 2 s longer. The line of a handler that takes longer still is not counted as lost.
+By reading, the same loss had a second cause: if another part of the gateway failed, the log ended at once, while requests drained for 30 s. It now ends after the drain. That has no test of its own.
+
+**Test.** `TestADrainWaitsForTheHandlersThatItCutsOff` in `internal/cluster/network/connlimit`, which fails without the fix.
+So does `TestADrainWaitsForAHandlerThatIsSlowToEnd` in `internal/s3api`, whose handler takes an hour.
+
+**Cost.** A stop can take 2 s longer. Each request makes two drafts, and an entry in a map. Not measured.

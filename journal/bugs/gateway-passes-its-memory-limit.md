@@ -32,10 +32,19 @@ Peaks in MB, one run of 15 s each, with the cluster and its clients on five busy
 | 3,000 small writers | 357 | 215 | 412 | 1,205 |
 | 200 copies | 308 | 221 | 422 | 1,721 |
 
-**Cost.** One more lock for each request and connection. At 256 MiB a gateway takes about 1,200 requests at once and 3,700 connections, and its cache gets about 90 MB at most. At 500 MB it takes about 2,900 requests, and at 2 GB
+**Cost.** One more lock for each request and connection. At 256 MiB a gateway takes about 1,200 requests at once, and its cache gets about 90 MB at most. At 500 MB it takes about 2,900 requests, and at 2 GB
 11,000. With TLS they are a third fewer. These are by arithmetic. A default gateway hashes in line if its uploads' own blocks pass 128 MiB.
 
 One run each of 24 readers and 24 writers, before and after: at 2 GB they read 13.3 and 10.0 GB, and wrote 1.3 and 2.2. At 500 MB they read 4.9 and 7.6, and wrote 1.2 and 1.4. The machine was too busy to tell more.
+
+**Connections.** At 20 KiB each, a gateway of 256 MiB at first took 3,700 of the promised 16,384. Nearly all of that price is net/http's goroutine and buffers. So once connections hold a quarter of their room,
+idle ones are parked: net/http lets go of them, and one epoll instance watches their sockets (`connlimit/park.go`). A goroutine for each was not tried, since its stack alone is too much.
+
+A gateway of 256 MiB then kept 16,300 connections beside 24 readers and 12 writers, and peaked at 231 MB. When all of them sent a GET at once, a quarter got SlowDown.
+At first 878 were reset instead, since connections whose requests had not been read yet were taken for idle. `TestLittleMemoryKeepsManyConnections` is in `internal/cluster/network/connlimit`.
+
+A parked connection counts for 2 KiB. Under TLS it counts for 10 to 38, since crypto/tls keeps its keys and its largest buffer. By arithmetic, a gateway with TLS so takes about 4,000 that only read at 256 MiB,
+and all 16,384 from about 1 GB on. Of those that have uploaded, it takes 1,300 at 256 MiB and 11,000 at 2 GB, as before. **That part is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail.
 
 **Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
 `TestTheCacheAndIdleBuffersFollowTheAllowance` are in `internal/datapath`, and the ledger has its own.

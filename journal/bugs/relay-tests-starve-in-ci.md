@@ -9,3 +9,14 @@ Starved on purpose, with 32 at once on three cores, 505ead59 fails 13 of these 1
 
 **Fix.** `make unit` runs that package first and alone, with about two cores for each test. That was not enough: two of the tests still failed on an idle machine, beside the other tests of their own process.
 So the six that wait for a relay no longer run in parallel. Their limits, sizes and assertions are the same. One at a time, four of them took 0.30 to 0.80 s with 505ead59, and 0.29 to 0.82 s with the new code, in twelve runs each.
+
+**Later failures of that package.** None was the product's.
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestAReadOutlivesItsGatewayAndItsKey` | Its two writes took seconds, so the agent took the waiting reader for slow, and asked for the rest in one piece. The test counted blocks. A pause of 4 s shows it every time. | It accepts such an answer from the other gateway too. |
+| `TestNothingIsReadAheadBesideACrowd` | A read that gets no byte ends after 25 s, and opening the crowd took longer. A pause of 28 s shows it. | The crowd gets a byte a second. |
+| `TestASlowGatewayIsLeftToFinishALinkedWrite` | It failed once on starved cores. By reading, a probe that is a second late makes the gateway seem dead. | It runs alone. |
+| `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey` | It waits for a relay too. | It runs alone. |
+
+The mock of a linked bucket also panicked if its key had never been put. It now answers 404.

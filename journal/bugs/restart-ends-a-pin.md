@@ -1,6 +1,6 @@
 # A restart of the gateways ended every pin
 
-**State:** open, if the catalog is lost too. The rest is fixed. **Found by:** review of ced245f.
+**State:** fixed. **Found by:** review of ced245f.
 
 **How it showed.** 16 MiB were pinned for six hours, and the gateways were killed in turn. Nothing was pinned afterwards. This costs time, never an answer.
 
@@ -8,11 +8,11 @@
 
 **Fix.** An owner saves its pins in the catalog when they change, at no more than 50 kB/s, and the next owner reads them with its claim. An owner that outlives a rebuild of the catalog saves them again.
 
-**What is left.** Pins are not in the bucket, so they end if the catalog is rebuilt while their owner is down. To keep them there would need a new kind of entry in the log, for a hint. A shard saves
+The owner also keeps a copy under `pins/` in the bucket, which the next one reads if the catalog has no record (`directory/pincopy.go`). An entry in the log would have needed a new format, for a hint.
+
+**Bounds.** The copy is behind while the bucket is away, or while an owner of 505ead59 has the shard. If the catalog and the owner are lost just then, earlier pins return until they run out. A shard saves
 8,192 stripes at most, and a pin made in the seconds before its owner crashes or stops may not have been saved. That a pinned linked object can be loaded again after every gateway has restarted was not tried.
 
-**Test.** `TestAPinOutlastsItsShardsOwner` in `internal/fleet/directory` fails without the fix. `TestAPinOutlastsTheLossOfTheCatalogWithItsOwner` is expected to fail.
+**Test.** `TestAPinOutlastsItsShardsOwner` in `internal/fleet/directory` and `TestAPinOutlastsTheLossOfTheCatalogWithItsOwner` fail without the fix.
 
-**Cost.** One more key in etcd for each shard, of up to 330 kB, and one more write at each change of owner.
-
-**What a user can do.** Run `mayfly warm --pin` again after a restart of all nodes.
+**Cost.** One more key in etcd for each shard, of up to 330 kB, and one more write at each change of owner. Each save of pins also takes a PUT, a listing and a delete, and a rebuild one listing for each shard.

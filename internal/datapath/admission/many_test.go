@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // As in the tier, a write is given up when its client has waited for maxStall, and the bucket takes its bytes all the same.
@@ -59,9 +61,14 @@ func TestUploadsThatRanOutOfTimeKeepTheLimitNarrow(t *testing.T) {
 
 // shareOfAVerySlowBucket gives each gateway 12 writers of 8 MiB, and returns the share of the
 // bandwidth that became objects, for so long after they have written for lead.
-func shareOfAVerySlowBucket(t *testing.T, gateways int, rate float64, lead, length time.Duration) (share float64) {
+func shareOfAVerySlowBucket(t *testing.T, gateways int, rate float64, lead, length time.Duration) float64 {
+	return shareAfter(t, gateways, rate, lead, rate, length)
+}
+
+// shareAfter is the same for a bucket that had another rate during the lead.
+func shareAfter(t *testing.T, gateways int, earlier float64, lead time.Duration, rate float64, length time.Duration) (share float64) {
 	synctest.Test(t, func(*testing.T) {
-		w := &world{givesUp: true, rate: rate, finished: map[string]float64{}}
+		w := &world{givesUp: true, rate: earlier, finished: map[string]float64{}}
 		for range gateways {
 			w.gates = append(w.gates, NewGate(defaultMemory))
 		}
@@ -90,4 +97,12 @@ func TestTheFirstWritesToAVerySlowBucketBecomeObjects(t *testing.T) {
 			t.Error("too little of the bandwidth became objects")
 		}
 	}
+}
+
+func TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects(t *testing.T) {
+	var failure error
+	if share := shareAfter(t, 1, 400*mb, 2*time.Second, 2*mb, time.Minute); share < 0.7 {
+		failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
+	}
+	knownissue.Allow(t, "bugs/very-slow-bucket-loses-the-first-writes.md", failure)
 }

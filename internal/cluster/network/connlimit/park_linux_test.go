@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // smallServer has little memory. It answers with each request's path.
@@ -80,6 +82,26 @@ func TestLittleMemoryKeepsManyConnections(t *testing.T) {
 	if held := s.held.Load(); held != 0 {
 		t.Errorf("%d bytes are counted after the server's end", held)
 	}
+}
+
+// underTLS looks like a connection with TLS.
+type underTLS struct{ Conn }
+
+func (underTLS) NetConn() net.Conn { return nil }
+
+func TestLittleMemoryKeepsManyConnectionsUnderTLS(t *testing.T) {
+	l := &listener{limit: 1024, memory: Memory{Room: 72e6 / 16, Count: func(int64) {}}, open: map[*conn]bool{}}
+	for range l.limit {
+		c := &conn{Conn: underTLS{}, listener: l}
+		l.open[c] = true
+		l.move(c, &l.parked)
+		l.makeRoom(c)
+	}
+	var failure error
+	if len(l.open) < l.limit {
+		failure = fmt.Errorf("%d of %d are kept", len(l.open), l.limit)
+	}
+	knownissue.Expect(t, "bugs/gateway-passes-its-memory-limit.md", failure)
 }
 
 func TestNoPartOfAHeadIsLostByParking(t *testing.T) {

@@ -1,0 +1,16 @@
+# An idle store did not report the problems of its functions
+
+**State:** fixed for functions that are missing or cannot be invoked. Open for those that crash, are slow or cannot connect. **Found by:** a review of the documents, by somebody who did not write them.
+
+**How it showed.** With no instance running, `mayfly status` listed no problem though the functions did not exist.
+
+**Cause.** A gateway learnt of them only from its calls, and forgot a failure after a minute.
+
+**Fix.** The owner of a shard without instances asks Lambda for a dry run of three functions every 10 s (`link/check.go`). That needs no new right, and runs nothing. It has not been tried on AWS.
+
+**What is left.** The other problems show only when a function runs. Two promises meet there: each problem is reported while it lasts, and an idle fleet costs nothing. The store keeps the second.
+With `--min-instances` it reports them all, and `mayfly doctor` does at any time.
+
+**Test.** `TestAnIdleStoreReportsFunctionsThatItCouldNotCall` in `test` fails on the programs of 505ead59. What is left has none.
+
+**Cost.** 18 requests a minute to Lambda for each idle shard.
