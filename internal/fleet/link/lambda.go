@@ -91,6 +91,8 @@ func (l *Lambda) Invoke(ctx context.Context, w wire.Wake) (woke wire.Woke, err e
 		return woke, refusal(response, answer)
 	case response.Header.Get("X-Amz-Function-Error") != "" || json.Unmarshal(answer, &woke) != nil:
 		return woke, fmt.Errorf("%w: %.200s", ErrExited, answer)
+	case woke.Boot == 0: // which no copy has
+		return wire.Woke{}, fmt.Errorf("%w: it runs other code than Mayfly's, and answered %.200s", ErrExited, answer)
 	}
 	return woke, nil
 }

@@ -38,7 +38,7 @@ func TestAnInvocationGoesWhereTheSDKWouldSendIt(t *testing.T) {
 		l, sdk := invoker(t, func(r *http.Request) (*http.Response, error) {
 			scope, _, _ := strings.Cut(r.Header.Get("Authorization"), ",")
 			sent = append(sent, strings.Join([]string{r.Method, r.URL.String(), scope, r.Header.Get("X-Amz-Date"), r.Header.Get("X-Amz-Security-Token")}, " "))
-			return answer(http.StatusOK, "", "{}"), nil
+			return answer(http.StatusOK, "", `{"Boot":1}`), nil
 		})
 		slot := wire.NewSlot(3, 7)
 		_, ours := l.Invoke(t.Context(), wire.Wake{Instance: wire.Instance{Slot: slot}})
@@ -60,8 +60,10 @@ func TestWhatThePlatformsAnswersMean(t *testing.T) {
 		answer(429, "", `{"Reason":"ReservedFunctionInvocationRateLimitExceeded"}`):                link.ErrTooSoon,
 		answer(429, "", `{"Reason":"FunctionInvocationRateLimitExceeded"}`):                        link.ErrRateLimited,
 		answer(409, "", `{"message":"The function is currently in the following state: Pending"}`): link.ErrInactive,
-		notReady:              link.ErrInactive,
-		answer(500, "", `{}`): link.ErrPlatform,
+		answer(200, "", `null`):               link.ErrExited,
+		answer(200, "", `{"statusCode":200}`): link.ErrExited,
+		notReady:                              link.ErrInactive,
+		answer(500, "", `{}`):                 link.ErrPlatform,
 	} {
 		l, _ := invoker(t, func(*http.Request) (*http.Response, error) { return response, nil })
 		if _, err := l.Invoke(t.Context(), wire.Wake{}); !errors.Is(err, want) {
