@@ -329,9 +329,9 @@ func TestAWriteThatASlowGatewayHasGoesToAnother(t *testing.T) {
 	s.do("GET /bkt/k", nil).is(200).holds([]byte("first"))
 }
 
-// A repeat would be answered with 503. Beside the other tests, a probe may be so late that the gateway seems dead.
+// A repeat would be answered with 503.
 func TestASlowGatewayIsLeftToFinishALinkedWrite(t *testing.T) {
-	s := startSite(t, options{gateways: 2, linked: true})
+	s := newSite(t, options{gateways: 2, linked: true})
 	release := make(chan struct{})
 	time.AfterFunc(3*route.Tick, func() { close(release) })
 	tries := s.holdUp("PUT /refs/k", release)

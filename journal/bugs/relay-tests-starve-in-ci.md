@@ -16,7 +16,7 @@ So the six that wait for a relay no longer run in parallel. Their limits, sizes 
 | --- | --- | --- |
 | `TestAReadOutlivesItsGatewayAndItsKey` | Its two writes took seconds, so the agent took the waiting reader for slow, and asked for the rest in one piece. The test counted blocks. A pause of 4 s shows it every time. | It accepts such an answer from the other gateway too. |
 | `TestNothingIsReadAheadBesideACrowd` | A read that gets no byte ends after 25 s, and opening the crowd took longer. A pause of 28 s shows it. | The crowd gets a byte a second. |
-| `TestASlowGatewayIsLeftToFinishALinkedWrite` | It failed once on starved cores. By reading, a probe that is a second late makes the gateway seem dead. | It runs alone. |
 | `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey` | It waits for a relay too. | It runs alone. |
 
-The mock of a linked bucket also panicked if its key had never been put. It now answers 404.
+The mock of a linked bucket also panicked if its key had never been put. It now answers 404. That panic had hidden another, for want of key locks in the rig, which then failed
+`TestASlowGatewayIsLeftToFinishALinkedWrite` every time. I blamed starved cores for that, without trying it.
