@@ -12,7 +12,7 @@ ARCH  ?= amd64
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: exact-runtime replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: upgrades full-cores exact-runtime replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -53,7 +53,7 @@ quick-e2e:
 # Every stage runs, whichever fail, and the failures are listed again at the end.
 test: ## install what the tests need, then run them all
 	@mkdir -p results
-	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages 2>&1 | tee results/test.log' || \
+	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages full-cores 2>&1 | tee results/test.log' || \
 		{ echo 'What failed:'; grep -aE '^( *--- FAIL|FAIL|not ok|make.*\*\*\*)' results/test.log; exit 1; }
 
 IN_TURN = $(MAKE) --no-print-directory --keep-going --jobs=1
@@ -145,8 +145,10 @@ s3server:
 # The last release, which tests upgrade from. A checkout without the project's history skips those.
 RELEASED := 505ead59
 released: $(if $(shell git cat-file -t $(RELEASED) 2>/dev/null),$(BIN)/$(RELEASED)/mayfly)
-$(BIN)/$(RELEASED)/mayfly:
-	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $(RELEASED) | tar -x -C "$$source" && \
+# The last commits of formats 1 to 6.
+EARLIER := $(foreach commit,e720583 ced245f 11bfd11 20a6b0f 32b5cf1 45033b0,$(BIN)/$(commit)/mayfly)
+$(BIN)/$(RELEASED)/mayfly $(EARLIER): $(BIN)/%/mayfly:
+	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		CGO_ENABLED=0 go build -C "$$source" -o $(abspath $@) ./cmd/mayfly
 
 E2E = env MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p 1 -timeout 75m
@@ -159,6 +161,15 @@ installation: build ## the README's commands, and its ways to install
 
 e2e: build s3server released ## real clusters under faults, one for each five cores
 	$(E2E) ./test
+
+upgrades: build $(EARLIER) ## upgrade from the real programs of each earlier format, under load
+	$(E2E) ./test -run '^TestAnUpgrade' -earlier "$$(echo $(abspath $(EARLIER)) | tr ' ' ,)"
+
+# Each overloads some cores on purpose, and its clients need the others.
+full-cores: build ## a cluster on three cores, and a gateway on one
+	if [ $$(nproc) -lt 8 ]; then echo 'SKIP full-cores: it needs eight cores'; \
+	else $(E2E) ./test -run FullCores -few-cores $(FEW_CORES); fi
+FEW_CORES = $(shell awk '/^Cpus_allowed_list/ { first = $$2 + 0; print first "-" first + 2 }' /proc/self/status)
 
 large-catalog: build ## every fault of the members at 100,000 objects, held to the promised times (about 10 minutes)
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) go test -count 1 -timeout 30m -v ./test -run TestCatalogFaultTimes -catalog-objects 100000

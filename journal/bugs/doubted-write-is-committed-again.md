@@ -9,3 +9,4 @@
 **Fix.** It leaves a refusal as the receipt. The client gets 503, and its next attempt brings bytes of its own. It costs nothing. The only other place that makes a candidate of a live write, `keepAside`, already did so.
 
 **Test.** `TestAWriteThatWasPutInDoubtIsNotCommittedAgain`.
+The tester's script reached the doubt through [another bug](rebuild-believes-an-empty-server.md), so with that fixed it stops at the rebuild's 503.
