@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"strings"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/internal/base/awsconfig"
 )
 
 // endpointFlags are for a command that acts as a user of the store. It finds its key as any AWS program does.
@@ -18,13 +21,14 @@ func (f endpointFlags) s3Client(ctx context.Context) (*s3.Client, error) {
 	if !strings.Contains(f.Endpoint, "://") {
 		return nil, fmt.Errorf("--endpoint %q is not of the form https://HOST:PORT or http://HOST:PORT", f.Endpoint)
 	}
-	found, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"))
+	found, err := awsconfig.Load(ctx, config.WithDefaultRegion("us-east-1"))
 	if err != nil {
 		return nil, err
 	}
 	return s3.NewFromConfig(found, func(o *s3.Options) {
 		o.BaseEndpoint = &f.Endpoint
 		o.UsePathStyle = true
+		o.HTTPClient = awshttp.NewBuildableClient()
 	}), nil
 }
 

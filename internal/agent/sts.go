@@ -20,6 +20,7 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 )
@@ -34,7 +35,7 @@ func (a *Agent) newSTS(source aws.CredentialsProvider) *sts.Client {
 		Region: a.config.Region, Credentials: source, Retryer: aws.NopRetryer{}, // keepKey tries again
 		BaseEndpoint: new(a.config.Gateway[0].Scheme + "://" + a.monitor.seeds[0]),
 		HTTPClient:   &http.Client{Timeout: keyLimit, Transport: &http.Transport{DisableKeepAlives: true, DialContext: dial, DialTLSContext: dial}},
-	})
+	}, sts.WithAPIOptions(awsconfig.RequireKey))
 }
 
 // dialSTS connects to any gateway, since the first --gateway may be long gone when the key is due.

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
+	"github.com/aws/smithy-go/middleware"
 )
 
 // callLimit bounds one call to a source of credentials. It outlasts a dead first nameserver,
@@ -24,6 +25,7 @@ func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.
 	client := awshttp.NewBuildableClient().WithTimeout(callLimit)
 	options = append(options,
 		config.WithHTTPClient(client),
+		config.WithAPIOptions([]func(*middleware.Stack) error{RequireKey}),
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
 	)
 	found, err := config.LoadDefaultConfig(ctx, options...)
