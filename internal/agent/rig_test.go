@@ -153,6 +153,7 @@ func (s *site) startAgent(user string) string {
 func (s *site) serve(serve func(context.Context, net.Listener) error) (address string) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(s.t, err)
+	context.AfterFunc(s.t.Context(), func() { l.Close() }) // a stopping agent keeps it open, which keeps a frozen clock still
 	var running sync.WaitGroup
 	running.Go(func() { _ = serve(s.t.Context(), l) })
 	s.t.Cleanup(running.Wait)

@@ -143,9 +143,9 @@ func (l *listener) has(matches func(*conn) bool) bool {
 	return false
 }
 
-// servesSince reports whether a request is under way that had begun by then.
+// servesSince reports whether a request is under way that began before then.
 func (c *conn) servesSince(then time.Time) bool {
-	return c.serving.Load() && !c.began.Load().After(then)
+	return c.serving.Load() && c.began.Load().Before(then)
 }
 
 // CutOff reports whether a request has outlasted its server's drain.
