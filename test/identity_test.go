@@ -175,18 +175,23 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	}
 
 	must(t, e.put(t.Context(), "kept", []byte("kept")))
+	kept := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
 	must(t, e.put(t.Context(), "lost", randomBytes(mb)))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
-	last := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
-	lose(t, c, last, strings.Replace(last, "log/", "log-copies/", 1))
+	// The PUT's intent and its claim were applied. A third entry, which settles it, need not have been.
+	lost := slices.DeleteFunc(storedKeys(t, c, c.Backing.Bucket, "log/"), func(key string) bool { return key <= kept })
+	for _, key := range lost {
+		lose(t, c, key, strings.Replace(key, "log/", "log-copies/", 1))
+	}
 	must(t, c.API.Heal(t.Context()))
 	labtest.Eventually(t, patience, func() error {
-		if _, reason := fetch(strings.TrimSuffix(c.Metrics[0], "metrics") + "readyz"); !strings.Contains(reason, last) {
+		if _, reason := fetch(strings.TrimSuffix(c.Metrics[0], "metrics") + "readyz"); !strings.Contains(reason, lost[0]) {
 			return errors.New(reason)
 		}
 		return nil
 	})
-	if direct(t, c, c.Etcd, &salvaged, "salvage") == nil || !slices.Equal(salvaged.Lost, []string{last}) {
+	lostUpTo := func(last string) bool { return slices.Equal(salvaged.Lost, []string{lost[0] + " to " + last}) }
+	if direct(t, c, c.Etcd, &salvaged, "salvage") == nil || !slices.ContainsFunc(lost[1:], lostUpTo) {
 		t.Errorf("salvage, without the operator's word, says %v", salvaged.Lost)
 	}
 	if err := e.holds(t.Context(), "lost", nil); httpStatus(err) != http.StatusServiceUnavailable {
