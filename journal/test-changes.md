@@ -2033,5 +2033,28 @@ Each check was by reading, by somebody who did not write the change.
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
 | `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss |
 | `make unit` | [The agent's package runs alone](bugs/relay-tests-starve-in-ci.md), with half as many tests at once. | a reader who did not write it: as strict in coverage and in failing. A modest slowdown of relays is not ruled out |
-| six tests in `agent/relay_test.go` | They run one at a time, for the same reason. | not checked |
+| six tests in `agent/relay_test.go` | They run one at a time, for the same reason. | a reader who did not write it: as strict |
 | `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed once in CI, since its own writes could end out of order, or after the copy. They now take turns, and stop with the answer. | a reader who did not write it: the old was wrong; this is that reader's version |
+
+## The fixes from fc438469 to cdb933e3
+
+An engineer who wrote none of these changes read them. Expected failures that only became plain tests are not listed.
+
+| test | change, and why | check |
+| --- | --- | --- |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket` | A PUT with segments takes two trips in the direct way too, which is a fix's cost | As strict: the count is still exact |
+| two tests in `commitlog/direct_test.go` | They ask whether the gateway read its own entry back, where they counted all reads | Stricter where a read is demanded. Where none is, other reads now pass; the count of trips shows that no write waits for them |
+| the simulation's ways | Half of the direct seeds log no claim, as gateways of 505ead59 | Accepted: those run what all direct seeds ran before. Seeds, faults and judge are the same. The new direct way has 2,000 seeds |
+| `TestTheClockFollowsTheBucketsBothWays` | A leap of an hour is no longer followed | The old case asserted the bug. Leaps of ten minutes have the old demand |
+| `TestReadsGoOnWhileTheMembersDisksTakeNoByte` | Full file systems replace a limit on files, which also hit a file in memory | The old fault was wrong. The limits are the same, and it demands more. It is skipped without root |
+| `TestABackupMendsAnOverwrittenSegmentAndReadsNoOther` | It trusts its target, since the default now reads all | As strict for that setting |
+| `TestAnObjectThatHasKeptOnlyItsMetadataIsNotThereAlready` | Its mock serves bytes | Stricter |
+| `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes` | It waits until a copy is needed | As strict: only the setup changed |
+| `TestAReadOutlivesItsGatewayAndItsKey` | The other gateway may have sent the rest in one piece | As strict: every byte is still compared, and a resumption there demanded |
+| `TestNothingIsReadAheadBesideACrowd` | The crowd gets a byte a second, so that it stays | As strict |
+| `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey`, `TestASlowGatewayIsLeftToFinishALinkedWrite` | They run alone | The same assertions. But the second had shown that a late probe fails a linked write, which is [an open bug](bugs/full-cores-fail-requests.md) |
+| `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` | It pins the new sign of a failure | As strict, and the real programs now test its effect |
+| `TestAChangedACLIsRememberedAfterItsKeyIsDeleted`, `TestNoBytesOutlastAnEarlierDefaultKey` | A new signature, and more refusals | As strict, and stricter |
+| `TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag` | Its successor demands a whole upload, where it demanded SlowDown | The old one asserted the bug |
+| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt` | A silent bucket gives no date, and no error | As strict: no date is made up, in the same time |
+| `TestAnUploadThatEndsAtItsBucketLeavesNoNote` | It calls the sweep | Stricter on what stays. It does not show that a gateway runs the sweep |
