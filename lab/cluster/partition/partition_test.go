@@ -211,14 +211,19 @@ func TestAnEstrangedNodeLosesOnlyItsPeers(t *testing.T) {
 	})
 }
 
-// withFilters returns both ends of a connection from one node to another, after the cut has begun.
-func withFilters(t *testing.T, cut func(to *node) Cut) (near, far net.Conn) {
+func newFilters(t *testing.T) *Filters {
 	self := func() []int { return []int{os.Getpid()} }
 	filters, err := NewFilters(Processes{All: self, Listening: self})
 	if err != nil {
 		t.Skip(err)
 	}
 	t.Cleanup(filters.Close)
+	return filters
+}
+
+// withFilters returns both ends of a connection from one node to another, after the cut has begun.
+func withFilters(t *testing.T, cut func(to *node) Cut) (near, far net.Conn) {
+	filters := newFilters(t)
 	from, to := newNode(t, filters), newNode(t, filters)
 	near, far = connect(t, from, to, patience)
 	if err := filters.Isolate(cut(to)); err != nil {
@@ -261,4 +266,15 @@ func TestALostHangUpLeavesTheConnectionOpen(t *testing.T) {
 	}
 	near.Close()
 	arrives(t, far, silence) // which fails the test at the end of the stream
+}
+
+func TestADeafNodeMakesNoNewConnection(t *testing.T) {
+	filters := newFilters(t)
+	victim, other := newNode(t, filters), newNode(t, filters)
+	if err := filters.Isolate(Cut{Deaf: []netip.Addr{victim.ip}}); err != nil {
+		t.Fatal(err)
+	}
+	if near, _ := connect(t, victim, other, silence); near != nil {
+		t.Error("it heard the answer to its SYN")
+	}
 }

@@ -16,6 +16,7 @@ const (
 	tcpFlags            = 13
 
 	finOrReset = 0x01 | 0x04
+	syn        = 0x02
 )
 
 const (
@@ -36,8 +37,7 @@ func program(cut Cut) (all code) {
 		all = append(all, ifSentTo(endpoint, drop())...)
 	}
 	for _, endpoint := range cut.NoHangUps {
-		isHangUp := code{{Code: loadByte, K: tcpFlags}, {Code: unix.BPF_JMP | unix.BPF_JSET, K: finOrReset, Jf: 1}}
-		all = append(all, ifSentTo(endpoint, append(isHangUp, drop()...))...)
+		all = append(all, ifSentTo(endpoint, dropIfFlagged(finOrReset))...)
 	}
 	isToItself := code{
 		{Code: loadWord, K: source}, {Code: unix.BPF_MISC | unix.BPF_TAX},
@@ -45,10 +45,16 @@ func program(cut Cut) (all code) {
 	}
 	all = slices.Concat(all, isToItself, accept(), dropEither(cut.Isolated),
 		ifAmong(source, cut.Mute, drop()), ifAmong(destination, cut.Deaf, drop()))
+	// A socket that a deaf node opens has no filter until the next sweep, so its listener must stop the handshake.
+	all = append(all, ifAmong(source, cut.Deaf, dropIfFlagged(syn))...)
 	for _, g := range cut.Groups {
 		all = append(all, ifAmong(source, g.Peers, ifAmong(destination, g.Peers, dropEither(g.Estranged)))...)
 	}
 	return append(all, accept()...)
+}
+
+func dropIfFlagged(flags uint32) code {
+	return append(code{{Code: loadByte, K: tcpFlags}, {Code: unix.BPF_JMP | unix.BPF_JSET, K: flags, Jf: 1}}, drop()...)
 }
 
 func dropEither(nodes []netip.Addr) code {

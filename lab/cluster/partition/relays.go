@@ -32,15 +32,17 @@ func NewRelays() *Relays {
 // Expose starts a relay to the listener.
 func (r *Relays) Expose(listener netip.AddrPort) (netip.AddrPort, error) {
 	address := netip.AddrPortFrom(listener.Addr(), listener.Port()+relayPortOffset)
-	front, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(address))
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // or Filters in the same process would fail on this socket
+	front, err := config.Listen(r.ctx, "tcp4", address.String())
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
 	context.AfterFunc(r.ctx, func() { front.Close() })
 	go func() {
 		for r.ctx.Err() == nil {
-			if client, err := front.AcceptTCP(); err == nil {
-				go r.relay(client, listener)
+			if client, err := front.Accept(); err == nil {
+				go r.relay(client.(*net.TCPConn), listener)
 			} else {
 				time.Sleep(10 * time.Millisecond) // out of descriptors, perhaps
 			}
