@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 	// The objects of Config.WorkingSet are read in turn, one in every scanGap.
 	scannedSize = 4 * miB
 	scanGap     = 100 * time.Millisecond
+	// A larger set has a reader for each scannedEach, so that an object is read again before memory lets it go.
+	scannedEach = 256 * miB
 )
 
 // Flood adds writers that send as fast as they can, and returns their end.
@@ -77,12 +80,14 @@ func (t *Traffic) startScan(ctx context.Context) error {
 	if err := t.stock(ctx, prefix, count, scannedSize); err != nil {
 		return err
 	}
-	turn := 0
-	t.repeat(func() history.Op {
-		defer sleep(t.running, scanGap)
-		turn++
-		return t.newClient(turn).get(ctx, history.Op{Key: fmt.Sprint(prefix, turn%count)}, span{}, nil)
-	})
+	var turns atomic.Int64
+	for range max(1, t.config.WorkingSet/scannedEach) {
+		t.repeat(func() history.Op {
+			defer sleep(t.running, scanGap)
+			turn := int(turns.Add(1))
+			return t.newClient(turn).get(ctx, history.Op{Key: fmt.Sprint(prefix, turn%count)}, span{}, nil)
+		})
+	}
 	return nil
 }
 
