@@ -7,7 +7,6 @@ import (
 	"mayfly/internal/admin/residency"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/linked"
-	"mayfly/internal/linked/keylock"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -26,9 +25,7 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 		Recall: func(ctx context.Context, r linked.Recollection) linked.Recalled {
 			return askAll(ctx, g, askRemembered, r)
 		},
-		Join: func(ctx context.Context, names []string, effect string, canGetOn func() bool) (linked.Hold, error) {
-			return keylock.Join(ctx, g.etcd, names, effect, canGetOn)
-		},
+		Join:    g.joinLocks,
 		Note:    func(ctx context.Context, name string) (string, error) { return g.store.LinkedSource(ctx, name) },
 		SetNote: func(ctx context.Context, name, text string) error { return g.store.SetLinkedSource(ctx, name, text) },
 		ReplaceNote: func(ctx context.Context, name, old, text string) error {

@@ -12,7 +12,6 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/linked"
-	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/s3api/uploadnotes"
 )
@@ -22,7 +21,7 @@ import (
 func (g *gateway) watchLinks(ctx context.Context) error {
 	watching, ctx := errgroup.WithContext(ctx)
 	watching.Go(func() error { // even without links, or a rebuild would count only from when one is added
-		keylock.Sweep(ctx, g.etcd)
+		g.sweepLocks(ctx)
 		return nil
 	})
 	watching.Go(func() error {

@@ -74,6 +74,9 @@ func (e *stuckError) Stuck() []string { return e.names }
 
 // Hold is a change's place in the lines of its names.
 type Hold struct {
+	// TellOthers, if set, is given the entries of a Release that the catalog is slow to take. See Released.
+	TellOthers func(entries []string)
+
 	etcd   clientv3.KV
 	id     string
 	names  []string
@@ -121,14 +124,19 @@ func (h *Hold) Release(inDoubt []string) { h.release(inDoubt, lapseTime) }
 
 func (h *Hold) release(inDoubt []string, limit time.Duration) {
 	h.stop()
+	var entries []string
 	var deletes []clientv3.Op
 	for _, name := range h.names {
 		if !slices.Contains(inDoubt, name) {
+			entries = append(entries, h.entry(name))
 			deletes = append(deletes, clientv3.OpDelete(h.entry(name)))
 		}
 	}
 	if h.strayJoins.Load() > 0 {
 		deletes = append(deletes, clientv3.OpPut(etcdclient.LockGate, ""))
+	}
+	if h.TellOthers != nil && entries != nil {
+		defer time.AfterFunc(resendGap, func() { h.TellOthers(entries) }).Stop()
 	}
 	done := make(chan struct{})
 	go func() {

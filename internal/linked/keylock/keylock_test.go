@@ -54,7 +54,7 @@ func mustBeRefused(t *testing.T, etcd clientv3.KV, effect string, names ...strin
 // sweepAt has a sweeper look at each of those times after its first look.
 func sweepAt(t *testing.T, etcd clientv3.KV, between func(), times ...time.Duration) {
 	start := time.Now()
-	s := sweeper{etcd: etcd}
+	s := sweeper{etcd: etcd, released: NewReleased()}
 	for _, passed := range append([]time.Duration{0}, times...) {
 		s.now = func() time.Time { return start.Add(passed) }
 		if err := insist(t.Context(), time.Minute, s.pass); err != nil {
@@ -488,4 +488,40 @@ func TestAReleaseGetsThroughAfterALongCut(t *testing.T) {
 			t.Error("the key stays locked until its entry lapses")
 		}
 	})
+}
+
+// releaseAndFail has a gateway lose the catalog for good just before it frees "done". "doubtful" has an unknown fate.
+func releaseAndFail(t *testing.T, tellOthers func([]string)) clientv3.KV {
+	etcd := etcdtest.Start(t)
+	hold := mustTake(t, etcd, "", "done", "doubtful")
+	lost := scripted{answer: func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}}
+	(&Hold{TellOthers: tellOthers, etcd: lost, id: hold.id, names: hold.names, stop: hold.stop}).Release([]string{"doubtful"})
+	return etcd
+}
+
+func TestAnotherGatewayFreesTheKeyOfOneThatFailsAfterItsChange(t *testing.T) {
+	t.Parallel()
+	released := NewReleased()
+	etcd := releaseAndFail(t, released.Add)
+	s := sweeper{etcd: etcd, now: time.Now, released: released}
+	<-released.added
+	if err := insist(t.Context(), time.Minute, s.pass); err != nil {
+		t.Fatal(err)
+	}
+	mustTake(t, etcd, "", "done").Release(nil)
+	mustBeRefused(t, etcd, "", "doubtful")
+}
+
+func TestAKeyIsFreedThoughItsGatewayLosesEveryOtherNodeAfterItsChange(t *testing.T) {
+	t.Parallel()
+	etcd := releaseAndFail(t, func([]string) {})
+	sweepAt(t, etcd, func() {}, 3*time.Second)
+	_, err := take(t.Context(), etcd, []string{"done"}, "")
+	if err != nil && !errors.Is(err, errStuck) {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "bugs/failed-gateway-keeps-a-linked-key.md", err)
 }
