@@ -1,6 +1,7 @@
 package linked
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -8,9 +9,30 @@ import (
 	"mayfly/internal/object"
 )
 
-// maxKept is the most that can be sent again, which a client and its rivals wait for in silence. It is more than
-// the 200 MiB that rclone sends in one PUT. Of a larger body the start is kept, in case the bucket refuses it early.
-const maxKept = 256 << 20
+const (
+	// MaxInTurn is the most bytes that are sent under a key's lock. One connection to S3 takes 12 s for them,
+	// and the key's other changes wait for 15.
+	MaxInTurn = 1 << 30
+	// alwaysKept is more than the 200 MiB that rclone sends in one PUT. Of a larger body that is not kept whole
+	// it is the start, in case the bucket refuses it early.
+	alwaysKept = 256 << 20
+	// Larger bodies have a share of the scratch disk, which they take twice while they are sent again.
+	largeShare = 8
+)
+
+// roomToKeep returns how much of a body may be kept, until release.
+func (s *Set) roomToKeep(size int64) (limit int64, release func()) {
+	limit = cmp.Or(s.config.MaxKept, alwaysKept)
+	if size <= alwaysKept || size > MaxInTurn {
+		return limit, func() {}
+	}
+	release = func() { s.keptLarge.Add(-size) }
+	if s.keptLarge.Add(size) > s.config.Spool.Limit/largeShare {
+		release()
+		return limit, func() {}
+	}
+	return size, release
+}
 
 var errNotKept = fmt.Errorf("%w: the key was changed by others meanwhile, and the body cannot be sent again", object.ErrBusy)
 

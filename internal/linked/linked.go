@@ -84,6 +84,7 @@ type Set struct {
 	profileReads rightsfile.Reads
 	origins      origins
 	sealed       *lru.Cache[string, struct{}] // encoded origins; see young.go
+	keptLarge    atomic.Int64                 // bytes; see kept.go
 	// See outlast.go.
 	taken, spares *semaphore.Weighted
 }

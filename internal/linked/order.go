@@ -257,7 +257,9 @@ func (c *change) mustStop() bool {
 
 // run sends the change until it has an outcome that is the client's business.
 func (c *change) run(ctx context.Context) (*http.Response, error) {
-	c.kept = keep(c.set.config.Spool, cmp.Or(c.set.config.MaxKept, maxKept), c.body, c.request.replaces())
+	room, release := c.set.roomToKeep(c.body.Size)
+	defer release()
+	c.kept = keep(c.set.config.Spool, room, c.body, c.request.replaces())
 	defer c.kept.close()
 	for range maxSends {
 		answer, err := c.try(ctx)

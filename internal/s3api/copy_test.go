@@ -133,9 +133,7 @@ func TestACopyCanBePresignedWithItsSourceInTheURL(t *testing.T) {
 func TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites(t *testing.T) {
 	t.Parallel()
 	t.Run("small", func(t *testing.T) { must(t, copyBesideWrites(t, 0)) })
-	t.Run("large", func(t *testing.T) {
-		knownissue.Expect(t, "bugs/large-linked-copy-is-starved.md", copyBesideWrites(t, 16<<20))
-	})
+	t.Run("large", func(t *testing.T) { must(t, copyBesideWrites(t, 16<<20)) })
 }
 
 // copyBesideWrites has a write of just over a size slip in whenever the key's lock lets it.

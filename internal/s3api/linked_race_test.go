@@ -42,3 +42,24 @@ func TestALinkedReadThatLosesToAnOverwriteIsAnsweredWithin3Seconds(t *testing.T)
 	}
 	knownissue.Expect(t, "bugs/linked-read-stalls-across-an-overwrite.md", late)
 }
+
+func TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "first").is("200")
+	var writes atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" {
+			c.direct.do("PUT /refs/k", fmt.Sprint(writes.Add(1))).is("200")
+		}
+		return false
+	})
+	got := c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE")
+	c.direct.do("GET /refs/k", "").holds(fmt.Sprint(writes.Load()))
+	var failure error
+	if code := got.all("Code"); code != "" {
+		got.is("503 ServiceUnavailable")
+		failure = fmt.Errorf("the copy got %s", code)
+	}
+	knownissue.Expect(t, "bugs/large-linked-copy-is-starved.md", failure)
+}

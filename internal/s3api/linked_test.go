@@ -56,14 +56,18 @@ func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, lengt
 	if !first.ID.Linked() {
 		return t.Tier.Open(ctx, blobs, offset, length, intent)
 	}
-	body, err := t.links.ReadSpan(ctx, first.Whole())
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	data, err := io.ReadAll(body)
-	if err != nil {
-		return nil, err
+	var data []byte
+	for i := 0; int64(len(data)) < offset+length || i == 0; i++ {
+		body, err := t.links.ReadSpan(ctx, blobs[0].Stripe(i).Whole())
+		if err != nil {
+			return nil, err
+		}
+		more, err := io.ReadAll(body)
+		body.Close()
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, more...)
 	}
 	return wholeStream{bytes.NewReader(data[offset:][:length])}, nil
 }

@@ -21,27 +21,32 @@ import (
 	"mayfly/internal/store"
 )
 
-// maxCopiedInTurn takes about half a second to read and write, for which the key's other writers wait.
-const maxCopiedInTurn = 16 << 20
+// smallCopy takes about half a second to read and write.
+const smallCopy = 16 << 20
 
-// copyObjectToLinked first copies without holding anybody up. A small copy onto itself that then loses to another
-// write reads its source again under the key's lock, or it could lose to each of a queue of writes in turn.
+// copyObjectToLinked first copies without holding anybody up. A copy onto itself that then loses to another write reads
+// its source again under the key's lock, or it could lose to each of a queue of writes in turn. Those wait
+// for it, so a large one does that only after a second loss.
 func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm) error {
 	asked := c.passed.Header
-	small := false
+	var size int64
 	try := func(client linked.Client) error {
 		source, wanted, err := c.readSourceRange()
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		small = wanted.length <= maxCopiedInTurn
+		size = wanted.length
 		c.passed.Header = asked.Clone()
 		return c.copyVersionToLinked(source, wanted, order, algorithm, client)
 	}
 	err := try(c.linkedClient())
 	ontoItself := order.From.Name == c.bucketName && order.FromKey == c.key
-	if !errors.Is(err, object.ErrChanged) || !ontoItself || !small {
+	lost := func() bool { return errors.Is(err, object.ErrChanged) && ontoItself && size <= linked.MaxInTurn }
+	if lost() && size > smallCopy {
+		err = try(c.linkedClient())
+	}
+	if !lost() {
 		return err
 	}
 	stop := sync.OnceFunc(c.keepAlive())

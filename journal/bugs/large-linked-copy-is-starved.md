@@ -1,9 +1,14 @@
-# A linked copy onto itself of over 16 MiB can lose to a queue of writes
+# A linked copy can lose its source time after time
 
-**State:** open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
+**State:** fixed for a copy onto itself of up to 1 GiB, beside Mayfly's own writes. Otherwise open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
 
-**How it shows.** It gets 503, and has changed nothing.
+**How it shows.** It gets 503, and has changed nothing. Beside two writers, each of three copies of 40 MiB onto itself did so at 505ead59.
 
-**Why it is open.** Reading it under the key's lock would stall the other writers for as long as it takes.
+**Fix.** After its second loss, a copy of over 16 MiB reads under the key's lock too. All three copies then succeeded, in 3 to 5 s, and the slowest writer took 2.2 s where it had taken 1.7.
 
-**Test.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` is expected to fail.
+**Why the rest is open.** No lock keeps direct writers out. And a copy of over 1 GiB would hold the key for longer than the 15 s that other changes can wait, so they would fail in its place.
+A copy from another key could finish its version from a spare GET, as a download does. That was not tried.
+
+**Cost.** After two such losses, the key's other writers wait for the copy: up to about 12 s.
+
+**Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.

@@ -1,4 +1,4 @@
-# Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown
+# Of racing PUTs of over 1 GiB to one linked key, the losers get SlowDown
 
 **State:** open. **Found by:** a tester, attacking [the lock on linked keys](linked-late-write.md), which caused it.
 
@@ -6,12 +6,14 @@
 
 **Cause.** The gateway's own condition fails, and it kept only 64 MiB of a body to send again.
 
-**Fix.** It keeps 256 MiB, which is more than the 200 MiB that rclone sends in one PUT by default. To keep every body would have the client wait in silence, and its rivals in line, while gigabytes are sent again.
+**Fix.** It keeps 256 MiB, which is more than the 200 MiB that rclone sends in one PUT by default. It keeps a body of up to 1 GiB whole while all such take under an eighth of `--scratch-limit`. Three racing PUTs of 280 MiB then all succeeded, in 6, 10 and 13 s.
+A loser still gets SlowDown once it has waited 15 s behind others, since S3 ends its silent upload after 20.
+To keep every body would have the client wait in silence, and its rivals in line, while gigabytes are sent again.
 It would also let a few PUTs of 5 GiB fill the scratch disk. To lock the key from the first byte would have its rivals refused instead, and would not keep direct writers out.
 To acknowledge the loser unwritten, as own buckets do, would be wrong if the winner had a condition, and the bucket does not say whether it had.
 
 **What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.
 
-**Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` fails without the fix. `TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace` is expected to fail.
+**Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` and `TestAPutOfOver256MiBIsSentAgainIfTheDiskHasAmpleRoom` in `internal/linked` fail without the fix. `TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace` is expected to fail.
 
-**Cost.** Up to 256 MiB of each linked PUT go to the scratch disk. Not measured.
+**Cost.** Up to 1 GiB of each linked PUT go to the scratch disk. Not measured.
