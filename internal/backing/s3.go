@@ -186,7 +186,7 @@ func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key}, b.viaSender)
 	switch status := statusOf(err); { // the answer has no body, and so no error's code
 	case status == http.StatusNotFound:
-		return 0, fmt.Errorf("head %s: %w", key, ErrNotFound)
+		return 0, b.explainMissing(ctx, key)
 	case status == http.StatusServiceUnavailable:
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
 	case err != nil:
@@ -195,6 +195,17 @@ func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (
 		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
 	}
 	return aws.ToInt64(out.ContentLength), nil
+}
+
+// explainMissing follows a HEAD's 404, which may be a proxy's own. Only the code in a GET's answer shows that the key is missing.
+func (b *S3) explainMissing(ctx context.Context, key string) error {
+	body, err := b.GetRange(ctx, key, 0, 1)
+	if err == nil {
+		body.Close()
+	} else if !errors.Is(err, ErrPastEnd) {
+		return err
+	}
+	return fmt.Errorf("head %s: it got 404, but a GET finds the key", key)
 }
 
 // List implements Bucket.

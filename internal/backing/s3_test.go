@@ -263,3 +263,31 @@ func TestA200WithoutItsProofLeavesTheFateUnknown(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeadsBare404DoesNotShowThatAKeyIsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, get := range []struct {
+			status  int
+			body    string
+			missing bool
+		}{
+			{404, "<Error><Code>NoSuchKey</Code></Error>", true},
+			{404, "<Error><Code>NoSuchBucket</Code></Error>", false},
+			{404, "404 page not found", false},
+			{416, "<Error><Code>InvalidRange</Code></Error>", false},
+			{206, "x", false},
+		} {
+			bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodHead {
+					http.NotFound(w, r)
+					return
+				}
+				w.WriteHeader(get.status)
+				io.WriteString(w, get.body)
+			})
+			if _, err := bucket.Head(t.Context(), "k", backing.AnyEncryption); err == nil || errors.Is(err, backing.ErrNotFound) != get.missing {
+				t.Errorf("beside a GET that gets %+v, Head gives %v", get, err)
+			}
+		}
+	})
+}

@@ -29,7 +29,7 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 		return KeyState{}, err
 	}
 	answer, err := b.headBeforeChange(ctx, Request{Method: http.MethodHead, Key: change.Key})
-	if statusOf(err) != 0 {
+	if statusOf(err) == http.StatusNotFound {
 		return KeyState{}, nil
 	}
 	if err != nil {

@@ -206,6 +206,9 @@ func (b *Bucket) readRange(ctx context.Context, o origin, r Request, first, leng
 	if r.Query != nil { // versitygw dates a version anew when it is replaced
 		got.Modified = o.Modified
 	}
+	if !got.versioned() && !o.versioned() { // it is called "null" once the bucket has versions
+		got.VersionID = o.VersionID
+	}
 	if !sameRange || answer.ContentLength != length || got != o.marks {
 		answer.Body.Close()
 		return nil, object.ErrChanged

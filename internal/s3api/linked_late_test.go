@@ -488,3 +488,38 @@ func TestAProxysOwn404IsNotTakenForAnAbort(t *testing.T) {
 	})
 	c.do("DELETE /refs/k", "").is("503 ServiceUnavailable")
 }
+
+func TestACompleteIsNotToldThatItsKeyIsGoneBecauseAHeadWasRefused(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	p := c.beginCopy("/refs/k")
+	p.copyRange(1, "/refs/k", 0, 3).is("200")
+	for status, want := range map[int]string{403: "403 Forbidden", 409: "409 Conflict", 404: "503 ServiceUnavailable"} {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodHead {
+				w.WriteHeader(status)
+			}
+			return r.Method == http.MethodHead
+		})
+		p.complete("old").is(want)
+	}
+	c.meddle.Store(nil)
+	p.complete("old").is("200")
+}
+
+func TestAnObjectIsTheSameOnceItsBucketHasVersions(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	found, err := c.links.Find("refs").Lookup(t.Context(), "fixed/k")
+	must(t, err)
+	defer c.links.Hold(found.Origin)()
+	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set("X-Amz-Version-Id", "null")
+		return false
+	})
+	rest, err := c.links.ReadSpan(t.Context(), found.Version.Blobs[0].Stripe(0).Whole())
+	must(t, err)
+	rest.Close()
+}

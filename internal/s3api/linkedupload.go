@@ -39,6 +39,9 @@ func (c *call) beginLinkedUpload() error {
 	var looking errgroup.Group // the upload begins at any moment of this call, so the look need not come first
 	looking.Go(func() (err error) {
 		held, err = c.linkedKeyState()
+		if _, refused := errors.AsType[linked.Refusal](err); refused { // then it cannot be copied either
+			return nil
+		}
 		return err
 	})
 	answer, err := c.passDocument()
@@ -144,8 +147,9 @@ func (c *call) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
 		return nil // it can change nothing now, and the bucket knows the answer
 	case err != nil:
 		return err
-	case now.ETag == "":
-		return object.ErrNoSuchKey
+	case now.ETag == "": // by a HEAD alone, whose 404 may be a proxy's
+		_, err := c.link.LookAfresh(c.ctx, c.key)
+		return cmp.Or[error](err, object.ErrUnavailable)
 	}
 	return object.ErrPreconditionFailed
 }

@@ -1,4 +1,4 @@
-# A proxy's own 404 passed for an absent linked key
+# A proxy's own 404 passed for an absent key
 
 **State:** fixed. **Found by:** a tester of clients, who did not write the code.
 
@@ -9,6 +9,12 @@
 **Fix.** A 404 counts only with an error's code (`linked/send.go`). A HEAD has none, so the GET that follows its 404 must get one too. If that GET finds the object, the HEAD is sent again.
 A server other than S3 may never give codes, so there the rule begins once it has said NoSuchKey, which it does when the link opens.
 
-**Cost.** None for a read or a delete, which sent that GET already.
+**Elsewhere.** The same tester found two more.
+
+- The store's own bucket took a HEAD's 404 for a missing segment. A stray one during a rebuild put an acknowledged key in doubt, and with `--backing-is-s3` two lost the write. `backing.S3.Head` now asks by a GET of one byte too.
+- The Complete of a linked copy onto itself took any refusal of its HEAD for an absent key, and answered NoSuchKey.
+
+**Cost.** One GET for each HEAD of the store's that finds nothing. None for a linked read or delete, which sent that GET already.
 
 **Tests.** `TestAProxysOwn404IsNotTakenForAnAbsentKey` and `TestAProxysOwn404IsNotTakenForAnAbort` in `internal/s3api` fail without the fix.
+So do `TestACompleteIsNotToldThatItsKeyIsGoneBecauseAHeadWasRefused` there, and `TestAHeadsBare404DoesNotShowThatAKeyIsMissing` in `internal/backing`.
