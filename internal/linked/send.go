@@ -345,7 +345,7 @@ func (x *exchange) explain(method string, status int, document io.Reader) error 
 	fromProxy := status == http.StatusNotFound && refusal.Code == "" && method != http.MethodHead && (x.onS3 || x.namesAbsence.Load())
 	refusal.Code = cmp.Or(refusal.Code, strings.ReplaceAll(http.StatusText(refusal.Status), " ", ""))
 	x.refusal = refusal
-	x.concluded = status < 500 || status == http.StatusNotImplemented || refusal.Code == "SlowDown"
+	x.concluded = status < 400 || refuses(status) || refusal.Code == "SlowDown"
 	faultsOfTheLink := []string{
 		"InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken", "AuthorizationHeaderMalformed", "RequestTimeTooSkewed",
 		"NoSuchBucket", "KMS.KMSInternalException", "KMS.DependencyTimeoutException", "KMS.KeyUnavailableException",
@@ -353,13 +353,20 @@ func (x *exchange) explain(method string, status int, document io.Reader) error 
 	switch {
 	case refusal.throttles():
 		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrBusy, x.Bucket.Bucket, refusal)
-	case refusal.Status/100 != 4 && refusal.Status != http.StatusNotImplemented, slices.Contains(faultsOfTheLink, refusal.Code), fromProxy:
+	case !refuses(status), slices.Contains(faultsOfTheLink, refusal.Code), fromProxy:
 		return x.unavailable(refusal)
 	case refusal.Code == "AccessDenied":
 		refusal.Message = "The linked bucket denied access." // AWS names the link's identity
 		x.noteFailure()
 	}
 	return refusal
+}
+
+// refuses reports whether a status says that a request was not carried out. A proxy that gives up on one
+// which it has passed on may answer 408, or a number of its own such as 460 or 499. S3 uses none of those.
+func refuses(status int) bool {
+	standard := status >= http.StatusBadRequest && status <= http.StatusRequestHeaderFieldsTooLarge
+	return standard && status != http.StatusRequestTimeout || status == http.StatusNotImplemented
 }
 
 // unavailable also tells the operator, unless the client has merely left.

@@ -523,3 +523,20 @@ func TestAnObjectIsTheSameOnceItsBucketHasVersions(t *testing.T) {
 	must(t, err)
 	rest.Close()
 }
+
+func TestAChangeThatAProxyGaveUpOnHasAnUnknownFate(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	for _, status := range []int{408, 499} {
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				_, _ = io.Copy(io.Discard, r.Body)
+				w.WriteHeader(status)
+			}
+			return r.Method == http.MethodPut
+		})
+		c.do("PUT /refs/k", "late").is("503 ServiceUnavailable")
+		c.do("DELETE /refs/k", "").is("503 SlowDown")
+		c.locks.lapse()
+	}
+}
