@@ -4,8 +4,7 @@
 
 | what happens | promise | what is known |
 | --- | --- | --- |
-| If a gateway fails after a linked change, but before it has freed the key, other changes of that key get SlowDown for up to 60 s. | P101 allows that only for a write of unknown fate. | No other gateway knows that the change has ended. [A run with losses of power](../power-losses.md) showed it. |
+| If a gateway fails after a linked change, but before it has freed the key, other changes of that key get SlowDown for up to 60 s. | P101 allows that only for a write of unknown fate. | [Mended in part](failed-gateway-keeps-a-linked-key.md). |
 | An idle store does not report functions that crash, are slow or cannot connect. | P89 | [Only a call would show that](idle-store-misses-its-functions.md). |
 | rclone gets 403 under the policy for one prefix in the guide to expiring keys. | P58 | [Fixed](rclone-cannot-write-its-prefix.md). |
 
-No fix was tried, and none has a test yet.
