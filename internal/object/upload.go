@@ -15,7 +15,7 @@ type Upload struct {
 	Initiator string
 	Initiated time.Time
 	Attributes
-	Checksum Checksum // its Value is not a checksum: see NoteSeen
+	Checksum Checksum // Algorithm and Type only
 	// Stamp is that of the version which the key held when the upload began, or NoVersion. Earlier releases kept
 	// only a bound above that stamp, or 0.
 	Stamp uint64
@@ -24,10 +24,6 @@ type Upload struct {
 // NoVersion is a stamp that no version has, since a store's first command finds no bucket to write to.
 const NoVersion = 1
 
-// NoteSeen records the stamp that the key has just before the upload is opened, in case the leader is of 505ead59. That
-// overwrites Stamp, but keeps the checksum's value, for which an upload has no other use.
-func (u *Upload) NoteSeen(stamp uint64) { u.Checksum.Value = strconv.FormatUint(stamp, 10) }
-
 // RequiredStamp returns the stamp that Complete must find on the key, given that of the version of the upload's own key
 // from which a part was copied.
 //
@@ -35,7 +31,7 @@ func (u *Upload) NoteSeen(stamp uint64) { u.Checksum.Value = strconv.FormatUint(
 // since. An ETag in the part's condition does not help, since it covers only the bytes. Nor does a bound on stamps: a
 // staged version gets its stamp before it takes effect. So unless the source is known to be what the key held, no version will do.
 func (u Upload) RequiredStamp(source uint64) uint64 {
-	if source == u.Stamp || strconv.FormatUint(source, 10) == u.Checksum.Value {
+	if source == u.Stamp {
 		return source
 	}
 	return NoVersion

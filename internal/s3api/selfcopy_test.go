@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -98,5 +99,15 @@ func TestADownloadThatIsResumedByDateDoesNotMixVersions(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the holder of the current version cannot go on")
 		}
+	}
+}
+
+func TestAnUploadThatReplacesAKeyGetsNoChecksumUnasked(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "old").is("200")
+	upload := c.begin()
+	c.do("PUT "+upload+"&partNumber=1", "new").is("200")
+	if got := c.do("POST "+upload, chosen(1, "new")).is("200").body; strings.Contains(got, "Checksum") {
+		t.Errorf("Complete says %s", got)
 	}
 }

@@ -20,13 +20,6 @@ func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.U
 	if err := w.store.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key}); err != nil { // or all its parts would be sent in vain
 		return "", err
 	}
-	found, err := w.store.catalog.Lookup(ctx, b, u.Key)
-	if err != nil {
-		return "", err
-	}
-	if found.Version != nil {
-		u.NoteSeen(found.Version.Stamp)
-	}
 	u.Initiated = w.store.now()
 	u.ID = object.NewUploadID(u.Initiated, newContent(ctx))
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})

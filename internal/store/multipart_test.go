@@ -265,22 +265,8 @@ func TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite(t *testing.T) {
 	if opened.RequiredStamp(staged) == staged {
 		t.Error("its Complete accepts a version that took effect after it began")
 	}
-	opened.NoteSeen(held)
+	opened.Stamp = held
 	if opened.RequiredStamp(staged) == staged || opened.RequiredStamp(held) != held {
-		t.Error("its Complete does not require what its gateway saw")
+		t.Error("its Complete does not require what its key held")
 	}
-}
-
-func TestAnUploadKeepsWhatItsGatewaySawOfItsKey(t *testing.T) {
-	run(t, func(f fixture) {
-		f.write("k", large(1))
-		held, err := f.Head(f.t.Context(), f.b, "k")
-		f.want(err, nil)
-		u, err := f.Upload(f.t.Context(), f.b, "k", f.upload().id)
-		f.want(err, nil)
-		u.Stamp += 2 // as a leader of 505ead59 would have it
-		if got := u.RequiredStamp(held.Stamp); got != held.Stamp {
-			f.t.Errorf("a copy of stamp %d needs %d", held.Stamp, got)
-		}
-	})
 }

@@ -7,9 +7,9 @@
 **Cause.** Its record has only a bound on stamps, and any stamp below that passed.
 
 **Fix.** The source must be the very version that the key is known to have held. Both the gateway and the leader require that, so it holds once either is new.
-A gateway also notes the stamp that it saw, in a field that an earlier leader keeps. So sound copies go on if the gateways are upgraded first.
+To spare sound copies under an earlier leader, a gateway at first noted the stamp that it saw in the upload's unused checksum. A tester found that Complete then made that the object's checksum, also on earlier gateways. The record has no other spare field, so that was taken out again.
 To believe a source that is dated long before the upload was rejected: a paused gateway can stage a version at any time after it has dated it.
 
-**Tests.** `TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite`, which fails without the fix, and `TestAnUploadKeepsWhatItsGatewaySawOfItsKey`, in `internal/store`.
+**Tests.** `TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite` in `internal/store` fails without the fix. `TestAnUploadThatReplacesAKeyGetsNoChecksumUnasked` in `internal/s3api` fails with that note.
 
-**Cost.** One more read of the catalog for each CreateMultipartUpload. A copy onto itself gets 412 if both its gateway and the leader were of 505ead59 when it began.
+**Cost.** A copy onto itself in parts gets 412 if the leader was of 505ead59 when it began, and a new node then handles it. Members are upgraded first, so that is one which spans the upgrade.
