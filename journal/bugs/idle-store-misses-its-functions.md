@@ -11,6 +11,6 @@
 **What is left.** The other problems show only when a function runs. Two promises meet there: each problem is reported while it lasts, and an idle fleet costs nothing. The store keeps the second.
 With `--min-instances` it reports them all, and `mayfly doctor` does at any time.
 
-**Test.** `TestAnIdleStoreReportsFunctionsThatItCouldNotCall` in `test` fails on the programs of 505ead59. What is left has none.
+**Test.** `TestAnIdleStoreReportsFunctionsThatItCouldNotCall` in `test` fails on the programs of 505ead59. `TestAnIdleStoreReportsFunctionsThatWouldCrash` in `internal/fleet/link` is expected to fail.
 
 **Cost.** 18 requests a minute to Lambda for each idle shard.

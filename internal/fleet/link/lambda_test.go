@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
 )
@@ -70,4 +71,20 @@ func TestWhatThePlatformsAnswersMean(t *testing.T) {
 			t.Errorf("status %d: got %v, want %v", response.StatusCode, err, want)
 		}
 	}
+}
+
+func TestAnIdleStoreReportsFunctionsThatWouldCrash(t *testing.T) {
+	l, _ := invoker(t, func(r *http.Request) (*http.Response, error) {
+		if r.Header.Get("X-Amz-Invocation-Type") == "DryRun" {
+			return answer(http.StatusNoContent, "", ""), nil
+		}
+		return answer(http.StatusOK, "Unhandled", `{"errorType":"Runtime.ExitError"}`), nil
+	})
+	hub := link.New(link.Config{Invoker: l})
+	hub.Check(t.Context(), wire.NewSlot(0, 0))
+	var failure error
+	if hub.Trouble().Crashed.Functions == 0 {
+		failure = errors.New("its check finds nothing wrong")
+	}
+	knownissue.Expect(t, "bugs/idle-store-misses-its-functions.md", failure)
 }
