@@ -100,8 +100,21 @@ func TestSalvageReportsTheEntriesThatOnlyAMemberHasSeen(t *testing.T) {
 	}
 	obstacle, err := c.Obstacle(t.Context())
 	must(t, err)
-	salvaged.AddSeen(rebuild.SeenIn(obstacle))
+	must(t, salvaged.AddSeen(t.Context(), obstacle))
 	if len(salvaged.Lost) != 2 || !strings.Contains(salvaged.Lost[1], entryKey(56)) {
 		t.Errorf("the rebuild says %q, and salvage %q", obstacle, salvaged.Lost)
+	}
+}
+
+func TestSalvageRevivesNoACLIfOnlyAMemberShowsTheLoss(t *testing.T) {
+	s := newScript(t)
+	s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{ACL: new("public")}})
+	lost := s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{ACL: new("")}})
+	salvaged, bucket := s.examine(lost)
+	defer salvaged.Close()
+	obstacle := rebuild.Recover(t.Context(), nil, catalog.New(memkv.New()), bucket, 1, rebuild.Noted{Member: "a", Number: lost})
+	must(t, salvaged.AddSeen(t.Context(), obstacle.Error()))
+	if b, err := salvaged.Catalog().Bucket(t.Context(), "a"); err != nil || b.ACL != "" || len(salvaged.Dropped) != 1 {
+		t.Errorf("the ACL is %q (%v), and the report says %q", b.ACL, err, salvaged.Dropped)
 	}
 }

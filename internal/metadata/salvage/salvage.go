@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 )
 
 const parallelReads = 256
@@ -39,6 +40,9 @@ type Salvaged struct {
 	number   uint64          // the last of the log, as far as it has an entry or is known to have had one
 	taken    map[uint64]bool // the numbers that have an entry, readable or not
 	claims   []catalog.Entry // of earlier salvages
+	// distrusted are the entries that cannot be applied. inDoubt says that their keys, and all settings, have been dealt with.
+	distrusted []catalog.Entry
+	inDoubt    bool
 }
 
 // Read reads all that is left of the checkpoints and the log, and changes nothing.
@@ -97,50 +101,63 @@ func salvageFrom(ctx context.Context, bucket backing.Bucket, m checkpoint.Manife
 	if _, err := s.catalog.Apply(ctx, head, trusted); err != nil {
 		return nil, err
 	}
-	if err := s.putInDoubt(ctx, distrusted, len(lostTables) > 0); err != nil {
+	s.distrusted = distrusted
+	if err := s.beginToEdit(ctx, len(lostTables) > 0); err != nil {
 		return nil, err
 	}
-	s.Objects = s.salvager.Head().Objects
-	s.Bytes = s.salvager.Head().Bytes
+	if err := s.putInDoubt(ctx); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
-func (s *Salvaged) putInDoubt(ctx context.Context, entries []catalog.Entry, lacksTables bool) (err error) {
+func (s *Salvaged) beginToEdit(ctx context.Context, lacksTables bool) (err error) {
 	var charged map[string][]string
 	if lacksTables {
 		if charged, err = claimants(ctx, s.catalog); err != nil {
 			return err
 		}
 	}
-	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil || len(s.Lost) == 0 {
+	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil || !lacksTables {
 		return err
 	}
-	if lacksTables {
-		if err := s.salvager.findRevived(ctx, s.bucket, charged, entries); err != nil {
+	return s.salvager.findRevived(ctx, s.bucket, charged, s.distrusted)
+}
+
+// putInDoubt does what any loss calls for, once there is one.
+func (s *Salvaged) putInDoubt(ctx context.Context) (err error) {
+	if len(s.Lost) > 0 && !s.inDoubt {
+		s.inDoubt = true
+		if err := s.salvager.suspectIntents(ctx); err != nil {
 			return err
 		}
-	}
-	if err := s.salvager.suspectIntents(ctx); err != nil {
-		return err
-	}
-	for _, e := range entries {
-		if err := s.salvager.distrust(ctx, e); err != nil {
-			return err
+		for _, e := range s.distrusted {
+			if err := s.salvager.distrust(ctx, e); err != nil {
+				return err
+			}
 		}
+		s.Findings, err = s.salvager.finish(ctx, s.bucket, time.Now())
 	}
-	s.Findings, err = s.salvager.finish(ctx, s.bucket, time.Now())
+	s.Objects = s.salvager.Head().Objects
+	s.Bytes = s.salvager.Head().Bytes
 	return err
 }
 
 // Catalog returns the salvaged catalog, to be read.
 func (s *Salvaged) Catalog() *catalog.Catalog { return s.catalog }
 
-// AddSeen adds to Lost the entries up to one that a member has seen, if the bucket has no trace of that.
-func (s *Salvaged) AddSeen(number uint64) {
-	if number > s.number {
+// AddSeen adds the loss that the members' notes show, as a rebuild's obstacle tells it. The bucket may have no trace of that.
+func (s *Salvaged) AddSeen(ctx context.Context, obstacle string) error {
+	if number := rebuild.SeenIn(obstacle); number > s.number {
 		s.noteLostUpTo(number)
 		s.Lost[len(s.Lost)-1] += ", which only a member remembers: this may be an earlier copy of the bucket"
+	} else if !rebuild.IsLacksNoted(obstacle) {
+		return nil
 	}
+	if rebuild.IsLacksNoted(obstacle) {
+		s.Lost = append(s.Lost, obstacle)
+	}
+	return s.putInDoubt(ctx)
 }
 
 // Close frees the catalog's memory. So does the end of the context that Read was given.
