@@ -48,9 +48,11 @@ func TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported(t *testing.T) {
 type stalling struct {
 	ctx    context.Context
 	staged bool
+	id     chan catalog.CommandID
 }
 
-func (s *stalling) Waiting(catalog.CommandID) error {
+func (s *stalling) Waiting(id catalog.CommandID) error {
+	s.id <- id
 	s.staged = true
 	return nil
 }
@@ -62,13 +64,19 @@ func (s *stalling) Allowed() error {
 	return s.ctx.Err()
 }
 
-func TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped(t *testing.T) {
-	var failure error
+// exportAmidAWrite fails if the export has a write that the store goes on to cancel, after a pause of all its nodes.
+func exportAmidAWrite(t *testing.T, claimed bool) (failure error) {
 	synctest.Test(t, func(t *testing.T) {
-		r := startRig(t)
-		write := r.NewWrite(&stalling{ctx: t.Context()}, catalog.Origin{}, time.Now())
+		r, client := startRig(t), &stalling{ctx: t.Context(), id: make(chan catalog.CommandID, 1)}
+		_, err := r.CommitLog.Commit(t.Context(), catalog.RaiseLevel{To: 1})
+		must(t, err)
+		write := r.NewWrite(client, catalog.Origin{}, time.Now())
 		go write.Put(t.Context(), r.ref, "k", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 70_000)))
 		time.Sleep(time.Second)
+		if claimed {
+			_, err := r.CommitLog.Commit(t.Context(), catalog.Claim{Intent: <-client.id})
+			must(t, err)
+		}
 		r.stopLog()
 		p, _ := r.export("")
 		found, err := r.Catalog.Lookup(t.Context(), r.ref, "k")
@@ -77,7 +85,15 @@ func TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped(t *testing.T) {
 			failure = errors.New("the export has a write that the store has gone on to cancel")
 		}
 	})
-	knownissue.Expect(t, "bugs/export-takes-a-silent-store-for-stopped.md", failure)
+	return failure
+}
+
+func TestAWriteThatASilentStoreHasNotClaimedIsNotExported(t *testing.T) {
+	must(t, exportAmidAWrite(t, false))
+}
+
+func TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped(t *testing.T) {
+	knownissue.Expect(t, "bugs/export-takes-a-silent-store-for-stopped.md", exportAmidAWrite(t, true))
 }
 
 func TestAWriteThatARunningStoreMayYetCancelIsLeftOut(t *testing.T) {

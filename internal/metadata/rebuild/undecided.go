@@ -9,7 +9,8 @@ package rebuild
 // Writes that were staged after the view began are left out, since nobody had been told of their success by then.
 //
 // The log of a stopped store never decides. Its next start is a rebuild, so if the store shows no sign of life, the
-// view in the end does what that would do. It tells its caller that it has. See journal/bugs/backup-holds-writes-that-never-happened.md.
+// view in the end does what that would do with a write that may have been acknowledged.
+// It tells its caller that it has. See journal/bugs/backup-holds-writes-that-never-happened.md.
 
 import (
 	"context"
@@ -121,6 +122,12 @@ func (v *View) guessFates(ctx context.Context, stopped bool) (Fates, error) {
 	}
 	if v.lastEntry != snapshot.Head.Number {
 		return nil, v.startOver(ctx)
+	}
+	for _, in := range writes {
+		// From level 1 on, nobody is told of a version before it is claimed. So the key still has the one before, whatever comes next.
+		if in.State == catalog.Open && snapshot.Head.Level > 0 {
+			fates[in.ID] = catalog.Open
+		}
 	}
 	v.guess = &Guess{stopped, slices.DeleteFunc(writes, func(in catalog.Intent) bool { return fates[in.ID] == catalog.Open })}
 	return fates, nil
