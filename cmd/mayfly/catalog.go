@@ -85,6 +85,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		UsesKMS:  func() bool { return backing.SawKMS(opened) },
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		TakeBill: func() bill.Counts { return backing.TakeBill(opened) },
 		Examine: func(ctx context.Context) error {

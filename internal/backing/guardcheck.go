@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -223,8 +224,19 @@ func (r conditionalReader) Get(ctx context.Context, key string) ([]byte, error) 
 	if in.IfNoneMatch != nil && statusOf(err) == http.StatusNotModified {
 		return seen.data, nil
 	}
+	if in.IfNoneMatch != nil && errors.Is(err, object.ErrKeyRefused) && r.storeAnew(ctx, seen) {
+		data, etag, err = r.get(ctx, &s3.GetObjectInput{Bucket: r.bucket, Key: &key})
+	}
 	if err == nil {
 		r.seen.Store(&seenObject{key, etag, data})
 	}
 	return data, err
+}
+
+// storeAnew moves an object whose KMS key is refused under the bucket's default key, which may be another by now.
+// Its ETag in a listing shows that it is still the one whose bytes we have.
+func (r conditionalReader) storeAnew(ctx context.Context, seen *seenObject) bool {
+	listed, _, err := Find(ctx, r.S3, seen.key)
+	unchanged := err == nil && strings.Trim(listed.ETag, `"`) == strings.Trim(seen.etag, `"`)
+	return unchanged && r.Put(ctx, seen.key, AnyEncryption, seen.data) == nil
 }

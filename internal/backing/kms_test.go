@@ -7,12 +7,10 @@ import (
 	"io"
 	"net/http"
 	"path"
-	"strings"
 	"testing"
 	"testing/synctest"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 )
 
@@ -69,25 +67,6 @@ func TestARefusedKeyOfTheStoresRecordIsNotTakenForAnObjects(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
-}
-
-func TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		bare := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			io.Copy(io.Discard, r.Body)
-			if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "epochs/1") {
-				w.WriteHeader(http.StatusBadRequest)
-				io.WriteString(w, "<Error><Code>KMS.DisabledException</Code></Error>")
-			}
-		})
-		bucket := backing.WithGuard(bare, func(ctx context.Context, _ int, server backing.Bucket) error {
-			_, err := server.Get(ctx, "epochs/1")
-			return err
-		})
-		failure = bucket.Put(t.Context(), "key", backing.AnyEncryption, []byte("bytes"))
-	})
-	knownissue.Expect(t, "bugs/earlier-key-stops-all-writes.md", failure)
 }
 
 func TestAReadTellsItsKey(t *testing.T) {

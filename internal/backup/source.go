@@ -77,6 +77,13 @@ func (r *run) checkLastTrace(ctx context.Context, restores string) error {
 		folder, _, _ = checkpoint.FolderOf(parts[0])
 	}
 	then, err := r.Source.Get(ctx, traceOf(folder))
+	if errors.Is(err, object.ErrKeyRefused) { // restores are only ever added, so the trace's size tells as much
+		trace, _, err := backing.Find(ctx, r.Source, traceOf(folder))
+		if err != nil || trace.Size == int64(len(restores)) {
+			return err
+		}
+		return errWentBack
+	}
 	if errors.Is(err, backing.ErrNotFound) || err == nil && string(then) != restores {
 		return errWentBack
 	}

@@ -1,12 +1,21 @@
 # Disabling an earlier KMS key stops all writes
 
-**State:** open. **Found by:** a tester of clients, who did not write the code.
+**State:** fixed. **Found by:** a tester of clients, who did not write the code.
 
-**How it shows.** The bucket's default key is changed, and the earlier one is disabled. Every write gets 503.
+**How it showed.** The bucket's default key is changed, and the earlier one is disabled. Every write gets 503.
 
 **Cause.** The epoch record stays under the key that was the default when it was written. Nodes read it to prove that the bucket is their store's.
 
-**What is left to try.** A running node could know the record by its ETag. But no node could start, so the store would accept writes that a restart could not serve.
-The store would have to write its records and tables anew when the default changes. Epoch records are now written only once.
+**Fix.** Running nodes write anew whatever the store needs and can no longer read, which puts it under the present default.
 
-**Test.** `TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord` in `internal/backing` is expected to fail.
+- The guard has its record's bytes, and a listing shows by the ETag that the object is still that one. Members see to the record of their own epoch.
+- The upkeep answers a refused key with a checkpoint that shares no table with the last.
+- Older epoch records, a restore's use and a backup's trace are done without, or known by a listing.
+
+**Options.** To know the record by its ETag alone would accept writes that no restart could serve.
+
+**What it cannot cover.** If the key is disabled while no node runs, nobody has those bytes. Enable it, start the store, and disable it again.
+
+**Cost.** Under KMS, each member reads two small objects every 5 s. Each check of the upkeep reads one more byte.
+
+**Test.** `TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord` in `test`, against a proxy that stands for KMS.

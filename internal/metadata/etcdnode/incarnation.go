@@ -20,6 +20,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/lineage"
 )
 
@@ -163,6 +164,9 @@ func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *
 	duties.Go(func() { l.endAlarms(ctx, s) })
 	duties.Go(func() { l.sweep(ctx, s) })
 	duties.Go(func() { l.keepNote(ctx, s) })
+	duties.Go(func() {
+		identity.KeepRecordReadable(ctx, l.member.checkpointBucket(), l.epoch, l.member.cfg.UsesKMS)
+	})
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })

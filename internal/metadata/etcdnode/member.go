@@ -81,6 +81,8 @@ type Config struct {
 	Bucket *handover.Watch
 	// Servers is Bucket without its wrappers, so that backing.Servers can tell its servers apart. It is required.
 	Servers backing.Bucket
+	// UsesKMS is backing.SawKMS for the bucket. Nil means that it uses none.
+	UsesKMS func() bool
 	// Direct is as in identity.Node.
 	Direct bool
 	// Store says where Bucket is. Its id is left empty.
@@ -154,6 +156,9 @@ func New(cfg Config) (*Member, error) {
 		}
 	}
 	cfg.Quota = max(cmp.Or(cfg.Quota, storage.DefaultQuotaBytes), leastQuota)
+	if cfg.UsesKMS == nil {
+		cfg.UsesKMS = func() bool { return false }
+	}
 	if cfg.Servers == nil {
 		return nil, errors.New("a member needs the servers of its bucket")
 	}

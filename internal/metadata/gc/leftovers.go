@@ -7,7 +7,6 @@ package gc
 
 import (
 	"context"
-	"errors"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -32,8 +31,8 @@ func (c *Collector) hasLeftovers(ctx context.Context, opening catalog.Opening) (
 	if opening == c.withoutLeftovers || opening.Number == 0 {
 		return false, nil
 	}
-	_, err := c.cfg.Bucket.Get(ctx, leftoversKey)
-	if errors.Is(err, backing.ErrNotFound) {
+	_, noted, err := backing.Find(ctx, c.cfg.Bucket, leftoversKey)
+	if err == nil && !noted {
 		c.withoutLeftovers = opening
 		return false, nil
 	}

@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
 )
 
 // Restores are those that a bucket lists, as seen by members of whom Majority make a catalog.
@@ -118,6 +119,8 @@ func (rs Restores) readUse(ctx context.Context, r identity.Restore) (u use, used
 		return rs.rebuiltSince(ctx, r)
 	case errors.Is(err, backing.ErrNotFound):
 		return use{}, false, nil
+	case errors.Is(err, object.ErrKeyRefused):
+		return use{}, true, nil
 	case err != nil, json.Unmarshal(record, &u) != nil: // a damaged record names no note
 		return use{}, true, err
 	}

@@ -52,6 +52,9 @@ func (k *Keeper) checkAndRepair(ctx context.Context, at catalog.Position) error 
 	if len(faults) > 0 {
 		return k.repairLoss(ctx, faults)
 	}
+	if err := k.tryOldestTable(ctx, m); err != nil {
+		return err
+	}
 	k.atRisk.Store(false)
 	return finish(ctx, k.cfg.Bucket, m)
 }

@@ -11,6 +11,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
+	"mayfly/internal/object"
 )
 
 // See journal/checkpoints.md for deleteBatch and deletePause.
@@ -52,6 +53,9 @@ func (k *Keeper) keepCheckpoints(ctx context.Context) {
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
 		case names.due(k.cfg.Term(), snapshot.Head):
 			err = k.saveIfNameless(ctx, &names, snapshot)
+		}
+		if errors.Is(err, object.ErrKeyRefused) {
+			err = k.rekey(ctx, err)
 		}
 		if err != nil && ctx.Err() == nil {
 			k.cfg.Logger.Warn("the upkeep of checkpoints failed, and will be tried again", "error", err)
