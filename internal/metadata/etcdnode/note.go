@@ -178,6 +178,7 @@ func (l *incarnation) keepNote(ctx context.Context, s *server) {
 		if err == nil && head.Ready {
 			reviewed = &epochs
 			pause = restoresEvery
+			_ = l.member.restores(epochs).DropCalledOff(ctx, head) // or else in the next round
 		}
 	}
 }
@@ -192,7 +193,7 @@ func (l *incarnation) reviewAsVoter(ctx context.Context, s *server, epochs ident
 		return objection
 	}
 	l.member.heardNotes.Clear() // this member's own note now stands for them
-	return l.member.restores(epochs).DropCalledOff(ctx, r.head.Opening)
+	return nil
 }
 
 // saveNotes saves the note now and then, and at once when it passes to another catalog.

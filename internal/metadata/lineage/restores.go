@@ -139,11 +139,11 @@ func (rs Restores) rebuiltSince(ctx context.Context, r identity.Restore) (_ use,
 	return use{Time: recorded.Modified.Add(time.Second).UnixMilli()}, used, err // dates are cut to the second
 }
 
-// DropCalledOff deletes the records of salvages that will never be published. A catalog with that opening must have served
-// after they were listed. It has then applied their claims, which calls them off (history/claims.go).
-func (rs Restores) DropCalledOff(ctx context.Context, serving catalog.Opening) error {
+// DropCalledOff deletes the records of salvages that will never be published, because a catalog of the old history has
+// applied their claims (history/claims.go). That it serves shows nothing, since an idle one reads no log.
+func (rs Restores) DropCalledOff(ctx context.Context, serving catalog.Head) error {
 	for _, r := range rs.Listed {
-		if r.From() <= serving.Number {
+		if r.From() <= serving.Opening.Number || r.From() > history.SalvagedAt(serving.Number) {
 			continue
 		}
 		if err := rs.Bucket.Delete(ctx, r.Key()); err != nil {

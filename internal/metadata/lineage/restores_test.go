@@ -118,7 +118,12 @@ func TestASalvageVoidsNotesOnlyOnceItIsPublished(t *testing.T) {
 	expectInForce(t, bucket, "", noteOf("a", 2, 25))
 
 	must(t, identity.RecordSalvage(ctx, bucket, 4200))
-	must(t, restoresIn(t, bucket).DropCalledOff(ctx, catalog.Opening{Number: 2100}))
+	const claim = 4200 - catalog.CommandLife + 1
+	must(t, restoresIn(t, bucket).DropCalledOff(ctx, headAt(catalog.Opening{Number: 2100}, claim-1)))
+	if left := restoresIn(t, bucket).Listed; len(left) != 2 {
+		t.Errorf("beside a catalog that has not applied the second claim, only the records %q are left", left)
+	}
+	must(t, restoresIn(t, bucket).DropCalledOff(ctx, headAt(catalog.Opening{Number: 2100}, claim)))
 	if left := restoresIn(t, bucket).Listed; len(left) != 1 || left[0].From() != 2100 {
 		t.Errorf("of a salvage that was published and one that was called off, the records %q are left", left)
 	}
