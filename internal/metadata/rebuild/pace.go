@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/history"
@@ -29,6 +31,27 @@ const (
 func nextBatch(last int, took time.Duration) int {
 	fitting := int(time.Duration(last) * batchTime / max(took, 1))
 	return min(4*last, max(fitting, 4*firstReplayBatch), maxReplayBatch)
+}
+
+// ReadPairs reads any entries with their copies, at the pace of a replay. The log is known to have been applied up to the last number.
+func ReadPairs(ctx context.Context, bucket backing.Bucket, numbers []uint64, applied uint64) ([]history.Pair, error) {
+	pairs := make([]history.Pair, len(numbers))
+	for done, batch := 0, firstReplayBatch; done < len(numbers); {
+		began, paced := time.Now(), newHedgeLimiter(bucket)
+		var reads errgroup.Group
+		for i := done; i < min(done+batch, len(numbers)); i++ {
+			reads.Go(func() (err error) {
+				pairs[i], err = history.ReadPair(ctx, paced, numbers[i], applied)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		done += batch
+		batch = nextBatch(batch, time.Since(began))
+	}
+	return pairs, nil
 }
 
 // hedgeLimiter is a bucket that holds back a second GET of a key for as long as other GETs are being answered.

@@ -38,7 +38,7 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 	if err != nil {
 		return Proof{}, err
 	}
-	_, faults, err := history.Survey(ctx, bucket, snapshot.Head.Number, func(all []history.Item) []history.Item { return all })
+	_, faults, err := history.Survey(ctx, newHedgeLimiter(bucket), snapshot.Head.Number, func(all []history.Item) []history.Item { return all })
 	if err != nil {
 		return Proof{}, err
 	}
@@ -68,7 +68,7 @@ func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bu
 		if err != nil {
 			return err
 		}
-		if err := view.advanceTo(ctx, want.Head.Number); err != nil {
+		if err := view.reach(ctx, want.Head.Number, true); err != nil {
 			return err
 		}
 		got, err := view.Snapshot(ctx)

@@ -94,13 +94,18 @@ func (v *View) startOver(ctx context.Context) error {
 const longestOutage = time.Minute
 
 // reachEnd reads the log as far as it goes, or else up to a lone copy.
+func (v *View) reachEnd(ctx context.Context, withLoneCopies bool) error {
+	return v.reach(ctx, math.MaxUint64, withLoneCopies)
+}
+
+// reach stops after the entry last, unless a checkpoint is beyond that.
 //
 // A read of the log is given up after a few seconds, which suits a member, since it is called again. A view goes on from there by itself.
-func (v *View) reachEnd(ctx context.Context, withLoneCopies bool) error {
+func (v *View) reach(ctx context.Context, last uint64, withLoneCopies bool) error {
 	v.atLoneCopy = false
 	reached, progressed := uint64(0), time.Now()
 	for {
-		r := v.nextRound(math.MaxUint64)
+		r := v.nextRound(last)
 		if !withLoneCopies {
 			r.stopsAtLoneCopy = func(restIsVoid bool) { v.atLoneCopy = !restIsVoid }
 		}
@@ -122,9 +127,6 @@ func (v *View) reachEnd(ctx context.Context, withLoneCopies bool) error {
 
 // LastEntry returns the number at which the log ended. The view's head may be beyond it.
 func (v *View) LastEntry() uint64 { return v.lastEntry }
-
-// advanceTo stops after the entry last, unless a checkpoint is beyond that.
-func (v *View) advanceTo(ctx context.Context, last uint64) error { return v.nextRound(last).run(ctx) }
 
 func (v *View) nextRound(last uint64) recovery {
 	v.rounds++

@@ -12,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
@@ -21,8 +19,6 @@ import (
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/rebuild"
 )
-
-const parallelReads = 256
 
 // Salvaged is a private catalog, made of what is left of the store's history. The log is applied only as far as a
 // rebuild would apply it. The keys that later entries name are in doubt: see doubts.go.
@@ -233,16 +229,8 @@ func (s *Salvaged) survivors(ctx context.Context, applied uint64) (entries, riva
 	if err != nil {
 		return nil, nil, err
 	}
-	pairs := make([]history.Pair, len(numbers))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelReads)
-	for i, number := range numbers {
-		reads.Go(func() (err error) {
-			pairs[i], err = history.ReadPair(ctx, s.bucket, number, applied)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
+	pairs, err := rebuild.ReadPairs(ctx, s.bucket, numbers, applied)
+	if err != nil {
 		return nil, nil, err
 	}
 	s.taken = map[uint64]bool{}
