@@ -57,23 +57,28 @@ func ReadPairs(ctx context.Context, bucket backing.Bucket, numbers []uint64, app
 // hedgeLimiter is a bucket that holds back a second GET of a key for as long as other GETs are being answered.
 type hedgeLimiter struct {
 	backing.Bucket
-	asked    sync.Map // the keys whose GETs are under way
-	answered atomic.Pointer[time.Time]
+	asked   sync.Map // the keys whose GETs are under way
+	quietAt atomic.Pointer[time.Time]
 }
 
 func newHedgeLimiter(bucket backing.Bucket) *hedgeLimiter {
 	p := &hedgeLimiter{Bucket: bucket}
-	p.answered.Store(new(time.Now()))
+	p.noteAnswer(time.Now())
 	return p
+}
+
+// noteAnswer allows for a silence as long as the request took. A guard passes answers on in bursts, after a check that waits in the same queue.
+func (p *hedgeLimiter) noteAnswer(asked time.Time) {
+	p.quietAt.Store(new(time.Now().Add(max(quietAfter, min(time.Since(asked), batchTime)))))
 }
 
 func (p *hedgeLimiter) Get(ctx context.Context, key string) ([]byte, error) {
 	if _, again := p.asked.LoadOrStore(key, true); !again {
 		defer p.asked.Delete(key)
-		defer func() { p.answered.Store(new(time.Now())) }()
+		defer p.noteAnswer(time.Now())
 		return p.Bucket.Get(ctx, key)
 	}
-	for time.Since(*p.answered.Load()) < quietAfter {
+	for time.Now().Before(*p.quietAt.Load()) {
 		if !sleep.For(ctx, quietAfter) {
 			return nil, ctx.Err()
 		}
