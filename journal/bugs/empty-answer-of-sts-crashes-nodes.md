@@ -7,5 +7,6 @@
 **Cause.** The SDK's providers use the answer's fields unchecked, on a goroutine of their own.
 
 **Fix.** Every client of STS fails a call whose answer lacks part of the key (`awsconfig.RequireKey`). The node then keeps its key and asks again, as after any error. It costs nothing.
+The tester of that fix found the same with SSO, and with `null` from a container's endpoint. The check now covers those.
 
-**Test.** `TestAnAnswerOfSTSWithoutAKeyIsAnError`, which panics without the fix.
+**Test.** `TestAnAnswerOfSTSWithoutAKeyIsAnError`, and the two beside it. Each panics without its fix.
