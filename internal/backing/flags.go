@@ -18,7 +18,7 @@ type Flags struct {
 	BackingBucket   string   `required:"" help:"Bucket that holds everything durable. Nothing else may write to it." placeholder:"NAME"`
 	BackingEndpoint []string `help:"S3 endpoint of that bucket, if not AWS. Segments are dealt over several separate servers, whose list must then never change." placeholder:"URL"`
 	BackingOwner    string   `help:"AWS account that must own that bucket. S3 refuses every request if another does." placeholder:"ACCOUNT"`
-	// BackingIsS3 gains one of most writes' two trips to the bucket. It is off because no node can check it. Give it only for a stand-in, or
+	// BackingIsS3 saves parts, deletes and tiny PUTs one of two trips. It is off because no node can check it. Give it only for a stand-in, or
 	// where something else makes sure that the endpoint is S3 itself. See journal/direct-writes.md.
 	BackingIsS3 bool   `name:"backing-is-s3" env:"MAYFLY_BACKING_IS_S3" help:"You guarantee that the bucket's address leads to S3 itself, and can never lead to a copy of the bucket."`
 	Region      string `default:"us-east-1" help:"AWS region."`

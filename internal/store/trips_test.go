@@ -1,7 +1,7 @@
 package store_test
 
 import (
-	"strings"
+	"regexp"
 	"testing"
 	"time"
 
@@ -77,7 +77,7 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 		run(t, func(f fixture) {
 			f.slowBucket(backingtest.None, backingtest.None)
 			want := f.either(1, 2)
-			if strings.HasPrefix(c.name, "a PUT") { // one with segments is always witnessed
+			if regexp.MustCompile("^a (PUT|Complete|copy)").MatchString(c.name) { // a version with segments is always witnessed
 				want = 2
 			}
 			if got := tripsOf(c.prepare(f)); got != want {

@@ -17,12 +17,11 @@
 **The fix.**
 
 - No version is resolved before the log says that its bytes were stored. A rebuild that misses them then puts the key in doubt, as it did on other servers.
-  A Complete and a copy name only bytes that were stored before, so their intents are *claimed* from the start, at no cost.
-- A PUT with segments has to log its claim after them. That is a second trip, and the two looks of the witnessed way fit beside it. So such a PUT is always witnessed, which also ends point 1 for it.
+- That *claim* follows the segments, or the look for them. So it is a second trip, and the two looks of the witnessed way fit beside it. A PUT, Complete or copy with segments is therefore always witnessed, which also ends point 1 for it.
 - Beside every direct write, the gateway reads the last entry that it has heard of. If it misses that, it takes the witnessed way. One entry parts a bucket from its copy, so the direct way ends with the first entry after a move.
-  A gateway that is led astray can still acknowledge a part, but not its Complete, which follows that part's entry.
+  A gateway that is led astray can still acknowledge a part, but not its Complete.
 
-**What it costs.** A PUT of over 4 KiB waits for two trips on S3 too, where it waited for one. Tiny PUTs, deletes, parts, Completes and copies keep one. [The timings](../what-the-fixes-cost.md).
+**What it costs.** A PUT, Complete or copy of over 4 KiB waits for two trips on S3 too, where it waited for one. Tiny PUTs, deletes, parts and the start of an upload keep one. [The timings](../what-the-fixes-cost.md).
 By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gateways, and 100 entries a second.
 
 **Options that were not taken.**
@@ -32,16 +31,17 @@ By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gat
 | put every key in doubt whose PUT lacks bytes | Each rebuild under load would leave keys that answer 403 until their owners pick, though nothing was lost. |
 | the gateway or a member notes the write after the answer | It keeps one trip, but helps only if that node survives. |
 | store each segment twice until it is settled | It doubles the fees and the bandwidth, and a loss of both is as before. |
-| answer only once the settling entry is applied | One rule for all, but a Complete would take two trips, and a witnessed write three. |
+| answer only once the settling entry is applied | A witnessed write would take three trips. |
+| stage Completes and copies as claimed, since their bytes were stored before | It was built, and kept their one trip. But they are staged beside the look that may refuse them. A tester showed that copies of a damaged source, which only ever got 503, then put their sound targets in doubt at a rebuild. |
 
 **What is left.** It takes an operator's false word: `--backing-is-s3` says that the address can never lead to a copy. If it does, and the copy has the log's very last entry, the writes that are under way with the first entry after the move are acknowledged there.
-Those are parts if the gateway was moved, and any write but a PUT with segments if the leader was. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
+Those are parts if the gateway was moved, and parts, deletes, tiny PUTs and changes of settings if the leader was. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
 
 No write of one trip can end that. Take the run in which a node's address moves just before its request, and the run in which it does not. That node gets the same answers in both. So does every other node, until it sends a request that must arrive after the first one has, which is a second trip.
 Two nodes can race to create one key in a single trip, and so prove that those two requests met. But the entry and the segments are other requests, and need not take the same route.
-So the only fix is to ignore the flag, which anybody gets by not giving it. That doubles the time of every small write behind a proxy, and leaves the direct way, which S3 itself takes, without a test on real programs.
+So the only fix is to ignore the flag, which anybody gets by not giving it. That doubles the time of those writes behind a proxy, and leaves the direct way, which S3 itself takes, without a test on real programs.
 
 **Tests.** In `internal/metadata/commitlog/onetrip_test.go`. Each case of these fails without the fix: `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack`,
-`TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
+`TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt` fails with the early claim. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
 
 The claim hid three planted bugs from the simulation, whose scripts use direct PUTs. Gateways of 505ead59 still send those, so the simulation got a way in which claims are left out.

@@ -16,3 +16,4 @@ Agents already leave a slow gateway at once, with writes that they can repeat an
 **Test.** `TestAgentsMoveWritesFromAGatewayWithoutTheBucketWithin3Seconds` in `test`: with its flags the longest stall of a write that succeeded was 5.26 s without the fix, and 1.87 s with it. `TestAgentsAreSoonToldOfABucketThatAnswersOnlyOthers` has the rule.
 
 **Cost.** One more lock for each request to the bucket. A gateway whose only request is late reads one key about three times a second. Not measured.
+A tester of the fix saw 3.9 s behind a proxy that answered 503, and 8.2 s when only PUTs hung. Both are within the promised 10 s, and the guide says so.

@@ -31,7 +31,7 @@ package catalog
 //     writer that does not know what became of its intent may always commit plainly.
 //
 // A bucket that has lost a segment looks like one that never got it. So no version is resolved before the log
-// says that its bytes were stored (Claim). Only a PUT needs a second trip for that.
+// says that its bytes were stored (Claim), which takes a second trip.
 //
 // See journal/staged-writes.md.
 
@@ -204,9 +204,6 @@ func (s *state) stage(h preparedCommand) Result {
 		ID: h.ID, First: h.First, Bucket: h.bucket, Key: h.key, Blobs: h.brings, Encryption: h.Encryption, Fresh: len(h.brings) > 0,
 		entry: s.head.Number + 1, due: time.Now().Add(staleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
 		holders: s.holders(h.bucket),
-	}
-	if !in.Fresh {
-		in.State = Claimed // parts and versions name only bytes that were stored
 	}
 	before := s.head
 	s.staging = in
@@ -515,11 +512,11 @@ func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pai
 // the key in doubt, so that an acknowledged write never gives way to the version before.
 type Claim struct{ Intent CommandID }
 
-// NeedsClaim reports whether an op makes a version of bytes that its own request stores. A part makes none: if
-// a rebuild cancels one that was acknowledged, its Complete fails.
+// NeedsClaim reports whether a staged op makes a version. A part does not: if a rebuild cancels one that was
+// acknowledged, its Complete fails.
 func NeedsClaim(op Op) bool {
 	_, isPart := op.(PutPart)
-	return !isPart && BroughtBytes(op) > 0
+	return !isPart
 }
 
 func (o Claim) code(c *codec.Coder) Op { codeID(c, &o.Intent); return o }

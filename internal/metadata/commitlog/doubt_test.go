@@ -3,10 +3,13 @@ package commitlog_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -58,6 +61,32 @@ func TestAWriteThatWasPutInDoubtIsNotCommittedAgain(t *testing.T) {
 		must(t, err)
 		if !errors.Is(answer, object.ErrSuperseded) || !found.Version.InDoubt() {
 			t.Errorf("the PUT got %v; its key is in doubt: %v", answer, found.Version.InDoubt())
+		}
+	})
+}
+
+func TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := newDirectWriter(t)
+		target, err := w.put("k")
+		must(t, err)
+		source, err := w.put("source")
+		must(t, err)
+		must(t, r.Backing.Delete(t.Context(), source.Blobs[0].SegmentKeys()...))
+		time.Sleep(time.Second)
+		var midway atomic.Pointer[backingtest.Fake]
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "head" {
+				time.Sleep(100 * time.Millisecond) // the intent is logged meanwhile
+				midway.CompareAndSwap(nil, without(t, r))
+			}
+			return backingtest.None
+		})
+		_, answer := w.Copy(t.Context(), w.bucket, "k", object.Condition{}, object.Copy{From: w.bucket, FromKey: "source"})
+		found, err := rebuilt(t, midway.Load()).Lookup(t.Context(), w.bucket, "k")
+		must(t, err)
+		if answer == nil || found.Version.Content != target.Content {
+			t.Errorf("the copy got %v; its target is in doubt: %v", answer, found.Version.InDoubt())
 		}
 	})
 }

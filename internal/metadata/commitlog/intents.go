@@ -68,8 +68,8 @@ func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) er
 	var evidence errgroup.Group
 	evidence.Go(func() error { return l.confirmFor(ctx, []catalog.Command{s.command}, s.outcome) })
 	claim := func() error {
-		if _, isPart := s.command.Op.(catalog.PutPart); isPart {
-			return nil // a rebuild cancels a part that lacks bytes, whether it is claimed or not
+		if !catalog.NeedsClaim(s.command.Op) {
+			return nil
 		}
 		_, err := l.Commit(ctx, catalog.Claim{Intent: s.command.ID})
 		return err

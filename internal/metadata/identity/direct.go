@@ -7,7 +7,7 @@ package identity
 //
 // At S3 itself, a bucket's name and its owner lead to one bucket, and the certificate shows that S3 is who answers.
 // A node that reaches it so is direct. If the gateway and the leader both are, a write needs neither look.
-// Only a PUT that stores segments is witnessed all the same: it must wait for its catalog.Claim, and the looks run beside that.
+// A write that makes a version with segments is witnessed all the same: it must wait for its catalog.Claim, and the looks run beside that.
 // The proof at the start, the guard and the search for gaps stay in both ways.
 //
 // See journal/direct-writes.md.
@@ -38,7 +38,7 @@ func (w *Way) Qualify(flags backing.Flags, logger *slog.Logger) bool {
 		logger.Info("a second node must see each write in the bucket, which makes writes slower", "because", err)
 		return false
 	}
-	logger.Info("the bucket is at S3 itself, so most writes need no second node to see them there", "vouched_for", flags.BackingIsS3)
+	logger.Info("the bucket is at S3 itself, so parts, deletes and tiny objects need no second node to see them there", "vouched_for", flags.BackingIsS3)
 	backing.TrustAddress(w.Bucket)
 	return true
 }
