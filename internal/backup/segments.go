@@ -4,6 +4,7 @@ package backup
 // store in pieces, and compares each with a listing: a page answers for a thousand segments.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -246,15 +247,21 @@ func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 
 // supply sees to it that the target has a sound segment.
 func (r *run) supply(ctx context.Context, l lack) error {
+	send := r.copySegment
 	if l.listed {
 		if r.TrustTarget && r.HasSum(ctx, l.Key, l.stripe.SegmentSum(l.Segment)) {
 			return nil
 		}
-		if sound, err := r.keepIfSound(ctx, l.stripe, l.Segment); sound || err != nil {
+		switch err := r.verify(ctx, l.stripe, l.Segment); {
+		case errors.Is(err, backing.ErrSpoilt):
+			send = r.replaceSegment
+		case errors.Is(err, backing.ErrRejected) && !r.TrustTarget:
+			return fmt.Errorf("read the target, which --trust-target spares: %w", err)
+		case !errors.Is(err, backing.ErrNotFound):
 			return err
 		}
 	}
-	err := r.copySegment(ctx, l.stripe, l.Segment)
+	err := send(ctx, l.stripe, l.Segment)
 	if err == nil {
 		r.Progress.Copied.Add(1)
 		r.Progress.CopiedBytes.Add(l.Size)
@@ -262,23 +269,35 @@ func (r *run) supply(ctx context.Context, l lack) error {
 	return err
 }
 
-// keepIfSound reads a segment of the target. Another run may count on it, so it is deleted only if it is really spoilt.
-func (r *run) keepIfSound(ctx context.Context, s stripe.Stripe, segment stripe.Segment) (sound bool, _ error) {
-	switch _, err := backing.GetSegment(ctx, r.target, s, segment); {
-	case errors.Is(err, backing.ErrSpoilt):
-		return false, r.target.discard(ctx, []string{segment.Key})
-	case errors.Is(err, backing.ErrNotFound):
-		return false, nil
-	default:
-		return err == nil, err
+// verify reads a segment of the target, and once more if it seems spoilt, since it may have been changed on the way.
+func (r *run) verify(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
+	_, err := backing.GetSegment(ctx, r.target, s, segment)
+	if errors.Is(err, backing.ErrSpoilt) {
+		_, err = backing.GetSegment(ctx, r.target, s, segment)
 	}
+	return err
+}
+
+// replaceSegment deletes a spoilt segment only once it has the sound bytes in hand. The target's may be all that is left.
+func (r *run) replaceSegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
+	data, err := backing.GetSegment(ctx, r.Source, s, segment)
+	if err == nil {
+		err = r.target.discard(ctx, []string{segment.Key})
+	}
+	if err != nil {
+		return err
+	}
+	return r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
 }
 
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	if !r.viaClient.Load() {
 		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
 		case errors.Is(err, backing.ErrCopyUnverified):
-			if sound, err := r.keepIfSound(ctx, s, segment); sound || err != nil {
+			if err = r.verify(ctx, s, segment); errors.Is(err, backing.ErrSpoilt) { // no backup needs what was only just copied
+				err = cmp.Or(r.target.discard(ctx, []string{segment.Key}), backing.ErrNotFound)
+			}
+			if !errors.Is(err, backing.ErrNotFound) {
 				return err
 			}
 		case !errors.Is(err, backing.ErrRejected):

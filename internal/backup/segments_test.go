@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,4 +82,33 @@ func (u undatedSegments) List(ctx context.Context, prefix, after string) (backin
 		}
 	}
 	return page, err
+}
+
+// misreading changes a bit in so many downloads of segments.
+type misreading struct {
+	backing.Bucket
+	left *atomic.Int64
+}
+
+func (m misreading) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := m.Bucket.Get(ctx, key)
+	if _, isSegment := stripe.ParseSegmentKey(key); isSegment && err == nil && m.left.Add(-1) >= 0 {
+		return append([]byte{^data[0]}, data[1:]...), nil
+	}
+	return data, err
+}
+
+func TestAWrongDownloadCostsNoSegmentOfAFinishedBackup(t *testing.T) {
+	for wrong, want := range map[int64]error{1: nil, 100: ErrBytesLost} {
+		synctest.Test(t, func(t *testing.T) {
+			s, to, left := newSite(t, "a"), backingtest.New(), new(atomic.Int64)
+			s.backUp(to)
+			must(t, s.bucket.Delete(t.Context(), segmentsIn(to)...))
+			left.Store(wrong)
+			if _, err := Run(t.Context(), s.config(misreading{to, left})); !errors.Is(err, want) {
+				t.Errorf("after %d wrong downloads, the backup ends with %v", wrong, err)
+			}
+			expectOneOf(t, to, s.written)
+		})
+	}
 }

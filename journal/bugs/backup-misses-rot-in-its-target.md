@@ -11,6 +11,8 @@
 
 **Options.** To read a share in each run only shortens the time for which the damage stays. The checksum that a server tells is the one that it once stored, so it shows no rot.
 
+**A bug in the fix,** found by a tester: one wrong download had a sound segment deleted, even if the store had lost its own. A segment is now read twice, and deleted only with sound bytes in hand. `TestAWrongDownloadCostsNoSegmentOfAFinishedBackup` shows it.
+
 **Cost.** Each backup but the first downloads the whole target, and holds up the store's garbage for as long. Not measured.
 
 **Test.** `TestABackupMendsASegmentThatHasRottedInPlace` in `internal/backup`.
