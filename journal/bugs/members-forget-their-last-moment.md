@@ -14,6 +14,9 @@ Every rebuild takes two members, so one of them remembers. Syncs go to two slots
 **Options.** A last note at the end would not cover a kill. A sync on the leader alone would put one slow disk in the way of every write, and the other two could rebuild without it.
 A sync beside the entry's trip would note what the bucket may never get, which is a false alarm.
 
+**Two gaps in that,** found by a tester. A member that had joined without reaching the bucket had no note, and yet counted as having synced. It now takes the leader's, and any other counts only if its note has the entry.
+And a leader whose wait had failed answered from the receipts, which now wait too. `secure_test.go` in `internal/metadata/etcdnode` shows both.
+
 **What it does not cover.** A member of 505ead59, or one whose disk gives errors, counts as having synced, or else it could stop all writes. A reader does not wait for the sync, so a write that nobody was told had succeeded can be seen and not noted.
 
 **Cost.** For each batch, a call to both peers and the second quickest of three `fdatasync`s. One took 1.1 to 2.0 ms at the median, and 7 to 15 ms at the 99th percentile, on a virtual disk that other tests were using.

@@ -113,5 +113,17 @@ func (c *Catalog) Receipts(ctx context.Context, ids []CommandID) (map[CommandID]
 			return nil, Head{}, err
 		}
 	}
+	// Whoever published them may have failed, or died, before its Write had ended.
+	if securer, has := c.kv.(Securer); has && len(results) > 0 {
+		if err := securer.Secure(ctx, snapshot.Head); err != nil {
+			return nil, Head{}, err
+		}
+	}
 	return results, snapshot.Head, nil
+}
+
+// Securer is a KV whose Write, after it has published a head, does more that an acknowledgement must wait for.
+type Securer interface {
+	// Secure does that for a head that has been read.
+	Secure(context.Context, Head) error
 }

@@ -6,6 +6,7 @@ package etcdnode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/lineage"
 )
 
 const noteCall rpc.Method[noteRequest, struct{}] = "SyncNote"
@@ -22,9 +24,11 @@ type noteRequest struct {
 	Opening catalog.Opening
 	Number  uint64
 	Hash    catalog.Hash
+	// Note is the leader's, if it has one.
+	Note *lineage.Note
 }
 
-// secure returns nil once most members have synced a head that this one has published.
+// secure returns nil once most members have synced a head that has been published.
 func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) error {
 	if !head.Ready || head.Number <= l.secured.Load() {
 		return nil
@@ -32,7 +36,7 @@ func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) 
 	m := l.member
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &noteRequest{uint64(s.etcd.Cluster().ID()), head.Opening, head.Number, head.Hash}
+	request := &noteRequest{uint64(s.etcd.Cluster().ID()), head.Opening, head.Number, head.Hash, m.notebook.Note()}
 	synced := make(chan struct{}, len(m.cfg.Members))
 	for name := range m.cfg.Members {
 		go func() {
@@ -58,7 +62,7 @@ func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) 
 // hasSynced counts a member of an earlier release, which does not know the call. Or else no write would pass a rolling upgrade.
 func (m *Member) hasSynced(ctx context.Context, name string, request *noteRequest) bool {
 	if name == m.cfg.Name {
-		return m.notebook.Sync(ctx) == nil
+		return m.syncNote(ctx, request) == nil
 	}
 	_, err := noteCall.Call(ctx, m.calls, m.cfg.Members[name], request)
 	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
@@ -70,6 +74,19 @@ func (m *Member) noteForPeer(ctx context.Context, request *noteRequest) (*struct
 	if err != nil {
 		return nil, err
 	}
-	s.saver.incarnation.see(catalog.Head{Ready: true, Opening: request.Opening, Position: catalog.Position{Number: request.Number, Hash: request.Hash}})
-	return nil, m.notebook.Sync(ctx)
+	next := s.saver.incarnation.successor.Load()
+	// A member that has no note has nothing to compare with the bucket, and so need not reach that.
+	if n := request.Note; next == nil && m.notebook.Note() == nil && n != nil && n.Opening == request.Opening {
+		n.Member = m.cfg.Name
+		next = &lineage.Successor{Blank: *n}
+	}
+	m.notebook.See(catalog.Head{Ready: true, Opening: request.Opening, Position: catalog.Position{Number: request.Number, Hash: request.Hash}}, next)
+	return nil, m.syncNote(ctx, request)
+}
+
+func (m *Member) syncNote(ctx context.Context, request *noteRequest) error {
+	if n := m.notebook.Note(); n == nil || n.Opening != request.Opening || n.Number < request.Number {
+		return errors.New("this member's note has not passed on to the catalog yet")
+	}
+	return m.notebook.Sync(ctx)
 }

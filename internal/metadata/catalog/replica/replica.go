@@ -296,6 +296,11 @@ func (r *Replica) Write(ctx context.Context, b catalog.Batch) error {
 	})
 }
 
+// Secure implements catalog.Securer.
+func (r *Replica) Secure(ctx context.Context, head catalog.Head) error {
+	return r.call(ctx, func(ctx context.Context) error { return r.cfg.Secure(ctx, head) })
+}
+
 // publication returns the transaction, and the outcome of its comparison with which it publishes the batch.
 // It puts the head even if that stays the same, so that the head's revision is always the last batch's.
 func publication(b catalog.Batch) (txn *pb.TxnRequest, wanted bool) {
