@@ -6,7 +6,7 @@
 
 **Cause.** [That of the replay](replay-swamps-a-slow-bucket.md), in two more readers of the log: each late request was sent again, which only made the queue longer.
 
-**Fix.** Both read at the replay's pace. fsck's trial rebuild also goes on after a timeout, as other views do.
+**Fix.** Both read at the replay's pace. fsck's trial rebuild also goes on after a timeout, as other views do. That was not enough behind the guard, which passes answers on in bursts. So a hedge now also waits out a silence as long as the last request took. In the tester's case fsck now takes 160 s, and salvage 110 s.
 
 **Cost.** Salvage takes three more trips to reach its full batch.
 

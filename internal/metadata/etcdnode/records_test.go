@@ -157,10 +157,16 @@ func (c *cluster) logged(text string) int {
 
 func smallQuota(s *settings) { s.Quota = 8 << 20 }
 
-// awaitDroppedBatch returns once etcd's history lacks the first batch. Until then a new member rightly needs no copy.
+// awaitDroppedBatch returns once neither raft's log nor etcd's history has the first batch. Until then a new member rightly needs no copy.
 func (c *cluster) awaitDroppedBatch() {
 	const key = "mayfly/catalog/batch"
 	ctx, client := c.t.Context(), c.client(0, 1, 2)
+	for range 1200 { // raft keeps twice 500 entries at most
+		c.await("raft's log grows", func() bool {
+			_, err := client.Delete(ctx, "nothing")
+			return err == nil
+		})
+	}
 	var second int64
 	c.await("etcd has dropped the first batch", func() bool {
 		if second == 0 {
