@@ -1,6 +1,6 @@
 # samtools and bcftools exited 0 when their last part or their Complete was refused
 
-**State:** fixed for samtools and most of bcftools. Open for `bcftools view` and `annotate` 1.16, which no server can mend. **Found by:** a tester of clients, who did not write the code.
+**State:** fixed for samtools and most of bcftools. Open for `bcftools view` and `annotate` 1.16, and for a proxy's own refusals, which no server can mend. **Found by:** a tester of clients, who did not write the code.
 
 **How it showed.** Over a quota, or in an outage of the bucket, they wrote no object and exited with 0.
 
@@ -24,6 +24,8 @@ An earlier trial of `view` alone led to the wrong guess that all of bcftools was
 2. So no answer to a request of that close reaches the exit code. For an output under 5 MiB, the only earlier request is CreateMultipartUpload. That tells no size, and may precede the outage. It is already refused if the quota is full.
 3. The server could only accept the write, against a quota or without a bucket, or never answer. Each breaks a promise (P164, P1, P28).
 
-**Tests.** `TestClients/htslib-refused` in `test/clients` runs the real programs behind a proxy, and fails without the fix. Its part `bcftools_view` is expected to fail. `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` is in `internal/agent`.
+A tester of this fix found that samtools also exits with 0 behind nginx if the gateway dies. Both the part and the Abort then get nginx's own 502, in which no node has a say.
+
+**Tests.** `TestClients/htslib-refused` in `test/clients` runs the real programs behind a proxy, and fails without the fix. Its parts `bcftools_view` and `dead_gateway` are expected to fail. `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` is in `internal/agent`.
 
 **Cost.** None: htslib is done with the connection after a Complete.

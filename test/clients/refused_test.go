@@ -3,6 +3,7 @@ package clients
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -31,12 +32,19 @@ func refusedHtslib(d *desk) {
 			}
 		}
 	}
-	var failure error
-	if succeeds("bcftools view -Oz a.vcf", part) {
-		failure = errors.New("bcftools view exits with 0, though its only part was refused")
+	for name, hidden := range map[string]bool{
+		"bcftools view": succeeds("bcftools view -Oz a.vcf", part), "dead gateway": succeeds("samtools view -b a.sam", deadGateway),
+	} {
+		var failure error
+		if hidden {
+			failure = errors.New("it exits with 0, though its only part was refused")
+		}
+		d.Run(name, func(t *testing.T) { knownissue.Expect(t, "bugs/samtools-hides-a-refused-write.md", failure) })
 	}
-	d.Run("bcftools view", func(t *testing.T) { knownissue.Expect(t, "bugs/samtools-hides-a-refused-write.md", failure) })
 }
+
+// deadGateway, in place of a method, makes the proxy itself refuse all of an upload's requests but the first.
+const deadGateway = "dead"
 
 // proxyThatSpoils returns the address of a proxy that spoils the signatures of an upload's requests with those methods.
 func (d *desk) proxyThatSpoils(methods []string) string {
@@ -49,7 +57,14 @@ func (d *desk) proxyThatSpoils(methods []string) string {
 			r.Out.Host = target.Host
 		}
 	}}
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { forward.ServeHTTP(etagSpeller{w}, r) }))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("uploadId") && slices.Contains(methods, deadGateway) {
+			_, _ = io.Copy(io.Discard, r.Body) // so that the connection stays open
+			http.Error(w, "no gateway", http.StatusBadGateway)
+			return
+		}
+		forward.ServeHTTP(etagSpeller{w}, r)
+	}))
 	d.Cleanup(proxy.Close)
 	return strings.TrimPrefix(proxy.URL, "http://")
 }
