@@ -28,6 +28,7 @@ import (
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/harness"
+	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
 )
 
@@ -201,6 +202,28 @@ func TestReadsGoOnWhileTheMembersDisksTakeNoByte(t *testing.T) {
 		giveBack()
 	}
 	labtest.Eventually(t, patience, func() error { return e.put(t.Context(), "new", nil) })
+	expectNoCrashes(t, c)
+}
+
+func TestTheOthersDoNotCountOnAMemberThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	if !hasOwnMounts(t) {
+		return
+	}
+	dir := t.TempDir()
+	disks := smallDisks(t, dir)
+	c := labtest.StartIn(t, dir, "--max-instances=0")
+	status := "http://" + flagValue(strayLike(t, c, "catalog-0").args, "--peer-listen") + "/status"
+	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Kill, Count: labapi.All})
+	must(t, os.RemoveAll(filepath.Join(disks[0], "etcd")))
+	must(t, unix.Mount("none", disks[0], "tmpfs", unix.MS_REMOUNT, "size=8m"))
+	must(t, c.API.Heal(t.Context()))
+	labtest.Eventually(t, patience, func() error {
+		if _, text := fetch(status); !strings.Contains(text, "no room") {
+			return fmt.Errorf("its status is %s", text)
+		}
+		return nil
+	})
 	expectNoCrashes(t, c)
 }
 

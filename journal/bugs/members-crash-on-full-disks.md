@@ -7,7 +7,7 @@
 **Cause.** etcd ends the process when it cannot write its log. Any failed flush failed the tables, and Pebble panics if it cannot write its manifest.
 
 **Fix.** Nobody reads etcd's log, so a member goes on without it after the first error. The tables take a full disk for no damage: batches stay in memory, flushes are tried again, and the manifest waits for room.
-Such a member declines to save a checkpoint. One that is about to start etcd on a full disk waits for 65 MiB, and says so.
+Such a member declines to save a checkpoint. One that is about to start etcd on a full disk waits for 65 MiB, and says so. It gives its peers no status meanwhile: a tester found that they waited 7 s for its vote in each rebuild.
 
 Memory bounds this: after 128 MiB of batches, which are deletes by then, the tables are given up. If that happens on all members, requests get 503 until there is room.
 

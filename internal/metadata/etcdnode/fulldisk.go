@@ -49,15 +49,17 @@ func (l *optionalLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 
 func (l *optionalLog) Sync() error { return l.try(l.Storage.Sync) }
 
-// awaitRoom returns once etcd can create its log, since it would panic otherwise.
+// awaitRoom returns once etcd can create its log, since it would panic otherwise. Meanwhile the
+// member gives no status, or its peers would wait for its vote.
 func (m *Member) awaitRoom(ctx context.Context, logger *slog.Logger) error {
+	defer m.lacksRoom.Store(false)
 	needed := uint64(wal.SegmentSizeBytes) + 1<<20
-	for said := false; ; said = true {
+	for {
 		disk, err := vfs.Default.GetDiskUsage(m.cfg.Dir)
 		if err != nil || disk.AvailBytes >= needed {
 			return nil
 		}
-		if !said {
+		if !m.lacksRoom.Swap(true) {
 			logger.Error("this member waits for room on its disk", "dir", m.cfg.Dir, "free", disk.AvailBytes, "needed", needed)
 		}
 		if !sleep.For(ctx, measureEvery) {

@@ -127,6 +127,7 @@ type Member struct {
 	heardNotes    sync.Map                  // the *lineage.Note of each other member, by name
 	polled        atomic.Pointer[[]Status]  // the peers that answered last
 	probingDisk   atomic.Pointer[time.Time] // since when, if it is
+	lacksRoom     atomic.Bool               // see awaitRoom
 	speed         slowness.Watch
 	slow          atomic.Bool
 }

@@ -57,8 +57,8 @@ func (m *Member) peerServer() *http.Server {
 
 // servePeer routes the requests at the peer port: to the member itself, to its appender, or to etcd.
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
-	if (r.URL.Path == statusPath || r.URL.Path == trialPath) && m.diskHangs() {
-		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)
+	if (r.URL.Path == statusPath || r.URL.Path == trialPath) && (m.diskHangs() || m.lacksRoom.Load()) {
+		http.Error(w, "this member's disk hangs, or has no room to start on", http.StatusServiceUnavailable)
 		return
 	}
 	if r.URL.Path == statusPath {
