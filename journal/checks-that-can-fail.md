@@ -16,3 +16,50 @@ The bugs and the rules that must catch them are unchanged.
 
 Three fixed losses are planted too, in `TestTheScriptsCatch`: [an entry without its judge](bugs/late-entry-cancels-an-acknowledged-write.md), [a backup that decides intents](bugs/backup-holds-writes-that-never-happened.md),
 and [a copy onto itself that misses a staged write](bugs/self-copy-in-parts-undoes-a-change.md). The simulation's seeds catch the first, and scripted tests the others. `mayfly check` was not taught them.
+
+## Runs of the planted bugs
+
+**`make planted` has not passed three times, nor once in one piece.** With only eight cores, its programs were built beforehand, and three or four clusters ran at once. Each of the 52 bugs was caught by its own rule at least once.
+
+| run | result |
+| --- | --- |
+| the 35 of the checker, at about fc438469 | 27 were caught. The resolved intent escaped. Seven had not been built, by a slip of mine, and were caught in a run of their own |
+| the 17 of Go's tests | All were caught in the second run. In the first, four did not build since Go's cache was being pruned, and my draft of the copy onto itself left half of the fix in |
+| the first four of the table above, once mended | Each was caught in three runs of three |
+| the completed upload | caught with 2 and 1 violations, and with 16 at the lower rate |
+| the block that resumes early, and the stale linked read | caught twice each, but with only 1 and 4 violations. The segment that is collected under a read had 1, in its only run |
+| **dropping a write for one that was given up before it** | **caught once, and escaped once.** `TestTheStoreTestsCatch` caught it both times |
+
+That last bug needs two writes of a key that begin at the same entry, and that both reach the log. I tried clients that give up a tiny PUT while `stuttering-log` stops the bucket, and send another:
+half a second into the pause (caught in one run of three), and within its first 80 ms (two of three, with seven clusters on the cores). Neither was shown to be better, so neither was kept.
+The first variant's control, without the bug, had one failed write on those cores, which was not traced.
+
+## The soak, and losses of power
+
+**No run lost data or gave a wrong answer, but the soak has not passed.** Its clusters ran one at a time, on eight cores of a busy machine, and for less than their 12 minutes. `witnessed` was not run.
+
+| run | commit | seed | minutes | operations | result |
+| --- | --- | --- | --- | --- | --- |
+| `direct`, with caches of 256 MiB | fc438469 | 204211920 | 8 | 492,473 | **failed:** 15 stalls of up to 3.56 s, and instances sent 4 % of the bytes. The restored 3 s find [111 more](bugs/write-waits-at-a-gateway-without-the-bucket.md) |
+| the same with that fix, half the racers, and one reader of 1 GiB | before f5952f9d | the same | 7 | 348,246 | **failed:** 17 stalls of up to 3.71 s, none under `cut_bucket`. Instances sent 7 % |
+| `linked`, on six cores | cdb933e3 | 314501251 | 6 | 191,810 | **failed:** 49 stalls of writes, 18 of them linked, of up to 6.17 s |
+| `crowd`, on six cores | about 2adfda8b | 70190844 | 2 | 19,764 | passed |
+| a control: eight racers and four readers of 1 GiB, under `gateway-pause` and `gateway-cut` | cdb933e3 | 204211920 | 1.5 | 12,191 | passed. Instances sent 32 % |
+| losses of power and one-way cuts, at random | before f5952f9d | 7301 | 5 | 156,002 | **failed:** 25 violations, all by linked writes |
+| each of those faults once, `power-all` included, with the lab mended | about 2adfda8b | 7301 | 2 | 51,736 | passed |
+
+The last two had the clients of [the runs on separate machines](power-losses.md). The second lacks their cut of clients, and neither loses what was not synced:
+
+    mayfly check --seed 7301 --clients 32 --rate 150 --retries --parts --linked --expiring-keys --up=--agents=2 --up=--tls \
+        --only '^(one-way-|power-|clients-and-nodes-cut|scheduler-kill|instances-cut|backing-(cut|kill)$|catalog-rollback)'
+
+**The stalls of `direct`** were all writes through agents whose gateway was paused or cut. The cores were 97 to 98 % busy during each, and a PUT's median was 0.7 s before the fault.
+I traced seven: the agent left after about 1.9 s, and the repeat took 1.2 to 1.3 s at a sound gateway. In the control the cores were about 55 % busy, and the longest such stall was 1.43 s.
+That fits [the open bug of full cores](bugs/full-cores-stall-requests.md). The same load on more cores would settle it, and was not run. Nor was `direct` with the four readers that it now has.
+
+**Those of `linked`** came with its cores 88 to 100 % busy, and a median of 0.8 s. They were not traced one by one.
+
+**Of the 25**, 20 came while [the lab's cut leaked](bugs/one-way-cut-leaks.md), and one was [a linked copy that its gateway had when it was cut](bugs/linked-write-waits-at-a-cut-gateway.md).
+The other four were two linked Completes of 3.7 and 5.5 s, and the changes behind them. No fault was in force, the cores were 98 % busy, and direct writers replaced their keys several times meanwhile. They probably lost those races and were sent again; that was not shown.
+
+Two tests of `lab/cluster/partition` also failed once: a relay's Multipath listener was still closing when the next test set its filters. On one core 20 of 24 runs then failed. Relays now use plain TCP, and none of 24 did.

@@ -1966,7 +1966,7 @@ The earlier demand is back, unless the earlier test was wrong and its replacemen
 | change | verdict | now |
 | --- | --- | --- |
 | The checker's 3 s became 10 s for agents' writes under `cut_bucket` | Not as strict: it excused every agent's write, whichever gateway had it | **Restored.** It failed, and [the product is fixed](bugs/write-waits-at-a-gateway-without-the-bucket.md) |
-| The caches of the soak's `direct` went from 256 to 24 MiB | Not as strict: no cluster was left with a cache of the lab's usual size | **Restored.** It then lacks the evidence that instances serve reads, so it also has a client that reads more than the caches hold. No other load or demand changed |
+| The caches of the soak's `direct` went from 256 to 24 MiB | Not as strict: no cluster was left with a cache of the lab's usual size | **Restored.** It then lacks the evidence that instances serve reads, so it also has clients that read more than the caches hold. No other load or demand changed |
 | The checker and the recorder's judge accept 409 for any linked Complete | The old demand was right. S3 gives that answer only to a request with a condition, and this client sent none | **Restored** in both. Runs with `linked-conflicts` or `bucket-conflicts` can fail for [that open bug](bugs/linked-complete-conflicts.md), which has an expected failure. CI has no such run |
 | The trial `lengthy` accepts SlowDown under one gateway's fault | Put back, the old demand failed for one copy of six in each round, once before the gateway's fault. It was wrong: the trial overloads the bucket, and P31 promises SlowDown then. But the new one let any such line in a log excuse any failure, of every copy | The copy's last try must have got SlowDown, a third of the copies at most may, and each of those is repeated and held to the old demand |
 | The trial `putback` accepts 403 for one key | The old test was wrong: it wanted an old version served, though the log names a later write. The new one was not as strict, since the old bytes could be gone | The restored bytes must be among that key's candidates |

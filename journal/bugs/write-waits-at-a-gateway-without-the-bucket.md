@@ -11,7 +11,7 @@ Agents already leave a slow gateway at once, with writes that they can repeat an
 
 **Options.** Shorter times for the verdict would take gateways out of DNS for a hiccup, and fail writes that cannot be repeated. An agent that repeated every late write would double the load of a bucket that is slow for all.
 
-**What is left.** A gateway whose reads are answered while its writes vanish is still noticed only after some seconds, within the promised 10.
+**What is left.** Any answer counts. So a tester of this fix saw 8.2 s where only PUTs hang, and 3.9 s behind a proxy that answers 503. Both are within the promised 10 s. The same rule on the tally of writes was not tried.
 
 **Test.** `TestAgentsMoveWritesFromAGatewayWithoutTheBucketWithin3Seconds` in `test`: with its flags the longest stall of a write that succeeded was 5.26 s without the fix, and 1.87 s with it. `TestAgentsAreSoonToldOfABucketThatAnswersOnlyOthers` has the rule.
 

@@ -70,7 +70,7 @@ type Command struct {
 	Quitters int `placeholder:"N" help:"Add N clients that give up every kind of write, in both kinds of bucket, and then send one that it must not undo."`
 	// WorkingSet gains a check of the instances beside a gateway cache, which would otherwise hold all that is read. It is off because the
 	// checker's gateways have no cache. Give it more than all caches hold together. See journal/strict-checks.md.
-	WorkingSet int64 `placeholder:"MiB" help:"Add a client that reads so many MiB round and round, and demand that instances serve reads."`
+	WorkingSet int64 `placeholder:"MiB" help:"Add clients that read so many MiB round and round, and demand that instances serve reads."`
 	MinOps     int   `default:"2000" help:"Fail unless so many operations succeed."`
 	MinFaults  int   `default:"1" help:"Fail unless so many faults are injected."`
 

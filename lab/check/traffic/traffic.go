@@ -59,7 +59,7 @@ type Config struct {
 	Linked bool
 	// ExpiringKeys adds clients that sign with expiring keys, and others that misuse such keys.
 	ExpiringKeys bool
-	// WorkingSet is the bytes of objects that one more client reads round and round.
+	// WorkingSet is the bytes of objects that further clients read round and round.
 	WorkingSet int64
 	// Dates adds clients that ask by date whether their copy is current.
 	Dates bool
