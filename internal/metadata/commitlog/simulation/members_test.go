@@ -184,10 +184,8 @@ type catalogMembers struct {
 
 func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
 	w := m.from.world
-	if w.tuning.Way == unclaimed && len(offer.Commands) == 1 {
-		if _, isClaim := offer.Commands[0].Op.(catalog.Claim); isClaim {
-			return catalog.Outcome{Results: make([]catalog.Result, 1), Opening: offer.Seen.Opening}, nil
-		}
+	if w.tuning.Way == unclaimed && len(offer.Commands) == 1 && offer.Commands[0].Stage {
+		offer.Direct = true // once the leader has vouched for an intent, its gateway resolves it at once
 	}
 	w.council.mu.Lock()
 	r := w.council.routes[m.gateway]
