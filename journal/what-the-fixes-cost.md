@@ -33,3 +33,21 @@ The same again, after the testers' finds had been mended:
 | seconds that the cores waited for the host | 0.6, 0.3, 0.3 | 0.5, 0.2, 0.2 |
 
 A backup takes up to a second longer. The other ranges overlap. Linked buckets, agents, KMS and heavy load were not measured.
+
+The same, after [every version was given a claim](bugs/one-trip-trusts-the-bucket.md), members synced their notes, and backups read their targets:
+
+| | 505ead59 | 572f48b0 |
+| --- | --- | --- |
+| PUT of 1 kB | 79.7, 78.4, 77.3 | 78.3, 79.0, 78.2 |
+| PUT of 100 kB | 82.1, 81.1, 79.1 | **159.4, 159.7, 157.7** |
+| 64 MiB in parts | 1,174, 1,068, 1,015 | 1,136, 1,202, 1,170 |
+| GET of 100 kB | 12.5, 13.1, 11.1 | 13.8, 11.2, 12.6 |
+| GET of 64 MiB | 105.7, 91.6, 84.9 | 84.6, 89.2, 91.4 |
+| copy | 80.8, 81.8, 79.5 | **155.8, 158.4, 158.5** |
+| backup | 5,143, 4,598, 4,741 | 5,236, 5,119, 5,196 |
+| backup again, with nothing new | 4,952, 4,364, 4,653 | **6,124, 5,660, 5,620** |
+| rebuild | 7,181, 7,330, 7,247 | **7,585, 7,685, 7,529** |
+| seconds that the cores waited for the host | 0.2, 0.3, 0.2 | 0.2, 0.3, 0.3 |
+
+A small PUT with segments and a copy take twice as long. A Complete has the same further trip, which these uploads hide. A rebuild takes about 0.3 s longer.
+The backup's target was on the same fast server. A tester's second backup of 537 MB at 5 MB/s took 116 s, and 8 s with `--trust-target`.

@@ -1,6 +1,7 @@
 package backing_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/clock"
+	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -65,6 +68,19 @@ func TestABucketsClockThatLeapsDatesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAShortLeapOfTheBucketsClockDatesNothing(t *testing.T) {
+	var c clock.Clock
+	for _, ahead := range []time.Duration{0, 14 * time.Minute} {
+		date := time.Now().Add(ahead).UTC().Format(http.TimeFormat)
+		c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
+	}
+	var failure error
+	if ahead := time.Until(c.Now()); ahead > time.Minute {
+		failure = fmt.Errorf("after one answer, a write is dated %v ahead", ahead.Round(time.Minute))
+	}
+	knownissue.Expect(t, "bugs/short-leap-of-the-buckets-clock.md", failure)
 }
 
 func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {

@@ -35,7 +35,7 @@ By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gat
 | stage Completes and copies as claimed, since their bytes were stored before | It was built, and kept their one trip. But they are staged beside the look that may refuse them. A tester showed that copies of a damaged source, which only ever got 503, then put their sound targets in doubt at a rebuild. |
 
 **What is left.** It takes an operator's false word: `--backing-is-s3` says that the address can never lead to a copy. If it does, and the copy has the log's very last entry, the writes that are under way with the first entry after the move are acknowledged there.
-Those are parts if the gateway was moved, and parts, deletes, tiny PUTs and changes of settings if the leader was. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
+Those are parts if the gateway was moved, and parts, deletes, tiny PUTs and changes of settings if the leader was. So is any write whose intent was declined or cancelled, as a tester showed, though its segments are then in the real bucket. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
 
 No write of one trip can end that. Take the run in which a node's address moves just before its request, and the run in which it does not. That node gets the same answers in both. So does every other node, until it sends a request that must arrive after the first one has, which is a second trip.
 Two nodes can race to create one key in a single trip, and so prove that those two requests met. But the entry and the segments are other requests, and need not take the same route.

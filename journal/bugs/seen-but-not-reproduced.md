@@ -7,7 +7,7 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | what was seen | where | what is known |
 | --- | --- | --- |
 | A copy hung for 30 s, from a client that had been cut off for 15 s. | [the first run with losses of power](../power-losses.md) | TCP's back-off is a guess. No packets were captured. |
-| A gateway did not read after the faults had ended. | `TestUploadSeeds`, [seed 494](../staged-writes.md), once | The seed then passed 100 runs, but one seed gives many traces. |
+| A gateway did not read after the faults had ended. | `TestUploadSeeds`, [seed 494](../staged-writes.md), once | One seed then gave many traces, and that one is lost. [The likely cause](../exact-simulation.md#seed-494) is fixed. |
 | Uploads beside a flood showed no progress for 37 to 94 s. | a tester's load on 505ead59 | [One cause of such silence](upload-silent-while-read-back.md) is fixed. Two floods before that fix showed 12 s at most, so it may not be this one. |
 | Linked requests stalled for over 3 s, 16 times. | the recorder, seeds 771004, 771005 and 771007 | They were not all traced, and the recorder has not been run since. A linked copy can now [wait 1.2 s more](linked-copy-tells-an-early-date.md). |
 | A linked key stayed locked for 70 s, where 60 are promised. | [the second run with losses of power](../power-losses.md) | A late renewal of the lock is a guess. A gateway now tries longer to free a key, and the run was not repeated. |
