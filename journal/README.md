@@ -15,7 +15,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 5. [Members keep the records in Pebble](catalog-on-pebble.md), because etcd filled at 18 million objects.
 6. [A checkpoint is Pebble's own files](checkpoints-of-tables.md), and serves before it has been downloaded.
 7. [A member never trusts its old disk](catalog-members.md).
-8. [A write's commit runs beside its bytes](staged-writes.md), so it waits for the bucket once.
+8. [A write's commit runs beside its bytes](staged-writes.md), so it waits for the bucket once. A version of over 4 KiB [needs a second trip](bugs/one-trip-trusts-the-bucket.md).
 9. [Only S3 itself needs no witness](direct-writes.md) that a write is in the right bucket.
 10. [A write that was given up undoes no later one](abandoned-writes.md).
 11. [References go before bytes](garbage.md).
@@ -209,4 +209,8 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [a-short-manual](a-short-manual.md) | What left the manual, and where did it go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [strict-checks](strict-checks.md) | Which weak checks were made strict, and which are still weak? |
+| [exact-simulation](exact-simulation.md) | How does one seed of the simulation come to give one trace? |
+| [checks-that-can-fail](checks-that-can-fail.md) | Why did planted bugs escape, and how did the restored checks fare? |
+| [promises-at-fc438469](promises-at-fc438469.md) | Which promises held for a tester with a checker of its own, which broke, and which were not judged? |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |

@@ -2033,7 +2033,7 @@ Each check was by reading, by somebody who did not write the change.
 | `format_test.go`, `buffer`'s two tests, `readshares_test.go`, `etcdnode`'s bucket | One more field that is not sent, `Fit` for `Shed`, a pool for nil, and an optional delay. | testers of the S3 interface, memory and rebuilds: none is weaker |
 | `usage_test.go`, `residency_test.go`, `export_test.go`, `disk_test.go`, `webidentity_test.go`, the agent's `key_test.go` | They follow a new field or signature, or share their setup with a new test. | testers of the operator's tools, rebuilds and agents: no loss |
 | `make unit` | [The agent's package runs alone](bugs/relay-tests-starve-in-ci.md), with half as many tests at once. | a reader who did not write it: as strict in coverage and in failing. A modest slowdown of relays is not ruled out |
-| six tests in `agent/relay_test.go` | They run one at a time, for the same reason. | a reader who did not write it: as strict |
+| six tests in `agent/relay_test.go` | They run one at a time, for the same reason. | a reader who did not write it: as strict, though a slowdown of relays under load is not ruled out |
 | `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed once in CI, since its own writes could end out of order, or after the copy. They now take turns, and stop with the answer. | a reader who did not write it: the old was wrong; this is that reader's version |
 
 ## The fixes from fc438469 to cdb933e3
@@ -2058,3 +2058,39 @@ An engineer who wrote none of these changes read them. Expected failures that on
 | `TestAPartIsNotAcknowledgedWhileItsFailedTryMayChangeItsETag` | Its successor demands a whole upload, where it demanded SlowDown | The old one asserted the bug |
 | `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt` | A silent bucket gives no date, and no error | As strict: no date is made up, in the same time |
 | `TestAnUploadThatEndsAtItsBucketLeavesNoNote` | It calls the sweep | Stricter on what stays. It does not show that a gateway runs the sweep |
+
+## The testers' readings, and the changes after cdb933e3
+
+Testers of the fixes, who wrote none of them, read these. Some are also in the table above.
+
+| test | change, and why | check |
+| --- | --- | --- |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket`, `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` | Completes and copies take two trips too | the log's tester: accepted as the fix's cost. The counts stay exact |
+| `commitlog/direct_test.go` | see above | the log's tester: accepted. The first no longer bounds a direct gateway's other reads |
+| the simulation's ways | see above | the log's tester: accepted, but three tests no longer saw a PUT of one trip |
+| `TestTheClockFollowsTheBucketsBothWays` | see above | the log's tester: accepted. But its cases of ten minutes demand [an open bug](bugs/short-leap-of-the-buckets-clock.md) |
+| `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` | It failed once a PUT had two entries, and now loses both | the log's tester: accepted. That step no longer loses just one last entry |
+| `lab/check/validate/agents_test.go` | 10 s are 3 s again | the log's tester: stricter |
+| `TestReadsGoOnWhileTheMembersDisksTakeNoByte` | see above | the members' tester: accepted. A skip in its child process would pass unseen |
+| the tests of a backup's overwritten segment, an export's skipped object and a joining member | see above | the members' tester: accepted, the first as a cost |
+| `TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord` | It is now end to end, since its mock never served the record | the members' tester: it demands more |
+| `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped` | Its write is now claimed, since the other case is fixed | the members' tester: accepted. A store at level 0 is not fixed either, and no test shows that any more |
+| `TestASalvageVoidsNotesOnlyOnceItIsPublished`, `TestSalvageReportsTheEntriesThatOnlyAMemberHasSeen` | more demands, and a new signature | the members' tester: accepted |
+| five expected failures about notes, restores, exports and backups | They are plain tests | the members' tester: accepted. One lost an assertion, which is the subject of the test before it |
+| `TestNoWriteIsAcknowledgedBeforeMostMembersHaveSyncedTheirNotes` | new | the members' tester: **weak**. It has no fault, and would pass without the sync |
+| `TestHtslibMustConnectAgainAfterARefusedPartOrComplete`, `TestAChangedACLIsRememberedAfterItsKeyIsDeleted`, `TestNoBytesOutlastAnEarlierDefaultKey` | see above | the S3 interface's tester: accepted, the last as stricter |
+| `template.test.js`, on the rights of links | Their new rights are compared apart from the rest | the S3 interface's tester: accepted. Both comparisons are exact |
+| eight expected failures about copies, tickets, slow clocks, batches, claims and the stack | They are plain tests | the S3 interface's tester: each demands as much or more |
+| the test of a stamp in an upload's checksum | It went with its code | the S3 interface's tester: accepted |
+| `TestADrainWaitsForAHandlerThatIsSlowToEnd` | It moved to `s3api`, and wants one line for a handler of an hour | not checked |
+| `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice`, and the ledger's tests | A connection's price is no longer 20 KiB, so the heap is compared with the ledger's count, for three shapes | not checked |
+| `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes`, again | It failed once more, and now outruns raft's log too | not checked |
+| `TestAPausedSalvageUndoesNoLaterWrite` | It hung on a lock, which stops a fake clock, and now waits on a channel | not checked |
+| `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` | It is a plain test, and after one failure waits out an idle connection | not checked |
+| the expected failures of a very slow bucket, a starved linked copy and a busy copy onto itself | Each shows what is left of its bug. The first is now only allowed to fail | not checked |
+| the expected failures of a lost segment, stalled objects, pins, an agent's table and lost linked Completes | They are plain tests | not checked |
+| the simulation | It runs with [an exact runtime](exact-simulation.md), and its earlier gateways have their single trip again | not checked |
+| the agent's rig and its linked mock | The rig answers linked changes, and closes its listeners. The mock gives 404 for a key that was never put | not checked |
+| the mocks of `linked/outlast_test.go`, `s3api/linked_test.go` and `TestAnInvocationGoesWhereTheSDKWouldSendIt`; keylock's `sweepAt` | A 404 has its code, all stripes are read, an answer has a boot id; one more field | not checked |
+| the planted bugs | Four runs have other flags, and the linked write that was given up follows its code | not checked |
+| the soak's working set, the trial `lengthy`, and the ratio of `TestUploadSeeds` | [They were made stricter again](#loosened-before-505ead59), but not put back as they were | not checked |

@@ -7,14 +7,16 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With `AWS_ENDPOINT_URL` set, an agent's calls to STS were meant for Amazon](agent-asks-amazons-sts.md)
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
+- [Over HTTPS, an agent whose first gateway was gone never got a key again](agent-over-https-keeps-to-a-dead-gateway.md)
 - [An agent gave its client 400 or 403 for a fault of its own](agent-passes-on-its-own-refusal.md)
 - [An agent whose key had ended never got another through a balancer](agent-stranded-behind-a-balancer.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)
 - [An agent had no limit if a proxy stopped taking a body](agent-waits-for-a-stalled-proxy.md)
 - [An agent's own headers counted against its client's 8 KiB](agents-headers-count-against-the-client.md)
+- [An agent's renewal voided its running downloads, if its profile had moved to a second key](agents-new-key-voids-its-tickets.md)
 - [An agent's restart refused all connections for 30 s if one reader was slow](agents-restart-shuts-clients-out.md)
-- [A guest's download ends if another guest loses the object just before it is replaced](another-guests-loss-ends-a-download.md)
+- [A guest's download ended if another guest lost the object just before it was replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
@@ -27,11 +29,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A segment on the wrong server counted as present](backup-takes-servers-in-another-order.md)
 - [Without a scratch disk, a prompt DeleteObjects of 1,000 keys fails](batch-delete-without-a-scratch-disk.md)
 - [After batches of deletes, a small catalog stayed full for good](batch-deletes-fill-a-small-catalog.md)
-- [In an outage, batch deletes that have waited for room are refused late](batch-is-refused-late.md)
+- [In an outage, batch deletes that have waited for room were refused late](batch-is-refused-late.md)
 - [A users file with one slip revoked nothing](broken-users-file-revokes-nothing.md)
 - [Running nodes followed the bucket's address to an empty bucket, or to another store](bucket-changes-under-running-nodes.md)
 - [When the bucket was put back to an earlier state, gateways that had seen later entries served the earlier ones](bucket-put-back.md)
 - [Any user could fill the catalog for good with lifecycle rules](bucket-settings-fill-the-catalog.md)
+- [A leap of the bucket's clock expires new objects](buckets-clock-leaps.md)
 - [With a budget, reads from memory stall in an outage of the bucket](budget-stalls-reads-in-an-outage.md)
 - [A burst of large settings could fill a catalog with a very small `--quota`](burst-fills-a-small-catalog.md)
 - [A download through an agent broke off if the gateways were busy for 5 s](busy-gateways-break-a-download.md)
@@ -64,6 +67,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy without a condition got 409 if its source was overwritten meanwhile](copy-of-a-busy-source-is-refused.md)
 - [A node with a replica of the bucket, or another list of servers, passed for a right one](copy-of-the-bucket.md)
 - [A copy went on after its linked source had dropped the reader](copy-outlasts-its-linked-source.md)
+- [A copy or a Complete replaced a sound object with one under a disabled KMS key](copy-takes-bytes-of-a-disabled-key.md)
 - [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
 - [A damaged entry waited minutes for its repair](damaged-entry-waits-minutes-for-repair.md)
 - [One damaged epoch record kept every catalog from opening](damaged-epoch-record.md)
@@ -76,16 +80,18 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A user could delete objects and leave no line in the access log](deletes-without-a-line.md)
 - [A key that might write somewhere could add to the log with requests that were denied](denied-repeat-adds-to-the-log.md)
 - [Two problems reached neither a log nor a metric](disagreement-raises-no-alarm.md)
+- [A write that is in doubt is committed again, and shares uncounted bytes](doubted-write-is-committed-again.md)
 - [A very slow download through an agent broke if its gateway failed](download-outlasts-its-ticket.md)
-- [Beside many downloads, an agent cannot repeat an upload whose gateway dies](downloads-leave-uploads-unprotected.md)
+- [Beside many downloads, an agent could not repeat an upload whose gateway died](downloads-leave-uploads-unprotected.md)
 - [A drain failed requests on kept connections](drain-drops-kept-connections.md)
 - [An orderly stop lost lines of the access log](drain-loses-lines-of-the-access-log.md)
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
 - [Disabling an earlier KMS key stops all writes](earlier-key-stops-all-writes.md)
 - [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
-- [An upload that a leader of 505ead59 opened can still miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
+- [An upload that a leader of 505ead59 opened could miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
 - [A 200 with an empty body, or with an error in it, passed for a success](empty-200-passes-for-success.md)
 - [A lifecycle rule with an empty `And` was accepted, and would expire every object](empty-and-expires-everything.md)
+- [An empty 200 from STS crashes every node](empty-answer-of-sts-crashes-nodes.md)
 - [DeleteObjects took an empty condition for none](empty-condition-in-a-batch.md)
 - [An empty page of the bucket's listing looped for ever, or was taken for an empty folder](empty-page-of-a-listing.md)
 - [When the second of two servers came back on an empty disk, nothing said why writes failed](empty-second-server-is-not-reported.md)
@@ -103,6 +109,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An export takes a store that is silent as a whole for stopped](export-takes-a-silent-store-for-stopped.md)
 - [Writes that failed in an outage of the catalog stopped the sweep](failed-commits-stop-the-sweep.md)
 - [A client took a copy that failed after 10 s for a success, and deleted its source](failed-copy-is-taken-for-a-success.md)
+- [A gateway that fails after a linked change keeps its key locked](failed-gateway-keeps-a-linked-key.md)
 - [Without the right to delete, nothing was collected and nothing was reported](failing-collector-goes-unreported.md)
 - [A gateway that had just started dated writes by a fast bucket](fast-bucket-after-a-restart.md)
 - [If the object server's clock was fast, Last-Modified was in the future](fast-clock-of-the-bucket.md)
@@ -121,6 +128,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A held PUT revived a deleted key once the catalog had forgotten the delete's date](forgotten-date-revives-a-key.md)
 - [A copy in parts cut its source short once the catalog had forgotten a delete](forgotten-delete-cuts-a-copy.md)
 - [Members that spelt the bucket's endpoint differently formed no store, and logged no reason](founders-in-other-words-wait-in-silence.md)
+- [Four slips around commits](four-slips-around-commits.md)
 - [After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence](fsck-hides-the-lost-writes.md)
 - [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
 - [`fsck --read` called sound objects spoilt during an outage](fsck-takes-failed-reads-for-damage.md)
@@ -137,6 +145,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway that can store only small segments stays ready](gateway-that-stores-only-small-segments-stays.md)
 - [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
 - [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
+- [Gateways that are upgraded first do not save a write that 505ead59 has cancelled](gateways-first-miss-a-cancelled-write.md)
 - [With a bucket that took over 2 s a request, no gateway became ready](guard-gives-up-on-a-slow-bucket.md)
 - [A guest who was taken out of an object's ACL could still read it with a ticket](guest-keeps-a-ticket.md)
 - [A guest's ticket outlived its object's return as a private one, and ended with a wider ACL](guest-ticket-outlives-a-return.md)
@@ -148,16 +157,18 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
 - [An idle leader kept an intent of the one before until its first command](idle-leader-keeps-an-intent.md)
+- [An idle store did not report the problems of its functions](idle-store-misses-its-functions.md)
 - [A rule that led to Intelligent-Tiering's archive passed for harmless](intelligent-tiering-archives-unseen.md)
 - [After an interrupted salvage, the next backup erased the last copy of the lost write](interrupted-salvage-costs-the-backup.md)
 - [One instance's inventory swelled the directory without bound](inventory-swells-the-directory.md)
 - [A sound token was called invalid while its issuer's keys were away](issuers-outage-is-called-an-invalid-token.md)
 - [A key that the server had taken, but did not have, stopped the log for good](key-taken-but-absent.md)
+- [KMS's rate limit broke linked downloads in mid-body](kms-rate-limit-breaks-a-linked-download.md)
 - [A test of the members could not fill its tables on busy cores](large-batch-starves-in-a-test.md)
 - [At a slow bucket, two large Completes made small copies fail](large-completes-keep-small-copies-out.md)
 - [Through a crowded agent, a download of an object of many parts ended with its gateway](large-download-has-no-ticket.md)
 - [One bucket's large expiry stopped all expiry](large-expiry-stops-all-expiry.md)
-- [A linked copy onto itself of over 16 MiB can lose to a queue of writes](large-linked-copy-is-starved.md)
+- [A linked copy can lose its source time after time](large-linked-copy-is-starved.md)
 - [If the log's last entry was lost before it had a mark, an acknowledged delete reappeared](last-entry-lost-without-a-mark.md)
 - [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
@@ -171,10 +182,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A write that was as late as a clock was slow got a stale 304](late-write-beside-a-slow-clock.md)
 - [A write that a direct client gave up undid a later one](late-write-of-a-direct-client.md)
 - [A write that a proxy had held undid a delete, although its connection had carried writes on time](late-write-on-a-prompt-connection.md)
+- [Two lists of promises disagreed on late writes and clocks](late-write-without-a-sign.md)
 - [A write that a proxy had held undid a delete, because another late write had just used its connection](late-writes-share-a-connection.md)
 - [A leader that was refused only `log/` stopped all writes, and kept leading](leader-refused-only-the-log.md)
 - [A leader that reached the log but not the segments went on leading, and writes got 503](leader-without-the-segments.md)
 - [The download of a deleted key broke off if its gateways restarted while its agent was paused](lease-lost-in-a-pause.md)
+- [A probe that is left in the bucket fails all later ones](leftover-probe-fails-all-others.md)
 - [A restored store that was restarted early reported "sweep stopped"](leftovers-stop-the-sweep-after-a-restart.md)
 - [A lifecycle rule with a misplaced filter expired the whole bucket](lifecycle-filter-ignored.md)
 - [A lifecycle rule on the store's bucket would delete acknowledged data](lifecycle-rule-deletes-data.md)
@@ -222,7 +235,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there](linked-if-none-match-replaces-a-plain-file.md)
 - [A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object](linked-interrupted-declaration.md)
 - [On versitygw, a slow Complete whose gateway had died revived a key that was deleted since](linked-join-outlasts-its-lock.md)
-- [Of racing PUTs of over 256 MiB to one linked key, the losers get SlowDown](linked-large-put-loses-a-race.md)
+- [Of racing PUTs of over 1 GiB to one linked key, the losers get SlowDown](linked-large-put-loses-a-race.md)
 - [While versitygw saved a large version, a failed PUT of another key waited, and revived that key](linked-large-version-holds-up-other-keys.md)
 - [On versitygw, a failed change of a large versioned object undid a later one](linked-large-version-outlasts-its-lock.md)
 - [A gateway that was paused for longer than its lock could still complete a linked PUT](linked-last-byte-outlives-a-pause.md)
@@ -299,13 +312,14 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
 - [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
-- [A malformed change of a linked key can abort another client's upload](malformed-change-aborts-an-upload.md)
+- [A change of a linked key that the bucket refused could abort another client's upload](malformed-change-aborts-an-upload.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
 - [In a bucket with many lifecycle rules, batches of deletes held up everybody's writes](many-rules-stall-the-log.md)
 - [If the bucket stalls on dozens of objects that are being read, other cold reads wait too](many-stalled-reads-hold-up-others.md)
 - [A lower `max_seconds` did not shorten keys that had been issued](max-seconds-spares-issued-keys.md)
+- [A member deleted the record of a salvage that succeeded](member-drops-a-salvages-record.md)
 - [A member with `--client-listen :2379` never voted again after a restart](member-listens-on-every-interface.md)
 - [A member read the records of a whole group of entries at once, without a bound](member-reads-a-group-at-once.md)
 - [A member whose disk had frozen said that it was led, and kept the others from founding an epoch](member-whose-disk-hangs.md)
@@ -342,8 +356,10 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One link's outage let another's objects be served after their KMS key was disabled](one-outage-excuses-every-key.md)
 - [After one SlowDown, the appender slept in its loop for 5 s](one-slowdown-stalls-the-appender.md)
 - [A direct write trusts the bucket in two ways](one-trip-trusts-the-bucket.md)
+- [The lab's `cut_in` let new connections through](one-way-cut-leaks.md)
 - [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
+- [Functions that ran other code for a moment left memory empty for 15 minutes](other-code-rests-every-slot.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
 - [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)
 - [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
@@ -355,14 +371,18 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One presigned upload could be turned into a lifecycle rule or an ACL](presigned-upload-empties-the-bucket.md)
 - [Three small ways in which the product falls short of its promises](promises-that-fall-short.md)
 - [A prompt write gets SlowDown because the scratch folder has gone](prompt-write-finds-the-disk-broken.md)
+- [A proxy's own 404 passed for an absent key](proxys-404-passes-for-an-absent-key.md)
+- [A proxy's 408 freed a linked key while its PUT was still on its way](proxys-408-frees-a-linked-key.md)
 - [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
 - [Tokens with a quoted expiry were refused](quoted-expiry-is-refused.md)
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
+- [rclone got 403 under the guide's policy for one prefix](rclone-cannot-write-its-prefix.md)
 - [An agent kept its read-ahead for as long as a gateway stalled the download](read-ahead-is-kept-in-a-stall.md)
 - [While readers fill the cores, writes get SlowDown from an idle bucket](readers-get-writes-refused.md)
-- [Reads get SlowDown if the bucket cannot send each of them one row within 28 s](reads-beyond-a-very-slow-bucket.md)
+- [Reads get SlowDown if the bucket cannot send each of them one cell within 28 s](reads-beyond-a-very-slow-bucket.md)
 - [After instances are lost, reads fail if the bucket is at its rate limit or slow](reads-fail-at-the-rate-limit.md)
+- [A rebuild believes a further server that has started on an empty folder](rebuild-believes-an-empty-server.md)
 - [Right behind many batch deletes, a rebuild takes longer than the promised 20 s](rebuild-right-behind-batch-deletes.md)
 - [A repeated write was looked for in entry 0](recall-names-no-entry.md)
 - [A replaced immutable object outlasted a restart of every gateway](recalled-object-outlasts-restarts.md)
@@ -377,6 +397,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The notes of a linked upload took refused and replaced parts for real ones](refused-part-spoils-a-linked-upload.md)
 - [A revoked agent's polls were logged as GetObject](refused-polls-are-logged-as-reads.md)
 - [A gateway that a firewall cut off with rejections was taken for dead, and bytes were collected under its reads](rejected-gateway-is-taken-for-dead.md)
+- [The agent's tests of relays failed beside the other packages](relay-tests-starve-in-ci.md)
 - [Under an immutable prefix, four headers can be outdated](remembered-headers-grow-old.md)
 - [`fsck --repair`, given the live catalog and a backup of the bucket, destroyed the backup](repair-destroys-a-backup.md)
 - [After the loss of an entry with its copy, writes waited for a look at every recent object in turn](repair-lists-every-object.md)
@@ -421,14 +442,17 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Salvage named at most 1,000 of the lost writes' blobs, and the sweep deleted the others unannounced](salvage-names-a-thousand.md)
 - [Salvage of a lost move let the sweep delete the object's bytes](salvage-of-a-lost-move.md)
 - [After the loss of a checkpoint's part, salvage let a refused CreateBucket replace the bucket](salvage-of-a-part-replaces-a-bucket.md)
+- [If the log's last entries were lost, salvage revived ACLs and lifecycle rules](salvage-of-the-last-entries-revives-settings.md)
 - [Salvage brought back a lifecycle rule, which then expired objects whose own entries all survived](salvage-revives-a-lifecycle-rule.md)
 - [Salvage made a private bucket public again, and dropped quotas without a word](salvage-revives-an-acl.md)
 - [If salvage came before an old store's first rebuild, nothing stopped an appender of format 1 or 2](salvage-writes-no-barrier.md)
-- [samtools exited 0 when its last part or its Complete was refused](samtools-hides-a-refused-write.md)
+- [samtools and bcftools exited 0 when their last part or their Complete was refused](samtools-hides-a-refused-write.md)
 - [Only the first of several servers was tested for If-None-Match](second-server-ignores-conditions.md)
 - [Stalls and failures that were seen, but not reproduced](seen-but-not-reproduced.md)
 - [A copy onto itself in parts undid an acknowledged change](self-copy-in-parts-undoes-a-change.md)
+- [A short leap of the bucket's clock dates later versions ahead](short-leap-of-the-buckets-clock.md)
 - [A short page of a listing was taken for the whole](short-page-is-taken-for-whole.md)
+- [A repeated scan that is a little larger than the fleet evicts hot data](short-scan-evicts-hot-data.md)
 - [`provision --delete` deleted the functions that it was to keep](shrinking-deletes-the-whole-fleet.md)
 - [One silent connection to a member's client port held up a rebuild for two minutes](silent-connection-holds-up-a-rebuild.md)
 - [Status found no problem while a silent gateway kept garbage in the bucket](silent-gateway-stops-collection-unseen.md)
@@ -439,7 +463,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With eight gateways and a slow bucket, no write is acknowledged](slow-bucket-acknowledges-nothing.md)
 - [At a slow bucket the store served, but a rebuild never began](slow-bucket-is-never-rebuilt-from.md)
 - [A client whose clock is behind can be refused a key that another machine has just written](slow-clock-behind-a-proxy.md)
-- [In a busy store, a client with a slow clock is refused on every new connection](slow-clock-is-refused-in-a-busy-store.md)
+- [In a busy store, a client with a slow clock was refused on every new connection](slow-clock-is-refused-in-a-busy-store.md)
 - [A linked copy onto itself got 503 beside a slow gateway](slow-gateway-fails-a-linked-copy.md)
 - [While the bucket's listings take over 3 s, a Complete or a copy may get 503 at every try](slow-listings-fail-completes.md)
 - [A member with a slow disk kept the leadership](slow-member-disk-is-not-judged.md)
@@ -481,8 +505,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Tiny objects were judged by the wrong KMS key](tiny-object-outlasts-an-earlier-key.md)
 - [Tiny objects take a gateway past its memory limit](tiny-objects-swell-the-cache.md)
 - [An agent sent its web identity's token to whatever listened at a plain address](token-goes-to-a-stranger.md)
+- [fsck and salvage failed on a bucket that queues its requests](tools-swamp-a-slow-bucket.md)
 - [A second catalog opened beside members that had lost the bucket, and the first went on serving deleted keys](twin-beside-members-without-the-bucket.md)
-- [A claim such as `"Exp": "senior"` gets a token refused](twin-claim-spoils-a-token.md)
+- [A claim such as `"Exp": "senior"` got a token refused](twin-claim-spoils-a-token.md)
 - [A paused agent's download of a deleted key broke off, because another agent had its name](two-agents-share-a-name.md)
 - [Two gateways with one name both served, and bytes were collected under one's downloads](two-gateways-with-one-name.md)
 - [A gateway and a leader whose clocks were both slow had the Go SDK's writes refused](two-slow-clocks-outvote-the-bucket.md)
@@ -500,6 +525,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Beside 64 uploads, a listing through an agent broke off at its gateway's death](uploads-leave-listings-unprotected.md)
 - [`usage` billed copies as storage](usage-bills-copies-as-storage.md)
 - [A Version 2 URL for one prefix listed the whole bucket](version-2-url-lists-everything.md)
+- [Turning versions on in a linked bucket broke downloads of unchanged objects](versioning-breaks-a-linked-download.md)
 - [A very slow bucket's bandwidth goes to writes that are then given up](very-slow-bucket-loses-the-first-writes.md)
 - [`warm` reported 100 % while another zone held nothing](warm-passes-a-cold-zone.md)
 - [With wide stripes, decoding takes a gateway past its memory limit](wide-stripes-swell-the-coder.md)
@@ -509,5 +535,6 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A write that was under way entered the log of a restored bucket, and its key had neither version](write-in-flight-enters-a-restored-bucket.md)
 - [A key that may only write learnt whether it had guessed an object's bytes](write-only-key-reads-etags.md)
 - [A write that gave way was told a date for which the other version was "not modified"](write-that-gives-way-is-told-a-wrong-date.md)
+- [A write through an agent waited over 5 s at a gateway that had lost the bucket](write-waits-at-a-gateway-without-the-bucket.md)
 - [A body that was cut short or changed on its way to the bucket was stored, and acknowledged](writes-without-checksums.md)
 - [With another number of servers on every node, the store acknowledged writes that could not be read afterwards](wrong-list-on-every-node.md)

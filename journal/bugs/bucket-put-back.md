@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayNeverServesAnEarlierStateThanItHasSeen` in `internal/metadata/commitlog`, which fails without the fix.
 
 **Cost.** Format 3, for the head and for the answer to a commit. After a deliberate restore, the gateways must be restarted.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. If nobody remembers the later state, no fix is possible without a witness outside the store. Gateways that have a disk could keep a note, which would narrow it.

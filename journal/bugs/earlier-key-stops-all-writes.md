@@ -19,3 +19,5 @@
 **Cost.** Under KMS, each member reads two small objects every 5 s. Each check of the upkeep reads one more byte.
 
 **Test.** `TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord` in `test`, against a proxy that stands for KMS.
+
+**Checked** by a tester of the members' fixes, who wrote none of this. What it cannot cover is rightly argued, but wider: a gateway must lead, and the nodes must run on until its next check, which took 7 s in one run.

@@ -20,3 +20,5 @@ The export must give the new version for the first. For that to be right in the 
 | Exit with 1 after that warning. | No export of a store that died amid a write succeeds until a cluster has been started on it. |
 
 **Test.** `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped` in `internal/export`, an expected failure, and `TestAWriteThatASilentStoreHasNotClaimedIsNotExported`.
+
+**Checked** by a tester of the members' fixes, who wrote none of this. The two buckets do look alike. But that shows a cost, a third trip or exit code 1 for the guessed keys, and not that no fix is possible.

@@ -1,6 +1,6 @@
 # If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s
 
-**State:** fixed. No fix is possible if a gateway and the leader are led to the copy together. **Found by:** review of the fixes.
+**State:** fixed for one node. Open if a gateway and the leader are led to the copy together. **Found by:** review of the fixes.
 
 **How it showed.** The proxy keeps its connections open while it changes their target. If it did so for a gateway, the segments of its writes were in the copy only, and nobody else could read them.
 If it did so for the catalog's leader, the entries were.
@@ -30,3 +30,5 @@ The answer to a commit has a new field, and members ask each other their questio
 | a PUT of 1 MiB | 172 ms | 282 ms |
 | an upload of one such part, all three calls | 279 ms | 444 ms |
 | the longest of eight such PUTs after the leader is cut from the bucket | 1.27 s | 1.40 s |
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That is not built, and no test shows the case.

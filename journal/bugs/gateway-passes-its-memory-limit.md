@@ -1,6 +1,6 @@
 # A gateway passes its memory limit
 
-**State:** fixed. **Found by:** testers of reads and of overload, who did not write the code, and by `.ci/run`, in which `TestThePromisesHoldBesideSlowClients` once saw 506 MB of 500.
+**State:** fixed. That it keeps fewer connections than promised under TLS is open. **Found by:** testers of reads and of overload, who did not write the code, and by `.ci/run`, in which `TestThePromisesHoldBesideSlowClients` once saw 506 MB of 500.
 
 **How it showed.** Evictions beside slow downloads took a gateway of 2 GB to 2.4. One of 500 MB took 576 under 24 readers and 24 writers, and 743 beside 1,000 slow clients.
 

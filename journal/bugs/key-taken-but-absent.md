@@ -1,6 +1,6 @@
 # A key that the server had taken, but did not have, stopped the log for good
 
-**State:** [a limit](../../docs/limits.md#the-bucket), for a server that passes the test at the start. None is known to do this: versitygw with `--sidecar`, where it showed, is now refused. Nothing is lost. **Found by:** a tester.
+**State:** open, for a server that passes the test at the start. None is known to do this: versitygw with `--sidecar`, where it showed, is now refused. Nothing is lost. **Found by:** a tester.
 
 **How it showed.** The store's own bucket was on versitygw with `--sidecar`, and that server was killed again and again under small writes. In two runs of three, after 14 and 15 kills, no write succeeded any more.
 After a restart of all nodes the store did not serve at all. Without `--sidecar`, 60 kills did no harm.
@@ -28,3 +28,5 @@ A PUT without a condition could overwrite an entry that has been acknowledged, a
 **Test.** `TestAServerThatKeepsMetadataApartFromTheBytesIsRefused` in `internal/backing`, `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` in `test`, and `TestAKeyThatIsTakenButAbsentIsNamed` in `internal/metadata/commitlog` fail without the fix. `TestARebuildGetsPastAKeyThatIsTakenButAbsent` is expected to fail.
 
 **Cost.** A store on versitygw with `--sidecar` must be copied to another server before this version serves it. Linked buckets are not tested so. Each node makes four more requests to each server at its start, beside the others.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. That no fix is possible is not shown. A new epoch could fence the old leader and go on under other names, as a migration does. Or a test at the start could show that the server honours `If-Match`. Neither is built.

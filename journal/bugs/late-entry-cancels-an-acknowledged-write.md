@@ -1,6 +1,6 @@
 # A dead leader's late entry cancelled an acknowledged write
 
-**State:** fixed. **Found by:** a tester of the catalog's members, who did not write the code.
+**State:** fixed. Open for a rebuild from a log of 505ead59 alone. **Found by:** a tester of the catalog's members, who did not write the code.
 
 **How it showed.** A PUT got 200 and was read back. After the next rebuild its key had the version before. An acknowledged copy lost its bytes once its source was deleted, with no rebuild.
 It took two late requests to the log and a change of leader, or one leader whose entry got 403 while the next landed, as a tester of the core then showed. 741 faults at random had missed it, as had 10,000 simulated seeds.
@@ -51,3 +51,5 @@ The case of the 403 passed at first, because a simulated member never noticed th
 `TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey` in `internal/metadata/commitlog` shows the key that a rebuild puts back, and is expected to fail.
 
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. Such a rebuild cannot know whether the write was acknowledged. But putting the key in doubt would end the wrong answer, at a cost in availability. To settle it is no fix, since readers may have seen the old version since.

@@ -1,6 +1,6 @@
 # An overwrite broke off a linked download that the bucket itself would have finished
 
-**State:** fixed. What is left is [a limit](../../docs/limits.md#linked-buckets). **Found by:** review of ced245f.
+**State:** fixed, unless the gateway dies after the overwrite. That is open. **Found by:** review of ced245f.
 
 **How it showed.** Every run of real clients met it. A tester saw it on a versioned bucket of versitygw too.
 
@@ -34,3 +34,5 @@ That still broke off if memory lost the object meanwhile, the bucket had closed 
 Through an agent, a download outside an immutable prefix then came from one gateway, which a crowd paid for. [It has a plan again](../linked-plans.md).
 
 **Test.** `linked_outlast_test.go` in `internal/s3api`, whose first test was the expected failure, and `outlast_test.go` in `internal/linked`.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if every node that holds the rest dies: a second gateway could hold a spare GET. The tester would leave it, since the bucket's own client is no better off. No expected failure shows it.

@@ -19,3 +19,5 @@ Nor would that order a slow delete, which takes no place in the queue. To refuse
 **Test.** `TestAPutRevivesNothingHoweverSlowlyItsServerSavesAVersion` and `TestAPutThatWaitsBehindADirectWritersLargeVersionRevivesNothing` in `internal/linked`, which are expected to fail.
 
 **Cost.** None.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No request can verify that another server keeps the order, so writing only to S3 is a choice of scope. The order must rest on S3's behaviour: `If-Match` on every write narrows that, but not for bytes that return.

@@ -20,3 +20,5 @@ A listing waits likewise, and then looks up the keys whose second was running (`
 
 **Cost.** A read of an object that is about a second old or less waits for up to 1.2 s, and costs the bucket one more GET, or two more HEADs. So does
 a client's HEAD just after its own PUT. A listing that has such objects waits as long, and costs a HEAD for each. Not measured.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. The wait of up to 1.2 s cannot be avoided while a date must name one version, and be the bucket's own.

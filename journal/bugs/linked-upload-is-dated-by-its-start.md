@@ -1,6 +1,6 @@
 # `If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts
 
-**State:** fixed. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
+**State:** fixed for conditions. That two versions are told with one date is open. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
 
 **How it showed.** With no fault. A placeholder was written, and an upload begun in the same second. A reader took the placeholder's first bytes and its date. After the Complete, it got the rest from the new version.
 

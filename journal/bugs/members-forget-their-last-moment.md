@@ -1,6 +1,6 @@
 # Members believed a bucket that was put back by a moment
 
-**State:** fixed. **Found by:** the project's own page of limits, which called it impossible to fix. A tester of the members, who did not write the code, showed it.
+**State:** fixed for sound disks. Open if a member's disk gives errors. **Found by:** the project's own page of limits, which called it impossible to fix. A tester of the members, who did not write the code, showed it.
 
 **How it showed.** All nodes were stopped just after a delete, and the object server came back without its entry. The key was back, and nothing was reported. The loss of both objects of the last entry was as silent, if all nodes died before its mark.
 
@@ -23,3 +23,5 @@ And a leader whose wait had failed answered from the receipts, which now wait to
 
 **Tests.** `TestMembersThatAreKilledRightAfterAWriteRememberIt` and `TestNoWriteIsAcknowledgedBeforeMostMembersHaveSyncedTheirNotes` in `test`.
 `TestANoteOutlastsItsProcessAtAnyMoment` and `TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage`. No power was cut.
+
+**Checked** by a tester of the members' fixes, who wrote none of this. That a disk with errors counts as synced is a choice for availability, and its quick failure even beats a sound member's sync. It could count only when two sound members cannot answer. That is not built, and no expected failure shows it.

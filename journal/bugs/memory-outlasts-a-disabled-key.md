@@ -1,6 +1,6 @@
 # Memory served bytes for as long as it held them after their KMS key was disabled
 
-**State:** fixed, but for [an outage of the bucket](../../docs/limits.md#a-disabled-kms-key-in-an-outage). **Found by:** review of 45033b0.
+**State:** fixed, but for [an outage of the bucket](../../docs/limits.md#a-disabled-kms-key-in-an-outage). Open for a download that has begun. **Found by:** review of 45033b0.
 
 **How it showed.** A proxy before the lab's object server reported `aws:kms`, and then answered reads and writes with `KMS.DisabledException`. 125 s later, 45033b0 still served an object of 1 MiB from instances, and a tiny one from the catalog.
 Each read keeps an object in memory for another hour. Nothing ran against KMS itself, so its codes are from memory of AWS's documentation.
@@ -28,3 +28,5 @@ An upload that spans two changes of the default could have a key in its middle t
 **Test.** `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` and `TestNoLinkedBytesAreServedOnceTheirKeyIsRefused` in `internal/s3api`, which fail without the check, and the tests of `kmscheck` on a fake clock.
 
 **Cost.** None without KMS, but for a read of the catalog every 5 s. With it, up to two GETs a minute for each gateway and object in use, and one trip for the first read of an older object, and for the first copy of any. Not measured.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for an outage while reads from memory must outlast one. But a download that has begun could ask again every two minutes, and break its connection. That is not built, and no test shows it.

@@ -53,3 +53,5 @@ Any kill of a busy leader can do that, so it was taken out.
 **Test.** `TestAWriteInTheSecondOfADownloadIsModifiedSince` in `internal/object` and `TestAVersionIsModifiedSinceATimeWithinASlowBatchWhoseApplierDies` in `internal/metadata/catalog`, which are expected to fail.
 
 **Cost.** None.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible within the second itself: each of the three attempts only moved the wrong answer.

@@ -1,6 +1,6 @@
 # Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s
 
-**State:** [a limit](../../docs/limits.md#nodes-and-clients) of kernels before 6.15. **Found by:** the checker, in [seed 9208](../four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
+**State:** open, on kernels before 6.15. **Found by:** the checker, in [seed 9208](../four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
 
 **How it showed.** Beside 1,000 slow clients, a reader that had paused waited 5.6 s for its next bytes.
 
@@ -13,3 +13,5 @@
 **Test.** `TestASenderWhoseBytesAreDroppedTriesAgainWithinASecond` in `internal/cluster/network` is allowed to fail on an older kernel. That it fails there was seen by asking for an option that no kernel has.
 
 **Cost.** None on an older kernel, where the option does nothing. On a newer one, a reader that has gone silent is sent a packet every second, and is given up after 5 minutes. Not measured.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for a direct client's socket, but an agent could ask again on a new connection. That is not built.

@@ -20,3 +20,5 @@
 **Cost.** None without damage.
 
 **Tests.** `TestADamagedPartCostsOnlyItsKeysAndCanBeSalvaged` in `test`, `TestACommandWhoseRecordsAreLostFailsAlone` in `internal/metadata/catalog`, and `TestALostPartIsAskedForOnlyByTheDownload` in its `tables`.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. With both copies of a part damaged, nothing can bring its records back once the earlier checkpoint and log are truncated.

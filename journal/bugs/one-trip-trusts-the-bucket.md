@@ -45,3 +45,5 @@ So the only fix is to ignore the flag, which anybody gets by not giving it. That
 `TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt` fails with the early claim. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
 
 The claim hid three planted bugs from the simulation, whose scripts use direct PUTs. Gateways of 505ead59 still send those, so the simulation got a way in which claims are left out.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible in one trip, but one exists: witness every write under `--backing-is-s3`, and keep the direct way for `--backing-owner`. Its cost is no reason to leave the bug. That the operator's word was false may be.

@@ -1,6 +1,6 @@
 # A bucket that was put back under running members was repaired and swept, so that a replaced key had neither version
 
-**State:** what is left, that a restore which goes object by object stops writes about 10 s late, is [a limit](../../docs/limits.md#the-bucket). The stack's bucket policy prevents it. `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` is expected to fail. **Found by:** a tester.
+**State:** what is left, that a restore which goes object by object stops writes about 10 s late, is open. That a restore can take writes at all is [a limit](../../docs/limits.md#the-bucket). The stack's bucket policy prevents it. `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` is expected to fail. **Found by:** a tester.
 
 **How it showed.** The object server came back on a snapshot of its disk, while the members ran on. `status` found no problem. After a restart a replaced key gave 503 for good, and none of the snapshot's segments was left.
 
@@ -44,3 +44,5 @@ At first the listings were not hedged, and a Complete got 503 while a fifth of a
 Nor were they bounded, and a tester's 256 copies of one large object failed every write, and took the gateway to 3.6 GB. Now requests for the same bytes share a look, and a gateway has 128 listings under way
 at most (`TestACrowdOfCopiesSendsTheBucketFewListings`), and [as many again for medium objects, and for small ones](large-completes-keep-small-copies-out.md). So it copies or completes only two to four large objects at a time, and a request that has waited 4 s for that gets 503 SlowDown.
 So does one whose look takes 10 s (`TestALookForSegmentsAtSlowListingsEndsInTime`), as that of several gigabytes does [once each listing takes over 3.3 s](slow-listings-fail-completes.md). Each 512 GiB add 10 s; nothing that large was tried. While a listing takes over 4 s, all of them get 503, although PUTs go on.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No store can keep the writes that a restore deletes. But the 10 s of further acknowledgements are a choice of cost, and so a known issue.

@@ -1,6 +1,6 @@
 # Salvage gave one account's deleted objects to the next owner of the bucket's name
 
-**State:** fixed. **Found by:** a tester of the operator's tools, who did not write the code.
+**State:** fixed, unless every record of the newer bucket is lost. That is open. **Found by:** a tester of the operator's tools, who did not write the code.
 
 **How it showed.** Behind a lost entry, one account emptied and deleted a bucket, and another created one of that name. The operator named the right owner, who could then read the first one's objects under `.salvaged/`.
 
@@ -17,3 +17,5 @@ The accounts show that, since the new owner is still charged for them, and the b
 **Cost.** None, but in such a salvage: one more scan of the versions if a table is lost.
 
 **Tests.** `TestSalvageGivesNobodyWhatAnotherHadUnderTheSameName` and `TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName` in `internal/metadata/salvage`.
+
+**Checked** by a tester of the members' fixes, who wrote none of this. By reading, the two owners' objects indeed cannot be told apart then. But they could all be put aside, and not given to one. That is not built, and no expected failure shows it.

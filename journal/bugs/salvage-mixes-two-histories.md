@@ -23,3 +23,5 @@ The copy alone is not enough. A rebuild that is under way goes on refusing, and 
 `TestSalvageAppliesNoEntryOfAnotherHistory`, beside them, is expected to fail.
 
 **Cost.** Such a salvage also keeps versions that were rightly replaced, if their bytes are still there.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. Salvage cannot name keys that no entry names. Only putting every key in doubt would avoid that, and the operator has accepted the loss.

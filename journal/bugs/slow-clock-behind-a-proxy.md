@@ -1,6 +1,6 @@
 # A client whose clock is behind can be refused a key that another machine has just written
 
-**State:** [a limit](../../docs/limits.md#nodes-and-clients). **Found by:** a tester.
+**State:** open. **Found by:** a tester.
 
 **How it showed.** Behind nginx, a machine whose clock was 60 s behind got 503 through all of boto3's retries, when it deleted what another had just
 written with the same access key. Without nginx, the JavaScript SDK fails at once with a stream, which it never repeats. No answer is wrong, and
@@ -17,3 +17,5 @@ delivers exactly that, after its client has given up both attempts and made a la
 **Cost.** None.
 
 **What a user can do.** Keep clocks within a second, give each machine its own access key, or use an agent.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible while the date of a signature stops late writes. But S3 does not refuse this request, so it is that rule's price, and no limit of every store.

@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayAnswersAChallengeOnlyForACatalogThatServes` and `TestAGatewayServesNothingFromACatalogThatWasReplaced` in `internal/gateway`, which fail if `defend` does nothing.
 
 **Cost.** Each gateway lists `epochs/` every 2 s.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible while reads from memory must outlast an outage of the bucket. A lease would end the stale reads, and break that promise.

@@ -1,6 +1,6 @@
 # `usage` billed copies as storage
 
-**State:** fixed. **Found by:** a tester of the operator's tools, who did not write the code.
+**State:** fixed, once a scan has seen the copies. Open for logs of 505ead59. **Found by:** a tester of the operator's tools, who did not write the code.
 
 **How it showed.** One object was copied 19 times. `usage` gave 20 times the storage that the bucket held.
 
@@ -15,3 +15,5 @@
 Now a change of a hundredth of the stored bytes brings the next scan on, for up to half of the time (`TestNewCopiesInALargeCatalogLeaveTheBillOfADayRight`).
 
 **Left.** Logs of 505ead59 still overstate, and no program can mend that. A log that begins after a copy was made is byte for byte that of a store in which the same bytes were uploaded twice.
+
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for a log that begins after the copy. But that of the expected failure holds both the PUT and the copy, and `usage` could follow keys through it. Also, copies that replace objects of their own size change no stored bytes, so a large catalog still waits long for its scan. Watching the released bytes too would end that.
