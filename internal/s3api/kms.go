@@ -5,6 +5,7 @@ package s3api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -127,6 +128,19 @@ func (c *call) checkPartsKMS(parts []object.Part) error {
 		}
 	}
 	return c.checkSharedKMS(old)
+}
+
+// checkBodyKMS does the same for a body that took so long that the key of its first bytes may have been disabled. Its
+// client is told to send it again, which stores it under today's key.
+func (c *call) checkBodyKMS(blob stripe.Blob) error {
+	if time.Since(c.start) < kmscheck.Bound {
+		return nil
+	}
+	body := object.Version{Content: stripe.NewContentID(), Size: blob.Size, Blobs: []stripe.Blob{blob}}
+	if err := c.checkOwnKMS(body, unknownAge, span{length: blob.Size}); err != nil {
+		return fmt.Errorf("%w: %v", object.ErrUnavailable, err)
+	}
+	return nil
 }
 
 // kmsOfLink returns the Checker of one link, so that another's outage excuses none of its reads.

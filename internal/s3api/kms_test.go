@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
@@ -18,6 +19,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 // oneKey is a bucket that has everything under one KMS key.
@@ -215,4 +217,30 @@ func TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey(t *testing.T) {
 		failure = fmt.Errorf("it gets %d", got.status)
 	}
 	knownissue.Expect(t, "bugs/earlier-tiny-object-outlasts-its-key.md", failure)
+}
+
+// slowTier takes minutes over each body.
+type slowTier struct{ store.Tier }
+
+func (t slowTier) Write(ctx context.Context, blob stripe.Blob, by store.Writer, body io.Reader) error {
+	time.Sleep(3 * time.Minute)
+	return t.Tier.Write(ctx, blob, by, body)
+}
+
+func TestALongPutReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
+	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: "503 ServiceUnavailable"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite(t)
+			c := s.gatewayInMemory()
+			c.do("PUT /bkt", "").is("200")
+			c.do("PUT /bkt/k", "old").is("200")
+			s.gatewayInMemory(func(config *s3api.Config) {
+				config.KMS = &oneKey{answer: answer}
+				config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: slowTier{s.tier}})
+			}).do("PUT /bkt/k", "new").is(want)
+			if answer != nil {
+				c.do("GET /bkt/k", "").holds("old")
+			}
+		})
+	}
 }

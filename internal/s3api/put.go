@@ -103,5 +103,8 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 		return digest, err
 	}
 	fromAgent := c.header(protocol.AskHeader) != ""
-	return store.Body{Reader: body, Size: promise.Size, Spread: fromAgent, Encryption: of.Encryption(), UnderKMS: c.config.KMS.InUse(), Finish: finish}, body.Close
+	return store.Body{
+		Reader: body, Size: promise.Size, Spread: fromAgent, Finish: finish,
+		Encryption: of.Encryption(), UnderKMS: c.config.KMS.InUse(), CheckStored: c.checkBodyKMS,
+	}, body.Close
 }

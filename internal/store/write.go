@@ -36,6 +36,8 @@ type Body struct {
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)
+	// CheckStored, if set, can refuse the bytes once they are in the bucket.
+	CheckStored func(stripe.Blob) error
 }
 
 // Put writes an object, if c holds of the key when the write is committed.
@@ -101,6 +103,9 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 	blobs := catalog.BlobsOf(part)
 	c := &commit{Write: w, bytes: s.log.NewBytesCheck(func(ctx context.Context) error { return s.checkBody(ctx, blobs) })}
 	part, err := c.receive(ctx, part, body, opOf)
+	if err == nil && len(blobs) > 0 && body.CheckStored != nil {
+		err = body.CheckStored(part.Blob)
+	}
 	if err != nil {
 		c.withdraw()
 		s.tier.Forget(blobs)

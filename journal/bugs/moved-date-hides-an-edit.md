@@ -18,4 +18,6 @@ So the second write must not be answered within T. The same argument forces the 
 | Move the date only in HEAD and GET, since syncs use listings | A listing after a HEAD would then show it going back. |
 | Mark a version only if the one before was read | Every read of a new object would have to be recorded, and the case above remains. |
 
+So a fix exists, and has not been taken. A tester who checked this argument agrees that only holding the answer ends the bug, and thinks it worth its cost. No fault test has run with it.
+
 **Test.** `TestARefusedConditionDatesNoVersionAfterItsWrite` is expected to fail.
