@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/object"
 )
 
 const (
@@ -249,7 +250,7 @@ func (r *run) copyTable(ctx context.Context, table checkpoint.Table, folder stri
 	for part := 0; part < len(had.CRCs) && err == nil; part++ { // one at a time, which bounds the memory
 		_, err = had.ReadPart(ctx, r.target, part)
 	}
-	if found && !errors.Is(err, checkpoint.ErrIncomplete) {
+	if found && !errors.Is(err, checkpoint.ErrIncomplete) && !errors.Is(err, object.ErrKeyRefused) {
 		return had, err
 	}
 	return table.CopyTo(ctx, r.Source, r.target, folder)

@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/gc"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -253,7 +254,7 @@ func (r *run) supply(ctx context.Context, l lack) error {
 			return nil
 		}
 		switch err := r.verify(ctx, l.stripe, l.Segment); {
-		case errors.Is(err, backing.ErrSpoilt):
+		case errors.Is(err, backing.ErrSpoilt), errors.Is(err, object.ErrKeyRefused): // a new copy gets the target's present key
 			send = r.replaceSegment
 		case errors.Is(err, backing.ErrRejected) && !r.TrustTarget:
 			return fmt.Errorf("read the target, which --trust-target spares: %w", err)

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
 )
 
 // partPrefix is where a backup's tables go. Those under checkpoint.PartPrefix would
@@ -116,6 +117,9 @@ func checkEmpty(ctx context.Context, bucket backing.Bucket) error {
 func readRun(ctx context.Context, bucket backing.Bucket, run uint64, of identity.Store) (record runRecord, _ error) {
 	key := history.Numbered(identity.BackupPrefix, run)
 	data, err := bucket.Get(ctx, key)
+	if errors.Is(err, object.ErrKeyRefused) { // it may be another store's backup, or hold what this store has lost
+		return record, fmt.Errorf("%w: nothing shows whose backup it is, so enable its KMS key for one more backup, or use an empty bucket: %w", ErrRefused, err)
+	}
 	if err != nil {
 		return record, err
 	}

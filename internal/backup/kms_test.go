@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/object"
+)
+
+// earlierKey is a target that refuses to read some objects, until they have been deleted.
+type earlierKey struct {
+	backing.Bucket
+	under sync.Map
+}
+
+// underEarlierKey refuses all that a target holds by now.
+func underEarlierKey(to *backingtest.Fake) *earlierKey {
+	e := &earlierKey{Bucket: to}
+	for _, key := range to.Keys() {
+		e.under.Store(key, true)
+	}
+	return e
+}
+
+var errDisabled = errors.Join(backing.ErrRejected, object.ErrKeyRefused)
+
+func (e *earlierKey) Get(ctx context.Context, key string) ([]byte, error) {
+	if _, refused := e.under.Load(key); refused {
+		return nil, errDisabled
+	}
+	return e.Bucket.Get(ctx, key)
+}
+
+func (e *earlierKey) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if _, refused := e.under.Load(key); refused {
+		return nil, errDisabled
+	}
+	return e.Bucket.GetRange(ctx, key, offset, length)
+}
+
+func (e *earlierKey) Delete(ctx context.Context, keys ...string) error {
+	for _, key := range keys {
+		e.under.Delete(key)
+	}
+	return e.Bucket.Delete(ctx, keys...)
+}
+
+func TestABackupReplacesWhatItsTargetHasUnderADisabledKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a", "b"), backingtest.New()
+		s.checkpoint()
+		s.backUp(to)
+		disabled := underEarlierKey(to)
+		s.backUp(to) // with a new default key, while the earlier one is still enabled
+		s.backUp(disabled)
+		for _, key := range to.Keys() {
+			if _, err := disabled.Get(t.Context(), key); err != nil {
+				t.Errorf("%s: %v", key, err)
+			}
+		}
+		expectOneOf(t, to, s.written)
+	})
+}
+
+func TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		before := to.Keys()
+		if _, err := Run(t.Context(), s.config(underEarlierKey(to))); !errors.Is(err, ErrRefused) || !slices.Equal(to.Keys(), before) {
+			t.Errorf("the backup ends with %v, and leaves %q of %q", err, to.Keys(), before)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# Disabling a target's earlier KMS key stopped all backups to it
+
+**State:** fixed if a backup has run since the default key changed. Any other target is still refused, now with the way out. **Found by:** a tester of the members, who did not write the code.
+
+**How it showed.** The target's default key was changed, and the earlier one disabled. Each backup then ended with a bare `KMS.DisabledException`.
+
+**Cause.** A run reads the last run's record, and the tables and segments that it keeps. Each stays under the key that it was written with.
+
+**Fix.** A table or segment whose key is refused is copied anew, like one that has rotted. If the record's key is refused, the run changes nothing, and says to enable the key for one more backup, or to use an empty bucket.
+
+**Options.** To go on without the record could overwrite another store's backup, or one that holds what this store has lost. Either is whole again once its key is enabled.
+
+**Cost.** Those bytes are copied once more. With `--trust-target` no segment is read, so none is replaced.
+
+**Tests.** `TestABackupReplacesWhatItsTargetHasUnderADisabledKey` and `TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched` in `internal/backup`.
