@@ -12,10 +12,14 @@
 
 **A lost table** did the same, since older tables then bring records back ([`revived.go`](../../internal/metadata/salvage/revived.go)).
 A version whose stamp is older than its bucket is now moved aside too, and the operator is asked whose it is. The test also showed the reverse: the former owner's bucket came back, over the new owner's objects.
-The accounts show that, since the new owner is still charged for them, and the bucket is then ownerless. If every record of the new bucket is lost, nothing says where it began, so the operator's choice gets the objects of both.
+The accounts show that, since the new owner is still charged for them, and the bucket is then ownerless. If every record of the new bucket is lost, nothing says where it began, so the operator's choice gets the objects of both. To put them all aside would leave the operator the same choice under another name.
+
+**A gap in that,** found while the test of this remainder was written: the bucket was ownerless only if the former owner's account did not add up. If both had as many objects and bytes, it did, and the former owner got the new one's objects with no question asked.
+An account that is charged for exactly what a bucket holds is now a claimant too (`TestAFormerOwnerWhoHadAsManyBytesGetsNoneOfTheNewOnes`). By reading, the gap stays if that account has also lost another bucket's record.
 
 **Cost.** None, but in such a salvage: one more scan of the versions if a table is lost.
 
 **Tests.** `TestSalvageGivesNobodyWhatAnotherHadUnderTheSameName` and `TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName` in `internal/metadata/salvage`.
 
-**Checked** by a tester of the members' fixes, who wrote none of this. By reading, the two owners' objects indeed cannot be told apart then. But they could all be put aside, and not given to one. That is not built, and no expected failure shows it.
+**Checked** by a tester of the members' fixes, who wrote none of this. By reading, the two owners' objects indeed cannot be told apart then. But they could all be put aside, and not given to one. That is not built.
+`TestTheLossOfEveryRecordOfABucketGivesItsOwnerNothingOfTheFormerOnes` shows the remainder, and is expected to fail.

@@ -44,7 +44,9 @@ func claimants(ctx context.Context, c *catalog.Catalog) (map[string][]string, er
 		}
 		for _, b := range buckets {
 			holds, unexplained := used[catalog.Holder{Bucket: b.Name}].Objects, used[catalog.Holder{User: b.Owner}] != catalog.Amount{}
-			if unexplained && b.Owner != a.User && holds > 0 && holds <= used[a.Holder].Objects {
+			// The former owner's account can fit too, if its objects were as many and as large.
+			fits := used[catalog.Holder{Bucket: b.Name}] == used[a.Holder]
+			if (unexplained || fits) && b.Owner != a.User && holds > 0 && holds <= used[a.Holder].Objects {
 				found[b.Name] = append(found[b.Name], a.User)
 			}
 		}

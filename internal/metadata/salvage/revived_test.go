@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
@@ -106,6 +107,35 @@ func TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName(t *testing.T) {
 			t.Errorf("the keys have gone to %v, want %v", got, want)
 		}
 	}
+}
+
+// holdersAfterALostHandover loses the table in which a name has changed hands. Each owner has put one object, of the same size.
+func holdersAfterALostHandover(t *testing.T) map[string]string {
+	l := newLayers(t)
+	l.create("former")
+	l.commit("old", l.put("old"))
+	l.flush()
+	l.commit("old", catalog.Delete{Bucket: l.bucket, Key: "old"})
+	l.commit("", catalog.DeleteBucket{Bucket: l.bucket})
+	l.create("heir")
+	lost := l.flush()
+	l.commit("new", l.put("new"))
+	l.flush()
+	return l.holders(lost, "heir")
+}
+
+func TestAFormerOwnerWhoHadAsManyBytesGetsNoneOfTheNewOnes(t *testing.T) {
+	if got := holdersAfterALostHandover(t); got["new"] != "heir" {
+		t.Errorf("the keys have gone to %v", got)
+	}
+}
+
+func TestTheLossOfEveryRecordOfABucketGivesItsOwnerNothingOfTheFormerOnes(t *testing.T) {
+	var failure error
+	if holdersAfterALostHandover(t)["old"] == "heir" {
+		failure = errors.New("the bucket's new owner has got an object of the former one's")
+	}
+	knownissue.Expect(t, "bugs/salvage-gives-away-a-former-owners-objects.md", failure)
 }
 
 func TestALostTableLeavesABucketThatNeverChangedHandsToItsOwner(t *testing.T) {
