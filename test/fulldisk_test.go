@@ -110,15 +110,18 @@ func hasOwnMounts(t *testing.T) bool {
 	if os.Getenv(variable) != "" {
 		return true
 	}
-	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	again := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	again.Env = append(os.Environ(), variable+"=1")
 	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	output, err := again.CombinedOutput()
 	if errors.Is(err, os.ErrPermission) {
 		t.Skipf("it needs mounts, and so root: %v", err)
 	}
-	if err != nil {
-		t.Errorf("%v: %s", err, output)
+	if err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()) {
+		t.Skipf("%s", output)
+	}
+	if err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+		t.Errorf("it has not passed (%v): %s", err, output)
 	}
 	return false
 }

@@ -17,11 +17,13 @@ A sync beside the entry's trip would note what the bucket may never get, which i
 **Two gaps in that,** found by a tester. A member that had joined without reaching the bucket had no note, and yet counted as having synced. It now takes the leader's, and any other counts only if its note has the entry.
 And a leader whose wait had failed answered from the receipts, which now wait too. `secure_test.go` in `internal/metadata/etcdnode` shows both.
 
-**What it does not cover.** A member of 505ead59, or one whose disk gives errors, counts as having synced, or else it could stop all writes. A reader does not wait for the sync, so a write that nobody was told had succeeded can be seen and not noted.
+**What it does not cover.** A member of 505ead59, or one whose disk gives errors, counts as having synced, or else it could stop all writes.
 
 **Cost.** For each batch, a call to both peers and the second quickest of three `fdatasync`s. One took 1.1 to 2.0 ms at the median, and 7 to 15 ms at the 99th percentile, on a virtual disk that other tests were using.
+A member whose note is of an earlier catalog needs the bucket before it counts. So if it has joined without reaching that, and another member is down, all writes stop, though the leader has a majority. A tester saw that twice. To take the leader's note unchecked would discard what may be the only memory of lost entries.
 
 **Tests.** `TestMembersThatAreKilledRightAfterAWriteRememberIt` and `TestNoWriteIsAcknowledgedBeforeMostMembersHaveSyncedTheirNotes` in `test`.
-`TestANoteOutlastsItsProcessAtAnyMoment` and `TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage`. No power was cut.
+`TestANoteOutlastsItsProcessAtAnyMoment` and `TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage`.
+The second of the tests in `test` reads the page cache, and would pass without a sync. So `TestAnEntryIsAcknowledgedWhileOneMembersSyncHangsButNotTwo` in `internal/metadata/etcdnode` holds the syncs themselves, and `TestANotebooksSyncReachesTheKernel` shows that they are real. No power was cut.
 
 **Checked** by a tester of the members' fixes, who wrote none of this. That a disk with errors counts as synced is a choice for availability, and its quick failure even beats a sound member's sync. It could count only when two sound members cannot answer. That is not built, and no expected failure shows it.

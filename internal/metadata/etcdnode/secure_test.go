@@ -6,11 +6,13 @@ import (
 	"context"
 	"os"
 	"testing"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/catalog/replica"
+	"mayfly/internal/metadata/lineage"
 	"mayfly/internal/object"
 )
 
@@ -35,6 +37,45 @@ func TestAMemberThatHasJoinedWithoutTheBucketNotesWhatItIsCountedFor(t *testing.
 		n := c.status(joiner).Note
 		return n != nil && n.Number == head.Number
 	})
+}
+
+// While a file of this suffix is beside a member's directory, the syncs of its note hang.
+const hungSuffix = ".hung"
+
+func hangSyncsOnDemand(b *lineage.Notebook, dir string) {
+	syncFile := b.SyncFile
+	b.SyncFile = func(f *os.File) error {
+		for {
+			if _, err := os.Stat(dir + hungSuffix); err != nil {
+				return syncFile(f)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+func TestAnEntryIsAcknowledgedWhileOneMembersSyncHangsButNotTwo(t *testing.T) {
+	c := startCluster(t)
+	records := catalog.New(remotekv.New(c.client(0, 1, 2)))
+	acknowledgedWithin := func(limit time.Duration) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		from, err := records.Head(ctx)
+		to := catalog.Head{Ready: true, Opening: catalog.Opening{Nonce: 1}, Position: catalog.Position{Number: from.Number + 1}}
+		return err == nil && records.Move(ctx, from, to) == nil
+	}
+	acknowledged := func() bool { return acknowledgedWithin(patience / 6) }
+	c.await("an entry is acknowledged", acknowledged)
+	for i, first := range c.nodes {
+		second := c.nodes[(i+1)%len(c.nodes)]
+		c.must(os.WriteFile(first.Dir+hungSuffix, nil, 0o600))
+		c.await("an entry is acknowledged without "+first.Name, acknowledged)
+		c.must(os.WriteFile(second.Dir+hungSuffix, nil, 0o600))
+		if acknowledgedWithin(time.Second) {
+			t.Errorf("an entry is acknowledged that neither %s nor %s has synced", first.Name, second.Name)
+		}
+		c.must(os.Remove(first.Dir + hungSuffix))
+	}
 }
 
 type neverSecure struct{ catalog.KV }

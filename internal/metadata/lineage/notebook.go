@@ -45,6 +45,8 @@ type Notebook struct {
 	note atomic.Pointer[Note]
 	// Begun has a value once the note is of another catalog than the saved one.
 	Begun chan struct{}
+	// SyncFile syncs the second file. A test may put a faulty disk in its place, before Open.
+	SyncFile func(*os.File) error
 
 	saving  sync.Mutex
 	mu      sync.Mutex // is held while the latest note is written, but not while one is saved
@@ -54,11 +56,10 @@ type Notebook struct {
 	failure error  // of a write to latest since the last Save
 
 	// syncing has a value while a sync runs, and guards syncs.
-	syncing  chan struct{}
-	syncs    int64
-	changes  atomic.Uint64 // of the note
-	synced   atomic.Uint64 // how many of those the last sync has covered
-	syncFile func(*os.File) error
+	syncing chan struct{}
+	syncs   int64
+	changes atomic.Uint64 // of the note
+	synced  atomic.Uint64 // how many of those the last sync has covered
 }
 
 // latestNote is one slot of the second file.
@@ -74,7 +75,7 @@ type latestNote struct {
 func NewNotebook(dir string) *Notebook {
 	return &Notebook{
 		path: filepath.Join(dir, "history"), saved: new(Note), Begun: make(chan struct{}, 1),
-		syncing: make(chan struct{}, 1), syncFile: fileutil.Fdatasync,
+		syncing: make(chan struct{}, 1), SyncFile: fileutil.Fdatasync,
 	}
 }
 
@@ -210,7 +211,7 @@ func (b *Notebook) syncUpTo(wanted uint64) {
 	changes := b.changes.Load()
 	b.writeSlot(1 + b.syncs%2)
 	b.mu.Unlock()
-	if err := b.syncFile(b.latest); err != nil {
+	if err := b.SyncFile(b.latest); err != nil {
 		b.mu.Lock()
 		b.failure = err
 		b.mu.Unlock()

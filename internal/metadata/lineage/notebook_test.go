@@ -116,7 +116,7 @@ func TestANoteOutlastsAPowerFailureAtAnyMoment(t *testing.T) {
 		}
 		return cached
 	}
-	b.syncFile = func(*os.File) error {
+	b.SyncFile = func(*os.File) error {
 		onDisk = losePower()
 		return nil
 	}
@@ -125,5 +125,15 @@ func TestANoteOutlastsAPowerFailureAtAnyMoment(t *testing.T) {
 		must(t, b.Sync(t.Context()))
 		acknowledged++
 		losePower()
+	}
+}
+
+func TestANotebooksSyncReachesTheKernel(t *testing.T) {
+	r, w, err := os.Pipe()
+	must(t, err)
+	defer r.Close()
+	defer w.Close()
+	if NewNotebook(t.TempDir()).SyncFile(w) == nil {
+		t.Error("it has synced a pipe, which the kernel refuses")
 	}
 }
