@@ -9,7 +9,7 @@
 **Fix.** The leading gateway also logs what copies spare each bucket, and the bill leaves that out. The versions of one content bear it in equal parts. The figure comes from a scan. A count that the judge keeps would be exact at every moment, but needs a new record, and a scan of every existing store all the same.
 
 **Test.** `TestTheBillLeavesOutTheBytesThatCopiesShare` in `test`, which fails without the fix.
-`TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` in `internal/admin/audit` shows the bill from a log of 505ead59, and is expected to fail.
+`TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` in `internal/admin/audit` shows the bill from a log of 505ead59, with the copy in it and without, and is expected to fail.
 
 **Cost.** With an access log and any copy, a scan for a hundredth of the time. At first that was a fixed share, so a large catalog billed new copies in full for many minutes.
 Now a change of a hundredth of the stored bytes brings the next scan on, for up to half of the time (`TestNewCopiesInALargeCatalogLeaveTheBillOfADayRight`).

@@ -120,14 +120,24 @@ func TestTheLogGetsTheWholeBillInFewLines(t *testing.T) {
 
 func TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage(t *testing.T) {
 	const gb, month = 1 << 30, 730 * 3600
-	r := reportOf(t,
+	lines := []any{
 		Entry{User: "ada", Operation: "PutObject", Bucket: "b", Key: "k", Status: 200, BytesWritten: gb},
 		Entry{User: "ada", Operation: "CopyObject", Bucket: "b", Key: "copy", CopySource: "b/k", Status: 200},
-		billLine{charges: charges{Seconds: month, Stored: []Stored{{Bucket: "b", Owner: "ada", Objects: 2, Bytes: 2 * gb}}}})
-	r.Finish()
-	var failure error
-	if r.Total.GBMonths > 1.01 {
-		failure = fmt.Errorf("a GB and its copy are billed as %.1f", r.Total.GBMonths)
+		billLine{charges: charges{Seconds: month, Stored: []Stored{{Bucket: "b", Owner: "ada", Objects: 2, Bytes: 2 * gb}}}},
 	}
-	knownissue.Expect(t, "bugs/usage-bills-copies-as-storage.md", failure)
+	for name, log := range map[string][]any{
+		"the log has the copy": lines,
+		// Two uploads leave the same log, so nothing in it can set this bill right.
+		"the log begins after the copy": lines[2:],
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := reportOf(t, log...)
+			r.Finish()
+			var failure error
+			if r.Total.GBMonths > 1.01 {
+				failure = fmt.Errorf("a GB and its copy are billed as %.1f", r.Total.GBMonths)
+			}
+			knownissue.Expect(t, "bugs/usage-bills-copies-as-storage.md", failure)
+		})
+	}
 }
