@@ -15,3 +15,4 @@
 **Cost.** Up to six listings for a backup, and five for an export.
 
 **What is left.** If the run is also killed, and the target has by then become a store or has an unfinished run, the strays must be removed by hand. The bucket is refused until then, and nothing is lost.
+Beside a second run's record, a stray mark looks like that run's own, from a backup that finished and then lost its checkpoint. A record gives only the least number that its run can have. To tell them apart, a mark would have to name its run, which was not tried.
