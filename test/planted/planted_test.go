@@ -109,7 +109,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --chores --duration=20s", validate.RuleRightBytes},
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
-			"--only=instances-kill --chores --duration=20s --rate=50", validate.RuleLinearizable},
+			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
 			"--only=wipe-behind-a-write --clients=8 --rate=30", validate.RuleLinearizable},

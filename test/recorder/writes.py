@@ -440,6 +440,7 @@ def lengthy(c):
         answers = dict(zip(keys, answers))
         slowed = [key for key in keys if answers[key] == "failed" and got_slow_down(key)]
         demand("P31 the slow bucket refuses a third of the copies at most", len(slowed) <= len(keys) / 3, slowed)
+        demand("P62 a refused copy is whole or absent", all(read(c.patient, "own", key) in (404, md5(body)) for key in slowed), slowed)
         for key, answer in (answers | {key: copy(key) for key in slowed}).items():  # as an SDK would repeat them
             got = read(c.patient, "own", key)
             excused = answer == "failed" and got in (404, md5(body)) and count < 0
