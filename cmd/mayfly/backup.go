@@ -116,6 +116,9 @@ func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backi
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bare, target, key, sum)
 		},
+		ReplaceSegment: func(ctx context.Context, key string, data []byte) error {
+			return backing.ReplaceSegment(ctx, target, key, data)
+		},
 		HasSum: func(ctx context.Context, key string, sum uint32) bool { return backing.HasSum(ctx, target, key, sum) },
 	}
 	var err error

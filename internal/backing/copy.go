@@ -39,6 +39,12 @@ func CopySegment(ctx context.Context, from, to Bucket, key string, sum uint32) e
 	return Classify("copy", key, err)
 }
 
+// ReplaceSegment stores a segment in one step over whatever has its key, which Put never does. It takes a bucket as
+// Flags.Open returned it. Only a backup's may be given, since a store's plugs must stay.
+func ReplaceSegment(ctx context.Context, bare Bucket, key string, data []byte) error {
+	return servers(bare)[PlaceOf(bare, key)].put(ctx, key, AnyEncryption, nil, ChecksumOf(data), [][]byte{data})
+}
+
 // HasSum reports whether a server says that it stored a segment with that CRC-32C. Not every server tells.
 func HasSum(ctx context.Context, bare Bucket, key string, sum uint32) bool {
 	server, ok := Servers(bare)[PlaceOf(bare, key)].(*S3)

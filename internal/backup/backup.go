@@ -56,6 +56,8 @@ type Config struct {
 	Prepare func(context.Context) error
 	// CopyOnServer is backing.CopySegment for the two buckets.
 	CopyOnServer func(ctx context.Context, key string, sum uint32) error
+	// ReplaceSegment is backing.ReplaceSegment for the target.
+	ReplaceSegment func(ctx context.Context, key string, data []byte) error
 	// HasSum is backing.HasSum for the target.
 	HasSum func(ctx context.Context, key string, sum uint32) bool
 	// TrustTarget takes the last backup's word, or the server's, that a segment is sound. Otherwise each that the target has is read.

@@ -92,6 +92,9 @@ func (s *site) config(to backing.Bucket) Config {
 		Store:   identity.Store{ID: "ID", Bucket: "mayfly"}, Source: s.bucket, Target: to, TargetName: "b", Progress: &Progress{}, Logger: slog.New(slog.DiscardHandler),
 		Prepare: func(context.Context) error { return nil },
 		HasSum:  func(ctx context.Context, key string, sum uint32) bool { return backing.HasSum(ctx, to, key, sum) },
+		ReplaceSegment: func(ctx context.Context, key string, data []byte) error {
+			return to.Put(ctx, key, backing.AnyEncryption, data) // the fake's replaces all but a plug
+		},
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bucket, to, key, sum)
 		},

@@ -14,7 +14,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// earlierKey is a target that refuses to read some objects, until they have been deleted.
+// earlierKey is a target that refuses to read some objects, until they have been deleted or replaced.
 type earlierKey struct {
 	backing.Bucket
 	under sync.Map
@@ -52,6 +52,11 @@ func (e *earlierKey) Delete(ctx context.Context, keys ...string) error {
 	return e.Bucket.Delete(ctx, keys...)
 }
 
+func (e *earlierKey) replace(ctx context.Context, key string, data []byte) error {
+	e.under.Delete(key)
+	return e.Put(ctx, key, backing.AnyEncryption, data)
+}
+
 func TestABackupReplacesWhatItsTargetHasUnderADisabledKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a", "b"), backingtest.New()
@@ -59,7 +64,10 @@ func TestABackupReplacesWhatItsTargetHasUnderADisabledKey(t *testing.T) {
 		s.backUp(to)
 		disabled := underEarlierKey(to)
 		s.backUp(to) // with a new default key, while the earlier one is still enabled
-		s.backUp(disabled)
+		cfg := s.config(disabled)
+		cfg.ReplaceSegment = disabled.replace
+		_, err := Run(t.Context(), cfg)
+		must(t, err)
 		for _, key := range to.Keys() {
 			if _, err := disabled.Get(t.Context(), key); err != nil {
 				t.Errorf("%s: %v", key, err)

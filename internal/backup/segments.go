@@ -255,7 +255,7 @@ func (r *run) supply(ctx context.Context, l lack) error {
 		}
 		switch err := r.verify(ctx, l.stripe, l.Segment); {
 		case errors.Is(err, backing.ErrSpoilt), errors.Is(err, object.ErrKeyRefused): // a new copy gets the target's present key
-			send = r.replaceSegment
+			send = r.mendSegment
 		case errors.Is(err, backing.ErrRejected) && !r.TrustTarget:
 			return fmt.Errorf("read the target, which --trust-target spares: %w", err)
 		case !errors.Is(err, backing.ErrNotFound):
@@ -279,16 +279,16 @@ func (r *run) verify(ctx context.Context, s stripe.Stripe, segment stripe.Segmen
 	return err
 }
 
-// replaceSegment deletes a spoilt segment only once it has the sound bytes in hand. The target's may be all that is left.
-func (r *run) replaceSegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
+// mendSegment never deletes the spoilt one. That may be all that is left, and a late delete would take the sound one.
+func (r *run) mendSegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	data, err := backing.GetSegment(ctx, r.Source, s, segment)
 	if err == nil {
-		err = r.target.discard(ctx, []string{segment.Key})
+		err = r.target.checkStillOurs(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	return r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
+	return backing.RetryLong(ctx, func() error { return r.ReplaceSegment(ctx, segment.Key, data) })
 }
 
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
@@ -312,10 +312,8 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 		return err
 	}
 	err = r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
-	if errors.Is(err, backing.ErrPlugged) { // the target has it with a wrong size, which is of no use to anybody
-		if err = r.target.Delete(ctx, segment.Key); err == nil {
-			err = r.target.Put(ctx, segment.Key, backing.AnyEncryption, data)
-		}
+	if errors.Is(err, backing.ErrPlugged) { // the target has it with a wrong size
+		return r.mendSegment(ctx, s, segment)
 	}
 	return err
 }

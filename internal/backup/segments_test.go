@@ -112,3 +112,22 @@ func TestAWrongDownloadCostsNoSegmentOfAFinishedBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAMendThatFailsLeavesWhatIsSoundOfARottedSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		rotted := segmentsIn(to)[0]
+		copySpoilt(t, to, to, rotted)
+		to.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "put" && c.Key == rotted {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		_, ended := Run(t.Context(), s.config(to))
+		if _, err := to.Get(t.Context(), rotted); ended == nil || err != nil {
+			t.Errorf("the backup ends with %v, and its segment then gives %v", ended, err)
+		}
+	})
+}

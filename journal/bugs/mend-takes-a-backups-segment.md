@@ -1,0 +1,14 @@
+# A backup that mends a rotted segment can take it from the finished backup
+
+**State:** fixed. **Found by:** a tester of [the fix for rot](backup-misses-rot-in-its-target.md), who did not write it.
+
+**How it showed.** One bit of a backup's segment was changed, which left 11 of 12 ranges readable. The next run was killed as it mended that, or had its PUT refused, and none was left.
+If its DELETE arrived late, a backup that had exited with 0 lacked the object.
+
+**Cause.** A segment is only ever written if it is absent, so the mend deleted it first.
+
+**Fix.** One PUT without a condition replaces it, as it does a segment of the wrong size. A late one writes the same bytes. It saves a request.
+
+**Left.** By reading, a segment that a server has just copied wrongly is still deleted before it is sent again. No finished backup needs that one, but its DELETE too could arrive late.
+
+**Test.** `TestAMendThatFailsLeavesWhatIsSoundOfARottedSegment`.
