@@ -2082,15 +2082,22 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `template.test.js`, on the rights of links | Their new rights are compared apart from the rest | the S3 interface's tester: accepted. Both comparisons are exact |
 | eight expected failures about copies, tickets, slow clocks, batches, claims and the stack | They are plain tests | the S3 interface's tester: each demands as much or more |
 | the test of a stamp in an upload's checksum | It went with its code | the S3 interface's tester: accepted |
-| `TestADrainWaitsForAHandlerThatIsSlowToEnd` | It moved to `s3api`, and wants one line for a handler of an hour | not checked |
-| `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice`, and the ledger's tests | A connection's price is no longer 20 KiB, so the heap is compared with the ledger's count, for three shapes | not checked |
-| `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes`, again | It failed once more, and now outruns raft's log too | not checked |
-| `TestAPausedSalvageUndoesNoLaterWrite` | It hung on a lock, which stops a fake clock, and now waits on a channel | not checked |
-| `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` | It is a plain test, and after one failure waits out an idle connection | not checked |
+| `TestADrainWaitsForAHandlerThatIsSlowToEnd` | It moved to `s3api`, and wants one line for a handler of an hour | the agents' tester: stricter. It was seen to fail without the fix |
+| `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice`, and the ledger's tests | A connection's price is no longer 20 KiB, so the heap is compared with the ledger's count, for three shapes | the agents' tester: the ledger's are accepted. The first is **not as strict**: it allows 2 MiB more, and watches for 1 s in place of 10 |
+| `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes`, again | It failed once more, and now outruns raft's log too | the members' tester: accepted |
+| `TestAPausedSalvageUndoesNoLaterWrite` | It hung on a lock, which stops a fake clock, and now waits on a channel | the members' tester: accepted |
+| `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` | It is a plain test, and after one failure waits out an idle connection | the links' tester: accepted. The wait comes after all checks |
 | the expected failures of a very slow bucket, a starved linked copy and a busy copy onto itself | Each shows what is left of its bug. The first is now only allowed to fail | not checked |
-| the expected failures of a lost segment, stalled objects, pins, an agent's table and lost linked Completes | They are plain tests | not checked |
-| the simulation | It runs with [an exact runtime](exact-simulation.md), and its earlier gateways have their single trip again | not checked |
-| the agent's rig and its linked mock | The rig answers linked changes, and closes its listeners. The mock gives 404 for a key that was never put | not checked |
-| the mocks of `linked/outlast_test.go`, `s3api/linked_test.go` and `TestAnInvocationGoesWhereTheSDKWouldSendIt`; keylock's `sweepAt` | A 404 has its code, all stripes are read, an answer has a boot id; one more field | not checked |
-| the planted bugs | Four runs have other flags, and the linked write that was given up follows its code | not checked |
-| the soak's working set, the trial `lengthy`, and the ratio of `TestUploadSeeds` | [They were made stricter again](#loosened-before-505ead59), but not put back as they were | not checked |
+| the expected failures of a lone server, a very slow bucket's first writes, stalled objects, pins, an agent's table and lost linked Completes | They are plain tests | the agents' and the links' testers: each demands as much or more |
+| `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack` | It is a plain test, and wants the key in doubt | not checked |
+| the simulation | It runs with [an exact runtime](exact-simulation.md), and its earlier gateways have their single trip again | the checks' tester: accepted. The three tests still see no PUT of one trip |
+| the agent's rig and its linked mock | The rig answers linked changes, and closes its listeners. The mock gives 404 for a key that was never put | the agents' tester: accepted. `TestASlowGatewayIsLeftToFinishALinkedWrite` had wrongly been made to run alone, which is undone. It never looks at its PUT's answer |
+| the mocks of `linked/outlast_test.go`, `s3api/linked_test.go` and `TestAnInvocationGoesWhereTheSDKWouldSendIt`; keylock's `sweepAt` | A 404 has its code, all stripes are read, an answer has a boot id; one more field | the links' and the agents' testers: accepted |
+| the planted bugs | Four runs have other flags, and the linked write that was given up follows its code | the checks' tester: accepted, but for one lower rate, which made a catch easier. That is put back, and was not run again |
+| the soak's working set, the trial `lengthy`, and the ratio of `TestUploadSeeds` | [They were made stricter again](#loosened-before-505ead59), but not put back as they were | the checks' tester: accepted, once `lengthy` again read a refused copy before its repeat, in which form it has not run. The repeats meet no fault, and its third was chosen after a sixth was seen |
+| the trials `putback`, `backup` and `export` | [see above](#loosened-before-505ead59) | the checks' tester: accepted. `export` excuses six keys with an empty, `.` or `..` element, and not just two |
+| the tests of `lab/cluster/partition`, the audit of unfinished uploads, and the stand-ins' dry runs and ListParts | They gain a helper, demands and calls | the checks' tester: accepted |
+| `TestAReadOutlivesItsGatewayAndItsKey`, `TestNothingIsReadAheadBesideACrowd`, `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey` | see above | the agents' tester: accepted. The cause of the last one's failure was not reproduced |
+| the tests of a repeated part under KMS, a written version's date and an ended upload's notes | see above | the links' tester: accepted. The first has other bytes refused only if they come through this release |
+| `TestABackupReplacesWhatItsTargetHasUnderADisabledKey`, and `hasOwnMounts` | The mock learns that a PUT changes the key. A child's skip is passed on | the checks' tester: accepted |
+| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held | not checked |

@@ -87,6 +87,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An orderly stop lost lines of the access log](drain-loses-lines-of-the-access-log.md)
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
 - [Disabling an earlier KMS key stops all writes](earlier-key-stops-all-writes.md)
+- [Disabling a target's earlier KMS key stopped all backups to it](earlier-key-stops-backups.md)
 - [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
 - [An upload that a leader of 505ead59 opened could miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
 - [A 200 with an empty body, or with an error in it, passed for a success](empty-200-passes-for-success.md)
@@ -327,6 +328,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Members crash on disks that another program keeps full](members-crash-on-full-disks.md)
 - [Members believed a bucket that was put back by a moment](members-forget-their-last-moment.md)
 - [Memory served bytes for as long as it held them after their KMS key was disabled](memory-outlasts-a-disabled-key.md)
+- [A backup that mends a rotted segment can take it from the finished backup](mend-takes-a-backups-segment.md)
 - [Parts were served after their KMS key was disabled](middle-part-outlasts-its-key.md)
 - [A version that was dated exactly at midnight expired a day before its header said](midnight-expires-a-day-early.md)
 - [Nodes of different versions worked together, and the older ones ignored what they did not know](mixed-versions.md)

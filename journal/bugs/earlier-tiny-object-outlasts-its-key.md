@@ -15,3 +15,5 @@ To refuse all of them with any earlier key would [lock sound objects away](tiny-
 **Tests.** `TestTinyObjectsOfAnEarlierReleaseStayWithTheKeyOfTheUpgrade` and `TestAFullCatalogTakesTheNoteThatKMSIsInUse` in `internal/gateway` fail without the fix. `TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey` shows the rest, and is expected to fail.
 
 **Cost.** Under KMS, one more GET a minute on each gateway that serves such objects. Those from before that key are refused with it too.
+
+**Checked** by a tester of the S3 interface, who wrote none of this. What is stored allows no fix for keys that were replaced before the upgrade. Only the operator could say which key it was.

@@ -13,3 +13,5 @@ To believe a source that is dated long before the upload was rejected: a paused 
 **Tests.** `TestAnUploadOfTheEarlierReleaseDoesNotUndoAStagedWrite` in `internal/store` fails without the fix. `TestAnUploadThatReplacesAKeyGetsNoChecksumUnasked` in `internal/s3api` fails with that note.
 
 **Cost.** A copy onto itself in parts gets 412 if the leader was of 505ead59 when it began, and a new node then handles it. Members are upgraded first, so that is one which spans the upgrade.
+
+**Checked** by a tester of the S3 interface, who wrote none of this. The 412 for a sound copy that spans the upgrade cannot be avoided, since the old record holds only the bound.

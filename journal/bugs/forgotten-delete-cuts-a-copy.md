@@ -16,3 +16,5 @@
 At first, most copies of only an object's start got 412 after about 16,000 deletes in a store. Each slot now also has a Bloom filter of all its names (`catalog/deleted.go`), at 270 bytes more for each delete and 1.1 MB in all.
 By calculation, 2 % of such copies are then refused after a million deleted keys, and half after four million. `TestAKeyIsKnownNeverToHaveBeenDeletedAmongManyThatWere` fails without it.
 No bounded record can end those refusals, since the same requests come from a client that means the start, and from one that saw a shorter version. A slot that an earlier release has filled stays as it was.
+
+**Checked** by a tester of the S3 interface, who wrote none of this. No bounded record can end the refusals. A further filter for each full one would make them rare, at about 2 bytes for each deleted key, for ever. The tester would leave it. A store that saw 16,000 deletes under 505ead59 gains little.

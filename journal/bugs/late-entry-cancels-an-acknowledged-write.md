@@ -53,3 +53,4 @@ The case of the 403 passed at first, because a simulated member never noticed th
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.
 
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. Such a rebuild cannot know whether the write was acknowledged. But putting the key in doubt would end the wrong answer, at a cost in availability. To settle it is no fix, since readers may have seen the old version since.
+That fix was declined: nearly all such cancellations were never acknowledged, so sound stores of 505ead59 would no longer open whole.

@@ -24,7 +24,9 @@ Reads and listings still tell the bucket's dates, so two versions can be told wi
    It also needs a record of each date that was ever told, since by then the bucket shows no trace of the first version.
 3. Tell none, which fails `aws s3 cp` and most other clients.
 
-Nor can Mayfly keep the two from arising, since both may be written directly. So it does the first, and lets no condition pass on d. Nobody else has checked this argument yet.
+Nor can Mayfly keep the two from arising, since both may be written directly. So it does the first, and lets no condition pass on d.
+
+**Checked** by a tester of links, who wrote none of this. No fix is possible beside direct writers. For Mayfly's own writes, CreateMultipartUpload could hold the key's lock through its second, at about 2 s for each upload. That is not built, and the tester would leave it.
 
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 

@@ -1,6 +1,6 @@
 # The lab's `cut_in` let new connections through
 
-**State:** fixed. It was a bug of the lab. **Found by:** the first run with losses of power on one machine, seed 7301.
+**State:** the lab's bug is fixed. What it showed of the product is open. **Found by:** the first run with losses of power on one machine, seed 7301.
 
 **How it showed.** A gateway that should have heard nothing reached the catalog every 3 s, and was ready for half a second. Agents gave it linked writes then, which failed long after the time that the checker allows.
 

@@ -17,6 +17,6 @@ That costs up to one HEAD a minute for each key and gateway. `TestWhatIsRemember
 | Leave the four headers out | Their absence says "no tags" and "STANDARD", which is wrong for every read of such an object, and not only after a change. |
 | Wait for the renewal | Most reads of a large set of references would wait for a HEAD, and a minute's lag would stay. |
 
-Nobody else has checked this argument yet.
+**Checked** by a tester of links, who wrote none of this. No fix is possible while a warm read needs no HEAD. But the headers' age has no bound: the first read after a week gets those of a week ago. A timer could renew them, or a read of an old answer could wait 200 ms for its renewal. Neither is built.
 
 **Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.

@@ -29,3 +29,5 @@ A tester of this fix found that samtools also exits with 0 behind nginx if the g
 **Tests.** `TestClients/htslib-refused` in `test/clients` runs the real programs behind a proxy, and fails without the fix. Its parts `bcftools_view` and `dead_gateway` are expected to fail. `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` is in `internal/agent`.
 
 **Cost.** None: htslib is done with the connection after a Complete.
+
+**Checked** by a tester of the S3 interface, who wrote none of this. No server can mend either remainder, given that those commands drop the result of their close. The disassembly was not repeated.

@@ -16,4 +16,3 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | The checker found 334 stalls and 503s. | a tester's run with links, at load averages of 72 to 166 on 32 cores | They were not traced. [Full cores](full-cores-fail-requests.md) are a guess. |
 | Two linked Completes took 3.7 and 5.5 s with no fault. | [a run with losses of power](../checks-that-can-fail.md#the-soak-and-losses-of-power), seed 7301 | The cores were 98 % busy, and direct writers replaced their keys meanwhile. That they lost those races is a guess. |
 | A request stalled for 4.36 s with no fault, in a run that passed. | `mayfly check --linked --retries --only=linked-lost_replies`, seed 931071585, at a load average of 198 | It was not traced. |
-| Objects under a disabled KMS key gave 503, where another run gave 403. | a tester of the members' fixes, once | All nodes had just been restarted. |
