@@ -69,6 +69,7 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	})
 	v := versionOf(part)
 	v.Modified = result.Modified
+	w.holdAnswer(ctx, v)
 	return v, err
 }
 
@@ -235,7 +236,9 @@ func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	if err != nil {
 		return object.Version{}, err
 	}
-	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
+	v := object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}
+	w.holdAnswer(ctx, v)
+	return v, nil
 }
 
 // SetObject changes the tags or ACL of a key's version, if c holds of it.
