@@ -1,6 +1,6 @@
 # An agent's restart refused all connections for 30 s if one reader was slow
 
-**State:** fixed. **Found by:** a tester of agents, who did not write the code.
+**State:** fixed for transfers. Open for a small request that is slow. **Found by:** a tester of agents, who did not write the code.
 
 **How it showed.** After SIGTERM, new requests failed for longer than SDKs retry.
 
@@ -22,6 +22,12 @@ At first no answer closed its connection either, so clients never moved to a suc
 | 505ead59 | 7 s | 12 to 16 | 0 |
 | the first fix | 32 s | 1 | 3 |
 | now, in one run | 7 s | 1 | 0 |
+
+**A gap,** found by a tester of this fix: a download that began on a kept connection 0.2 s after the signal closed the port for all of its 22 s. With nothing under way, the third step had begun at once.
+The second step now also waits until the connections from before the signal have rested, and the third begins no long transfer. In the tester's case the port is now closed for 0.1 s.
+
+**What is left.** A small request that is taken in the second step, and then is slow (such as a long copy), still ends behind the closed port. That step now lasts half a second even if nothing is under way.
+To wait for such requests with the port open would let more in, without end. `TestALoneServerKeepsItsPortOpenForASlowRequestThatItTookLast` is expected to fail; the other two tests of `port_test.go` show the gap.
 
 **Tests.** In `internal/agent`, `TestAStoppingAgentTakesConnectionsWhileItWaitsForASlowReader` and `TestASuccessorTakesThePortOfAStoppingAgentAndOfNoOther`.
 In `internal/cluster/network/connlimit`, `TestALoneServerFinishesATransferThatItTookAfterItsStop`, which failed with the first fix, and `TestABusyLoneServerEndsSoonAndCutsNothingOff`.

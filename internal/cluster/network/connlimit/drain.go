@@ -42,8 +42,9 @@ func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int
 // keeps its port open for as long as it has requests to wait for, unless a successor asks for that (YieldPort).
 //
 //  1. While requests from before the stop are under way, it serves as usual.
-//  2. While it waits for those that it took meanwhile, it begins no long transfer (TooLate), or it might never end.
-//  3. It closes its port, and finishes the rest.
+//  2. While it waits for those that it took meanwhile, and for the last request of each connection from before the
+//     stop, it begins no long transfer on a later connection (TooLate), or it might never end.
+//  3. It closes its port, and finishes the rest. It begins no long transfer at all.
 //
 // Each request has drainLimit, from the stop or from its own start. The whole takes twice that at most.
 func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
@@ -61,7 +62,7 @@ func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limi
 		await(func(c *conn) bool { return c.servesSince(stopped) })
 		l.finishing.Store(true)
 		finishing := time.Now()
-		await(func(c *conn) bool { return c.servesSince(finishing) || !c.late && c.serving.Load() })
+		await(func(c *conn) bool { return c.servesSince(finishing) || !c.late && c.inUse() })
 		l.closePort()
 		await((*conn).inUse)
 	})
@@ -112,7 +113,11 @@ func TooLate(r *http.Request) bool {
 	c := connOf(r)
 	l := c.listener
 	if !c.late || !c.beganInFinish.Load() {
-		return false
+		select {
+		case <-l.portClosed:
+		default:
+			return false
+		}
 	}
 	select {
 	case <-l.portClosed:
