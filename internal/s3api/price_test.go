@@ -30,10 +30,14 @@ func TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice(t *testing.T) {
 				_, err := io.WriteString(conn, head)
 				must(t, err)
 			}
-			for range 20 {
+			rounds := 20
+			if lines == 190 { // the costliest shape is watched for 10 s
+				rounds = 200
+			}
+			for range rounds {
 				time.Sleep(50 * time.Millisecond)
 				held := liveHeap() - before
-				const slack = 2 << 20 // the ledger's step, and the senders' own ends
+				const slack = 1 << 20 // the ledger's step
 				if counted := whole - holder.allowance.Load(); held > counted+slack {
 					t.Fatalf("each holds %d KiB, and counts for %d", held/senders>>10, counted/senders>>10)
 				}
