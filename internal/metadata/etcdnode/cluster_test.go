@@ -88,6 +88,7 @@ func runMember(text string) error {
 		return err
 	}
 	hangSyncsOnDemand(m.Notebook(), s.Dir)
+	failSyncsOnDemand(m.Notebook(), s.Dir)
 	peers, peerErr := nw.ListenForNodes(s.Network.SourceAddress + peerPort)
 	clients, clientErr := nw.ListenForNodes(s.Network.SourceAddress + clientPort)
 	if err := errors.Join(peerErr, clientErr); err != nil {
