@@ -8,6 +8,8 @@
 
 **Fix.** The owner of a shard without instances asks Lambda for a dry run of three functions every 10 s (`link/check.go`). That needs no new right, and runs nothing. It has not been tried on AWS.
 
+**A bug of that fix,** found by its tester: dry runs passed while the quota was used up, and ended the report of the real calls' refusals. A dry run now ends a run of refusals only if the latest was of a dry run (`TestADryRunEndsOnlyTheRefusalsOfDryRuns`).
+
 **What is left.** The other problems show only when a function runs. Two promises meet there: each problem is reported while it lasts, and an idle fleet costs nothing. The store keeps the second.
 With `--min-instances` it reports them all, and `mayfly doctor` does at any time.
 

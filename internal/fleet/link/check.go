@@ -47,8 +47,6 @@ func (h *Hub) Check(ctx context.Context, slot wire.Slot) {
 	asking, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if err := checker.Check(asking, slot); ctx.Err() == nil {
-		h.trouble.mu.Lock()
-		defer h.trouble.mu.Unlock()
-		h.trouble.notePlatform(slot, err)
+		h.trouble.checked(slot, err)
 	}
 }

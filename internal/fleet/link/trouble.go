@@ -35,6 +35,7 @@ type troubleRecord struct {
 	mu                sync.Mutex
 	missing, refused  streak
 	crashed, unlinked ownStreak
+	refusedDryRun     bool // the latest refusal was of a dry run
 }
 
 const (
@@ -121,7 +122,7 @@ func (t *troubleRecord) invoked(w wire.Wake, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	slot := w.Instance.Slot
-	t.notePlatform(slot, err)
+	t.notePlatform(slot, err, false)
 	switch {
 	case err == nil:
 		t.crashed.succeeded(slot)
@@ -130,10 +131,20 @@ func (t *troubleRecord) invoked(w wire.Wake, err error) {
 	}
 }
 
+// checked takes the outcome of a dry run.
+func (t *troubleRecord) checked(slot wire.Slot, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.notePlatform(slot, err, true)
+}
+
 // notePlatform takes what the outcome of a call says of the platform. The caller holds the lock.
-func (t *troubleRecord) notePlatform(slot wire.Slot, err error) {
+func (t *troubleRecord) notePlatform(slot wire.Slot, err error, dryRun bool) {
 	if ran := err == nil || errors.Is(err, ErrExited); ran {
-		t.refused = streak{}
+		// A dry run may pass where a real call does not, as when the quota is used up.
+		if !dryRun || t.refusedDryRun {
+			t.refused = streak{}
+		}
 		// That other functions exist says nothing about the missing ones.
 		if t.missing.slots[slot] {
 			t.missing = streak{}
@@ -145,6 +156,7 @@ func (t *troubleRecord) notePlatform(slot wire.Slot, err error) {
 		t.missing.extend(slot, err)
 	case undelivered(err), errors.Is(err, ErrInactive):
 		t.refused.extend(slot, err)
+		t.refusedDryRun = dryRun
 	}
 }
 
