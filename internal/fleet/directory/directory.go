@@ -255,6 +255,7 @@ func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {
 	}
 	s.with(func(p *pool.Pool, now time.Duration) {
 		ok = p.Pin(now, r.Stripe, r.For)
+		s.overruleCopy(r.Stripe.ID)
 		if ok && r.For > 0 {
 			s.unsavedPins[r.Stripe.ID] = now
 		}
@@ -263,7 +264,10 @@ func (s *shard) pin(_ context.Context, r pinRequest) (ok bool, err error) {
 }
 
 func (s *shard) evict(ctx context.Context, st stripe.Stripe) (struct{}, error) {
-	s.with(func(p *pool.Pool, now time.Duration) { p.Evict(now, st.ID) })
+	s.with(func(p *pool.Pool, now time.Duration) {
+		p.Evict(now, st.ID)
+		s.overruleCopy(st.ID)
+	})
 	for deadline := time.Now().Add(evictionWait); ; {
 		var gone bool
 		s.with(func(p *pool.Pool, now time.Duration) { gone = p.Evicted(now, st) && !s.pinMayBeOnRecord(st.ID) })

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
 )
 
 // See journal/shard-ownership.md for pollEvery and lingerFor.
@@ -116,22 +118,32 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 	k.mu.RUnlock()
 	firstOwnerEver := claim.Epoch == 1 && expect.Term == 0
 	pins := handoff.Pins
+	var newerThanCopy map[stripe.ID]bool
 	if pins == nil && running == nil && !firstOwnerEver {
 		if pins, err = readPinCopy(k.ctx, k.cfg.Bucket, index); err != nil {
-			k.cfg.Logger.Warn("a shard's pins may be lost; pin them again", "shard", index, "error", err)
+			k.cfg.Logger.Warn("any pins of a shard are out of force until the bucket answers", "shard", index, "error", err)
+			newerThanCopy = map[stripe.ID]bool{}
 		}
 	}
 	if handed != nil {
 		handoff = *handed
 	} else if running != nil {
 		handoff = running.handoff().Merge(handoff)
-		running.with(func(p *pool.Pool, now time.Duration) { pins = p.Pins(now, mostSavedPins) })
+		running.with(func(p *pool.Pool, now time.Duration) {
+			pins = p.Pins(now, mostSavedPins)
+			if len(running.recordedPins) > 0 {
+				pins = markCopyBehind(pins)
+			}
+			newerThanCopy = maps.Clone(running.newerThanCopy)
+		})
 	}
 	handoff.Pins = pins
 	if firstOwnerEver {
 		handoff.Complete = true
 	}
-	k.install(index, newShard(k, index, claim, previous, handoff))
+	s := newShard(k, index, claim, previous, handoff)
+	s.newerThanCopy = newerThanCopy
+	k.install(index, s)
 	k.cfg.Logger.Info("took shard", "shard", index, "term", claim.Term, "from", previous.Owner, "instances", len(handoff.Instances))
 	return nil
 }

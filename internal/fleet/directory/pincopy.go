@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/stripe"
 )
 
 const (
@@ -37,6 +38,45 @@ func readPinCopy(ctx context.Context, bucket backing.Bucket, shard int) ([]pool.
 	}
 	record, err := bucket.Get(ctx, copies[len(copies)-1].Key)
 	return decodePins(record, time.Now()), err
+}
+
+// adoptPinCopy takes up the copy, if that could not be read when the shard was taken. It reports whether that is done.
+func (s *shard) adoptPinCopy() bool {
+	s.mu.Lock()
+	done := s.newerThanCopy == nil
+	s.mu.Unlock()
+	if done {
+		return true
+	}
+	pins, err := readPinCopy(s.ctx, s.k.cfg.Bucket, s.index)
+	if err != nil {
+		return false
+	}
+	s.with(func(p *pool.Pool, now time.Duration) {
+		for _, pin := range pins {
+			if pin.For > 0 && pin.Stripe.Valid() && !s.newerThanCopy[pin.Stripe.ID] {
+				p.Pin(now, pin.Stripe, pin.For)
+			}
+		}
+		s.newerThanCopy = nil
+	})
+	return true
+}
+
+// overruleCopy keeps a copy that is still to be read from changing a stripe's pin. The caller holds s.mu.
+func (s *shard) overruleCopy(id stripe.ID) {
+	if s.newerThanCopy != nil {
+		s.newerThanCopy[id] = true
+	}
+}
+
+// markCopyBehind makes the owner that inherits pins replace the copy. It does so if there are any, so an empty
+// list gets one that pins nothing. No release takes that up, since its stripe is not valid.
+func markCopyBehind(pins []pool.Pin) []pool.Pin {
+	if len(pins) == 0 {
+		return []pool.Pin{{}}
+	}
+	return pins
 }
 
 // pinCopier writes the copies of one owner.

@@ -31,6 +31,8 @@ func (s *shard) recordPins() {
 	copier, copied := pinCopier{bucket: s.k.cfg.Bucket, shard: s.index, claim: s.claim}, saved
 	everPinned := false // a shard without pins costs the bucket nothing
 	for pause := saveGap; sleep.For(s.ctx, pause); {
+		adopted := s.adoptPinCopy()
+		everPinned = everPinned || !adopted
 		var pins []pool.Pin
 		var version [2]int
 		var ends pinEnds
@@ -51,10 +53,12 @@ func (s *shard) recordPins() {
 		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
 		// The copy comes first, so that it is there when the operator is answered. If it fails, it is tried again.
 		if everPinned && version != copied {
-			if err := copier.write(s.ctx, record); err == nil {
+			if adopted && copier.write(s.ctx, record) == nil {
 				copied = version
 			} else {
 				pause = max(pause, time.Second)
+				pins = markCopyBehind(pins)
+				record, ends = encodePins(pins, time.Now()), endsOf(pins, taken)
 			}
 		}
 		if version == saved {

@@ -44,6 +44,9 @@ type shard struct {
 	savedPins    bool
 	// unsavedPins says when those pins were made that no save has taken in yet.
 	unsavedPins map[stripe.ID]time.Duration
+	// newerThanCopy is nil unless the bucket's copy of the pins is still to be read. It has the stripes that
+	// have been pinned, unpinned or evicted meanwhile.
+	newerThanCopy map[stripe.ID]bool
 }
 
 func newShard(k *Keeper, index int, claim, previous ownership.Claim, handoff pool.Handoff) *shard {

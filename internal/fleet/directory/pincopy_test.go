@@ -1,0 +1,74 @@
+package directory_test
+
+import (
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/backing/backingtest"
+)
+
+func failPinCopies(call backingtest.Call) backingtest.Fault {
+	if strings.HasPrefix(call.Key, "pins/") {
+		return backingtest.Fail
+	}
+	return backingtest.None
+}
+
+func (c *cluster) bucketHasPins() bool {
+	for _, key := range c.bucket.Keys() {
+		if !strings.HasPrefix(key, "pins/") {
+			continue
+		}
+		if record, err := c.bucket.Get(c.Context(), key); err != nil || len(record) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTheNextOwnerReplacesACopyOfThePinsThatIsBehind(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	c.bucket.SetHook(failPinCopies)
+	for i := range c.blob.Stripes() {
+		c.must(a.Pin(t.Context(), c.blob.Stripe(i), 0))
+	}
+	c.awaitPins(a, func(int) bool { return false })
+	c.awaitSaved(a, b)
+	a.crash()
+	c.readFromMemory(b)
+	c.settle(b)
+	c.bucket.SetHook(nil)
+	c.eventually("the bucket has no pins", func() bool { return !c.bucketHasPins() })
+}
+
+func TestACopyOfThePinsIsReadOnceItCanBeAndRevivesNoneThatWasEnded(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
+	c.must(err)
+	c.bucket.SetHook(failPinCopies)
+	c.awaitSaved(a, b)
+	a.crash()
+	c.readFromMemory(b)
+	c.settle(b)
+	const ended = 6
+	for i := range ended {
+		c.must(b.Pin(t.Context(), c.blob.Stripe(i), 0))
+	}
+	c.bucket.SetHook(nil)
+	c.awaitPins(b, func(i int) bool { return i >= ended })
+}
+
+// awaitPins waits until just the wanted stripes of the blob are pinned.
+func (c *cluster) awaitPins(g *gateway, wanted func(stripe int) bool) {
+	c.Helper()
+	c.eventually("the right stripes are pinned", func() bool {
+		for i := range c.blob.Stripes() {
+			if state, err := g.Stat(c.Context(), c.blob.Stripe(i)); err != nil || state.PinnedFor > 0 != wanted(i) {
+				return false
+			}
+		}
+		return true
+	})
+}
