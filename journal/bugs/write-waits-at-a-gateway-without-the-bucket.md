@@ -17,3 +17,6 @@ Agents already leave a slow gateway at once, with writes that they can repeat an
 
 **Cost.** One more lock for each request to the bucket. A gateway whose only request is late reads one key about three times a second. Not measured.
 A tester of the fix saw 3.9 s behind a proxy that answered 503, and 8.2 s when only PUTs hung. Both are within the promised 10 s, and the guide says so.
+
+**A slip in the fix.** Only an answer of the bucket ended the warning. So if all gateways then lost the bucket, agents went on avoiding this one. `TestAGatewayWithoutTheBucketStandsAsideUnlessNoneHasIt` failed for that in CI.
+The verdict that none has the bucket now ends it too (`TestAgentsComeBackOnceNoGatewayHasTheBucket`).

@@ -31,8 +31,12 @@ func (w *Watch) answersOnlyOthers(ctx context.Context, answers uint64) bool {
 	return w.Evidence().Answers == answers && w.OthersCan(ctx, ProbeRequest{})
 }
 
-// Unheard reports whether the bucket has fallen silent for this gateway alone. Its next answer ends that.
+// Unheard reports whether the bucket has fallen silent for this gateway alone. Its next answer ends that,
+// and so does the verdict that no other gateway has it either.
 func (w *Watch) Unheard() bool {
+	if loss := w.Loss(); loss != nil && !loss.Alone {
+		return false
+	}
 	at := w.unheardAt.Load()
 	return at != nil && *at == w.Evidence().Answers
 }

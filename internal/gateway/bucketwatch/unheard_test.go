@@ -2,6 +2,7 @@ package bucketwatch
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,23 @@ func TestAgentsAreSoonToldOfABucketThatAnswersOnlyOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAgentsComeBackOnceNoGatewayHasTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watched := backing.WithWatching(silentReads{slowSegments{backingtest.New()}})
+		w := newWatch(nil, true)
+		var allLost atomic.Bool
+		w.Bucket, w.Evidence = watched, watched.Evidence
+		w.OthersCan = func(context.Context, ProbeRequest) bool { return !allLost.Load() }
+		go w.Listen(t.Context())
+		go watched.Get(t.Context(), "key")
+		time.Sleep(2 * time.Second)
+		warned := w.Unheard()
+		allLost.Store(true)
+		w.Check(t.Context())
+		if !warned || w.Loss() == nil || w.Unheard() {
+			t.Errorf("unheard was %v, and is %v with the loss %+v", warned, w.Unheard(), w.Loss())
+		}
+	})
 }
