@@ -12,7 +12,7 @@ ARCH  ?= amd64
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: upgrades full-cores exact-runtime replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: upgrades full-cores simulate-seeds simulate-the-rest replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -61,15 +61,15 @@ IN_TURN = $(MAKE) --no-print-directory --keep-going --jobs=1
 SIDE_BY_SIDE = $(IN_TURN) --jobs=$(shell echo $$(( $$(nproc) >= 24 ? 4 : 1 )))
 
 # What no delay can fail runs beside the tests on the real clock, at the lowest priority.
-# The race detector leaves the unit tests the least slack, so only one core's worth runs beside those.
+# The race detector leaves the unit tests the least slack, so only a few cores' worth runs beside those.
 stages:
-	+$(IN_TURN) --jobs=2 simulate-races unit-then-the-rest
+	+$(IN_TURN) --jobs=3 simulate-races simulate-seeds unit-then-the-rest
 unit-then-the-rest:
 	+$(IN_TURN) unit the-rest
 the-rest:
 	+$(SIDE_BY_SIDE) untimed clusters
 untimed:
-	+nice -n 19 $(IN_TURN) models simulate
+	+nice -n 19 $(IN_TURN) models simulate-the-rest
 clusters:
 	+$(IN_TURN) before-e2e e2e
 # These take every core for moments, which could pass for a stall of the store.
@@ -116,20 +116,31 @@ models:
 simulate-races:
 	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
 
-# With this runtime a seed gives one trace. That takes a single thread, so each test gets a process, the longest first.
-EXACT = -overlay $(BIN)/replay/overlay.json
-exact-runtime:
-	go run $(SIMULATION)/replay/overlay $(BIN)/replay
+# With this runtime a seed gives one trace. That takes a single thread, so each test gets a process.
+EXACT = -overlay $(BIN)/exact/$@/overlay.json
+WRITE_EXACT = go run $(SIMULATION)/replay/overlay $(BIN)/exact/$@
+EACH_EXACTLY = xargs -P $(PACKAGES) -I {} $(TEST) $(EXACT) -timeout 80m $(SIMULATION) -parallel 2 -run '^{}$$'
+MANY_SEEDS = printf '%s\n' TestSeeds TestUploadSeeds
 
-simulate: exact-runtime ## all the seeds, which the race detector makes too slow, and the planted bugs
+simulate: simulate-seeds simulate-the-rest ## all the seeds, which the race detector makes too slow, and the planted bugs
+
+# These take a core each for as long as simulate-races, and run beside it.
+simulate-seeds: export GOMAXPROCS = 4
+simulate-seeds:
+	$(WRITE_EXACT)
+	nice -n 19 go test $(EXACT) -run '^$$' $(SIMULATION)
+	$(MANY_SEEDS) | nice -n 19 $(EACH_EXACTLY)
+
+simulate-the-rest:
 	$(TEST) ./internal/metadata/commitlog/intentmodel
-	go test $(EXACT) -list '^Test' $(SIMULATION) > $(BIN)/replay/tests
-	{ grep 'Seeds$$' $(BIN)/replay/tests; grep '^Test' $(BIN)/replay/tests | grep -v 'Seeds$$'; } | \
-		xargs -P $(PACKAGES) -I {} $(TEST) $(EXACT) -timeout 45m $(SIMULATION) -parallel $(PACKAGES) -run '^{}$$'
+	$(WRITE_EXACT)
+	go test $(EXACT) -list '^Test' $(SIMULATION) > $(BIN)/exact/tests
+	grep '^Test' $(BIN)/exact/tests | grep -vxF "$$($(MANY_SEEDS))" | $(EACH_EXACTLY)
 
 replay: RUN = TestSeeds
 replay: SEED = 0
-replay: exact-runtime ## repeat a test of the simulation exactly, or only one SEED of TestSeeds or TestUploadSeeds
+replay: ## repeat a test of the simulation exactly, or only one SEED of TestSeeds or TestUploadSeeds
+	$(WRITE_EXACT)
 	go test $(EXACT) -count 1 -v $(SIMULATION) -run '^$(RUN)$$' -seed $(SEED)
 
 stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its template, and boot its machines on loopback
