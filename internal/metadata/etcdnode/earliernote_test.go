@@ -1,0 +1,54 @@
+//go:build linux
+
+package etcdnode_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
+	"mayfly/internal/metadata/lineage"
+)
+
+func TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket(t *testing.T) {
+	c := startCluster(t)
+	leader, joiner, third := c.roles()
+	records, head := catalog.New(remotekv.New(c.client(leader, joiner))), catalog.Head{Ready: true, Opening: catalog.Opening{Nonce: 1}}
+	acknowledged := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		from, err := records.Head(ctx)
+		head.Number = from.Number + 1
+		return err == nil && records.Move(ctx, from, head) == nil
+	}
+	c.await("an entry is acknowledged", acknowledged)
+	var note *lineage.Note
+	c.await("the member has a note", func() bool {
+		note = c.status(joiner).Note
+		return note != nil
+	})
+	c.kill(joiner)
+	notebook := lineage.NewNotebook(c.nodes[joiner].Dir)
+	c.must(notebook.Open(note.Member, slog.New(slog.DiscardHandler)))
+	notebook.See(catalog.Head{Ready: true, Opening: catalog.Opening{Nonce: 2}}, &lineage.Successor{Blank: *note, GivenUp: true})
+	c.must(notebook.Close())
+
+	c.stopBucket()
+	c.start(joiner)
+	c.settle()
+	c.kill(third)
+	failure := errors.New("two members vote, and no entry is acknowledged without the bucket")
+	for began := time.Now(); failure != nil && time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+		if acknowledged() {
+			failure = nil
+		}
+	}
+	c.startBucket()
+	c.await("an entry is acknowledged with the bucket", acknowledged)
+	knownissue.Expect(t, "bugs/members-forget-their-last-moment.md", failure)
+}
