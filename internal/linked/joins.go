@@ -9,6 +9,9 @@ package linked
 // condition of a noted one true is acknowledged only once that upload is aborted, and the key is still as the change left it.
 // The abort comes last because only the bucket knows whether it will take a change. One that it refuses, like one that
 // breaks the condition, leaves the upload for its client to complete.
+//
+// But a condition that has been broken guards the change that broke it, which may have been acknowledged. So a change
+// that could make it true again aborts first: it may land, and its gateway never get to the abort.
 // See journal/bugs/linked-complete-revives-a-key.md and malformed-change-aborts-an-upload.md.
 
 import (
@@ -124,7 +127,7 @@ type threat struct {
 	open bool
 }
 
-// findThreats comes under the key's lock, before a change is sent. It takes nothing from anybody.
+// findThreats comes under the key's lock, before a change is sent.
 func (c *change) findThreats(ctx context.Context) error {
 	joins, _, err := c.readJoins(ctx, c.request.Key)
 	joins = slices.DeleteFunc(joins, func(j join) bool { return !c.mayBeUndoneBy(j) })
@@ -141,8 +144,49 @@ func (c *change) findThreats(ctx context.Context) error {
 	}
 	if !c.request.replaces() {
 		c.tagged, err = c.presentETag(ctx)
+		return err
 	}
-	return err
+	return c.stopOvertaken(ctx)
+}
+
+// stopOvertaken aborts the uploads of the threats whose condition is false now, unless the change is sure to be refused.
+func (c *change) stopOvertaken(ctx context.Context) error {
+	r := c.request
+	present, err := c.presentHead(ctx)
+	if err != nil {
+		return err
+	}
+	overtaken := func(t threat) bool { return !t.holdsFor(bareETag(present)) }
+	if !slices.ContainsFunc(c.threats, overtaken) {
+		return nil
+	}
+	if r.completes() {
+		_, err := c.UploadAlgorithm(ctx, r.Key, r.Query.Get("uploadId"))
+		if IsNoSuchUpload(err) { // it may be the repeat of one that has succeeded, so the bucket must answer it
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.checkCondition(present); err != nil { // it is refused here, since it might hold by the time the bucket judges it
+		return err
+	}
+	for i, t := range c.threats {
+		if !overtaken(t) {
+			continue
+		}
+		if _, err := c.abort(ctx, t.join); err != nil {
+			return err
+		}
+		c.threats[i].open = false
+	}
+	return nil
+}
+
+// holdsFor reports whether a join's condition is true of a key with that ETag, which is empty if it is absent.
+func (j join) holdsFor(etag string) bool {
+	return (etag == "") == (j.Match == "") && strings.Contains(j.Match, etag)
 }
 
 // settleIfEnded reports whether the bucket lists a join's upload. If not, no client can use it any more. S3 might still be
@@ -208,16 +252,29 @@ func (c *change) etagLeft(answer *http.Response) string {
 	return strings.Trim(made.ETag, `"`)
 }
 
-// presentETag is without quotes, and empty if the key is absent. An error is no Refusal, which would say that nothing was changed.
 func (c *change) presentETag(ctx context.Context) (string, error) {
+	present, err := c.presentHead(ctx)
+	return bareETag(present), err
+}
+
+// bareETag is without quotes, and empty if there is no answer.
+func bareETag(head *http.Response) string {
+	if head == nil {
+		return ""
+	}
+	return strings.Trim(head.Header.Get("ETag"), `"`)
+}
+
+// presentHead is nil if the key is absent. An error is no Refusal, which would say that nothing was changed.
+func (c *change) presentHead(ctx context.Context) (*http.Response, error) {
 	answer, err := c.head(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
 	if statusOf(err) == http.StatusNotFound {
-		return "", nil
+		return nil, nil
 	}
 	if err != nil {
-		return "", c.unavailable(err)
+		return nil, c.unavailable(err)
 	}
-	return strings.Trim(answer.Header.Get("ETag"), `"`), answer.Body.Close()
+	return answer, answer.Body.Close()
 }
 
 // mayBeUndoneBy reports whether a join's condition might hold after this change.

@@ -70,6 +70,22 @@ func (r Request) withBareStars() Request {
 	return r
 }
 
+// checkCondition refuses a change that replaces a version only if it is certain to fail. present is nil if the key is absent.
+func (r Request) checkCondition(present *http.Response) error {
+	match := strings.Join(r.Header.Values("If-Match"), ",")
+	if present == nil {
+		if match != "" && r.Method != http.MethodDelete {
+			return errNoSuchKey
+		}
+		return nil
+	}
+	matches := match == "" || match == object.Any || strings.Contains(match, bareETag(present))
+	if !matches || r.Header.Get("If-None-Match") == object.Any || differs(r.Header, present) {
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold"}
+	}
+	return nil
+}
+
 // differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.
 func differs(asked http.Header, head *http.Response) bool {
 	size := asked.Get("X-Amz-If-Match-Size")

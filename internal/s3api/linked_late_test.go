@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -163,8 +164,46 @@ func TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete(t
 		})
 		lost := c.direct.do("GET /refs?uploads", "").all("UploadId")
 		change().is("403 AccessDenied")
-		c.direct.do("GET /refs/k?uploadId="+lost, "").is("200").says("PartNumber: 1")
+		parts := c.direct.do("GET /refs/k?uploadId="+lost, "")
+		if !strings.HasSuffix(t.Name(), "/a_delete") { // only that comes after a write that has broken the Complete's condition
+			parts.is("200").says("PartNumber: 1")
+			return
+		}
+		var failure error
+		if parts.status != http.StatusOK {
+			parts.is("404 NoSuchUpload")
+			failure = errors.New("the upload is gone")
+		}
+		knownissue.Expect(t, "bugs/malformed-change-aborts-an-upload.md", failure)
 	})
+}
+
+func TestAFailedChangeLetsNoFailedCompleteUndoTheWriteBetweenThem(t *testing.T) {
+	t.Parallel()
+	put := func(c *linkRig) answer { return c.do("PUT /refs/k", "old") }
+	upload := func(c *linkRig) answer { return c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))) }
+	remove := func(c *linkRig) answer { return c.do("DELETE /refs/k", "") }
+	for name, change := range map[string]func(*linkRig) answer{"the same bytes": put, "the same parts": upload, "a delete": remove} {
+		t.Run(name, func(t *testing.T) {
+			c := newLinkRig(t)
+			if status := change(c).status; status/100 != 2 {
+				t.Fatalf("the first change got %d", status)
+			}
+			_, finish := c.loseComplete()
+			c.do("PUT /refs/k", "acknowledged").is("200")
+			c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+				if isAbort(r) {
+					refuse(w, http.StatusForbidden, "AccessDenied")
+				}
+				return isAbort(r)
+			})
+			change(c).is("503 ServiceUnavailable")
+			if status := finish(); status != http.StatusPreconditionFailed {
+				t.Errorf("the late Complete got %d", status)
+			}
+			c.direct.do("GET /refs/k", "").holds("acknowledged")
+		})
+	}
 }
 
 func TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort(t *testing.T) {

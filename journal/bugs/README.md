@@ -314,6 +314,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
 - [A change of a linked key that the bucket refused could abort another client's upload](malformed-change-aborts-an-upload.md)
+- [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)

@@ -1,12 +1,12 @@
 # A change of a linked key that the bucket refused could abort another client's upload
 
-**State:** fixed. **Found by:** a tester of [an earlier fix](linked-complete-revives-a-key.md), who did not write it.
+**State:** fixed, unless another write has replaced the key since the failed Complete. **Found by:** a tester of [an earlier fix](linked-complete-revives-a-key.md), who did not write it.
 
 **How it showed.** A Complete got 503. Another Complete of that key named a wrong part, and was refused. The first upload was gone, so its client had to begin anew.
 
 **Cause.** The upload was aborted before the change that it could undo was sent. The gateway [foresaw a failed condition](refused-change-aborts-an-upload.md), but some refusals, as by a policy, only the bucket knows.
 
-**Fix.** The abort comes after the bucket has made the change, and before that is acknowledged (`linked/joins.go`). The foreseeing has gone.
+**Fix.** The abort comes after the bucket has made the change, and before that is acknowledged (`linked/joins.go`).
 A HEAD then shows whether the late Complete landed in between. If so, the change gets SlowDown, so no acknowledged change is undone.
 A late Complete may make the ETag that the key has already. It then shows by its upload, which was listed before the change and has gone by the abort.
 
@@ -17,6 +17,8 @@ The change's own ETag is known by then. So a Complete of other parts, or new tag
 | Judge parts and tags in the gateway | It misses policies, KMS and quotas. |
 | Try the change first with a condition that fails | S3 does not say in which order it judges, and tags take no condition. |
 | Send the change again if it was undone | It would take effect twice in one request. Only a delete that had found nothing goes on. |
+
+**What is open.** After such a write, [the abort must come first](late-abort-revives-a-failed-complete.md). A failed condition or an unknown upload is foreseen, but another refusal still costs the upload. The case `a_delete` of the second test below is expected to fail.
 
 **What stays.** A change that succeeds still ends the upload of a Complete that could undo it. Its client had asked for that upload to end, and a delete or PUT would have taken its object too.
 So does the seventeenth Complete of a key behind sixteen of unknown fate, to bound the note.
