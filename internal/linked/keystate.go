@@ -5,13 +5,13 @@ package linked
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"mayfly/internal/object"
 )
@@ -66,10 +66,23 @@ func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, e
 
 // ListedPart is a part that the bucket holds.
 type ListedPart struct {
-	Number       int    `xml:"PartNumber"`
-	ETag         string // without quotes
-	Size         int64
-	LastModified time.Time
+	Number int    `xml:"PartNumber"`
+	ETag   string // without quotes
+	Size   int64
+	Others []struct {
+		XMLName xml.Name
+		Value   string `xml:",chardata"`
+	} `xml:",any"`
+}
+
+// Has reports whether the bucket lists a part with that checksum.
+func (p ListedPart) Has(sum object.Checksum) bool {
+	for _, field := range p.Others {
+		if strings.EqualFold(field.XMLName.Local, "Checksum"+sum.Algorithm) {
+			return sum.Value != "" && field.Value == sum.Value
+		}
+	}
+	return false
 }
 
 type partListing struct {

@@ -74,7 +74,7 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	v := object.Version{Key: strings.Clone(key), Size: size}
 	v.ETag = strings.Trim(h.Get("ETag"), `"`)
-	v.Checksum = checksumOf(h)
+	v.Checksum = ChecksumOf(h)
 	v.Modified, _ = http.ParseTime(h.Get("Last-Modified")) // the marks have it as it was spelt
 	v.DatedByStart = b.datedByStart(key, h)
 	o := origin{
@@ -95,8 +95,8 @@ func (o *Object) Archived() bool {
 	return archived && !strings.Contains(o.Header.Get("X-Amz-Restore"), `ongoing-request="false"`)
 }
 
-// checksumOf picks the first by name, so that every gateway derives the same id if there are several.
-func checksumOf(h http.Header) (sum object.Checksum) {
+// ChecksumOf picks the first by name, so that every gateway derives the same id if there are several.
+func ChecksumOf(h http.Header) (sum object.Checksum) {
 	for name := range h {
 		algorithm, ok := strings.CutPrefix(strings.ToUpper(name), "X-AMZ-CHECKSUM-")
 		isValue := ok && algorithm != "TYPE" && algorithm != "ALGORITHM"

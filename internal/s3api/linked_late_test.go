@@ -288,6 +288,7 @@ type kmsUpload struct {
 	loseNext    bool
 	lost        string
 	object      string
+	unchecked   bool // no checksum is listed
 }
 
 func (u *kmsUpload) store(bytes string) {
@@ -309,9 +310,14 @@ func (u *kmsUpload) serve(w http.ResponseWriter, r *http.Request) bool {
 	case r.Method == http.MethodPut:
 		u.store(string(body))
 		w.Header().Set("ETag", u.etag)
+		w.Header().Set("X-Amz-Checksum-Crc32", crc32Of(u.bytes))
 	case r.Method == http.MethodGet:
-		fmt.Fprintf(w, "<ListPartsResult><Part><PartNumber>1</PartNumber><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></Part></ListPartsResult>",
-			u.etag, len(u.bytes), time.Now().UTC().Format("2006-01-02T15:04:05.000Z"))
+		checksum := "<ChecksumCRC32>" + crc32Of(u.bytes) + "</ChecksumCRC32>"
+		if u.unchecked {
+			checksum = ""
+		}
+		fmt.Fprintf(w, "<ListPartsResult><Part><PartNumber>1</PartNumber><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified>%s</Part></ListPartsResult>",
+			u.etag, len(u.bytes), time.Now().UTC().Format("2006-01-02T15:04:05.000Z"), checksum)
 	case strings.Contains(string(body), strings.Trim(u.etag, `"`)):
 		u.object = u.bytes
 		fmt.Fprint(w, "<CompleteMultipartUploadResult><ETag>made-1</ETag></CompleteMultipartUploadResult>")
@@ -356,6 +362,36 @@ func TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag(t *testing.T) 
 			}
 		})
 	}
+}
+
+// completeAfter repeats a part that has failed, lets bytes replace it behind the gateway's back, and chooses the repeat.
+func (u *kmsUpload) completeAfter(t *testing.T, bytes string) answer {
+	c := newLinkRig(t)
+	upload := c.beginCopy("/refs/k").upload
+	u.loseNext = true
+	c.onRequest(u.serve)
+	c.do("PUT "+upload+"&partNumber=1", "part").is("503 ServiceUnavailable")
+	etag := c.do("PUT "+upload+"&partNumber=1", "part").is("200").header.Get("ETag")
+	u.locked(func() { u.store(bytes) })
+	return c.do("POST "+upload, onePart(etag))
+}
+
+func TestOtherBytesOfTheSameSizeDoNotPassForTheFailedTryOfAPart(t *testing.T) {
+	t.Parallel()
+	for _, u := range []*kmsUpload{{}, {unchecked: true}} {
+		u.completeAfter(t, "else").is("400 InvalidPart")
+	}
+}
+
+func TestARepeatedPartWithoutAChecksumIsCompletedThoughItsFailedTryLands(t *testing.T) {
+	t.Parallel()
+	u := &kmsUpload{unchecked: true}
+	var failure error
+	if got := u.completeAfter(t, "part"); got.status != http.StatusOK {
+		got.is("400 InvalidPart")
+		failure = errors.New("the Complete got InvalidPart")
+	}
+	knownissue.Expect(t, "bugs/linked-part-changes-its-etag.md", failure)
 }
 
 func TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown(t *testing.T) {

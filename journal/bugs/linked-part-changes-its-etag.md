@@ -1,13 +1,15 @@
 # A failed linked UploadPart replaced its acknowledged repeat, under KMS
 
-**State:** fixed. **Found by:** a tester of clients, who did not write the code, with a proxy that gives each upload its own ETag.
+**State:** fixed for uploads with checksums. Otherwise open. **Found by:** a tester of clients, who did not write the code, with a proxy that gives each upload its own ETag.
 
 **How it showed.** The part got 503, and its repeat 200. The first request landed 2 s later, and the Complete got InvalidPart.
 
 **Cause.** A change need not wait for an earlier one with the same bytes. A part has no condition, and under KMS the same bytes may get another ETag.
 
 **Fix.** A part that has passed such a try, and whose ETag is not its MD5, is noted as having a *twin* (`uploadnotes/twins.go`). If a Complete that chooses it gets InvalidPart, the gateway lists the parts, and sends the Complete again with the twin's ETag.
-Other bytes must not pass for the twin. So a part with other bytes removes the mark before it is sent, and the listed part must have the same size, and a date within a minute.
+Other bytes must not pass for the twin. So a part with other bytes removes the mark before it is sent, and the listed part must have the same size and checksum.
+
+**What is open.** Without a listed checksum, [nothing tells the twin from other bytes](other-bytes-pass-for-a-twin.md). The Complete gets InvalidPart, as at 505ead59, and the part must be sent again. `TestARepeatedPartWithoutAChecksumIsCompletedThoughItsFailedTryLands` is expected to fail.
 
 | option | verdict |
 | --- | --- |

@@ -4,34 +4,27 @@ package uploadnotes
 //
 // Both have the same bytes. But they have the same ETag only if that is their MD5, which under KMS it is not.
 // So the repeat is noted, and a Complete that chooses it may be sent with the ETag that the part has now.
+// Only a checksum shows that this has the same bytes, since direct writers and earlier releases replace a part without a note.
 
 import (
 	"context"
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 )
 
-// twinTime is more than the lock of a failed try lasts.
-const twinTime = time.Minute
-
 // twin is how a failed try is known in a listing of parts.
 type twin struct {
-	Digest string
-	Size   int64
-	Until  int64 // the last second that it can be dated, by the bucket's clock
+	Digest   string
+	Size     int64
+	Checksum object.Checksum `json:",omitzero"`
 }
 
 func newTwin(try linked.PartTry, answer http.Header) twin {
-	now, err := http.ParseTime(answer.Get("Date"))
-	if err != nil {
-		now = time.Now()
-	}
-	return twin{Digest: try.Digest, Size: try.Size, Until: now.Add(twinTime).Unix()}
+	return twin{Digest: try.Digest, Size: try.Size, Checksum: linked.ChecksumOf(answer)}
 }
 
 // dropOtherTwins comes before a part is sent, or other bytes could pass for a twin. note is the text of the part's note.
@@ -71,7 +64,7 @@ func (u Upload) LandedTwins(ctx context.Context, n Noted, chosen []object.Chosen
 	landed := map[string]string{}
 	for _, p := range twinned {
 		now, ok := held[p.Number]
-		if ok && now.ETag != p.ETag && now.Size == p.Twin.Size && now.LastModified.Unix() <= p.Twin.Until {
+		if ok && now.ETag != p.ETag && now.Size == p.Twin.Size && now.Has(p.Twin.Checksum) {
 			landed[p.ETag] = now.ETag
 		}
 	}
