@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
 	"mayfly/internal/stripe"
 )
@@ -137,27 +138,26 @@ func TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites(t *testing.T) {
 }
 
 // copyBesideWrites has a write of just over a size slip in whenever the key's lock lets it.
+// That is after each look at the source, when no request is open: a slow write would otherwise pass for a silent bucket.
 func copyBesideWrites(t *testing.T, size int) error {
-	c := newLinkRig(t)
 	filler := strings.Repeat("x", size)
-	c.do("PUT /refs/k", filler+"first").is("200")
+	var copying atomic.Pointer[linkRig]
 	var writes atomic.Int64
-	var answered atomic.Bool
-	var writing sync.Mutex // so that the write with the highest number is the last
-	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("Range") != "" && c.locks.held() == 0 {
-			writing.Lock()
-			defer writing.Unlock()
-			if !answered.Load() {
+	c := newLinkRig(t, func(config *linked.Config) {
+		shape := config.Shape
+		config.Shape = func(size int64) stripe.Shape { // it is asked about each version that a HEAD has found
+			if c := copying.Load(); c != nil && c.locks.held() == 0 {
 				c.do("PUT /refs/k", fmt.Sprint(filler, writes.Add(1))).is("200")
 			}
+			return shape(size)
 		}
-		return false
 	})
+	c.do("PUT /refs/k", filler+"first").is("200")
+	copying.Store(c)
 	got := c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b")
-	answered.Store(true) // a read that the copy has given up may still be on its way
-	writing.Lock()
-	defer writing.Unlock()
+	if writes.Load() == 0 {
+		t.Error("no write slipped in")
+	}
 	after := c.direct.do("GET /refs/k", "").holds(fmt.Sprint(filler, writes.Load()))
 	if held := c.locks.held(); held != 0 {
 		t.Errorf("%d locks are left", held)

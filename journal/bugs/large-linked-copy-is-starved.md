@@ -12,3 +12,5 @@ A copy from another key could finish its version from a spare GET, as a download
 **Cost.** After two such losses, the key's other writers wait for the copy: up to about 12 s.
 
 **Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.
+
+The first once failed in CI. It made each rival write while the bucket held the copy's GET. On busy cores that took over 3 s, so the gateway rightly gave the bucket up: four of four runs that shared one core. The same writes now come just before that GET.
