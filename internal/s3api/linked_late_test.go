@@ -147,6 +147,9 @@ func besideALostComplete(t *testing.T, test func(t *testing.T, c *linkRig, chang
 	}
 }
 
+// isOvertaken reports whether t is the story in which a write has broken the lost Complete's condition.
+func isOvertaken(t *testing.T) bool { return strings.HasSuffix(t.Name(), "/a_delete") }
+
 func isAbort(r *http.Request) bool {
 	return r.Method == http.MethodDelete && r.URL.Query().Has("uploadId")
 }
@@ -165,7 +168,7 @@ func TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete(t
 		lost := c.direct.do("GET /refs?uploads", "").all("UploadId")
 		change().is("403 AccessDenied")
 		parts := c.direct.do("GET /refs/k?uploadId="+lost, "")
-		if !strings.HasSuffix(t.Name(), "/a_delete") { // only that comes after a write that has broken the Complete's condition
+		if !isOvertaken(t) {
 			parts.is("200").says("PartNumber: 1")
 			return
 		}
@@ -209,8 +212,20 @@ func TestAFailedChangeLetsNoFailedCompleteUndoTheWriteBetweenThem(t *testing.T) 
 func TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort(t *testing.T) {
 	t.Parallel()
 	besideALostComplete(t, func(t *testing.T, c *linkRig, change func() answer, finish func() int) {
-		c.finishBeforeTheAbort(finish)
-		change().is("503 SlowDown")
+		if !isOvertaken(t) {
+			c.finishBeforeTheAbort(finish)
+			change().is("503 SlowDown")
+			return
+		}
+		once := sync.OnceValue(finish)
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			if isAbort(r) && once() != http.StatusPreconditionFailed { // the abort comes first, so there is no gap to land in
+				t.Errorf("the late Complete got %d", once())
+			}
+			return false
+		})
+		change().is("204")
+		c.direct.do("HEAD /refs/k", "").is("404")
 	})
 
 	c := newLinkRig(t)
@@ -341,10 +356,10 @@ func TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag(t *testing.T) 
 		c.onRequest(u.serve)
 		fail := func(bytes string) {
 			u.locked(func() { u.loseNext = true })
-			c.do("PUT "+upload+"&partNumber=1", bytes).is("503 ServiceUnavailable")
+			c.do("PUT "+upload+"&partNumber=1", bytes, "X-Amz-Checksum-Crc32: "+crc32Of(bytes)).is("503 ServiceUnavailable")
 		}
 		fail("part")
-		etag := c.do("PUT "+upload+"&partNumber=1", "part").is("200").header.Get("ETag")
+		etag := c.do("PUT "+upload+"&partNumber=1", "part", "X-Amz-Checksum-Crc32: "+crc32Of("part")).is("200").header.Get("ETag")
 		status, object := "200", "part"
 		if then == "other bytes land" {
 			c.locks.lapse()
@@ -370,8 +385,8 @@ func (u *kmsUpload) completeAfter(t *testing.T, bytes string) answer {
 	upload := c.beginCopy("/refs/k").upload
 	u.loseNext = true
 	c.onRequest(u.serve)
-	c.do("PUT "+upload+"&partNumber=1", "part").is("503 ServiceUnavailable")
-	etag := c.do("PUT "+upload+"&partNumber=1", "part").is("200").header.Get("ETag")
+	c.do("PUT "+upload+"&partNumber=1", "part", "X-Amz-Checksum-Crc32: "+crc32Of("part")).is("503 ServiceUnavailable")
+	etag := c.do("PUT "+upload+"&partNumber=1", "part", "X-Amz-Checksum-Crc32: "+crc32Of("part")).is("200").header.Get("ETag")
 	u.locked(func() { u.store(bytes) })
 	return c.do("POST "+upload, onePart(etag))
 }
