@@ -85,9 +85,23 @@ func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaratio
 	if mayBeReplaced(complete, found.Version.ETag) {
 		b.dateNote(ctx, key, complete)
 	} else if settled {
-		return b.remember(*found, under), nil
+		return b.remember(b.underKnownID(*found), under), nil
 	}
 	return found, nil
+}
+
+// underKnownID keeps an object's bytes in memory usable when its bucket gets versions, and begins to call it "null".
+func (b *Bucket) underKnownID(found Object) Object {
+	known, ok := b.remembered.Peek(found.Version.Key)
+	if !ok || known.origin.versioned() || found.origin.versioned() {
+		return found
+	}
+	header := found.Header.Clone() // other gateways derive the id from it
+	header.Del("X-Amz-Version-Id")
+	if same := b.describe(found.Version.Key, header, found.Version.Size); same.Origin == known.Origin {
+		found.Version, found.Header, found.Origin, found.origin = same.Version, header, same.Origin, same.origin
+	}
+	return found
 }
 
 // askOthersFor returns nil if no gateway remembers the key. Its answer is not kept, or that of a replaced

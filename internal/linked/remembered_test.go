@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -66,6 +67,55 @@ func TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother(t *testing.T) {
 			}
 			time.Sleep(handoverTime)
 		}
+	})
+}
+
+func TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		start := immutableSite(t, &away)
+		warmer, other := start("ref/"), start("ref/")
+		other.set.config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
+		restarted := start("ref/")
+		for _, b := range []*Bucket{warmer, other} {
+			if _, err := b.Lookup(t.Context(), "ref/a"); err != nil {
+				t.Fatal(err)
+			}
+			away.Store(true)
+		}
+		warmer = restarted
+		_, failure = other.Lookup(t.Context(), "ref/a")
+	})
+	knownissue.Expect(t, "bugs/linked-warm-read-fails-in-an-outage.md", failure)
+}
+
+func TestARenewalKeepsAnObjectsIDOnceItsBucketHasVersions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var header atomic.Value
+		header.Store("")
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\n%sContent-Length: 0\r\nConnection: close\r\n\r\n", header.Load())
+			}
+		}), nil)
+		keepNotes(b)
+		b.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		b.ImmutablePrefixes = []string{""}
+		err := b.declare(t.Context())
+		first, why := b.Lookup(t.Context(), "k")
+		if err != nil || why != nil {
+			t.Fatal(err, why)
+		}
+		header.Store("X-Amz-Version-Id: null\r\n")
+		for range 3 {
+			time.Sleep(refreshGap)
+			if found, err := b.Lookup(t.Context(), "k"); err != nil || found.Origin != first.Origin {
+				t.Errorf("got %+v, %v", found, err)
+			}
+		}
+		time.Sleep(time.Second) // the last renewal ends
 	})
 }
 

@@ -409,6 +409,25 @@ func TestARepeatedPartWithoutAChecksumIsCompletedThoughItsFailedTryLands(t *test
 	knownissue.Expect(t, "bugs/linked-part-changes-its-etag.md", failure)
 }
 
+func TestACopyOutlastsTwoThrottledHeadsOfItsSource(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "copied").is("200")
+	var heads atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		throttled := r.Method == http.MethodHead && r.URL.Path == "/refs/k" && heads.Add(1) <= 2
+		if throttled {
+			refuse(w, http.StatusBadRequest, "KMS.ThrottlingException")
+		}
+		return throttled
+	})
+	var failure error
+	if got := c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k"); got.status != http.StatusOK {
+		failure = fmt.Errorf("the copy got %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/linked-head-refusal-is-believed.md", failure)
+}
+
 func TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

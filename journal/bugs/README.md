@@ -264,6 +264,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
 - [A failed linked UploadPart replaced its acknowledged repeat, under KMS](linked-part-changes-its-etag.md)
+- [Two kinds of linked copy believe a HEAD's bare refusal](linked-head-refusal-is-believed.md)
 - [A linked Complete made an object of a part that it had not chosen, under KMS](other-bytes-pass-for-a-twin.md)
 - [On versitygw with a slow disk, a large copy into a linked bucket could never finish](linked-part-copy-lists-all-parts.md)
 - [A linked read that was passed on did not outlive its gateway, or its connection to the bucket](linked-passed-on-read.md)

@@ -9,7 +9,8 @@
 **Why the rest is open.** No lock keeps direct writers out. And a copy of over 1 GiB would hold the key for longer than the 15 s that other changes can wait, so they would fail in its place.
 A copy from another key could finish its version from a spare GET, as a download does. That was not tried.
 
-**Cost.** After two such losses, the key's other writers wait for the copy: up to about 12 s.
+**Cost.** After two such losses, the key's other writers wait for the copy: 12 s for 1 GiB at 90 MB/s. Nothing bounds that on a slower link, and they get SlowDown after 15 s.
+A tester of the fix showed it with 48 MiB at 3 MB/s, where at 505ead59 the copy failed instead. To take the lock only if the lost tries were quick was not tried.
 
 **Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.
 

@@ -1,6 +1,6 @@
 # Warm reads under an immutable prefix did not outlast an outage
 
-**State:** fixed. **Found by:** two testers who did not write the code.
+**State:** fixed in part. **Found by:** two testers who did not write the code.
 
 **How it showed.** They got 503 on any gateway but the one that had warmed the object, and after a reader had been added. By reading, so they did for six minutes after each restart, once the prefixes had ever been changed.
 
@@ -10,6 +10,9 @@
 [Readers change in place](links-file-stops-revoking.md). A finished handover is noted in the catalog.
 A gateway that starts during the outage cannot open the link, since it cannot tell the bucket from the store's own. But it serves what the others remember, once one of them says that it has opened the same endpoint with the same credentials.
 To open the link on their word was rejected: its own resolver might lead elsewhere, and it would then write there.
+
+**What is open.** A tester of this fix found that the 503 is back once each gateway that had looked the object up has restarted, since the others keep nothing. To keep a recalled answer while the outage lasts was not tried.
+`TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage` is expected to fail.
 
 **Cost.** Up to 0.4 s more for a read that fails anyway.
 

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestAnObjectIsTheSameOnceItsBucketHasVersions` in `internal/s3api` fails without the fix.
+
+**The same mistake elsewhere.** A tester of this fix found that the renewal of a remembered HEAD gave such an object a new id, so it turned cold, and got 503 in an outage. The renewal now keeps the id.
+`TestARenewalKeepsAnObjectsIDOnceItsBucketHasVersions` in `internal/linked` fails without that. A gateway that first looks the object up afterwards still reads it anew.
