@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -56,21 +57,46 @@ func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, lengt
 	if !first.ID.Linked() {
 		return t.Tier.Open(ctx, blobs, offset, length, intent)
 	}
-	var data []byte
-	for i := 0; int64(len(data)) < offset+length || i == 0; i++ {
-		body, err := t.links.ReadSpan(ctx, blobs[0].Stripe(i).Whole())
-		if err != nil {
-			return nil, err
-		}
-		more, err := io.ReadAll(body)
-		body.Close()
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, more...)
+	rest := &stripeReader{open: func(i int) (io.ReadCloser, error) { return t.links.ReadSpan(ctx, blobs[0].Stripe(i).Whole()) }}
+	if err := rest.fetch(); err != nil {
+		return nil, err
 	}
-	return wholeStream{bytes.NewReader(data[offset:][:length])}, nil
+	if _, err := io.CopyN(io.Discard, rest, offset); err != nil {
+		return nil, err
+	}
+	return bufferedStream{bufio.NewReader(io.LimitReader(rest, length))}, nil
 }
+
+// stripeReader fetches each stripe when it is due, as the data path does. A copy's wait for its first byte is limited.
+type stripeReader struct {
+	open func(index int) (io.ReadCloser, error)
+	next int
+	held bytes.Buffer
+}
+
+func (r *stripeReader) fetch() error {
+	body, err := r.open(r.next)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	r.next++
+	_, err = r.held.ReadFrom(body)
+	return err
+}
+
+func (r *stripeReader) Read(p []byte) (int, error) {
+	if r.held.Len() == 0 {
+		if err := r.fetch(); err != nil {
+			return 0, err
+		}
+	}
+	return r.held.Read(p)
+}
+
+type bufferedStream struct{ *bufio.Reader }
+
+func (bufferedStream) Close() error { return nil }
 
 type wholeStream struct{ *bytes.Reader }
 
