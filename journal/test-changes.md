@@ -2083,7 +2083,7 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | eight expected failures about copies, tickets, slow clocks, batches, claims and the stack | They are plain tests | the S3 interface's tester: each demands as much or more |
 | the test of a stamp in an upload's checksum | It went with its code | the S3 interface's tester: accepted |
 | `TestADrainWaitsForAHandlerThatIsSlowToEnd` | It moved to `s3api`, and wants one line for a handler of an hour | the agents' tester: stricter. It was seen to fail without the fix |
-| `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice`, and the ledger's tests | A connection's price is no longer 20 KiB, so the heap is compared with the ledger's count, for three shapes | the agents' tester: the ledger's are accepted. The first is **not as strict**: it allows 2 MiB more, and watches for 1 s in place of 10 |
+| `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice`, and the ledger's tests | A connection's price is no longer 20 KiB, so the heap is compared with the ledger's count, for three shapes | the agents' tester: the ledger's are accepted. The first was not as strict: it allowed 2 MiB more, and watched for 1 s in place of 10. It now allows 1 MiB, and watches its earlier shape for 10 s, which the checks' tester accepted |
 | `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes`, again | It failed once more, and now outruns raft's log too | the members' tester: accepted |
 | `TestAPausedSalvageUndoesNoLaterWrite` | It hung on a lock, which stops a fake clock, and now waits on a channel | the members' tester: accepted |
 | `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` | It is a plain test, and after one failure waits out an idle connection | the links' tester: accepted. The wait comes after all checks |
@@ -2100,4 +2100,11 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `TestAReadOutlivesItsGatewayAndItsKey`, `TestNothingIsReadAheadBesideACrowd`, `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey` | see above | the agents' tester: accepted. The cause of the last one's failure was not reproduced |
 | the tests of a repeated part under KMS, a written version's date and an ended upload's notes | see above | the links' tester: accepted. The first has other bytes refused only if they come through this release |
 | `TestABackupReplacesWhatItsTargetHasUnderADisabledKey`, and `hasOwnMounts` | The mock learns that a PUT changes the key. A child's skip is passed on | the checks' tester: accepted |
-| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held | not checked |
+| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held, or made to fail | not checked |
+| `storetest`'s shared write | It has no time of arrival, so [its answer is never held](bugs/moved-date-hides-an-edit.md). Three tests that act just behind a commit failed without that | the checks' tester: accepted as the fix's cost. The test of trips passes only because it does not see the hold |
+| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It is a plain test | the checks' tester: the same demand. It covers only a PUT |
+| `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed in CI, since its large writes came while the mock held a GET, for over 3 s on busy cores. They now come before the GET, with the same sizes and limits | not checked |
+| `TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete` | Its delete is an expected failure again, which is the price of [a fix](bugs/late-abort-revives-a-failed-complete.md) | not checked |
+| `TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` | The links' tester found that its delete pinned an unsafe order. The late Complete must now get 412, and the key stay absent | not checked |
+| `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` | Its parts have checksums. The case without is an expected failure | not checked |
+| the data path of `s3api`'s tests of links | It streams an object | not checked |

@@ -88,6 +88,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A bucket whose clock drifted ahead was seconded by a client that only echoed it](drifting-bucket-is-seconded-by-an-echo.md)
 - [Disabling an earlier KMS key stops all writes](earlier-key-stops-all-writes.md)
 - [Disabling a target's earlier KMS key stopped all backups to it](earlier-key-stops-backups.md)
+- [Members with notes of 505ead59 believe a diverged copy that was restarted once](earlier-notes-believe-a-restarted-copy.md)
 - [A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default](earlier-tiny-object-outlasts-its-key.md)
 - [An upload that a leader of 505ead59 opened could miss a PUT that was under way then](earlier-upload-misses-a-staged-write.md)
 - [A 200 with an empty body, or with an error in it, passed for a success](empty-200-passes-for-success.md)
@@ -172,6 +173,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A linked copy can lose its source time after time](large-linked-copy-is-starved.md)
 - [If the log's last entry was lost before it had a mark, an acknowledged delete reappeared](last-entry-lost-without-a-mark.md)
 - [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
+- [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
+- [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-answers-narrow-the-window.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)
 - [boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again](late-copy-error-is-not-retried.md)
@@ -232,6 +235,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An acknowledged delete of an empty folder in a linked bucket was never sent](linked-folder-stays.md)
 - [A gateway that its linked bucket refused answered 403, also through agents](linked-gateway-shut-out.md)
 - [A change of a locked linked key stalled for over 3 s if its HEAD was held up](linked-head-and-wait-add-up.md)
+- [Two kinds of linked copy believe a HEAD's bare refusal](linked-head-refusal-is-believed.md)
 - [A linked read hung if the bucket sent headers and no body](linked-headers-only.md)
 - [On versitygw, a write with `If-None-Match: *` replaced a file that a program had put there](linked-if-none-match-replaces-a-plain-file.md)
 - [A change of immutable prefixes that was interrupted skipped its wait, and a gateway served a stale object](linked-interrupted-declaration.md)
@@ -264,8 +268,6 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
 - [A failed linked UploadPart replaced its acknowledged repeat, under KMS](linked-part-changes-its-etag.md)
-- [Two kinds of linked copy believe a HEAD's bare refusal](linked-head-refusal-is-believed.md)
-- [A linked Complete made an object of a part that it had not chosen, under KMS](other-bytes-pass-for-a-twin.md)
 - [On versitygw with a slow disk, a large copy into a linked bucket could never finish](linked-part-copy-lists-all-parts.md)
 - [A linked read that was passed on did not outlive its gateway, or its connection to the bucket](linked-passed-on-read.md)
 - [On versitygw with `--default-etag`, a copy of a plain file onto itself got 404](linked-plain-file-is-reported-absent.md)
@@ -316,7 +318,6 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
 - [A change of a linked key that the bucket refused could abort another client's upload](malformed-change-aborts-an-upload.md)
-- [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
 - [Readers of a bucket with many lifecycle rules took a gateway past its memory limit](many-rules-exhaust-memory.md)
@@ -364,6 +365,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The lab's `cut_in` let new connections through](one-way-cut-leaks.md)
 - [A starting gateway exited if one of its catalog addresses was wrong](one-wrong-address-ends-a-starting-gateway.md)
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
+- [A linked Complete made an object of a part that it had not chosen, under KMS](other-bytes-pass-for-a-twin.md)
 - [Functions that ran other code for a moment left memory empty for 15 minutes](other-code-rests-every-slot.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
 - [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)

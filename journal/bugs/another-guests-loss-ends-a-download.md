@@ -13,4 +13,4 @@ The first idea was to name the readers that are lost. That needs a level, since 
 
 **Cost.** A copy with grants, or an ACL that drops a reader, writes one more record of about 400 bytes for each reader. Not measured.
 
-**Checked** by a tester of the S3 interface, who wrote none of this. A guest who lost the object, got it back, and did not renew before it was deleted still gets 403, since a widening is not noted. That was 63 of 1,000 random histories, and errs on the safe side.
+**Checked** by a tester of the S3 interface, who wrote none of this. A guest who lost the object, got it back, and did not renew before it was deleted still gets 403, since a widening is not noted. That was 63 of 1,000 random histories, and errs on the safe side. `TestAGuestWhoGotAnObjectBackKeepsItsTicketAfterADelete` is expected to fail.

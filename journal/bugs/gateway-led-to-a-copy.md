@@ -31,4 +31,4 @@ The answer to a commit has a new field, and members ask each other their questio
 | an upload of one such part, all three calls | 279 ms | 444 ms |
 | the longest of eight such PUTs after the leader is cut from the bucket | 1.27 s | 1.40 s |
 
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That is not built, and no test shows the case.
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That is not built. `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` is expected to fail. Its rig has no third node.

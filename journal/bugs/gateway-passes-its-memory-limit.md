@@ -44,7 +44,7 @@ A gateway of 256 MiB then kept 16,300 connections beside 24 readers and 12 write
 At first 878 were reset instead, since connections whose requests had not been read yet were taken for idle. `TestLittleMemoryKeepsManyConnections` is in `internal/cluster/network/connlimit`.
 
 A parked connection counts for 2 KiB. Under TLS it counts for 10 to 38, since crypto/tls keeps its keys and its largest buffer. By arithmetic, a gateway with TLS so takes about 4,000 that only read at 256 MiB,
-and all 16,384 from about 1 GB on. Of those that have uploaded, it takes 1,300 at 256 MiB and 11,000 at 2 GB, as before. **That part is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail.
+and all 16,384 from about 1 GB on. Of those that have uploaded, a tester of the fix saw it keep 962 at 256 MiB, twice. By arithmetic that is about 8,100 at 2 GB, and a quarter fewer than before the fix: `makeRoom` closes parked connections once they hold half of the room, though the rest is free. Doing so only when the room is full was not tried. **That part is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail.
 
 **Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
 `TestTheCacheAndIdleBuffersFollowTheAllowance` are in `internal/datapath`, and the ledger has its own.

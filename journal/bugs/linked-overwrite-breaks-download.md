@@ -35,4 +35,4 @@ Through an agent, a download outside an immutable prefix then came from one gate
 
 **Test.** `linked_outlast_test.go` in `internal/s3api`, whose first test was the expected failure, and `outlast_test.go` in `internal/linked`.
 
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if every node that holds the rest dies: a second gateway could hold a spare GET. The tester would leave it, since the bucket's own client is no better off. No expected failure shows it.
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if every node that holds the rest dies: a second gateway could hold a spare GET. The tester would leave it, since the bucket's own client is no better off. `TestADownloadOutlivesAnOverwriteAndThenItsGateway` is expected to fail.

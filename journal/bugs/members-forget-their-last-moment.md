@@ -26,4 +26,4 @@ A member whose note is of an earlier catalog needs the bucket before it counts. 
 `TestANoteOutlastsItsProcessAtAnyMoment` and `TestANoteOutlastsAPowerFailureAtAnyMoment` in `internal/metadata/lineage`.
 The second of the tests in `test` reads the page cache, and would pass without a sync. So `TestAnEntryIsAcknowledgedWhileOneMembersSyncHangsButNotTwo` in `internal/metadata/etcdnode` holds the syncs themselves, and `TestANotebooksSyncReachesTheKernel` shows that they are real. No power was cut.
 
-**Checked** by a tester of the members' fixes, who wrote none of this. That a disk with errors counts as synced is a choice for availability, and its quick failure even beats a sound member's sync. It could count only when two sound members cannot answer. That is not built, and no expected failure shows it.
+**Checked** by a tester of the members' fixes, who wrote none of this. That a disk with errors counts as synced is a choice for availability, and its quick failure even beats a sound member's sync. It could count only when two sound members cannot answer. That is not built. `TestAMemberWhoseDiskGivesErrorsDoesNotCountAsSynced` is expected to fail, as is `TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket`.

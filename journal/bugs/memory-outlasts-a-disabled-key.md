@@ -29,4 +29,4 @@ An upload that spans two changes of the default could have a key in its middle t
 
 **Cost.** None without KMS, but for a read of the catalog every 5 s. With it, up to two GETs a minute for each gateway and object in use, and one trip for the first read of an older object, and for the first copy of any. Not measured.
 
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for an outage while reads from memory must outlast one. But a download that has begun could ask again every two minutes, and break its connection. That is not built, and no test shows it.
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for an outage while reads from memory must outlast one. But a download that has begun could ask again every two minutes, and break its connection. That is not built. `TestADownloadThatHasBegunEndsOnceItsKeyIsRefused` is expected to fail.

@@ -1,6 +1,6 @@
 # A date that a refused condition has moved on can hide an edit from a sync
 
-**State:** fixed, but for a second write that has already taken over a second. **Found by:** reading, while [dates in the future](date-lies-in-the-future.md) were mended.
+**State:** fixed, but for a second write that is a repeat, or has already taken over a second. **Found by:** reading, while [dates in the future](date-lies-in-the-future.md) were mended.
 
 **How it shows.** A key is written twice in one second, and its file is edited in that second too. Before the sync, some client's `If-Unmodified-Since` is refused for the shared second. The version is then dated in the next, and looks newer than the edit.
 
@@ -21,6 +21,7 @@ So the second write must not be answered within T. The same argument forces the 
 **Fix.** The answer to a PUT, copy or Complete whose version shares its second waits until that ends. The version shows at once, so writers do not queue. This was first declined for its cost, and taken when a tester who checked the argument objected.
 
 **What is left.** No answer is held beyond 2 s after its request's arrival, or it could pass the 3 s that are promised under a fault. So a slow write, or an agent's repeat, can still be dated after its answer.
+A tester of this fix showed the same for a Complete that its client repeats while the first answer is held: all of ten were dated 0.15 to 0.35 s after the repeat's answer. The hold goes by the result's date, which a repeat lacks. Looking that up was not tried, and no test has this case.
 
 **Tests.** `TestARefusedConditionDatesNoVersionAfterItsWrite` in `internal/store` fails without the fix. `TestARefusedConditionDatesNoVersionAfterItsSlowWrite` is expected to fail.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Listeners drop a deaf node's SYN. It could never have heard their answer.
 
-**What it showed of the product.** Agents trust a gateway again at its first good answer. So one whose link comes and goes gets writes each time, and a linked one can wait 6 s for its 503. No episode plays that.
+**What it showed of the product.** Agents trust a gateway again at its first good answer. So one whose link comes and goes gets writes each time, and a linked one can wait 6 s for its 503. No episode plays that. `TestAGatewayWhoseLinkComesAndGoesIsAvoided` is expected to fail.
 
 **Test.** `TestADeafNodeMakesNoNewConnection` in `lab/cluster/partition` fails without the fix.
 
