@@ -53,7 +53,7 @@ quick-e2e:
 # Every stage runs, whichever fail, and the failures are listed again at the end.
 test: ## install what the tests need, then run them all
 	@mkdir -p results
-	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages full-cores 2>&1 | tee results/test.log' || \
+	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages 2>&1 | tee results/test.log' || \
 		{ echo 'What failed:'; grep -aE '^( *--- FAIL|FAIL|not ok|make.*\*\*\*)' results/test.log; exit 1; }
 
 IN_TURN = $(MAKE) --no-print-directory --keep-going --jobs=1
@@ -177,7 +177,7 @@ upgrades: build $(EARLIER) ## upgrade from the real programs of each earlier for
 	$(E2E) ./test -run '^TestAnUpgrade' -earlier "$$(echo $(abspath $(EARLIER)) | tr ' ' ,)"
 
 # Each overloads some cores on purpose, and its clients need the others.
-full-cores: build ## a cluster on three cores, and a gateway on one
+full-cores: build ## a cluster on three cores, and a gateway on one (about 8 minutes)
 	if [ $$(nproc) -lt 8 ]; then echo 'SKIP full-cores: it needs eight cores'; \
 	else $(E2E) ./test -run FullCores -few-cores $(FEW_CORES); fi
 FEW_CORES = $(shell awk '/^Cpus_allowed_list/ { first = $$2 + 0; print first "-" first + 2 }' /proc/self/status)

@@ -22,6 +22,11 @@ With [fair queues and shedding](../overload.md), and before agents repeated writ
 Since agents repeat writes, the test has been run twice. Nothing failed in five of its six runs. In one storm 59 writes did, and the one that was looked at got SlowDown after 4.1 s.
 A gateway that [has a core to itself](../overload.md#a-gateway-whose-cores-are-full) has given no other error either. The checker cannot yet tell a rightful SlowDown from a failure, so this stays open.
 
+At babaaea2 the test was tried as a stage of CI, with compilers on the same three cores for part of the time. Two runs only stalled. The storm failed outright, since 72 writes got a 503 other than SlowDown in its finale, which the test does not expect.
+423 more writes failed, 187 of them with no fault. The first of those was refused as superseded after 7.4 s. All three that were looked at were of contested keys.
+That is far worse than the runs above. It was not traced, and not compared with 505ead59, so [the claim's second trip](one-trip-trusts-the-bucket.md) is not ruled out as a cause.
+The stage took 6.5 minutes, and was left out of CI again.
+
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).

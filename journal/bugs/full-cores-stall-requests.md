@@ -19,6 +19,6 @@ The first run had 13 to 206 stalls of over 3 s, and 14 and 198 without the entra
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:
 
-    go test ./test -timeout 20m -run FullCores -few-cores 0-2 -v
+    make full-cores
 
 **Cost.** On a full gateway, [a write of 100 MB takes 3.1 to 4.6 s](../full-cores.md#the-price), where it took 2.7 to 3.6. With turns, [two full cores download about a fifth less](../small-calls-first.md).
