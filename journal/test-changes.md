@@ -2103,8 +2103,8 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held, or made to fail | not checked |
 | `storetest`'s shared write | It has no time of arrival, so [its answer is never held](bugs/moved-date-hides-an-edit.md). Three tests that act just behind a commit failed without that | the checks' tester: accepted as the fix's cost. The test of trips passes only because it does not see the hold |
 | `TestARefusedConditionDatesNoVersionAfterItsWrite` | It is a plain test | the checks' tester: the same demand. It covers only a PUT |
-| `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed in CI, since its large writes came while the mock held a GET, for over 3 s on busy cores. They now come before the GET, with the same sizes and limits | not checked |
+| `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed in CI, since its large writes came while the mock held a GET, for over 3 s on busy cores. They now come before the GET, with the same sizes and limits | the checks' tester: accepted. It no longer writes in the middle of a read |
 | `TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete` | Its delete is an expected failure again, which is the price of [a fix](bugs/late-abort-revives-a-failed-complete.md) | not checked |
-| `TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` | The links' tester found that its delete pinned an unsafe order. The late Complete must now get 412, and the key stay absent | not checked |
-| `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` | Its parts have checksums. The case without is an expected failure | not checked |
-| the data path of `s3api`'s tests of links | It streams an object | not checked |
+| `TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` | The links' tester found that its delete pinned an unsafe order. The late Complete must now get 412, and the key stay absent | the checks' tester: accepted |
+| `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` | Its parts have checksums. The case without is an expected failure | the checks' tester: accepted |
+| the data path of `s3api`'s tests of links | It streams an object | the checks' tester: accepted |
