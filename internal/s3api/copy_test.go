@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
@@ -153,6 +154,17 @@ func copyBesideWrites(t *testing.T, size int) error {
 		}
 	})
 	c.do("PUT /refs/k", filler+"first").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // the stand-in assembles all bytes before it sends one, which can take seconds
+		if r.Header.Get("Range") == "" {
+			return false
+		}
+		head := c.direct.do("HEAD /refs/k", "").is("200").header
+		w.Header().Set("ETag", head.Get("ETag"))
+		w.Header().Set("Last-Modified", head.Get("Last-Modified"))
+		w.Header().Set("Date", time.Now().Add(5*time.Second).UTC().Format(http.TimeFormat)) // as the rig's other answers
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(filler+fmt.Sprint(writes.Load())))
+		return true
+	})
 	copying.Store(c)
 	got := c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-A: b")
 	if writes.Load() == 0 {

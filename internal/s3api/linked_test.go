@@ -58,45 +58,53 @@ func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, lengt
 		return t.Tier.Open(ctx, blobs, offset, length, intent)
 	}
 	rest := &stripeReader{open: func(i int) (io.ReadCloser, error) { return t.links.ReadSpan(ctx, blobs[0].Stripe(i).Whole()) }}
-	if err := rest.fetch(); err != nil {
+	stream := bufferedStream{bufio.NewReader(io.LimitReader(rest, length)), rest}
+	_, err := io.CopyN(io.Discard, rest, offset)
+	if err == nil && length > 0 {
+		_, err = stream.Peek(1)
+	}
+	if err != nil {
+		rest.Close()
 		return nil, err
 	}
-	if _, err := io.CopyN(io.Discard, rest, offset); err != nil {
-		return nil, err
-	}
-	return bufferedStream{bufio.NewReader(io.LimitReader(rest, length))}, nil
+	return stream, nil
 }
 
-// stripeReader fetches each stripe when it is due, as the data path does. A copy's wait for its first byte is limited.
+// stripeReader streams stripe after stripe, since a copy's wait for its first byte is limited.
 type stripeReader struct {
 	open func(index int) (io.ReadCloser, error)
 	next int
-	held bytes.Buffer
-}
-
-func (r *stripeReader) fetch() error {
-	body, err := r.open(r.next)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	r.next++
-	_, err = r.held.ReadFrom(body)
-	return err
+	body io.ReadCloser
 }
 
 func (r *stripeReader) Read(p []byte) (int, error) {
-	if r.held.Len() == 0 {
-		if err := r.fetch(); err != nil {
+	if r.body == nil {
+		body, err := r.open(r.next)
+		if err != nil {
 			return 0, err
 		}
+		r.body = body
+		r.next++
 	}
-	return r.held.Read(p)
+	n, err := r.body.Read(p)
+	if err == io.EOF {
+		err = r.Close()
+	}
+	return n, err
 }
 
-type bufferedStream struct{ *bufio.Reader }
+func (r *stripeReader) Close() error {
+	if r.body != nil {
+		r.body.Close()
+		r.body = nil
+	}
+	return nil
+}
 
-func (bufferedStream) Close() error { return nil }
+type bufferedStream struct {
+	*bufio.Reader
+	io.Closer
+}
 
 type wholeStream struct{ *bytes.Reader }
 

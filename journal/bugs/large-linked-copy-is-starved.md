@@ -15,4 +15,4 @@ A tester of the fix showed it with 48 MiB at 3 MB/s, where at 505ead59 the copy 
 **Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.
 
 The first once failed in CI. It made each rival write while the bucket held the copy's GET. On busy cores that took over 3 s, so the gateway rightly gave the bucket up: four of four runs that shared one core. The same writes now come just before that GET.
-The mock data path also read all 16 MiB within the 7.5 s that a copy waits for its first byte. It now streams them.
+That was not enough: the mock bucket and the mock data path each assembled all 16 MiB before their first byte. Both now stream them.
