@@ -25,7 +25,8 @@ A gateway that [has a core to itself](../overload.md#a-gateway-whose-cores-are-f
 At babaaea2 the test was tried as a stage of CI, with compilers on the same three cores for part of the time. Two runs only stalled. The storm failed outright, since 72 writes got a 503 other than SlowDown in its finale, which the test does not expect.
 423 more writes failed, 187 of them with no fault. The first of those was refused as superseded after 7.4 s. All three that were looked at were of contested keys.
 That is far worse than the runs above. It was not traced, and not compared with 505ead59, so [the claim's second trip](one-trip-trusts-the-bucket.md) is not ruled out as a cause.
-The stage took 6.5 minutes, and was left out of CI again.
+The test of a gateway on one core then failed for small reads and for small writes, on a machine that also ran the end-to-end tests. That was not traced either.
+The stage took 9 minutes, and was left out of CI again.
 
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
