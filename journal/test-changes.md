@@ -2108,3 +2108,8 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` | The links' tester found that its delete pinned an unsafe order. The late Complete must now get 412, and the key stay absent | the checks' tester: accepted |
 | `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` | Its parts have checksums. The case without is an expected failure | the checks' tester: accepted |
 | the data path of `s3api`'s tests of links | It streams an object | the checks' tester: accepted |
+
+## A stage that was added to CI and taken out again
+
+`make full-cores` joined CI in c8d5a5c4, [failed there](bugs/full-cores-fail-requests.md), and left it in cb817611. Its tests are unchanged.
+A tester who did not write that **does not accept it**: nothing replaces the stage, and the failure is untraced, and may be a regression.
