@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -50,15 +51,18 @@ func (b *keyedBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	b.ReverseProxy.ServeHTTP(w, r)
 }
 
-// await returns once some object whose path has that part is under the current key.
-func (b *keyedBucket) await(t *testing.T, part string) {
+// awaitCheckpoint returns once some checkpoint has both a part and its manifest under the current key. A manifest
+// alone may be the late copy of the checkpoint before.
+func (b *keyedBucket) awaitCheckpoint(t *testing.T) {
 	labtest.Eventually(t, patience, func() error {
 		for path, key := range b.keys.Range {
-			if key == b.current.Load() && strings.Contains(path.(string), part) {
+			rest, isPart := strings.CutPrefix(path.(string), "/mayfly/checkpoint-parts/")
+			number, _, _ := strings.Cut(rest, "/")
+			if ofManifest, _ := b.keys.Load("/mayfly/checkpoints/" + number); isPart && key == b.current.Load() && ofManifest == key {
 				return nil
 			}
 		}
-		return fmt.Errorf("nothing like %s is under the default key", part)
+		return errors.New("no checkpoint is under the default key")
 	})
 }
 
@@ -84,7 +88,7 @@ func TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord(t *testing.T) {
 	for range 2 { // the first key has only the log under it, and the second a checkpoint too
 		keyed.firstEnabled.Store(keyed.current.Add(1))
 		labtest.Eventually(t, patience, func() error { return e.put(t.Context(), "key", data) })
-		keyed.await(t, "/checkpoints/")
+		keyed.awaitCheckpoint(t)
 	}
 	restart()
 	e.eventuallyHolds(t, "key", data)

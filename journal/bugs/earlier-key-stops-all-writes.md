@@ -21,3 +21,6 @@
 **Test.** `TestAStoreOutlastsTheEarlierKeyOfItsOwnRecord` in `test`, against a proxy that stands for KMS.
 
 **Checked** by a tester of the members' fixes, who wrote none of this. What it cannot cover is rightly argued, but wider: a gateway must lead, and the nodes must run on until its next check, which took 7 s in one run.
+
+**A failure in CI.** The test once restarted its nodes after 6 s, where it takes about 10, and the rebuild met a table under a disabled key. It had waited for any manifest under the new key.
+By reading, that was the copy of the checkpoint before, which is written a trip after its original. The test now waits for a checkpoint that has both a part and its manifest under that key.
