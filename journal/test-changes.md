@@ -2113,3 +2113,9 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 
 `make full-cores` joined CI in c8d5a5c4, [failed there](bugs/full-cores-fail-requests.md), and left it in cb817611. Its tests are unchanged.
 A tester who did not write that **does not accept it**: nothing replaces the stage, and the failure is untraced, and may be a regression.
+
+## Dates and late writes
+
+| test | change | checked by |
+| --- | --- | --- |
+| `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | not checked |

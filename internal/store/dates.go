@@ -41,20 +41,6 @@ func (w *Write) commitCopy(ctx context.Context, op catalog.Copy) (catalog.Result
 	return catalog.Result{}, object.ErrOvertaken
 }
 
-// longestHold is how many seconds after the one in which its request arrived an answer may still be held. It leaves room
-// within the 3 s that are promised under a fault.
-const longestHold = 2
-
-// holdAnswer waits for the end of a second that a new version shares with the one before. RedateIfRefused may move the
-// version on to then, and a date after the write's answer would hide from a sync any edit in between.
-// The version can be read and replaced meanwhile, so writers do not queue.
-func (w *Write) holdAnswer(ctx context.Context, v object.Version) {
-	end := object.NextSecond(v.Modified)
-	if rest := end.Sub(w.store.now()); v.SharesSecond() && rest <= time.Second && end.Unix() <= w.arrived+longestHold {
-		sleep.For(ctx, rest)
-	}
-}
-
 // RedateIfRefused gives a version a later date, if its present one has just made a condition fail.
 //
 // Dates have whole seconds. If two versions of a key share a second, a condition that names that second could mean

@@ -161,7 +161,6 @@ func requireSource(c object.Condition, u object.Upload, parts []object.Part) (ob
 func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
 	look := func(ctx context.Context) error { return w.store.checkParts(ctx, b, v.Key, id, v.Parts) }
 	result, err := w.commitBesideLook(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, len(v.Blobs) > 0, look)
-	w.holdAnswer(ctx, object.Version{Modified: result.Modified})
 	v.Modified = cmp.Or(result.Modified, w.store.now()) // a repeated Complete has none
 	return err
 }

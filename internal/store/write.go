@@ -69,7 +69,6 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	})
 	v := versionOf(part)
 	v.Modified = result.Modified
-	w.holdAnswer(ctx, v)
 	return v, err
 }
 
@@ -236,9 +235,7 @@ func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	if err != nil {
 		return object.Version{}, err
 	}
-	v := object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}
-	w.holdAnswer(ctx, v)
-	return v, nil
+	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
 }
 
 // SetObject changes the tags or ACL of a key's version, if c holds of it.

@@ -47,9 +47,8 @@ func GatewayOf(s *store.Store) Gateway {
 }
 
 // WriteWhile returns the writes of a client that waits for as long as waiting returns nil.
-// They count as old requests, whose answers are never held for a shared second. So a test can act just behind a commit.
 func (g Gateway) WriteWhile(waiting Client) *store.Write {
-	return g.NewWrite(waiting, catalog.Origin{}, time.Time{})
+	return g.NewWrite(waiting, catalog.Origin{}, time.Now())
 }
 
 // Client is a store.Client that is allowed everything, and waits if the function returns nil.
