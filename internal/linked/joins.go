@@ -12,6 +12,7 @@ package linked
 //
 // But a condition that has been broken guards the change that broke it, which may have been acknowledged. So a change
 // that could make it true again aborts first: it may land, and its gateway never get to the abort.
+// Such a change is rehearsed before that (rehearse.go).
 // See journal/bugs/linked-complete-revives-a-key.md and malformed-change-aborts-an-upload.md.
 
 import (
@@ -149,7 +150,7 @@ func (c *change) findThreats(ctx context.Context) error {
 	return c.stopOvertaken(ctx)
 }
 
-// stopOvertaken aborts the uploads of the threats whose condition is false now, unless the change is sure to be refused.
+// stopOvertaken aborts the uploads of the threats whose condition the change would make true again, unless it would be refused.
 func (c *change) stopOvertaken(ctx context.Context) error {
 	r := c.request
 	present, err := c.presentHead(ctx)
@@ -161,15 +162,26 @@ func (c *change) stopOvertaken(ctx context.Context) error {
 		return nil
 	}
 	if r.completes() {
-		_, err := c.UploadAlgorithm(ctx, r.Key, r.Query.Get("uploadId"))
-		if IsNoSuchUpload(err) { // it may be the repeat of one that has succeeded, so the bucket must answer it
-			return nil
-		}
+		chosen, err := c.body.Chosen()
 		if err != nil {
 			return err
 		}
+		etag, _ := object.ETagOfParts(chosen)
+		overtaken = func(t threat) bool { return !t.holdsFor(bareETag(present)) && strings.Contains(t.Match, etag) }
+		if !slices.ContainsFunc(c.threats, overtaken) {
+			return nil
+		}
+		if err := c.checkChosen(ctx, chosen); IsNoSuchUpload(err) { // it may be the repeat of one that has succeeded, so the bucket must answer it
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	if err := r.checkCondition(present); err != nil { // it is refused here, since it might hold by the time the bucket judges it
+	// Either refusal is given here, since the bucket might take the change by the time it is sent.
+	if err := r.checkCondition(present); err != nil {
+		return err
+	}
+	if err := c.rehearse(ctx, present); err != nil {
 		return err
 	}
 	for i, t := range c.threats {

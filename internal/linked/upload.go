@@ -12,12 +12,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"mayfly/internal/object"
 )
 
 // step is how much of a body is held at a time, and so what a slow client costs.
@@ -43,6 +47,17 @@ type Body struct {
 	Vouch func() (trailer string, err error)
 	// Digest is called after Vouch, and returns a hash of the bytes.
 	Digest func() string
+	// Chosen returns the parts that the body of a Complete names.
+	Chosen func() ([]object.ChosenPart, error)
+}
+
+// DocumentBody is XML that has been verified, or nothing.
+func DocumentBody(text []byte) Body {
+	hash := sha256.Sum256(text)
+	return Body{
+		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
+		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
+	}
 }
 
 // change sends a request once, and takes the whole of its answer.

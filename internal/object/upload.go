@@ -1,6 +1,8 @@
 package object
 
 import (
+	"crypto/md5"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"time"
@@ -61,6 +63,19 @@ type ChosenPart struct {
 	Number   int
 	ETag     string // without quotes
 	Checksum string // compared with the part's, unless empty
+}
+
+// ETagOfParts returns the ETag of the object that parts make. There is none unless all of theirs are MD5s.
+func ETagOfParts(parts []ChosenPart) (etag string, ok bool) {
+	etags := md5.New()
+	for _, p := range parts {
+		raw, err := hex.DecodeString(p.ETag)
+		if err != nil || len(raw) != md5.Size {
+			return "", false
+		}
+		etags.Write(raw)
+	}
+	return fmt.Sprintf("%x-%d", etags.Sum(nil), len(parts)), true
 }
 
 const uploadTimeDigits = 12

@@ -2,11 +2,9 @@ package s3api
 
 import (
 	"cmp"
-	"crypto/md5"
-	"encoding/hex"
 	"encoding/xml"
+	"errors"
 	"fmt"
-	"hash"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,20 +117,13 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 // describes reports whether v is the object that was asked for. The store recognises a repeated Complete by its parts'
 // numbers alone. A version does not keep their ETags, so they are checked here, through the version's own ETag.
 func (asked completion) describes(v object.Version) bool {
-	etags := md5.New()
 	for i, p := range asked.parts {
-		raw, err := hex.DecodeString(p.ETag)
-		kept := v.Parts[i].Checksum.Value
-		if err != nil || len(raw) != md5.Size || p.Checksum != "" && kept != "" && p.Checksum != kept {
+		if kept := v.Parts[i].Checksum.Value; p.Checksum != "" && kept != "" && p.Checksum != kept {
 			return false
 		}
-		etags.Write(raw)
 	}
-	return v.ETag == multipartETag(etags, len(asked.parts)) && asked.hasSize(v.Size) && asked.hasChecksum(v.Checksum)
-}
-
-func multipartETag(etags hash.Hash, parts int) string {
-	return fmt.Sprintf("%x-%d", etags.Sum(nil), parts)
+	etag, ok := object.ETagOfParts(asked.parts)
+	return ok && v.ETag == etag && asked.hasSize(v.Size) && asked.hasChecksum(v.Checksum)
 }
 
 func (asked completion) hasSize(size int64) bool {
@@ -146,22 +137,22 @@ func (asked completion) hasChecksum(sum object.Checksum) bool {
 
 // digest computes the object's ETag and checksum, and holds them to what was asked.
 func (asked completion) digest(u object.Upload, parts []object.Part) (object.Digest, error) {
-	etags := md5.New()
+	var stored []object.ChosenPart
 	size := int64(0)
 	for _, p := range parts {
-		raw, err := hex.DecodeString(p.ETag)
-		if err != nil {
-			return object.Digest{}, fmt.Errorf("stored ETag of part %d: %w", p.Number, err)
-		}
-		etags.Write(raw)
+		stored = append(stored, object.ChosenPart{ETag: p.ETag})
 		size += p.Size
+	}
+	etag, ok := object.ETagOfParts(stored)
+	if !ok {
+		return object.Digest{}, errors.New("the stored ETag of a part is no MD5")
 	}
 	if !asked.hasSize(size) {
 		return object.Digest{}, apierr.InvalidRequest(fmt.Sprintf(
 			"The provided 'x-amz-mp-object-size' header value %s does not match what was computed: %d", asked.size, size))
 	}
 	sum, err := asked.wholeChecksum(u.Checksum, parts)
-	return object.Digest{ETag: multipartETag(etags, len(parts)), Checksum: sum}, err
+	return object.Digest{ETag: etag, Checksum: sum}, err
 }
 
 func (asked completion) wholeChecksum(sum object.Checksum, parts []object.Part) (_ object.Checksum, err error) {

@@ -154,31 +154,70 @@ func isAbort(r *http.Request) bool {
 	return r.Method == http.MethodDelete && r.URL.Query().Has("uploadId")
 }
 
+// denyChanges is a policy that lets uploads be begun and aborted, and no key be changed.
+func denyChanges(w http.ResponseWriter, r *http.Request) bool {
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	denied := !reads && !isAbort(r) && !r.URL.Query().Has("uploads") && !r.URL.Query().Has("partNumber")
+	if denied {
+		refuse(w, http.StatusForbidden, "AccessDenied")
+	}
+	return denied
+}
+
 func TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete(t *testing.T) {
 	t.Parallel()
 	besideALostComplete(t, func(t *testing.T, c *linkRig, change func() answer, finish func() int) {
-		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-			reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-			denied := !reads && !isAbort(r) && !r.URL.Query().Has("uploads") && !r.URL.Query().Has("partNumber")
-			if denied {
-				refuse(w, http.StatusForbidden, "AccessDenied")
-			}
-			return denied
-		})
+		c.onRequest(denyChanges)
 		lost := c.direct.do("GET /refs?uploads", "").all("UploadId")
 		change().is("403 AccessDenied")
-		parts := c.direct.do("GET /refs/k?uploadId="+lost, "")
-		if !isOvertaken(t) {
-			parts.is("200").says("PartNumber: 1")
-			return
-		}
-		var failure error
-		if parts.status != http.StatusOK {
-			parts.is("404 NoSuchUpload")
-			failure = errors.New("the upload is gone")
-		}
-		knownissue.Expect(t, "bugs/malformed-change-aborts-an-upload.md", failure)
+		c.direct.do("GET /refs/k?uploadId="+lost, "").is("200").says("PartNumber: 1")
 	})
+}
+
+func TestARefusedChangeLeavesTheUploadOfAFailedCompleteWhoseKeyHasChanged(t *testing.T) {
+	t.Parallel()
+	put := func(c *linkRig) answer { return c.do("PUT /refs/k", "old", "X-Amz-Checksum-Crc32: "+crc32Of("old")) }
+	large := func(c *linkRig) answer { return c.do("PUT /refs/k", strings.Repeat("old", 1<<20)) }
+	upload := func(c *linkRig) answer { return c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))) }
+	for name, change := range map[string]func(*linkRig) answer{"the same bytes": put, "many bytes": large, "the same parts": upload} {
+		for between, status := range map[string]string{"PUT": "200", "DELETE": "204"} {
+			t.Run(name+" after a "+between, func(t *testing.T) {
+				c := newLinkRig(t)
+				change(c).is("200")
+				lost, finish := c.loseComplete()
+				etag := c.do(between+" /refs/k", "").is(status).header.Get("ETag")
+				c.onRequest(denyChanges)
+				change(c).is("403 AccessDenied")
+				c.direct.do("GET "+lost, "").is("200").says("PartNumber: 1")
+
+				c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+					if isAbort(r) && c.direct.do("GET "+lost, "").status == http.StatusOK && c.direct.do("HEAD /refs/k", "").header.Get("ETag") != etag {
+						t.Error("the key was changed before the abort")
+					}
+					return false
+				})
+				change(c).is("200")
+				if status := finish(); status != http.StatusNotFound {
+					t.Errorf("the late Complete got %d", status)
+				}
+			})
+		}
+	}
+}
+
+func TestACompleteOfWrongOrOtherPartsLeavesTheUploadOfAFailedCompleteWhoseKeyHasChanged(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("POST "+c.beginWithAPart(), onePart(etagOf("part"))).is("200")
+	lost, _ := c.loseComplete()
+	c.do("PUT /refs/k", "later").is("200")
+	other := c.beginCopy("/refs/k")
+	c.do("PUT "+other.upload+"&partNumber=1", "other").is("200")
+	c.do("POST "+other.upload, "<Comp").is("400 MalformedXML")
+	other.complete("part").is("400 InvalidPart")
+	other.complete("never sent").is("400 InvalidPart")
+	other.complete("other").is("200")
+	c.do("POST "+lost, onePart(etagOf("part"))).is("200")
 }
 
 func TestAFailedChangeLetsNoFailedCompleteUndoTheWriteBetweenThem(t *testing.T) {

@@ -92,7 +92,9 @@ func (c *call) completeLinked(parts []byte) error {
 // sendComplete sends a Complete again for as long as it fails because further parts have been replaced by their twins.
 func (c *call) sendComplete(request linked.Request, parts []byte, client linked.Client, noted uploadnotes.Noted) (*http.Response, error) {
 	for sent := parts; ; {
-		answer, err := c.link.Change(c.ctx, request, documentBody(sent), client)
+		body := linked.DocumentBody(sent)
+		body.Chosen = func() ([]object.ChosenPart, error) { return parseChosenParts(sent) }
+		answer, err := c.link.Change(c.ctx, request, body, client)
 		if refusal, _ := errors.AsType[linked.Refusal](err); refusal.Code != "InvalidPart" {
 			return answer, err
 		}

@@ -3,13 +3,10 @@ package s3api
 // This file passes changes on to linked buckets. See linked.go.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -111,22 +108,13 @@ func unlessWanted(doubt error) error {
 	return fmt.Errorf("%w: the client may have given up: %w", object.ErrUnavailable, doubt)
 }
 
-// documentBody is XML that has been verified, or nothing.
-func documentBody(text []byte) linked.Body {
-	hash := sha256.Sum256(text)
-	return linked.Body{
-		Reader: bytes.NewReader(text), Size: int64(len(text)), SHA256: hex.EncodeToString(hash[:]),
-		Vouch: func() (string, error) { return "", nil }, Digest: func() string { return string(hash[:]) },
-	}
-}
-
 // passDocument makes a change whose body the handler has no need to look at, and returns the bucket's answer.
 func (c *call) passDocument() (*http.Response, error) {
 	text, err := c.readDocument(maxDocument)
 	if err != nil {
 		return nil, err
 	}
-	return c.link.Change(c.ctx, c.passed, documentBody(text), c.linkedClient())
+	return c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.linkedClient())
 }
 
 // relayChange answers with the outcome of a change.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
@@ -61,7 +62,7 @@ func (c *call) putObjectTags() error {
 	}
 	if c.link != nil {
 		c.passed.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
-		return c.relayChange(c.link.Change(c.ctx, c.passed, documentBody(text), c.linkedClient()))
+		return c.relayChange(c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.linkedClient()))
 	}
 	tags, err := syntax.TagMap(listed, syntax.MaxObjectTags)
 	if err != nil {

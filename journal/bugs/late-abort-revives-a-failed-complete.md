@@ -9,6 +9,6 @@
 **Fix.** A change that could make a broken condition true again aborts that upload before it is sent (`stopOvertaken` in `linked/joins.go`). If the condition is true already, the abort still comes last.
 To abort when the PUT breaks the condition would take the upload from a client that is about to repeat its Complete.
 
-**Cost.** One more HEAD, only beside a Complete of unknown fate. Once its key has been replaced, its upload can again be lost to a change that the bucket refuses, or to a Complete of other parts.
+**Cost.** One more HEAD, only beside a Complete of unknown fate. Once its key has been replaced, its upload could again be lost to a change that the bucket refused, until [such changes were rehearsed](malformed-change-aborts-an-upload.md).
 
 **Test.** `TestAFailedChangeLetsNoFailedCompleteUndoTheWriteBetweenThem` in `internal/s3api` fails without the fix.
