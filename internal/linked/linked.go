@@ -106,9 +106,14 @@ type Bucket struct {
 	spareTransport *http.Transport
 	clock          clock
 	complaints     rate.Sometimes
-	batches        *semaphore.Weighted         // of keys. See batch.go
-	remembered     *lru.Cache[string, *Object] // by key, and only under immutable prefixes
-	refreshes      singleflight.Group
+	batches        *semaphore.Weighted // of keys. See batch.go
+
+	// See remembered.go, renew.go and noted.go.
+	remembered *lru.Cache[string, *Object] // by key, and only under immutable prefixes
+	lastRead   *lru.Cache[string, time.Time]
+	refreshes  singleflight.Group
+	noter      *noter
+	turnedAway atomic.Bool // the latest read was refused
 
 	// See prefixes.go.
 	declaration atomic.Pointer[declaration]
@@ -174,13 +179,14 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
-		batches: semaphore.NewWeighted(lockedAtOnce),
+		batches: semaphore.NewWeighted(lockedAtOnce), noter: newNoter(),
 	}
 	b.admitted.Store(&l)
 	b.spareTransport = newTransport(s.config.Dial)
 	b.spareTransport.DisableKeepAlives = true
 	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))
+	b.lastRead, _ = lru.New[string, time.Time](immutableObjects)
 	b.openDates, _ = lru.New[string, time.Time](recentFiles)
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	return b

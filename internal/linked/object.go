@@ -61,8 +61,8 @@ func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	if known, ok := b.remembered.Get(key); ok && known.under.ID == now.ID {
-		b.refresh(ctx, known)
+	b.lastRead.Add(strings.Clone(key), time.Now())
+	if known := b.recent(ctx, key, now); known != nil {
 		return known, nil
 	}
 	if !b.lastsUnder(now, key) {

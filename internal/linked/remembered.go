@@ -2,7 +2,8 @@ package linked
 
 // This file remembers what the bucket has said of objects under immutable prefixes, so that warm reads outlast its outage.
 //
-// An object is warmed, or first read, through one gateway. The others ask that one if the bucket does not answer.
+// An object is warmed, or first read, through one gateway. The others ask that one if the bucket does not answer,
+// and then the catalog (noted.go).
 
 import (
 	"context"
@@ -15,9 +16,6 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
-
-// refreshGap is how old a remembered answer may be before a read has it renewed.
-const refreshGap = time.Minute
 
 // recallTime keeps a gateway that is silent too from holding up a read which nobody can serve.
 const recallTime = 400 * time.Millisecond
@@ -46,7 +44,11 @@ func (b *Bucket) signerName() string {
 // the same link. It sends the bucket no client's request until it has vetted that itself.
 func (b *Bucket) awaitVouching(ctx context.Context) {
 	for ; !b.isOpen() && ctx.Err() == nil; sleep.For(ctx, vetGap) {
-		if answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Signer: b.signerName()}); answer.Open {
+		answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Signer: b.signerName()})
+		if !answer.Open && b.Troubled() {
+			answer = b.readOpened(ctx)
+		}
+		if answer.Open {
 			b.othersPay = answer.RequesterPays
 			close(b.vouched)
 			return
@@ -56,7 +58,7 @@ func (b *Bucket) awaitVouching(ctx context.Context) {
 
 // lookUpLasting is Lookup for a key that lasts under a declaration, and that this gateway does not remember.
 func (b *Bucket) lookUpLasting(ctx context.Context, key string, under *declaration) (*Object, error) {
-	othersFirst := b.Troubled() || !b.isOpen() // the bucket would take seconds to fail
+	othersFirst := b.Troubled() // the bucket would take seconds to fail
 	if othersFirst {
 		if known := b.askOthersFor(ctx, key, under); known != nil {
 			return known, nil
@@ -85,7 +87,8 @@ func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaratio
 	if mayBeReplaced(complete, found.Version.ETag) {
 		b.dateNote(ctx, key, complete)
 	} else if settled {
-		return b.remember(b.underKnownID(*found), under), nil
+		found = b.remember(b.underKnownID(*found), under)
+		b.note(key, under, found)
 	}
 	return found, nil
 }
@@ -104,12 +107,19 @@ func (b *Bucket) underKnownID(found Object) Object {
 	return found
 }
 
-// askOthersFor returns nil if no gateway remembers the key. Its answer is not kept, or that of a replaced
-// object would pass from gateway to gateway, and outlast a restart of them all.
+// askOthersFor returns nil if neither a gateway nor the catalog has the key. Its answer is not kept, or that
+// of a replaced object would pass from gateway to gateway, and outlast the outage.
 func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaration) *Object {
-	ctx, cancel := context.WithTimeout(ctx, recallTime)
+	asking, cancel := context.WithTimeout(ctx, recallTime)
 	defer cancel()
-	answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Key: key, Declaration: under.ID})
+	answer := b.set.config.Recall(asking, Recollection{Bucket: b.Bucket, Place: b.root.String(), Key: key, Declaration: under.ID})
+	if known := b.describeRecalled(key, under, answer); known != nil {
+		return known
+	}
+	return b.readNoted(ctx, key, under)
+}
+
+func (b *Bucket) describeRecalled(key string, under *declaration, answer Recalled) *Object {
 	header, err := url.ParseQuery(answer.Header)
 	if err != nil || len(header) == 0 {
 		return nil
@@ -127,22 +137,11 @@ func (b *Bucket) remember(found Object, under *declaration) *Object {
 	return &found
 }
 
-// refresh asks about an object again, since its tags, storage class and expiry may change though its bytes do not.
-// No read waits for that, or depends on its success.
-func (b *Bucket) refresh(ctx context.Context, known *Object) {
-	if time.Since(known.asked) < refreshGap {
-		return
+func (b *Bucket) forget(key string) {
+	if known, ok := b.remembered.Peek(key); ok {
+		b.remembered.Remove(key)
+		b.note(key, known.under, nil)
 	}
-	key := known.Version.Key
-	b.refreshes.DoChan(key, func() (any, error) {
-		found, err := b.askBucketFor(context.WithoutCancel(ctx), key, known.under)
-		if err == nil && !found.Remembered() || errors.Is(err, object.ErrNoSuchKey) { // it has been archived, or has expired
-			b.remembered.Remove(key)
-		} else if now, _ := b.remembered.Peek(key); now == known {
-			b.remember(*known, known.under)
-		}
-		return nil, nil
-	})
 }
 
 // Recall answers another gateway's Config.Recall.

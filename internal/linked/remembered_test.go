@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -87,7 +86,9 @@ func TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage(t *testing.T)
 		warmer = restarted
 		_, failure = other.Lookup(t.Context(), "ref/a")
 	})
-	knownissue.Expect(t, "bugs/linked-warm-read-fails-in-an-outage.md", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }
 
 func TestARenewalKeepsAnObjectsIDOnceItsBucketHasVersions(t *testing.T) {
@@ -234,4 +235,108 @@ func TestWhatIsRememberedOfAnObjectIsRenewedWhileItIsRead(t *testing.T) {
 			}
 		}
 	})
+}
+
+// changingBucket answers each request with a status and headers, or hangs up while those are empty.
+type changingBucket struct {
+	answer atomic.Value
+	heads  atomic.Int64
+}
+
+// start runs a gateway's link until the test ends. It shares its catalog with an earlier one, if that is given.
+func (c *changingBucket) start(t *testing.T, earlier *Bucket) *Bucket {
+	if earlier == nil {
+		c.answer.Store("200 OK")
+		earlier = linkTo(t, "http://bucket", pipeTo(c.serve), nil)
+		keepNotes(earlier)
+		earlier.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+		earlier.set.config.Links[0].ImmutablePrefixes = []string{""}
+	}
+	set, err := New(t.Context(), earlier.set.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := set.Find("refs")
+	go func() { _ = b.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+	t.Cleanup(func() { time.Sleep(2 * idleLifetime) })
+	time.Sleep(time.Minute)
+	return b
+}
+
+func (c *changingBucket) serve(conn net.Conn) {
+	defer conn.Close()
+	r, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil || c.answer.Load() == "" {
+		return
+	}
+	if r.Method == http.MethodHead {
+		c.heads.Add(1)
+		time.Sleep(50 * time.Millisecond)
+	}
+	fmt.Fprintf(conn, "HTTP/1.1 %s\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", c.answer.Load())
+}
+
+// tagsOf takes the steps of a GET.
+func tagsOf(t *testing.T, b *Bucket) (string, error) {
+	if err := b.CheckPayer(t.Context(), nil); err != nil {
+		return "", err
+	}
+	found, err := b.Lookup(t.Context(), "k")
+	if err != nil {
+		return "", err
+	}
+	return found.Header.Get(TagCount), nil
+}
+
+func TestRememberedHeadersAreAtMostTwoMinutesOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bucket changingBucket
+		b := bucket.start(t, nil)
+		for count, unread := range []time.Duration{0, 2 * time.Minute, 50 * time.Minute, 3 * time.Hour} {
+			time.Sleep(unread - 2*time.Minute)
+			bucket.answer.Store(fmt.Sprintf("200 OK\r\n%s: %d", TagCount, count))
+			time.Sleep(2 * time.Minute)
+			began := time.Now()
+			if got, err := tagsOf(t, b); err != nil || got != fmt.Sprint(count) {
+				t.Errorf("after %v a read counts %q tags, and not %d: %v", unread, got, count, err)
+			}
+			if warm := count > 0 && unread < time.Hour; warm && time.Since(began) > 0 {
+				t.Errorf("after %v a read waited for %v", unread, time.Since(began))
+			}
+		}
+		time.Sleep(61 * time.Minute)
+		before := bucket.heads.Load()
+		time.Sleep(time.Hour)
+		if sent := bucket.heads.Load() - before; sent > 0 {
+			t.Errorf("an idle link sent %d HEADs", sent)
+		}
+		bucket.answer.Store("")
+		began := time.Now()
+		if got, err := tagsOf(t, b); got != "3" || time.Since(began) > time.Second {
+			t.Errorf("in an outage a read got %q and %v after %v", got, err, time.Since(began))
+		}
+	})
+}
+
+func TestAWarmObjectOutlastsARestartOfAllGatewaysInAnOutage(t *testing.T) {
+	for name, story := range map[string]struct{ before, during, want string }{
+		"an outage":          {"200 OK\r\n" + TagCount + ": 2", "", "2"},
+		"a bucket's errors":  {"200 OK\r\n" + TagCount + ": 2", "500 Internal Server Error", "2"},
+		"a revoked link":     {"200 OK\r\n" + TagCount + ": 2", "403 Forbidden", ""},
+		"an archived object": {"200 OK\r\nX-Amz-Storage-Class: GLACIER", "", ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var bucket changingBucket
+			first := bucket.start(t, nil)
+			if _, err := tagsOf(t, first); err != nil {
+				t.Fatal(err)
+			}
+			bucket.answer.Store(story.before)
+			time.Sleep(2 * time.Minute)
+			bucket.answer.Store(story.during)
+			if got, err := tagsOf(t, bucket.start(t, first)); got != story.want || (err == nil) != (got != "") {
+				t.Errorf("%s: a read counts %q tags, with the error %v", name, got, err)
+			}
+		})
+	}
 }

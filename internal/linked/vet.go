@@ -40,12 +40,13 @@ var ErrOwnBucket = errors.New("the store's own bucket cannot be linked")
 var errShutOut = errors.New("it denies this gateway everything")
 
 // Watch calls Vet until it succeeds, and again after any request has failed. A link that works
-// costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
+// and is not used costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
 func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go b.keepHandover(ctx)
 	go b.awaitVouching(ctx)
+	go b.keepRenewing(ctx)
 	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
 		err := b.Vet(ctx, key, storeID)
 		if errors.Is(err, ErrOwnBucket) {
@@ -56,6 +57,9 @@ func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
 			continue
 		}
 		b.trouble.Store(nil)
+		if len(b.ImmutablePrefixes) > 0 && b.noteOpened(ctx) != nil {
+			continue
+		}
 		select {
 		case <-b.failed:
 		case <-ctx.Done():

@@ -1,6 +1,6 @@
 # Under an immutable prefix, four headers can be outdated
 
-**State:** open. The bytes are right. **Found by:** a tester of clients, who did not write the code, by reading.
+**State:** their age is bounded by two minutes. The rest cannot be fixed. The bytes are right. **Found by:** a tester of clients, who did not write the code, by reading.
 
 **How it would show.** An object is read through Mayfly, and is then tagged, archived or restored at its bucket. GET and HEAD go on giving the earlier count of tags, storage class, `x-amz-restore` and `x-amz-expiration`.
 
@@ -17,6 +17,10 @@ That costs up to one HEAD a minute for each key and gateway. `TestWhatIsRemember
 | Leave the four headers out | Their absence says "no tags" and "STANDARD", which is wrong for every read of such an object, and not only after a change. |
 | Wait for the renewal | Most reads of a large set of references would wait for a HEAD, and a minute's lag would stay. |
 
-**Checked** by a tester of links, who wrote none of this. No fix is possible while a warm read needs no HEAD. But the headers' age has no bound: the first read after a week gets those of a week ago. A timer could renew them, or a read of an old answer could wait 200 ms for its renewal. Neither is built.
+**Checked** by a tester of links, who wrote none of this. No fix is possible while a warm read needs no HEAD. But the headers' age had no bound: the first read after a week got those of a week ago.
+
+**The bound** (`linked/renew.go`). A timer renews each answer once a minute, for an hour after its last read. A read of an answer that is over two minutes old waits up to 1 s for its renewal, unless the bucket is known to be away.
+A timer alone would cost an idle gateway 136 HEADs a second for good. The wait alone would give most reads of a large set of references a HEAD. A renewal that the bucket refuses now forgets the object too.
+It costs those HEADs during that hour, and one HEAD's time for the first read after it. `TestRememberedHeadersAreAtMostTwoMinutesOld` in `internal/linked` fails without it.
 
 **Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.

@@ -1,0 +1,81 @@
+package linked
+
+// This file bounds the age of what is remembered of an immutable object, whose tags, storage class and expiry may change though
+// its bytes do not. While the object is in use, a timer renews it. The first read after that waits for its renewal.
+// See journal/bugs/remembered-headers-grow-old.md.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/object"
+)
+
+const (
+	// An answer is renewed after refreshGap. After oldestAnswer it is served only if the bucket gives no other within renewalWait.
+	refreshGap   = time.Minute
+	oldestAnswer = 2 * refreshGap
+	renewalWait  = time.Second
+	// inUseFor is how long data stays in memory by default. An idle store then sends the bucket nothing.
+	inUseFor = time.Hour
+)
+
+// recent returns what is remembered of a key under a declaration, or nil.
+func (b *Bucket) recent(ctx context.Context, key string, under *declaration) *Object {
+	known, ok := b.remembered.Get(key)
+	if !ok || known.under.ID != under.ID {
+		return nil
+	}
+	age := time.Since(known.asked)
+	if age < refreshGap {
+		return known
+	}
+	renewed := b.renew(ctx, known)
+	if age < oldestAnswer || b.Troubled() {
+		return known
+	}
+	select {
+	case result := <-renewed:
+		return result.Val.(*Object)
+	case <-time.After(renewalWait):
+		return known
+	}
+}
+
+// keepRenewing returns when ctx ends.
+func (b *Bucket) keepRenewing(ctx context.Context) {
+	for sleep.For(ctx, refreshGap/6) {
+		keys := b.lastRead.Keys()
+		_ = inParallel(ctx, len(keys), func(ctx context.Context, i int) error { // none fails
+			read, _ := b.lastRead.Peek(keys[i])
+			known, ok := b.remembered.Peek(keys[i])
+			if ok && time.Since(read) < inUseFor && time.Since(known.asked) >= refreshGap && !b.Troubled() && ctx.Err() == nil {
+				<-b.renew(ctx, known)
+			}
+			return nil
+		})
+	}
+}
+
+// renew asks about an object again. Its result is what is remembered afterwards, which may be nil.
+func (b *Bucket) renew(ctx context.Context, known *Object) <-chan singleflight.Result {
+	key := known.Version.Key
+	return b.refreshes.DoChan(known.under.ID+key, func() (any, error) {
+		found, err := b.askBucketFor(context.WithoutCancel(ctx), key, known.under)
+		switch {
+		case err == nil && found.Remembered():
+			return found, nil
+		case err == nil, errors.Is(err, object.ErrNoSuchKey), statusOf(err) != 0: // it is archived, has expired, or is now denied
+			b.forget(key)
+			return (*Object)(nil), nil
+		}
+		if now, _ := b.remembered.Peek(key); now == known {
+			b.remember(*known, known.under)
+		}
+		return known, nil
+	})
+}
