@@ -56,8 +56,8 @@ const (
 	maxIntentBlobs = 2000
 	// settleWithin is how long a resolution waits to share an entry with other commands.
 	settleWithin = 100 * time.Millisecond
-	// staleAfter is when an intent is cancelled, since its writer has probably died. One that is only slow then takes another trip.
-	staleAfter = 4 * time.Second
+	// StaleAfter is when an intent is cancelled, since its writer has probably died. One that is only slow then takes another trip.
+	StaleAfter = 4 * time.Second
 )
 
 // Intent is a write that has been judged, and has not taken effect in the log yet.
@@ -202,7 +202,7 @@ func (s *state) stage(h preparedCommand) Result {
 	}
 	in := &Intent{
 		ID: h.ID, First: h.First, Bucket: h.bucket, Key: h.key, Blobs: h.brings, Encryption: h.Encryption, Fresh: len(h.brings) > 0,
-		entry: s.head.Number + 1, due: time.Now().Add(staleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
+		entry: s.head.Number + 1, due: time.Now().Add(StaleAfter), reads: append(slices.Clip(h.reads), horizonName), changes: h.changes,
 		holders: s.holders(h.bucket),
 	}
 	before := s.head
@@ -530,7 +530,7 @@ func (o Claim) apply(s *state) error {
 	return nil
 }
 
-// Withdraw cancels the intent of a write that has failed, unless it has been resolved. It only saves the wait for staleAfter.
+// Withdraw cancels the intent of a write that has failed, unless it has been resolved. It only saves the wait for StaleAfter.
 type Withdraw struct{ Intent CommandID }
 
 func (o Withdraw) code(c *codec.Coder) Op { codeID(c, &o.Intent); return o }

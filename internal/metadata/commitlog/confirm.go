@@ -11,7 +11,8 @@ package commitlog
 // The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
 // that opens after that search is no worse than one that opens just after the answer. Whenever the leader cannot vouch
 // for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way. It also does if it
-// misses the last entry that it has heard of, and for a staged version, whose claim takes a second trip anyway.
+// misses the last entry that it has heard of, for a staged version, whose claim takes a second trip anyway, and at the
+// bucket's rate limit, since it takes fewer reads.
 //
 // Only clients' commits wait for any of this. A repair must be able to commit while the leader writes to a copy, since
 // the repair's checkpoint is what puts those entries' effects into the right bucket. See

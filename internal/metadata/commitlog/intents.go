@@ -24,6 +24,7 @@ type Staged struct {
 	log     *Log
 	command catalog.Command
 	outcome catalog.Outcome
+	heard   time.Time
 }
 
 // Stage logs a client's command as an intent. It returns nil and no error if the leader declines to.
@@ -40,7 +41,7 @@ func (l *Log) Stage(ctx context.Context, fence catalog.Fence, bytes BytesCheck, 
 	}
 	result := outcome.Results[0]
 	result.Stage = 0
-	return &Staged{Result: result, log: l, command: commands[0], outcome: outcome}, nil
+	return &Staged{Result: result, log: l, command: commands[0], outcome: outcome, heard: time.Now()}, nil
 }
 
 var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes cannot be looked for yet")
@@ -52,6 +53,9 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored.
 func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
+	if time.Since(s.heard) > catalog.StaleAfter {
+		return false, nil // the leader has cancelled it
+	}
 	if !s.outcome.Direct {
 		if err := s.gatherEvidence(ctx, askWitness); err != nil {
 			return false, err

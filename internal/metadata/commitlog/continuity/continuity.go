@@ -56,6 +56,7 @@ type Checker struct {
 	searches  singleflight.Group
 	readings  singleflight.Group // by the entry's key
 	latencies backing.Latencies  // of the readings
+	rounds    rounds
 
 	mu      sync.Mutex
 	found   uint64       // the log is known to be whole up to this entry
@@ -275,25 +276,33 @@ func (c *Checker) lastUnlisted(ctx context.Context, first, last uint64) (uint64,
 // Holds reports whether the bucket has an entry or its copy. Either will do, so it asks for the copy well before the
 // original is late.
 func (c *Checker) Holds(ctx context.Context, number uint64) (bool, error) {
+	c.rounds.await(ctx)
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
 	readCopy := func() {
-		if s, _ := c.readShared(ctx, history.Numbered(history.CopyPrefix, number), number); s.Entry != nil { // ReadEntry reports failures
+		if s, _ := c.readShared(ctx, history.Numbered(history.CopyPrefix, number), number); s.Entry != nil { // readEither reports failures
 			finish(errHasCopy)
 		}
 	}
-	if c.ReadsBoth {
+	switch {
+	case c.Throttled(): // the original is late for the rate limit, which its copy shares
+	case c.ReadsBoth:
 		go readCopy()
-	} else {
+	default:
 		defer time.AfterFunc(history.ReadHedgeDelay(&c.latencies)*2/3, readCopy).Stop()
 	}
-	e, err := c.ReadEntry(ctx, number)
+	e, err := c.readEither(ctx, number)
 	return e != nil || context.Cause(ctx) == errHasCopy, err
 }
 
 // ReadEntry returns an entry from whichever of its two objects is sound. If neither is, it returns nil, with an error
 // if one of them could not be read.
-func (c *Checker) ReadEntry(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
+func (c *Checker) ReadEntry(ctx context.Context, number uint64) (*catalog.Entry, error) {
+	c.rounds.await(ctx)
+	return c.readEither(ctx, number)
+}
+
+func (c *Checker) readEither(ctx context.Context, number uint64) (_ *catalog.Entry, failure error) {
 	for _, key := range history.EntryKeys(number) {
 		s, err := c.readShared(ctx, key, number)
 		if s.Entry != nil {
@@ -309,7 +318,7 @@ func (c *Checker) readShared(ctx context.Context, key string, number uint64) (hi
 	read, err := detach(ctx, &c.readings, key, history.RequestLimit, func(ctx context.Context) (any, error) {
 		began := time.Now()
 		defer func() { c.latencies.Note(time.Since(began)) }()
-		return history.ReadStored(ctx, c.Bucket, key, number, history.ReadHedgeDelay(&c.latencies))
+		return history.ReadStored(ctx, watched{c.Bucket, &c.rounds}, key, number, history.ReadHedgeDelay(&c.latencies))
 	})
 	if err != nil {
 		return history.Stored{}, err
