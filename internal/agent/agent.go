@@ -178,7 +178,7 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 		ignoreBody(w, r, func() { a.tellReadiness(w) })
 		return
 	}
-	if tooLateFor(r, r.ContentLength) {
+	if tooLateFor(r, r.ContentLength) || connlimit.Ending(r) {
 		ignoreBody(w, r, func() { refuseAsTooLate(w, r) })
 		return
 	}

@@ -107,6 +107,7 @@ type listener struct {
 	// These are the steps of a drain.
 	draining   atomic.Bool
 	finishing  atomic.Bool // see TooLate
+	ending     atomic.Bool // no request may begin
 	yielded    atomic.Bool // see YieldPort
 	portClosed chan struct{}
 	cut        atomic.Bool // it is over
@@ -195,6 +196,7 @@ type conn struct {
 	watching      atomic.Bool               // its latest request was one for Watch
 	began         atomic.Pointer[time.Time] // its latest request
 	beganInFinish atomic.Bool               // the listener was finishing by then
+	held          atomic.Bool               // that request has been put off
 	leaving       atomic.Bool               // net/http has been told that it has ended, so that it can be parked
 
 	// These count from the end of the last request.
@@ -218,6 +220,7 @@ type conn struct {
 
 func (c *conn) beginRequest() {
 	c.began.Store(new(time.Now()))
+	c.held.Store(false)
 	c.serving.Store(true)
 	c.beganInFinish.Store(c.listener.finishing.Load())
 	c.watching.Store(false)

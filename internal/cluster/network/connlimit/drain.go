@@ -44,7 +44,8 @@ func Run(ctx context.Context, server *http.Server, inner net.Listener, limit int
 //  1. While requests from before the stop are under way, it serves as usual.
 //  2. While it waits for those that it took meanwhile, and for the last request of each connection from before the
 //     stop, it begins no long transfer on a later connection (TooLate), or it might never end.
-//  3. It closes its port, and finishes the rest. It begins no long transfer at all.
+//  3. While it finishes the rest, it begins nothing (Ending). If one of those is slow, it goes back to step 2 for it, once.
+//  4. It closes its port.
 //
 // Each request has drainLimit, from the stop or from its own start. The whole takes twice that at most.
 func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limit int, drainLimit time.Duration) (cutOff bool, err error) {
@@ -63,6 +64,14 @@ func RunAlone(ctx context.Context, server *http.Server, inner net.Listener, limi
 		l.finishing.Store(true)
 		finishing := time.Now()
 		await(func(c *conn) bool { return c.servesSince(finishing) || !c.late && c.inUse() })
+		l.ending.Store(true)
+		slow := waitWhile(lastCall, func() bool { return l.has((*conn).working) })
+		if again := time.Now(); slow && again.Sub(stopped) < drainLimit {
+			l.ending.Store(false)
+			await(func(c *conn) bool { return c.working() && c.servesSince(again) })
+			l.ending.Store(true)
+		}
+		await((*conn).working)
 		l.closePort()
 		await((*conn).inUse)
 	})
@@ -111,20 +120,32 @@ func YieldPort(r *http.Request) bool {
 // the server's end, or for holdLimit, so that the client does not use up its tries in vain.
 func TooLate(r *http.Request) bool {
 	c := connOf(r)
-	l := c.listener
-	if !c.late || !c.beganInFinish.Load() {
-		select {
-		case <-l.portClosed:
-		default:
+	return c.putOff(r.Context(), func() bool { return c.late && c.beganInFinish.Load() || c.listener.ending.Load() })
+}
+
+// Ending is TooLate for any other request.
+func Ending(r *http.Request) bool {
+	c := connOf(r)
+	return c.putOff(r.Context(), c.listener.ending.Load)
+}
+
+// putOff holds a request for as long as it must wait, and reports whether it must be refused.
+func (c *conn) putOff(ctx context.Context, mustWait func() bool) bool {
+	for began := time.Now(); ; {
+		c.held.Store(false)                           // first, so that a drain waits for a request that goes on
+		if !mustWait() || c.listener.yielded.Load() { // then nobody waits for this server to end
 			return false
 		}
+		c.held.Store(true)
+		select {
+		case <-c.listener.portClosed:
+			return !c.listener.yielded.Load()
+		case <-time.After(drainCheck):
+		}
+		if ctx.Err() != nil || time.Since(began) >= holdLimit {
+			return true
+		}
 	}
-	select {
-	case <-l.portClosed:
-	case <-r.Context().Done():
-	case <-time.After(holdLimit):
-	}
-	return !l.yielded.Load() // or else nobody waits for this server to end
 }
 
 func waitWhile(limit time.Duration, holds func() bool) (timedOut bool) {
@@ -152,6 +173,9 @@ func (l *listener) has(matches func(*conn) bool) bool {
 func (c *conn) servesSince(then time.Time) bool {
 	return c.serving.Load() && c.began.Load().Before(then)
 }
+
+// working reports whether a request is under way that has not been put off.
+func (c *conn) working() bool { return c.serving.Load() && !c.held.Load() }
 
 // CutOff reports whether a request has outlasted its server's drain.
 func CutOff(r *http.Request) bool { return connOf(r).listener.cut.Load() }

@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 )
 
 // outageOfAStop fails if a lone server's port is closed for long before its end. The server is stopped just after a
@@ -23,6 +23,8 @@ func outageOfAStop(t *testing.T, play func(t *testing.T, kept *client, dial func
 			switch path := r.URL.Path; {
 			case path == "/":
 				portClosed = connOf(r).listener.portClosed
+			case Ending(r):
+				w.WriteHeader(http.StatusServiceUnavailable)
 			case path == "/brief":
 				time.Sleep(time.Second)
 			case path == "/transfer" && TooLate(r):
@@ -91,6 +93,27 @@ func TestALoneServerBeginsNoTransferBehindItsClosedPort(t *testing.T) {
 }
 
 func TestALoneServerKeepsItsPortOpenForASlowRequestThatItTookLast(t *testing.T) {
-	failure := outageOfAStop(t, func(_ *testing.T, _ *client, dial func() *client) { dial().statusOf("/slow") })
-	knownissue.Expect(t, "bugs/agents-restart-shuts-clients-out.md", failure)
+	if err := outageOfAStop(t, func(_ *testing.T, _ *client, dial func() *client) { dial().statusOf("/slow") }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALoneServerServesBesideItsLastSlowRequestAndEndsThoughMoreCome(t *testing.T) {
+	if err := outageOfAStop(t, func(t *testing.T, _ *client, dial func() *client) {
+		var slow sync.WaitGroup
+		defer slow.Wait()
+		for _, want := range []int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable} {
+			c := dial()
+			slow.Go(func() {
+				if status := c.statusOf("/slow"); status != want {
+					t.Errorf("a slow request got %d, and not %d", status, want)
+				}
+			})
+			if want == http.StatusOK {
+				time.Sleep(12 * time.Second)
+			}
+		}
+	}); err != nil {
+		t.Error(err)
+	}
 }
