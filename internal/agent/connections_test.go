@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"mayfly/internal/agent"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 )
 
@@ -108,5 +107,5 @@ func TestALinkedWriteLeavesASilentGatewayWithin3Seconds(t *testing.T) {
 	if waited := time.Since(began); waited >= 3*time.Second {
 		failure = fmt.Errorf("it waited for %v", waited)
 	}
-	knownissue.Allow(t, "bugs/linked-write-waits-at-a-cut-gateway.md", failure)
+	must(t, failure)
 }

@@ -23,6 +23,9 @@ import (
 // whereas agents only prefer those that are in touch. See journal/agent.md.
 const touchLimit = 700 * time.Millisecond
 
+// cutOffLimit leaves an agent one tick to hear of it, and time to answer a write within 3 s.
+const cutOffLimit = 2 * time.Second
+
 // agentNotice is two of an agent's ticks: time for every agent to hear of a drain. An
 // agent that had not might send a write just as its connection is closed, and answer 503.
 const agentNotice = time.Second
@@ -59,6 +62,7 @@ func (g *gateway) agentStatus() protocol.Status {
 		status.Cluster = strconv.FormatUint(tag, 16)
 	}
 	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
+	status.CutOff = g.roster.Age() > cutOffLimit
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
 			status.Slow = member.Slow || g.bucketWatch.Unheard()

@@ -170,6 +170,8 @@ type Status struct {
 	// InTouch means that the gateway can serve, and heard from the catalog a moment ago.
 	InTouch  bool `json:"in_touch"`
 	Draining bool `json:"draining"`
+	// CutOff means that it has not heard from the catalog for as long as agents wait for a silent gateway.
+	CutOff bool `json:"cut_off,omitempty"`
 	// Slow means that it serves, but far more slowly than the others.
 	Slow bool `json:"slow,omitempty"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.

@@ -27,6 +27,12 @@ const (
 	troubledTicks = 5
 	// falteringTicks takes the place of both for a write that can be repeated, which loses little by leaving too soon.
 	falteringTicks = 2
+	// aloneTicks shows that a gateway's trouble is its own, and no election: it has answered since another was ready.
+	aloneTicks = 2
+	// A gateway that returns from such trouble twice within relapseTicks is avoided for probationTicks,
+	// which leaves it time to serve within 20 s of its fault's end.
+	relapseTicks   = 60
+	probationTicks = 20
 	// lostTicks leaves time to answer 503 within 10 s.
 	lostTicks = 12
 	// forgottenTicks is when a silent gateway is dropped. It returns once it is listed again.
@@ -79,6 +85,9 @@ type record struct {
 	awaited bool           // by a request, since the last tick
 	rested  int            // ticks since its last probe, in which another gateway answered
 	doubted int            // ticks for which it has not been ready
+	alone   int            // the latest of those, in which another was
+	// These count down from its last return.
+	mayRelapse, probation int
 	answers
 }
 
@@ -153,6 +162,12 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 		return nil
 	}
 	probe = t.readList(status)
+	if status.InTouch && r.failing() && r.alone >= aloneTicks {
+		if r.mayRelapse > 0 {
+			r.probation = probationTicks
+		}
+		r.mayRelapse = relapseTicks
+	}
 	troubled := r.troubled
 	if status.InTouch {
 		troubled = 0
@@ -205,6 +220,9 @@ func (t *Table) Tick() (probe []string) {
 	// An agent that has lost them all keeps every address, in case any comes back.
 	mayForget := slices.ContainsFunc(records, func(r *record) bool { return r.health() == Ready })
 	serving := t.servingZones()
+	for _, r := range records {
+		r.compare(len(serving) > 0)
+	}
 	zoneServes := serving[t.Zone] || serving[""]
 	seen := map[string]bool{}
 	var next *record // whose turn it is
@@ -248,6 +266,20 @@ func (r *record) age(anyAnswered bool) {
 		r.doubted = 0
 	}
 	r.stale++
+	r.mayRelapse, r.probation = max(0, r.mayRelapse-1), max(0, r.probation-1)
+}
+
+// compare comes after age, and is told whether any gateway serves.
+func (r *record) compare(anyServes bool) {
+	r.alone = min(r.alone+1, r.doubted)
+	if !anyServes {
+		r.alone = 0
+	}
+}
+
+// failing goes by the gateway's own word too, since its ticks begin only a second after it was cut off.
+func (r *record) failing() bool {
+	return r.silent >= silentTicks || r.troubled >= troubledTicks || r.status.CutOff && r.alone >= aloneTicks
 }
 
 // servingZones returns the zones in which some gateway has just said that it is ready.
@@ -276,19 +308,21 @@ func (t *Table) Zones() (zones []string) {
 // View returns the gateways that may be used, by address.
 func (t *Table) View() (view View) {
 	serving := t.servingZones()
+	anySteady := slices.ContainsFunc(slices.Collect(maps.Values(t.gateways)), func(r *record) bool {
+		return r.health() == Ready && serving[r.role.Zone] && r.probation == 0
+	})
 	for _, address := range slices.Sorted(maps.Keys(t.gateways)) {
 		if r := t.gateways[address]; r.known {
-			failing := r.silent >= silentTicks || r.troubled >= troubledTicks
 			lost := r.silent >= lostTicks
 			finishing := r.closed && r.silent < forgottenTicks
 			health := r.health()
-			if !serving[r.role.Zone] {
+			if !serving[r.role.Zone] || r.probation > 0 && anySteady {
 				health = max(health, Unready)
 			}
 			view = append(view, Gateway{
 				Address: address, Health: health, Foreign: t.foreign(r), role: r.role, slow: r.status.Slow,
 				faltering: max(r.silent, r.troubled) >= falteringTicks && !finishing,
-				failing:   failing && !finishing, lost: lost && !finishing,
+				failing:   r.failing() && !finishing, lost: lost && !finishing,
 			})
 		}
 	}
