@@ -385,6 +385,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
 - [At the bucket's rate limit, reads of the log left a third of the stored writes unconfirmed](confirmations-starve-writes-at-the-rate-limit.md)
+- [A thousand leftover challenges hid the store's id](challenges-hide-the-epochs.md)
 - [rclone got 403 under the guide's policy for one prefix](rclone-cannot-write-its-prefix.md)
 - [An agent kept its read-ahead for as long as a gateway stalled the download](read-ahead-is-kept-in-a-stall.md)
 - [While readers fill the cores, writes get SlowDown from an idle bucket](readers-get-writes-refused.md)

@@ -27,6 +27,8 @@ const (
 	challengePrefix = epochPrefix + "-challenge-"
 	// restorePrefix sorts before them too.
 	restorePrefix = epochPrefix + "-restore-"
+	// enoughRecords end a listing. Any number of other keys may come before them.
+	enoughRecords = backing.MaxKeys / 2
 
 	// BackupPrefix holds the records of the backups that were made into a bucket, until that is opened as a store.
 	BackupPrefix = "backups/"
@@ -79,8 +81,20 @@ func (e Epochs) LastKey() string { return e.lastKey }
 func (e Epochs) Exist() bool { return len(e.records) > 0 }
 
 // ListEpochs usually takes one request, and leaves Last zero. It may leave out epochs that hundreds of others have followed.
-func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error) {
-	listed, err := backing.ListAtLeast(ctx, bucket, epochPrefix, "", backing.MaxKeys)
+func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, _ error) {
+	for listed, err := range backing.Pages(ctx, bucket, epochPrefix, "") {
+		if err != nil {
+			return Epochs{}, err
+		}
+		e.add(listed)
+		if len(e.records) >= enoughRecords {
+			break
+		}
+	}
+	return e, nil
+}
+
+func (e *Epochs) add(listed []backing.Entry) {
 	for _, entry := range listed {
 		if strings.HasPrefix(entry.Key, challengePrefix) {
 			e.Challenges = append(e.Challenges, entry.Key)
@@ -101,7 +115,6 @@ func ListEpochs(ctx context.Context, bucket backing.Bucket) (e Epochs, err error
 			e.Opened = max(e.Opened, math.MaxUint32-countdown)
 		}
 	}
-	return e, err
 }
 
 // ReadEpochs is ListEpochs, and reads the newest epoch record too. It passes over one that is

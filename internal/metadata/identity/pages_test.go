@@ -38,3 +38,16 @@ func TestShortPagesHideNoPartOfAStore(t *testing.T) {
 		t.Error("half a copy passes for a vacant bucket")
 	}
 }
+
+func TestLeftoverChallengesHideNoEpoch(t *testing.T) {
+	const challenges = backing.MaxKeys + 1
+	bucket := newStore(t)
+	for range challenges {
+		_, err := identity.Challenge(t.Context(), bucket)
+		must(t, err)
+	}
+	got, err := identity.ReadEpochs(t.Context(), bucket)
+	if err != nil || got.Last.Store == "" || len(got.Challenges) != challenges {
+		t.Errorf("the store's id is %q, beside %d challenges (%v)", got.Last.Store, len(got.Challenges), err)
+	}
+}
