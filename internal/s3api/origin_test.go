@@ -63,6 +63,7 @@ func TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne(t *testing.T) {
 			attempt("a", 1)
 			attempt("a", 2)
 			c.do("GET /bkt/k", "").is("200").holds("later")
+			date = time.Now() // the refusals have taken seconds
 			attempt("b", 1).is(succeeded)
 			if c.do("GET /bkt/k", "").body == "later" {
 				t.Error("another call changed nothing")
@@ -90,8 +91,8 @@ func TestDatesRefuseNothingElse(t *testing.T) {
 		config.Users = append(config.Users, users.User{Name: "ada", AccessKey: "ada-too", SecretKey: "ada-too-secret"})
 	})
 	before := time.Now().Add(-time.Minute)
-	c.sendAlone(c.signedAt(before.Add(time.Second), "PUT /bkt/k", "")).is("200")
-	c.sendAlone(c.signedAt(before, "PUT /bkt/k", "a second may be a millisecond")).is("200")
+	c.sendAlone(c.signedAt(before, "PUT /bkt/k", "")).is("200")
+	c.sendAlone(c.signedAt(before, "PUT /bkt/k", "the next by a slow clock")).is("200")
 	c.do("PUT /bkt/k", "").is("200")
 	c.sendAlone(c.signedAt(before, "PUT /bkt/other", "another key")).is("200")
 	c.sendAlone(c.as("ada-too").signedAt(before, "PUT /bkt/k", "another signer")).is("200")
@@ -178,7 +179,7 @@ func TestLateWritesOnOneConnectionDoNotVouchForEachOther(t *testing.T) {
 func TestClientsWhoseDatesAreEarlyByHabitAreNotRefused(t *testing.T) {
 	_, c := withBucket(t)
 	later := time.Now().Add(-time.Minute)
-	for agent, early := range map[string]time.Duration{"htslib/1.16": time.Minute, "aws-sdk-go-v2/1.39": 2 * time.Second} {
+	for agent, early := range map[string]time.Duration{"htslib/1.16": time.Minute, "aws-sdk-go-v2/1.39": time.Second} {
 		c.sendAlone(c.signedAt(later, "PUT /bkt/k", "")).is("200")
 		c.sendAlone(c.signedAt(later.Add(-early), "DELETE /bkt/k", "", "User-Agent: "+agent)).is("204")
 	}

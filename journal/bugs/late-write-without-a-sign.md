@@ -1,6 +1,6 @@
 # Two lists of promises disagreed on late writes and clocks
 
-**State:** no full fix of the product is possible. **Found by:** a review of the documents.
+**State:** fixed for a request whose date gives it away. No fix is possible without a sign. **Found by:** a review of the documents.
 
 **How it showed.** P6 said that a failed write undoes no later call, and P16 that only expiry depends on a clock. [The design](../../docs/design/promises.md#a-write-that-its-client-gave-up) promises less on both.
 
@@ -11,9 +11,21 @@
 
 The store gets the same bytes at the same times, on a live connection. It must carry out the second PUT, and so carries out the first. To refuse every first try would tell them apart, but fails each client that does not repeat. S3 has no such promise.
 
-A tester who checked this agrees, but sees a way to narrow it: a request that arrives 5 s late could also be refused after a write of its own second or the next. That is not built. `TestAClearlyLateWriteUndoesNoCallThatWasSignedASecondLater` is expected to fail. `TestDatesRefuseNothingElse` demands the opposite, so a fix must change that too.
+A tester who checked this agrees, but saw a sign that was not used: a request that is clearly late undid a call that was signed under 2 s after it.
+
+**Fix.** A request that is 4 s late is refused behind a call of the next second, and behind a prompt one of its own (`store/late.go`). A prompt call's date is kept a second higher, so no record has changed.
+
+| option | why not |
+| --- | --- |
+| Refuse it behind any call of its own second | A lone client whose clock is slow, and who opens a connection for each call as curl and nginx do, is refused for its own last write. |
+| Count 2 s as clearly late | A clock that is 1.5 s behind gives lags of 1 and 2 in turn, with the same result. |
+| Keep each call's arrival too | Twice the table, in a new format. It would add only a held write of a slow clock, within one second. |
+
+**Cost.** A write that is held for 4 s, as by a proxy that buffers its body, gets one 503 if its client wrote that key in the second of its signature. One that is 2 or 3 s late reads the catalog once more. Prompt writes pay nothing.
 
 **Why P16 cannot hold as it is worded.** `Last-Modified` is a reading of a clock. And a linked bucket cannot be asked whether a request is still on its way to it: an ETag can come back, so only the end of its signature stops that for certain.
 What does hold is that no order of writes in the store's own buckets rests on a clock.
 
-**Test.** None can tell those histories apart. [Each sign has its own](late-write-of-a-direct-client.md).
+**The lists.** P6 and P16 now have the exceptions that the design has always stated.
+
+**Tests.** `TestAClearlyLateWriteUndoesNoCallThatWasSignedASecondLater` in `internal/s3api` and `TestALateWriteIsRefusedByHowItsLagDiffersFromTheWriteBefore` in `internal/store`. [Each other sign has its own](late-write-of-a-direct-client.md).
