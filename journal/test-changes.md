@@ -2120,3 +2120,4 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | --- | --- | --- |
 | `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | not checked |
 | `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestALateWriteIsRefusedByHowItsLagDiffersFromTheWriteBefore` keeps the old demand for a write that is 2 s late | not checked |
+| `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | not checked |

@@ -1,7 +1,6 @@
 package backing_test
 
 import (
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -71,16 +69,27 @@ func TestABucketsClockThatLeapsDatesNothing(t *testing.T) {
 }
 
 func TestAShortLeapOfTheBucketsClockDatesNothing(t *testing.T) {
-	var c clock.Clock
-	for _, ahead := range []time.Duration{0, 14 * time.Minute} {
-		date := time.Now().Add(ahead).UTC().Format(http.TimeFormat)
-		c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
+	for _, leap := range []time.Duration{14 * time.Minute, -14 * time.Minute, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var c clock.Clock
+			for _, step := range []struct{ ahead, lasts, want time.Duration }{
+				{0, time.Second, 0},
+				{leap, leap.Abs() * 2 / 3, 0},
+				{0, time.Second, 0},
+				{leap, leap.Abs() * 2 / 3, 0},
+				{leap, leap.Abs() * 2 / 3, leap}, // it has come to stay
+				{0, time.Second, 0},
+			} {
+				for end := time.Now().Add(step.lasts); time.Now().Before(end); time.Sleep(time.Second) {
+					date := time.Now().Add(step.ahead).UTC().Format(http.TimeFormat)
+					c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
+				}
+				if got := time.Until(c.Steady()); got != step.want {
+					t.Fatalf("the bucket has been %v ahead for %v more, and a write is dated %v ahead", step.ahead, step.lasts, got)
+				}
+			}
+		})
 	}
-	var failure error
-	if ahead := time.Until(c.Now()); ahead > time.Minute {
-		failure = fmt.Errorf("after one answer, a write is dated %v ahead", ahead.Round(time.Minute))
-	}
-	knownissue.Expect(t, "bugs/short-leap-of-the-buckets-clock.md", failure)
 }
 
 func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {

@@ -84,7 +84,7 @@ func New(cfg Config) *Store {
 }
 
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
-func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Now().UnixMilli()).UTC() }
+func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Steady().UnixMilli()).UTC() }
 
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {

@@ -1,13 +1,22 @@
 # A short leap of the bucket's clock dates later versions ahead
 
-**State:** open. **Found by:** a tester of [the fix for longer leaps](buckets-clock-leaps.md), who did not write it.
+**State:** fixed. **Found by:** a tester of [the fix for longer leaps](buckets-clock-leaps.md), who did not write it.
 
 **How it shows.** The bucket's clock is 14 minutes ahead for 2 s, and a key is written meanwhile. Its later versions are dated no earlier, so for 14 minutes `aws s3 sync` skips an edit of the same size, and exits with 0.
 By reading, a leap back lets a rule in hours expire the objects of that moment up to 15 minutes early.
 
-**Cause.** A gateway follows any jump of under 15 minutes at once, and a key's date never goes back.
+**Cause.** A gateway followed any jump of under 15 minutes at once, and a key's date never goes back.
 
-**Not tried.** A gateway whose machine agreed with the bucket until then could believe a jump only once it has lasted a minute.
-But gateways would then differ by the whole jump for that minute, if one's machine has jumped too, or it has just started. One would tell dates that lie ahead of its own answers' `Date`, which is promised not to happen.
+**Fix.** Writes are dated by `Clock.Steady`. It follows a leap once that has lasted as long as it is wide, or at once if it leads towards the machine's clock, as after a correction or a suspended machine.
+Answers' `Date` still follows at once. So if one gateway's machine leaps ahead with the bucket, no other tells a date that is ahead of its own `Date`. That had been the objection to a fix.
 
-**Test.** `TestAShortLeapOfTheBucketsClockDatesNothing` is expected to fail.
+| option | why not |
+| --- | --- |
+| Believe any leap after a minute | A server that waits for its first NTP answer is wrong for longer, and a step of 3 s needs no minute. |
+| Never follow a leap away from the machine's clock | A gateway that starts later would date differently for good. |
+
+A gateway that starts during a leap has heard nothing else, and dates by it as the bucket does for its direct clients.
+
+**Test.** `TestAShortLeapOfTheBucketsClockDatesNothing` in `internal/backing` fails without the fix.
+
+**Cost.** After a lasting leap back, new dates stay ahead of the bucket's clock for the leap's width.

@@ -21,6 +21,9 @@ type Clock struct {
 	mu sync.Mutex
 	// told follows every answer, and believed only those that are not outvoted. See Note.
 	told, believed reading
+	// steady follows believed, but not through a leap. departed is when that began, or zero. See settle.
+	steady   reading
+	departed time.Time
 }
 
 // reading says that the bucket's clock had reached date when an answer was heard.
@@ -43,14 +46,28 @@ func (r *reading) note(sent time.Time, answer reading) {
 	}
 }
 
-// Now dates writes and answers.
+// Now dates answers.
 func (c *Clock) Now() time.Time { return c.At(time.Now()) }
 
 // At returns the time of a moment that this process has noted. An HTTP date has whole
 // seconds, so this machine's clock stands if it is within one second of the bucket's.
 func (c *Clock) At(moment time.Time) time.Time {
 	_, believed := c.readings()
-	theirs := believed.at(moment)
+	return believed.correct(moment)
+}
+
+// Steady dates writes. It is Now without the bucket's passing leaps, since an object keeps its date for good.
+func (c *Clock) Steady() time.Time {
+	if c == nil {
+		return time.Now()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.steady.correct(time.Now())
+}
+
+func (r reading) correct(moment time.Time) time.Time {
+	theirs := r.at(moment)
 	if theirs.IsZero() || moment.Round(0).Sub(theirs).Abs() <= time.Second {
 		return moment
 	}
@@ -103,5 +120,22 @@ func (c *Clock) Note(sent time.Time, answer *http.Response) {
 	firstSuccess := c.believed.heard.IsZero() && answer.StatusCode < http.StatusMultipleChoices
 	if near(now) || near(c.believed.at(now)) || firstSuccess {
 		c.believed.note(sent, reading{date, now})
+		c.settle(now)
+	}
+}
+
+// jitter is how far whole seconds and a slow answer can move a reading of a sound clock.
+const jitter = 2 * time.Second
+
+// settle lets the steady time follow a leap that leads towards this machine's clock, or has lasted as long as it is wide.
+func (c *Clock) settle(now time.Time) {
+	if c.departed.IsZero() {
+		c.departed = now
+	}
+	from, to := c.steady.at(now), c.believed.at(now)
+	leap := to.Sub(from).Abs()
+	towardsOurs := to.Sub(now).Abs() <= from.Sub(now).Abs()
+	if from.IsZero() || towardsOurs || leap <= max(jitter, now.Sub(c.departed)) {
+		c.steady, c.departed = c.believed, time.Time{}
 	}
 }
