@@ -2121,3 +2121,6 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | not checked |
 | `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestALateWriteIsRefusedByHowItsLagDiffersFromTheWriteBefore` keeps the old demand for a write that is 2 s late | not checked |
 | `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | not checked |
+| `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | not checked |
+| `TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne` | Its last call is signed when it is sent. It used to be 4 s late behind a call of its second, and to demand that it undo that | not checked |
+| `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | not checked |

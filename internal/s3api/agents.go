@@ -175,6 +175,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
 		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading), Sealed: reading.Sealed,
+		NamesKMS: reading.Version.Encryption().UsesKMS(),
 	}, holder)
 }
 
@@ -320,6 +321,12 @@ func (c *call) resumeRead() error {
 		defer c.config.Linked.Hold(t.Linked)()
 		c.resumeLinked(reading, t)
 	}
+	checkKey := func() error {
+		return c.checkTicketKMS(&t, reading.Version, span{offset: t.Offset + offset, length: length})
+	}
+	if err := checkKey(); err != nil {
+		return err
+	}
 	defer c.store.Follow(t.Origin.ReadID, t.Excerpt, offset+length)()
 	wanted := reading.Excerpt(t.Offset+offset, length)
 	asked, relays := c.relayRequest(reading, t, offset, length)
@@ -349,6 +356,6 @@ func (c *call) resumeRead() error {
 	}
 	c.set("Content-Length", strconv.FormatInt(length, 10))
 	c.begin(http.StatusOK)
-	c.sendBody(stream, length)
+	c.sendBody(stream, length, checkKey)
 	return nil
 }

@@ -66,7 +66,7 @@ func (c *call) getObject() error {
 	defer stream.Close()
 	c.set("Content-Length", strconv.FormatInt(part.length, 10))
 	c.beginObject(v, part)
-	c.sendBody(stream, part.length)
+	c.sendBody(stream, part.length, func() error { return c.checkKMS(reading, part) })
 	return nil
 }
 
@@ -92,7 +92,8 @@ func (c *call) openForClient(reading *store.Reading, offset, length int64, inten
 	return reading.Open(c.ctx, offset, length, intent)
 }
 
-func (c *call) sendBody(stream store.Stream, length int64) {
+func (c *call) sendBody(stream store.Stream, length int64, checkKey func() error) {
+	defer c.watchKey(checkKey)()
 	body := &watchedBody{Stream: stream}
 	var err error
 	if length > smallBody {

@@ -50,7 +50,7 @@ func (c *call) checkSharedKMS(v object.Version) error {
 		return nil
 	}
 	defer c.keepAlive()()
-	return c.checkOwnKMS(v, unknownAge, span{length: v.Size})
+	return c.requireOwnKMS(v)
 }
 
 func (c *call) ageOf(date time.Time) time.Duration { return c.config.Clock.Now().Sub(date).Abs() }
@@ -67,27 +67,57 @@ func (c *call) ageOfContent(v object.Version) time.Duration {
 	return age
 }
 
-// checkOwnKMS asks about a version's first and last segment, and about every other key that the wanted bytes, or those
+// keyQuestions is what the bucket is asked about some bytes: the key of each stripe, once, and now and then whether they work.
+type keyQuestions struct {
+	content stripe.ContentID
+	stripes iter.Seq2[int, stripe.Stripe] // none if ask covers every segment
+	ask     func(context.Context) error
+}
+
+func noStripes(func(int, stripe.Stripe) bool) {}
+
+// questionsAbout covers a version's first and last segment, and every other key that the wanted bytes, or those
 // of earlier reads, are under. The bytes of all tiny objects that are in the log count as one content.
-func (c *call) checkOwnKMS(v object.Version, age time.Duration, wanted span) error {
+func (c *call) questionsAbout(v object.Version, wanted span) keyQuestions {
 	kms := c.config.KMS
-	if !kms.InUse() || v.Size == 0 {
-		return nil
-	}
 	if len(v.Blobs) == 0 {
-		return c.ownKMS.Check(c.ctx, stripe.ContentID{}, age, func(ctx context.Context) error { return kms.TryRead(ctx) })
+		return keyQuestions{stripes: noStripes, ask: func(ctx context.Context) error { return kms.TryRead(ctx) }}
 	}
 	content, ends := v.Content, endsOf(v.Blobs)
-	hasMiddle := len(v.Blobs) > 1 || v.Blobs[0].Stripes() > 1 || len(v.Blobs[0].Segments()) > len(ends)
-	ask := func(ctx context.Context) error {
+	q := keyQuestions{content: content, stripes: noStripes, ask: func(ctx context.Context) error {
 		return kms.TryRead(ctx, slices.Concat(ends, c.ownKMS.Samples(content))...)
+	}}
+	if hasMiddle := len(v.Blobs) > 1 || v.Blobs[0].Stripes() > 1 || len(v.Blobs[0].Segments()) > len(ends); hasMiddle {
+		q.stripes = stripesIn(v.Blobs, wanted)
 	}
+	return q
+}
+
+// checkOwnKMS fails only if the bucket refuses a key.
+func (c *call) checkOwnKMS(v object.Version, age time.Duration, wanted span) error {
+	if !c.config.KMS.InUse() || v.Size == 0 {
+		return nil
+	}
+	q := c.questionsAbout(v, wanted)
 	for {
-		cutShort := age >= kmscheck.Bound && hasMiddle && c.ownKMS.Survey(c.ctx, content, stripesIn(v.Blobs, wanted), kms.KeyOf)
-		if err := c.ownKMS.Check(c.ctx, content, age, ask); err != nil || !cutShort {
+		cutShort := age >= kmscheck.Bound && c.ownKMS.Survey(c.ctx, q.content, q.stripes, c.config.KMS.KeyOf)
+		if err := c.ownKMS.Check(c.ctx, q.content, age, q.ask); err != nil || !cutShort {
 			return err
 		}
 	}
+}
+
+// requireOwnKMS also fails if the bucket does not say.
+func (c *call) requireOwnKMS(v object.Version) error {
+	if !c.config.KMS.InUse() || v.Size == 0 {
+		return nil
+	}
+	all := span{length: v.Size}
+	if err := c.checkOwnKMS(v, unknownAge, all); err != nil {
+		return err
+	}
+	q := c.questionsAbout(v, all)
+	return c.ownKMS.Require(c.ctx, q.content, q.stripes, c.config.KMS.KeyOf, q.ask)
 }
 
 func endsOf(blobs []stripe.Blob) []string {
@@ -137,7 +167,7 @@ func (c *call) checkBodyKMS(blob stripe.Blob) error {
 		return nil
 	}
 	body := object.Version{Content: stripe.NewContentID(), Size: blob.Size, Blobs: []stripe.Blob{blob}}
-	if err := c.checkOwnKMS(body, unknownAge, span{length: blob.Size}); err != nil {
+	if err := c.requireOwnKMS(body); err != nil {
 		return fmt.Errorf("%w: %v", object.ErrUnavailable, err)
 	}
 	return nil
@@ -157,8 +187,11 @@ func (c *call) checkLinkedKMS(link *linked.Bucket, v object.Version, age time.Du
 	if !v.Encryption().UsesKMS() || v.Size == 0 {
 		return nil
 	}
-	key := v.Key
-	return c.kmsOfLink(link.Bucket).Check(c.ctx, v.Content, age, func(ctx context.Context) error {
+	return c.checkLinkedKey(link, v.Key, v.Content, age)
+}
+
+func (c *call) checkLinkedKey(link *linked.Bucket, key string, content stripe.ContentID, age time.Duration) error {
+	return c.kmsOfLink(link.Bucket).Check(c.ctx, content, age, func(ctx context.Context) error {
 		answer, err := link.Ask(ctx, linked.Request{Method: http.MethodGet, Key: key, Header: http.Header{"Range": {"bytes=0-0"}}})
 		if err == nil {
 			return answer.Body.Close()

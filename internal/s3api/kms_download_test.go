@@ -1,21 +1,21 @@
 package s3api_test
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/kmscheck"
 )
 
 func TestADownloadThatHasBegunEndsOnceItsKeyIsRefused(t *testing.T) {
 	const size, perSecond = 16 << 20, 32 << 10
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		keys := &bothKeys{}
 		c := newSite(t).gatewayInMemory(func(c *s3api.Config) { c.KMS = keys })
@@ -31,8 +31,26 @@ func TestADownloadThatHasBegunEndsOnceItsKeyIsRefused(t *testing.T) {
 		}
 		c.do("GET /bkt/k", "").is(denied)
 		if rest, err := io.Copy(io.Discard, download.Body); err == nil && rest > 0 {
-			failure = errors.New("half of a download is served four minutes after its key was disabled")
+			t.Error("half of a download is served four minutes after its key was disabled")
 		}
 	})
-	knownissue.Expect(t, "bugs/memory-outlasts-a-disabled-key.md", failure)
+}
+
+func TestATicketYieldsNoBytesOnceTheirKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	keys := &twoKeys{}
+	underKeys := func(c *s3api.Config) { c.KMS = keys }
+	s, c := withBucket(t, underKeys, servesAgents)
+	part := strings.Repeat("x", object.MinPartSize)
+	p := c.beginCopy("/bkt/k")
+	send := func(number int) { c.do(fmt.Sprint("PUT ", p.upload, "&partNumber=", number), part).is("200") }
+	send(1)
+	keys.underOld(s, func() { send(2) })
+	send(3)
+	p.complete(part, part, part).is("200")
+	ticket := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+	for _, want := range []string{"200", denied} {
+		s.gateway(underKeys, servesAgents, minutesLater(t)).do("POST "+protocol.ResumePath, ticket, fromTheStart).is(want)
+		keys.disabled.Store(true)
+	}
 }

@@ -13,8 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
@@ -170,7 +172,11 @@ func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
 		if n := key.asked.Load(); n != 0 {
 			t.Errorf("reads of new objects asked the bucket %d times", n)
 		}
-		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/large").is(want)
+		wantOfWrite := want
+		if answer == object.ErrUnavailable {
+			wantOfWrite = "503 ServiceUnavailable"
+		}
+		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/large").is(wantOfWrite)
 
 		later := s.gateway(underKey, minutesLater(t))
 		for _, name := range []string{"large", "tiny"} {
@@ -178,7 +184,7 @@ func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
 			later.do("HEAD /bkt/"+name, "").is("200")
 			later.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: bkt/"+name).is(want)
 		}
-		s.gateway(underKey, minutesLater(t)).do("POST "+upload, chosen(1, large)).is(want)
+		s.gateway(underKey, minutesLater(t)).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
 	}
 }
 
@@ -204,6 +210,14 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 		later.do("GET /refs/"+key, "").is(want)
 		later.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: refs/"+key).is(want)
 	}
+
+	withLinks := func(config *s3api.Config) { config.Linked = c.links }
+	for key, want := range map[string]string{"large/plain": "200", "large/disabled": denied} {
+		c.direct.do("PUT /refs/"+key, strings.Repeat("x", 100_000)).is("200")
+		begun := c.site.gateway(withLinks, servesAgents).do("GET /refs/"+key, "", protocol.HolderHeader+": ada").is("200")
+		resumed := c.site.gateway(withLinks, servesAgents, minutesLater(t))
+		resumed.do("POST "+protocol.ResumePath, begun.header.Get(protocol.TicketHeader), fromTheStart).is(want)
+	}
 }
 
 func TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey(t *testing.T) {
@@ -228,7 +242,7 @@ func (t slowTier) Write(ctx context.Context, blob stripe.Blob, by store.Writer, 
 }
 
 func TestALongPutReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
-	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: "503 ServiceUnavailable"} {
+	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: "503 ServiceUnavailable", object.ErrBusy: "503 ServiceUnavailable"} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSite(t)
 			c := s.gatewayInMemory()
@@ -241,6 +255,26 @@ func TestALongPutReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
 			if answer != nil {
 				c.do("GET /bkt/k", "").holds("old")
 			}
+		})
+	}
+}
+
+// slowKey takes longer over each answer than a read would wait.
+type slowKey struct{ oneKey }
+
+func (k *slowKey) TryRead(ctx context.Context, segments ...string) error {
+	sleep.For(ctx, 3*time.Second)
+	return k.oneKey.TryRead(ctx, segments...)
+}
+
+func TestACopyWaitsToHearWhetherItsKeyWorks(t *testing.T) {
+	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: denied} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newSite(t).gatewayInMemory(func(c *s3api.Config) { c.KMS = &slowKey{oneKey{answer: answer}} })
+			c.do("PUT /bkt", "").is("200")
+			c.do("PUT /bkt/k", "bytes").is("200")
+			c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k").is(want)
+			time.Sleep(time.Minute)
 		})
 	}
 }

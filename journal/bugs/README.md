@@ -547,3 +547,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A write through an agent waited over 5 s at a gateway that had lost the bucket](write-waits-at-a-gateway-without-the-bucket.md)
 - [A body that was cut short or changed on its way to the bucket was stored, and acknowledged](writes-without-checksums.md)
 - [With another number of servers on every node, the store acknowledged writes that could not be read afterwards](wrong-list-on-every-node.md)
+- [A write took effect though the bucket had not said whether its KMS key works](write-passes-an-unanswered-key-check.md)

@@ -1,6 +1,6 @@
 # Memory served bytes for as long as it held them after their KMS key was disabled
 
-**State:** fixed, but for [an outage of the bucket](../../docs/limits.md#a-disabled-kms-key-in-an-outage). Open for a download that has begun. **Found by:** review of 45033b0.
+**State:** fixed, but for [an outage of the bucket](../../docs/limits.md#a-disabled-kms-key-in-an-outage). **Found by:** review of 45033b0.
 
 **How it showed.** A proxy before the lab's object server reported `aws:kms`, and then answered reads and writes with `KMS.DisabledException`. 125 s later, 45033b0 still served an object of 1 MiB from instances, and a tiny one from the catalog.
 Each read keeps an object in memory for another hour. Nothing ran against KMS itself, so its codes are from memory of AWS's documentation.
@@ -29,4 +29,8 @@ An upload that spans two changes of the default could have a key in its middle t
 
 **Cost.** None without KMS, but for a read of the catalog every 5 s. With it, up to two GETs a minute for each gateway and object in use, and one trip for the first read of an older object, and for the first copy of any. Not measured.
 
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for an outage while reads from memory must outlast one. But a download that has begun could ask again every two minutes, and break its connection. That is not built. `TestADownloadThatHasBegunEndsOnceItsKeyIsRefused` is expected to fail.
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible for an outage while reads from memory must outlast one. But a download that has begun could ask again every two minutes, and break its connection.
+
+**A download that has begun** now repeats its check every 5 s, beside the bytes, and closes its socket at a refusal (`s3api/kmsdownload.go`). A check before each write would hold bytes up in an outage, and miss a client that reads slowly.
+An agent's requests for blocks were never checked, so a ticket gave bytes for hours. They are checked once their GET is 5 s old. Quicker downloads, and new objects, wait for nothing. Under KMS, other blocks wait for a trip when their gateway first serves them.
+`TestADownloadThatHasBegunEndsOnceItsKeyIsRefused`, `TestATicketYieldsNoBytesOnceTheirKeyIsRefused` and `TestNoLinkedBytesAreServedOnceTheirKeyIsRefused` fail without that.

@@ -5,7 +5,7 @@
 // Otherwise it asks first. Bytes that are read often are asked about early, in the background.
 //
 // Only the bucket's refusal of the key refuses a read. If the bucket fails or is silent, its last
-// answer stands, since reads from memory must outlast an outage.
+// answer stands, since reads from memory must outlast an outage. A write has no such excuse (require.go).
 //
 // See journal/bugs/memory-outlasts-a-disabled-key.md.
 package kmscheck
@@ -143,6 +143,15 @@ func (c *Checker) hear(known *answers, ask func(context.Context) error) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.record(known, sent, err)
+	c.unanswered--
+	known.ended = time.Now()
+	close(known.pending)
+	known.pending = nil
+}
+
+// record notes the outcome of a question. The caller holds c.mu.
+func (c *Checker) record(known *answers, sent time.Time, err error) {
 	refused := errors.Is(err, object.ErrKeyRefused)
 	allowed := err == nil && !sent.Before(known.sampled)
 	if allowed {
@@ -152,8 +161,4 @@ func (c *Checker) hear(known *answers, ask func(context.Context) error) {
 		known.refused = refused
 		c.silentUntil = time.Time{}
 	}
-	c.unanswered--
-	known.ended = time.Now()
-	close(known.pending)
-	known.pending = nil
 }

@@ -32,13 +32,7 @@ type KeyOf func(ctx context.Context, segment string) (string, error)
 // so it reports whether a refusal has cut it short.
 func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes iter.Seq2[int, stripe.Stripe], keyOf KeyOf) (cutShort bool) {
 	c.mu.Lock()
-	known, found := c.contents.Get(content)
-	if !found {
-		known = &answers{}
-		c.contents.Add(content, known)
-	}
-	var seen big.Int
-	seen.Set(&known.surveyed)
+	known, seen := c.surveyOf(content)
 	refused := known.refused
 	inVain := refused || c.hasAskedEnough() || time.Since(known.surveyFailed) < askEvery
 	wait := c.patience()
@@ -82,6 +76,16 @@ func (c *Checker) Survey(ctx context.Context, content stripe.ContentID, stripes 
 		}
 	}
 	return false
+}
+
+// surveyOf returns a content's answers, which are remembered from now on, and a copy of their bits. The caller holds c.mu.
+func (c *Checker) surveyOf(content stripe.ContentID) (*answers, *big.Int) {
+	known, found := c.contents.Get(content)
+	if !found {
+		known = &answers{}
+		c.contents.Add(content, known)
+	}
+	return known, new(big.Int).Set(&known.surveyed)
 }
 
 func (c *Checker) surveyStripe(ctx context.Context, known *answers, place int, s stripe.Stripe, keyOf KeyOf) (err error) {
