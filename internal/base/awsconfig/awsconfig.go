@@ -29,6 +29,7 @@ func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = client }),
 	)
 	found, err := config.LoadDefaultConfig(ctx, options...)
+	found.APIOptions = nil // the clients for credentials have been made by now, and no other needs RequireKey
 	// The SDK itself renews a machine's role early, and prolongs the key that it has cached if that fails.
 	if cache, ok := found.Credentials.(*aws.CredentialsCache); ok && !cache.IsCredentialsProvider((*ec2rolecreds.Provider)(nil)) {
 		found.Credentials = &renewer{CredentialsCache: cache}
