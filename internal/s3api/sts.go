@@ -41,8 +41,17 @@ const (
 // stsAccount stands in ARNs where Amazon has the number of an account.
 const stsAccount = "000000000000"
 
+// isSTSCall also takes a form that is posted to a virtual host's root. S3 has no such request, and a gateway's own name may
+// lie under its domain.
 func (c *call) isSTSCall() bool {
-	return c.config.Sessions.Secret != "" && c.bucketName == "" && (c.r.Method == http.MethodPost || c.query.Has("Action"))
+	if c.config.Sessions.Secret == "" {
+		return false
+	}
+	posted := c.r.Method == http.MethodPost
+	if c.bucketName == "" {
+		return posted || c.query.Has("Action")
+	}
+	return posted && c.r.URL.RequestURI() == "/" && strings.HasPrefix(c.header("Content-Type"), "application/x-www-form-urlencoded")
 }
 
 func (c *call) serveSTS() error {

@@ -284,3 +284,12 @@ func TestAStrangersManyParametersAreRefusedUnparsed(t *testing.T) {
 	}
 	ada.as("").do("POST /?"+query, "").is("400 InvalidURI")
 }
+
+func TestAGatewayWhoseNameLiesUnderItsDomainIssuesKeys(t *testing.T) {
+	c := newSite(t).gatewayInMemory(issuesKeys, func(c *s3api.Config) { c.Domains = []string{"s3.example"} })
+	c.do("PUT /bkt", "").is("200")
+	form := "Content-Type: application/x-www-form-urlencoded" // as curl sends with any body
+	c.do("POST /?delete", "<Delete><Object><Key>k</Key></Object></Delete>", "Host: bkt.s3.example", form).says("Key: k")
+	c.url = "http://gateways.s3.example"
+	c.assume("")
+}
