@@ -102,7 +102,7 @@ func TestNoBytesOutlastAnEarlierDefaultKey(t *testing.T) {
 	middle.complete(part, part, part).is("200")
 	keys.disabled.Store(true)
 
-	later := s.gateway(underKeys, minutesLater(t), func(config *s3api.Config) {
+	later := s.minutesLater(underKeys, func(config *s3api.Config) {
 		config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: s.tier, Clock: config.Clock})
 	})
 	for _, look := range []string{"A: b", "X-Amz-Checksum-Algorithm: CRC32"} {
@@ -146,15 +146,19 @@ func TestAKeyThatIsEnabledAgainFreesNoBytesOfAnother(t *testing.T) {
 	keys.disabled.Store(true)
 	keys.allDisabled.Store(true)
 
-	later := s.gateway(underKeys, minutesLater(t))
+	later := s.minutesLater(underKeys)
 	later.do("GET /bkt/k?partNumber=1", "").is(denied)
 	keys.allDisabled.Store(false)
 	time.Sleep(2 * time.Second) // until the bucket is asked again
 	later.do("GET /bkt/k", "", fmt.Sprintf("Range: bytes=%d-%[1]d", len(part))).is(denied)
 }
 
-func minutesLater(t *testing.T) func(*s3api.Config) {
-	return func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(t, 3*time.Minute) }
+// minutesLater returns a gateway and its client for which three minutes have passed.
+func (s *site) minutesLater(adjust ...func(*s3api.Config)) client {
+	const passed = 3 * time.Minute
+	later := s.gateway(slices.Insert(adjust, 0, func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(s.t, passed) })...)
+	later.ahead = passed
+	return later
 }
 
 func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
@@ -178,13 +182,13 @@ func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
 		}
 		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/large").is(wantOfWrite)
 
-		later := s.gateway(underKey, minutesLater(t))
+		later := s.minutesLater(underKey)
 		for _, name := range []string{"large", "tiny"} {
 			later.do("GET /bkt/"+name, "").is(want)
 			later.do("HEAD /bkt/"+name, "").is("200")
 			later.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: bkt/"+name).is(want)
 		}
-		s.gateway(underKey, minutesLater(t)).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
+		s.minutesLater(underKey).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
 	}
 }
 
@@ -203,7 +207,7 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 		}
 		return refuse
 	})
-	later := c.site.gateway(minutesLater(t), func(config *s3api.Config) { config.Linked = c.links })
+	later := c.site.minutesLater(func(config *s3api.Config) { config.Linked = c.links })
 	for key, want := range map[string]string{"plain": "200", "enabled": "200", "disabled": "403 AccessDenied", "fixed/disabled": "403 AccessDenied"} {
 		c.direct.do("PUT /refs/"+key, "bytes").is("200")
 		c.do("GET /refs/"+key, "").is("200")
@@ -215,7 +219,7 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 	for key, want := range map[string]string{"large/plain": "200", "large/disabled": denied} {
 		c.direct.do("PUT /refs/"+key, strings.Repeat("x", 100_000)).is("200")
 		begun := c.site.gateway(withLinks, servesAgents).do("GET /refs/"+key, "", protocol.HolderHeader+": ada").is("200")
-		resumed := c.site.gateway(withLinks, servesAgents, minutesLater(t))
+		resumed := c.site.minutesLater(withLinks, servesAgents)
 		resumed.do("POST "+protocol.ResumePath, begun.header.Get(protocol.TicketHeader), fromTheStart).is(want)
 	}
 }
@@ -227,7 +231,7 @@ func TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey(t *testing.T) {
 	keys.underOld(s, func() { earlier.do("PUT /bkt/tiny", "x").is("200") })
 	keys.disabled.Store(true)
 	var failure error
-	if got := s.gateway(minutesLater(t), func(c *s3api.Config) { c.KMS = keys }).do("GET /bkt/tiny", ""); got.status != http.StatusForbidden {
+	if got := s.minutesLater(func(c *s3api.Config) { c.KMS = keys }).do("GET /bkt/tiny", ""); got.status != http.StatusForbidden {
 		failure = fmt.Errorf("it gets %d", got.status)
 	}
 	knownissue.Expect(t, "bugs/earlier-tiny-object-outlasts-its-key.md", failure)
