@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -225,22 +224,6 @@ func headerSize(h http.Header) (size int) {
 		}
 	}
 	return size
-}
-
-func bucketOfHost(host string, domains []string) (bucket string) {
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		host = name
-	}
-	host = strings.ToLower(host)
-	for _, domain := range domains {
-		if host == domain {
-			return ""
-		}
-		if name, ok := strings.CutSuffix(host, "."+domain); ok && (bucket == "" || len(name) < len(bucket)) {
-			bucket = name
-		}
-	}
-	return bucket
 }
 
 func (c *call) header(name string) string { return c.r.Header.Get(name) }

@@ -194,7 +194,9 @@ func New(config Config) (*Server, error) {
 	config.Region = cmp.Or(config.Region, defaultRegion)
 	config.StallLimit = cmp.Or(config.StallLimit, defaultStallLimit)
 	config.Spool = cmp.Or(config.Spool, &spool.Disk{Limit: documentBudget})
-	config.Domains = append([]string{"localhost"}, config.Domains...)
+	if config.Domains, err = parseDomains(config.Domains); err != nil {
+		return nil, err
+	}
 	buckets, _ := lru.New[string, object.Bucket](maxCachedBuckets) // fails only for a size of 0
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemory)
 	scale := float64(config.MemoryLimit) / defaultMemory

@@ -549,3 +549,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With another number of servers on every node, the store acknowledged writes that could not be read afterwards](wrong-list-on-every-node.md)
 - [A write took effect though the bucket had not said whether its KMS key works](write-passes-an-unanswered-key-check.md)
 - [A gateway whose name lies under its `--domain` issued no keys](name-under-the-domain-breaks-sts.md)
+- [A virtual host in another spelling acted on another bucket](virtual-host-acts-on-another-bucket.md)
