@@ -91,7 +91,7 @@ func (c *call) findCaller(accessKey, token string) (caller, error) {
 	}
 	c.served.AccessKey = accessKey // we issued it, so even a refusal may name it
 	from, stands := c.keys.Find(s.Grantor, true)
-	if !c.start.Before(s.EndUnder(from.Role.MaxSeconds)) {
+	if !c.start.Before(s.EndUnder(int64(from.Role.MaxSeconds))) {
 		return caller{}, apierr.New(http.StatusBadRequest, "ExpiredToken", "The provided token has expired.")
 	}
 	if !stands {

@@ -19,7 +19,7 @@ var errRightsEnded = errors.New("its key has expired, or has lost rights that it
 // client gets 503, and its next try is judged afresh.
 func (c *call) checkRights() error {
 	role := c.users.Keyring().Grantor(c.grantor).Role
-	if c.session != nil && !time.Now().Before(c.session.EndUnder(role.MaxSeconds)) {
+	if c.session != nil && !time.Now().Before(c.session.EndUnder(int64(role.MaxSeconds))) {
 		return errRightsEnded
 	}
 	buckets := []string{c.bucketName}

@@ -155,6 +155,9 @@ func (c *call) assumeRoleWithWebIdentity(form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.keys.Unknown() {
+		return nil, apierr.Unavailable()
+	}
 	from := c.keys.Role(name)
 	token := strings.TrimSpace(form.Get("WebIdentityToken")) // SDKs send a file's last line break too
 	// The token is judged first, and whatever role it asks for, so that a stranger learns of none.
@@ -215,7 +218,7 @@ func (c *call) issue(form url.Values, from users.Grantor, s session.Session) (ou
 	if err != nil || seconds < 1 || seconds > int64(longestSession.Seconds()) {
 		return out, errValidation("DurationSeconds must be from 1 to 43200.")
 	}
-	seconds = min(seconds, cmp.Or(from.Role.MaxSeconds, seconds))
+	seconds = min(seconds, cmp.Or(int64(from.Role.MaxSeconds), seconds))
 	s.Issued = time.Now().Unix()
 	s.Expires = time.Unix(s.Issued+seconds, 0)
 	if form.Has("Policy") {

@@ -62,6 +62,8 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 		`[{` + adaFields + "},\n// " + bobEntry + "\n]", `[{` + adaFields + "},\n# " + bobEntry + "\n]", `[/* ` + bobEntry + `, */ {` + adaFields + `}]`,
 		`[{` + adaFields + `}, {"name": "bob", "access_key": "bob", "secret_key": "rotated"},]`,
 		"\ufeff[{" + adaFields + "},\r\n]",
+		`[{` + adaFields + `}, {"disabled": [` + bobEntry + `]}]`, `[[` + bobEntry + `], {` + adaFields + `}]`,
+		`[{` + adaFields + "}]\nrevoked: [" + bobEntry + `]`, `[{` + adaFields + "}]\n" + bobEntry, bobEntry + "\n[{" + adaFields + `}]`,
 	} {
 		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
 		ada.as("bob").do("GET /", "").is("200")
@@ -79,6 +81,7 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
 		adaWithRole(`, "policy": null`), `[{` + adaFields + `, "comment": "bob", "was": "bob-secret"}]`,
 		`[{` + adaFields + `}, "read_only": true}]`, `[{` + adaFields + `}, {` + adaFields + `, "read_only": yes}]`, `[-- {` + adaFields + "}\n]",
+		`{"revoked": [` + bobEntry + `], "users": [{` + adaFields + `}]}`, adaWithRole(`, "max_seconds": 0`),
 	} {
 		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
 		ada.settle(text)
@@ -147,7 +150,7 @@ func TestANoteBetweenEntriesOfAUsersFileEndsNeither(t *testing.T) {
 }
 
 func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {
-	_, ada := withBucket(t)
+	_, ada := withBucket(t, issuesKeys)
 	text := `[{` + adaFields + `}]`
 	ada.reload(text)
 	for _, after := range []time.Duration{0, 4 * time.Minute} {
@@ -156,6 +159,7 @@ func TestKeysOutlastAnUnreadableUsersFileForMinutesOnly(t *testing.T) {
 	}
 	ada.server.Users().Update(nil, os.ErrPermission, time.Now().Add(5*time.Minute))
 	ada.do("GET /", "").is("503 ServiceUnavailable")
+	ada.as("").do("POST /?Action=AssumeRoleWithWebIdentity&WebIdentityToken=any&RoleSessionName=run&RoleArn="+anyRole, "").is("503 ServiceUnavailable")
 	if !ada.server.Users().Keyring().Unknown() {
 		t.Error("the gateway would stay ready")
 	}

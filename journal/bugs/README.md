@@ -550,3 +550,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A write took effect though the bucket had not said whether its KMS key works](write-passes-an-unanswered-key-check.md)
 - [A gateway whose name lies under its `--domain` issued no keys](name-under-the-domain-breaks-sts.md)
 - [A virtual host in another spelling acted on another bucket](virtual-host-acts-on-another-bucket.md)
+- [An entry that was moved out of the list kept its rights](parked-entry-keeps-its-rights.md)

@@ -12,6 +12,7 @@ package rightsfile
 //     and what somebody has commented out is meant to be gone.
 //  2. No loose words lie next to it, which a misplaced brace may have cut off from it: {…}, "read_only": true}
 //  3. No text that cannot be read has its id, and so may be another version of it.
+//  4. It has not been put aside: behind the file's list, or into a list of its own.
 //
 // See journal/bugs/slip-keeps-a-right.md.
 
@@ -51,13 +52,14 @@ func beyondDoubt[E Entry[E]](text []byte) map[string][]E {
 	}
 	byID := map[string][]E{}
 	inDoubt := valuesOf(idField, slices.Concat(gaps...))
+	listed := inTheList(gaps)
 	for i, entry := range entries {
 		_, id := entry.ID()
 		byID[id] = append(byID[id], entry)
 		before := untilNextEntry(slices.Backward(gaps[i]), "}")
 		slices.Reverse(before)
 		after := untilNextEntry(slices.All(gaps[i+1]), "{")
-		if areLoose(before) || areLoose(after) {
+		if areLoose(before) || areLoose(after) || !listed[i] {
 			inDoubt = append(inDoubt, id)
 		}
 	}
@@ -90,4 +92,35 @@ func findEntries[E Entry[E]](tokens []string) (entries []E, gaps [][]string) {
 		}
 	}
 	return entries, append(gaps, tokens[gapStart:])
+}
+
+// inTheList reports, for the entry after each gap, whether it is a member of the file's list. That is the one with which
+// the file begins, or else its only one. If the brackets do not pair up, they show nothing against any entry.
+func inTheList(gaps [][]string) (listed []bool) {
+	var open []string
+	var lists int // that lie in no other
+	paired := true
+	for _, gap := range gaps {
+		for _, token := range gap {
+			if token == "[" && !slices.Contains(open, "[") {
+				lists++
+			}
+			switch last := len(open) - 1; {
+			case nesting(token) > 0:
+				open = append(open, token)
+			case last >= 0 && (open[last]+token == "[]" || open[last]+token == "{}"):
+				open = open[:last]
+			case nesting(token) < 0:
+				paired = false
+			}
+		}
+		listed = append(listed, lists == 1 && len(open) > 0 && slices.Index(open, "[") == len(open)-1)
+	}
+	switch {
+	case !paired || len(open) > 0 || lists == 0:
+		return slices.Repeat([]bool{true}, len(gaps))
+	case lists > 1 && slices.Index(gaps[0], "[") != 0:
+		clear(listed)
+	}
+	return listed
 }

@@ -168,8 +168,6 @@ func (k *Keyring) addRole(u User, r Role) (err error) {
 	switch {
 	case taken || !ValidIAMName(r.Name):
 		return errors.New("a role needs a name of its own, of up to 64 letters, digits or characters of _+=,.@-")
-	case r.MaxSeconds < 0:
-		return errors.New("max_seconds must not be negative")
 	case forWeb && (r.Audience == "" || r.Subject == "" || !webidentity.SafeURL(r.Issuer)):
 		return errors.New("a web identity needs an audience, a subject, and an issuer that is an https URL or on loopback")
 	}

@@ -5,6 +5,8 @@
 package users
 
 import (
+	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -36,7 +38,7 @@ type Role struct {
 	// Policy is an IAM policy. Without one, the role has all the rights of its key.
 	Policy jsontext.Value `json:"policy,omitempty"`
 	// MaxSeconds, if given, shortens any key that is asked for with a longer life.
-	MaxSeconds int64 `json:"max_seconds,omitempty"`
+	MaxSeconds Seconds `json:"max_seconds,omitempty"`
 	// With these three, an OpenID Connect token is enough to assume the role. Subject may have wildcards.
 	Issuer   string `json:"issuer,omitempty"`
 	Audience string `json:"audience,omitempty"`
@@ -47,4 +49,17 @@ type Role struct {
 func ValidIAMName(name string) bool {
 	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_+=,.@-"
 	return name != "" && len(name) <= 64 && strings.Trim(name, allowed) == ""
+}
+
+// Seconds is a limit that is zero if none is given.
+type Seconds int64
+
+// UnmarshalJSON refuses a zero, which would lift the limit though it is meant to leave no time at all.
+func (s *Seconds) UnmarshalJSON(text []byte) error {
+	seconds, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil || seconds < 1 {
+		return errors.New("give a whole number of at least 1, or leave the field out")
+	}
+	*s = Seconds(seconds)
+	return nil
 }
