@@ -23,16 +23,16 @@ import (
 )
 
 // trackLag reports whether the request's date is off only as its client's clock is.
-func (c *call) trackLag(signed, arrived int64) bool {
+func (c *call) trackLag(signed int64, arrived time.Time) (isClockSkew bool) {
 	known := c.conn.Lag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
 		known = new(clientconn.ParseLag(kept))
 	}
-	*known = known.After(signed, arrived)
+	*known, isClockSkew = known.AfterExactly(signed, arrived)
 	if c.header(protocol.LagHeader) != "" {
 		c.set(protocol.LagHeader, known.String())
 	}
-	return known.IsClockSkew(signed)
+	return isClockSkew
 }
 
 // trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
@@ -40,7 +40,7 @@ func (c *call) trackLag(signed, arrived int64) bool {
 func (c *call) trackLagOfRefused() {
 	isRead := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead
 	if signed := c.signedAt(); signed > 0 && !isRead {
-		c.trackLag(signed, c.config.Clock.At(c.start).Unix())
+		c.trackLag(signed, c.config.Clock.At(c.start))
 	}
 }
 
@@ -61,7 +61,7 @@ func (c *call) newWrite(client store.Client) *store.Write {
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
-	onTime := c.trackLag(signed, arrived.Unix())
+	onTime := c.trackLag(signed, arrived)
 	if onTime {
 		w.NoteSentAt(arrived)
 	}

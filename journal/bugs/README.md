@@ -551,3 +551,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway whose name lies under its `--domain` issued no keys](name-under-the-domain-breaks-sts.md)
 - [A virtual host in another spelling acted on another bucket](virtual-host-acts-on-another-bucket.md)
 - [An entry that was moved out of the list kept its rights](parked-entry-keeps-its-rights.md)
+- [A clock that was 1 to 2 s behind was refused again and again](slightly-slow-clock-is-refused.md)
