@@ -248,3 +248,17 @@ func TestALowerMaxSecondsShortensKeysThatWereIssued(t *testing.T) {
 	ada.send(r).is("503 ServiceUnavailable")
 	issued.do("PUT /bkt/k", "").is("400 ExpiredToken")
 }
+
+func TestNoSlipInAUsersFileIsReportedWithASecret(t *testing.T) {
+	_, ada := withBucket(t)
+	const whole = `[{` + adaFields + `, "read_only": true}]`
+	for from := range len(whole) {
+		for to := from + 1; to < len(whole); to++ {
+			text := whole[:from] + whole[to:]
+			ada.server.Users().Update([]byte(text), nil, time.Now())
+			if err := ada.server.Users().Err(); err != nil && strings.Contains(err.Error(), "ada-secret") {
+				t.Fatalf("%s: %v", text, err)
+			}
+		}
+	}
+}

@@ -552,3 +552,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A virtual host in another spelling acted on another bucket](virtual-host-acts-on-another-bucket.md)
 - [An entry that was moved out of the list kept its rights](parked-entry-keeps-its-rights.md)
 - [A clock that was 1 to 2 s behind was refused again and again](slightly-slow-clock-is-refused.md)
+- [Two errors put secret keys into logs and `status`](errors-quote-secrets.md)

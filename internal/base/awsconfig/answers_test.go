@@ -72,3 +72,24 @@ func expectNoKey(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestTheErrorOfAChattyProcessHoldsNoSecret(t *testing.T) {
+	dir := t.TempDir()
+	process := "credential_process=cat " + dir + "/output\n"
+	chained := "region=us-east-1\nrole_arn=arn:aws:iam::000000000000:role/run\nsource_profile=own\n[profile own]\n"
+	for _, profile := range []string{process, chained + process} {
+		err := errors.Join(os.WriteFile(dir+"/config", []byte("[default]\n"+profile), 0o600),
+			os.WriteFile(dir+"/output", []byte(`{"Version": 1, "AccessKeyId": "a", "SecretAccessKey": "SECRET"} Please upgrade.`), 0o600))
+		useSource(t, "")
+		t.Setenv("AWS_CONFIG_FILE", dir+"/config")
+		t.Setenv("AWS_ENDPOINT_URL_STS", "http://127.0.0.1:1")
+		found, loading := awsconfig.Load(t.Context())
+		if err != nil || loading != nil {
+			t.Fatal(err, loading)
+		}
+		_, err = found.Credentials.Retrieve(t.Context())
+		if err == nil || strings.Contains(err.Error(), "SECRET") || !strings.Contains(err.Error(), "credential_process") {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -2,10 +2,13 @@ package awsconfig
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 )
 
 // renewalGap is the least time between two renewals.
@@ -54,5 +57,13 @@ func (r *renewer) fetch(ctx context.Context) (aws.Credentials, error) {
 		r.key = key
 	}
 	r.due = time.Now().Add(max(renewalGap, time.Until(r.key.Expires)/2))
-	return key, err
+	return key, withoutOutput(err)
+}
+
+// withoutOutput keeps a key out of logs: the SDK's error quotes all that a credential_process has printed.
+func withoutOutput(err error) error {
+	if failed, is := errors.AsType[*processcreds.ProviderError](err); is && strings.Contains(failed.Error(), "process output:") {
+		return errors.New("the output of the profile's credential_process is not a key in JSON, with nothing beside it")
+	}
+	return err
 }

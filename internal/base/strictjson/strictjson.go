@@ -4,6 +4,7 @@ package strictjson
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/go-json-experiment/json"
@@ -13,10 +14,15 @@ import (
 )
 
 // Unmarshal refuses a field that is unknown, repeated or null, and text after the value.
-// Its error names the place.
+// Its error names the place. It quotes no unknown name, which a slip may have made of a secret.
 func Unmarshal(text []byte, into any) error {
 	text = UTF8(text)
-	if err := json.Unmarshal(text, into, json.RejectUnknownMembers(true)); err != nil {
+	err := json.Unmarshal(text, into, json.RejectUnknownMembers(true))
+	if at, is := errors.AsType[*json.SemanticError](err); is && errors.Is(err, json.ErrUnknownName) {
+		before := text[:at.ByteOffset]
+		return fmt.Errorf("unknown field in line %d, column %d", 1+bytes.Count(before, []byte("\n")), len(before)-bytes.LastIndexByte(before, '\n'))
+	}
+	if err != nil {
 		return err
 	}
 	d := jsontext.NewDecoder(bytes.NewReader(text))
