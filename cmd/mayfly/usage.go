@@ -79,6 +79,9 @@ func (c *usageCommand) Run(ctx context.Context, out io.Writer) error {
 		if !report.MeteredFrom.IsZero() {
 			fmt.Fprintf(w, "Warning: the dollars are too low. The logs record no bill before %s.\n", report.MeteredFrom.Format(time.RFC3339))
 		}
+		if report.StorageAtMost {
+			fmt.Fprint(w, "Storage and its dollars are an upper bound. Some logs are of an earlier release, which counted each copy in full.\n")
+		}
 		if report.LostLines+report.DamagedLines > 0 {
 			fmt.Fprintf(w, "Warning: these sums are too low. The logs lack %d lines, and %d are damaged.\n", report.LostLines, report.DamagedLines)
 		}

@@ -37,8 +37,8 @@ type auditTrail struct {
 	meter   *audit.Meter
 	log     *audit.Log
 	file    *lumberjack.Logger // nil unless the log goes to a file
-	// spared is what copies spare each bucket, or nil if this gateway does not know.
-	spared atomic.Pointer[map[string]int64]
+	// copies is the last scan for them, or nil if this gateway has made none.
+	copies atomic.Pointer[audit.CopyScan]
 }
 
 func (g *gateway) openAuditTrail() (*auditTrail, error) {
@@ -80,29 +80,39 @@ func (g *gateway) takeBill() audit.Spent {
 	return audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
 }
 
-// watchCopies keeps audit.spared fresh while that is needed.
+// watchCopies keeps audit.copies fresh while that is needed.
 func (g *gateway) watchCopies(ctx context.Context, needed func() bool) {
 	var looked catalog.Position
-	var last audit.CopyScan
 	for sleep.For(ctx, time.Second) {
 		if !needed() {
-			g.audit.spared.Store(nil)
+			g.audit.copies.Store(nil)
 			continue
 		}
+		last := g.audit.copies.Load()
 		snapshot, err := g.catalog.Snapshot(ctx)
-		if err != nil || g.audit.spared.Load() != nil && (snapshot.Head.Position == looked || !last.Outdated(snapshot.Head.Bytes)) {
+		if err != nil || last != nil && (snapshot.Head.Position == looked || !last.Outdated(snapshot.Head.Bytes)) {
 			continue
 		}
-		began := time.Now()
-		if spared, err := snapshot.SparedByCopies(ctx); err == nil {
-			g.audit.spared.Store(&spared)
+		if scan, err := scanCopies(ctx, snapshot); err == nil {
+			g.audit.copies.Store(scan)
 			looked = snapshot.Head.Position
-			last = audit.CopyScan{Ended: time.Now(), Took: time.Since(began), Bytes: looked.Bytes}
-			for _, bytes := range spared {
-				last.Spared += bytes
-			}
 		}
 	}
+}
+
+func scanCopies(ctx context.Context, snapshot *catalog.Snapshot) (*audit.CopyScan, error) {
+	began := time.Now()
+	accounts, err := snapshot.Accounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	spared, err := snapshot.SparedByCopies(ctx)
+	scan := &audit.CopyScan{Ended: time.Now(), Took: time.Since(began), Bytes: snapshot.Head.Bytes, Room: map[string]int64{}}
+	for _, a := range accounts {
+		scan.Spared += spared[a.Bucket]
+		scan.Room[a.Bucket] = max(0, a.Used.Bytes-spared[a.Bucket])
+	}
+	return scan, err
 }
 
 // stored leaves out the buckets that are empty.
@@ -115,8 +125,8 @@ func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	spared := g.audit.spared.Load()
-	if spared == nil {
+	copies := g.audit.copies.Load()
+	if copies == nil {
 		return nil, errors.New("the copies have not been looked at yet")
 	}
 	used := map[string]catalog.Amount{}
@@ -125,7 +135,7 @@ func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
 	}
 	err = snapshot.Buckets(ctx, func(b object.Bucket) error {
 		if u := used[b.Name]; u != (catalog.Amount{}) {
-			all = append(all, audit.Stored{Bucket: b.Name, Owner: b.Owner, Objects: u.Objects, Bytes: u.Bytes, Spared: min((*spared)[b.Name], u.Bytes)})
+			all = append(all, audit.Stored{Bucket: b.Name, Owner: b.Owner, Objects: u.Objects, Bytes: u.Bytes, Spared: copies.SparedOf(b.Name, u.Bytes)})
 		}
 		return nil
 	})

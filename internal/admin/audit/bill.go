@@ -39,7 +39,7 @@ type Stored struct {
 	Owner   string `json:"owner"`
 	Objects int64  `json:"objects"`
 	Bytes   int64  `json:"bytes"`
-	// Spared is those of them that take no room, because copies share their bytes.
+	// Spared is those of them that take no room, because copies share their bytes. See CopyScan.SparedOf.
 	Spared int64 `json:"spared_bytes,omitempty"`
 }
 
@@ -54,6 +54,8 @@ type charges struct {
 	Spent   *Spent   `json:"spent,omitempty"`
 	Stored  []Stored `json:"stored,omitempty"`
 	Seconds float64  `json:"stored_for_s,omitempty"`
+	// CopiesKnown is false in the lines of 505ead59, which say nothing of what copies spare.
+	CopiesKnown bool `json:"copies_known,omitempty"`
 }
 
 // Biller logs one gateway's part of the bill.
@@ -112,7 +114,7 @@ func (b *Biller) logStored(ctx context.Context) {
 		lines = [][]Stored{nil} // which says that the store is empty now
 	}
 	for _, some := range lines {
-		if b.Log.tryCharges(charges{Stored: some, Seconds: kept.Seconds()}, now) {
+		if b.Log.tryCharges(charges{Stored: some, Seconds: kept.Seconds(), CopiesKnown: true}, now) {
 			b.storedAt = now
 		}
 	}

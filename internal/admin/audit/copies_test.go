@@ -23,3 +23,12 @@ func TestNewCopiesInALargeCatalogLeaveTheBillOfADayRight(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCopyIsBilledBeforeAScanHasSeenIt(t *testing.T) {
+	last := CopyScan{Room: map[string]int64{"old": 1000}}
+	for _, s := range []Stored{{Bucket: "old", Bytes: 20_000, Spared: 19_000}, {Bucket: "new", Bytes: 1000, Spared: 1000}, {Bucket: "old", Bytes: 400}} {
+		if got := last.SparedOf(s.Bucket, s.Bytes); got != s.Spared {
+			t.Errorf("%+v: %d are spared", s, got)
+		}
+	}
+}

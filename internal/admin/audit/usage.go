@@ -120,6 +120,8 @@ type Report struct {
 	Metered bool `json:"metered"`
 	// MeteredFrom is set if the logs begin well before their bill does, as they do across an upgrade.
 	MeteredFrom time.Time `json:"metered_from,omitzero"`
+	// StorageAtMost means that storage and its dollars are an upper bound, since some logs count each copy in full.
+	StorageAtMost bool `json:"storage_is_upper_bound,omitempty"`
 	// LostLines is what the logs admit to lacking, and DamagedLines what could not be read of them.
 	LostLines    int64 `json:"lost_lines"`
 	DamagedLines int64 `json:"damaged_lines"`
@@ -203,6 +205,7 @@ func (r *Report) addStorage(at time.Time, c charges) {
 		r.storedAt = at
 	}
 	for _, stored := range c.Stored {
+		r.StorageAtMost = r.StorageAtMost || !c.CopiesKnown
 		s := r.storageOf(holder{stored.Owner, stored.Bucket})
 		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes-stored.Spared, time.Second).GBMonths
 		if at.After(s.at) {

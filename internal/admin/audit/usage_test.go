@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/base/bill"
-	"mayfly/internal/base/knownissue"
 )
 
 func expectNear(t *testing.T, what string, got, want float64) {
@@ -118,26 +116,11 @@ func TestTheLogGetsTheWholeBillInFewLines(t *testing.T) {
 	})
 }
 
-func TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage(t *testing.T) {
-	const gb, month = 1 << 30, 730 * 3600
-	lines := []any{
-		Entry{User: "ada", Operation: "PutObject", Bucket: "b", Key: "k", Status: 200, BytesWritten: gb},
-		Entry{User: "ada", Operation: "CopyObject", Bucket: "b", Key: "copy", CopySource: "b/k", Status: 200},
-		billLine{charges: charges{Seconds: month, Stored: []Stored{{Bucket: "b", Owner: "ada", Objects: 2, Bytes: 2 * gb}}}},
-	}
-	for name, log := range map[string][]any{
-		"the log has the copy": lines,
-		// Two uploads leave the same log, so nothing in it can set this bill right.
-		"the log begins after the copy": lines[2:],
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := reportOf(t, log...)
-			r.Finish()
-			var failure error
-			if r.Total.GBMonths > 1.01 {
-				failure = fmt.Errorf("a GB and its copy are billed as %.1f", r.Total.GBMonths)
-			}
-			knownissue.Expect(t, "bugs/usage-bills-copies-as-storage.md", failure)
-		})
+func TestStorageInTheLogOfAnEarlierReleaseIsCalledAnUpperBound(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		r := reportOf(t, billLine{charges: charges{Seconds: 1, Stored: []Stored{{Bucket: "b", Objects: 2, Bytes: 2}}, CopiesKnown: known}})
+		if r.StorageAtMost == known {
+			t.Errorf("the log knows of copies: %v; its storage is called a bound: %v", known, r.StorageAtMost)
+		}
 	}
 }
