@@ -1,6 +1,6 @@
 # A tiny object of an earlier release outlasts a KMS key that is no longer the bucket's default
 
-**State:** fixed for the key that is the default at the upgrade. Open for keys that were replaced before. **Found by:** a tester of clients, who did not write the code. [New objects are mended](tiny-object-outlasts-an-earlier-key.md).
+**State:** fixed for the key that is the default at the upgrade. A limit for keys that were replaced before. **Found by:** a tester of clients, who did not write the code. [New objects are mended](tiny-object-outlasts-an-earlier-key.md).
 
 **How it shows.** It is served after that key is disabled.
 
@@ -9,11 +9,13 @@
 **Fix.** If an earlier release has used KMS, the first new gateway writes `probe/tiny-objects`, once. That stays under the key of the upgrade, and objects in the catalog are refused when it is.
 A full catalog also used to refuse the note that KMS is in use, which was found by reading. It now takes it.
 
-**Why the rest is open.** Nothing records when the default changed. Once the log is truncated, a tiny PUT before a change and one after it can leave the same records.
+**The rest.** Nothing records when the default changed. Once the log is truncated, a tiny PUT before a change and one after it can leave the same records.
 To refuse all of them with any earlier key would [lock sound objects away](tiny-object-outlasts-an-earlier-key.md). The keys of segments of about that date would only give a guess. Writing the object again mends it.
 
-**Tests.** `TestTinyObjectsOfAnEarlierReleaseStayWithTheKeyOfTheUpgrade` and `TestAFullCatalogTakesTheNoteThatKMSIsInUse` in `internal/gateway` fail without the fix. `TestATinyObjectOfAnEarlierReleaseIsRefusedWithItsKey` shows the rest, and is expected to fail.
+**Tests.** `TestTinyObjectsOfAnEarlierReleaseStayWithTheKeyOfTheUpgrade` and `TestAFullCatalogTakesTheNoteThatKMSIsInUse` in `internal/gateway` fail without the fix. `TestATinyObjectOfAnEarlierReleaseIsRefusedWithTheKeyOfTheLog` is in `internal/s3api`.
 
 **Cost.** Under KMS, one more GET a minute on each gateway that serves such objects. Those from before that key are refused with it too.
 
 **Checked** by a tester of the S3 interface, who wrote none of this. What is stored allows no fix for keys that were replaced before the upgrade. Only the operator could say which key it was.
+
+**A limit.** An engineer of the commit log, who did not write this, checked the argument, and it now stands in [the limits](../../docs/limits.md). Once the log is truncated, nothing in the bucket need be under that key, and only the bucket can tell a key's state.

@@ -1,6 +1,6 @@
 # A client that quotes the time of its download can get a stale 304
 
-**State:** ended. [The store no longer believes a time after a replacement's date](../last-modified.md#a-time-of-the-clients-own), which removes the stall below. The second itself is [a limit of HTTP](../../docs/limits.md#a-date-has-whole-seconds). `TestAWriteInTheSecondOfADownloadIsModifiedSince` is expected to fail. The rest of this entry is from before. **Found by:** review of ced245f.
+**State:** ended. [The store no longer believes a time after a replacement's date](../last-modified.md#a-time-of-the-clients-own), which removes the stall below. The second itself is [a limit of HTTP](../../docs/limits.md#a-date-has-whole-seconds). The rest of this entry is from before. **Found by:** review of ced245f.
 
 **How it showed.** A client downloads a key at 12:00:05.2, the key is replaced at 12:00:05.8, and `If-Modified-Since: 12:00:05` gets 304. So does a write that was dated just before the download and committed just after it. No clock need be wrong. S3 answers the same.
 
@@ -55,3 +55,5 @@ Any kill of a busy leader can do that, so it was taken out.
 **Cost.** None.
 
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible within the second itself: each of the three attempts only moved the wrong answer.
+
+**A limit.** An engineer of the commit log, who did not write this, checked the argument, and it now stands in [the limits](../../docs/limits.md). S3 gives the same answer, and the promise has always named it. Never to give a replacement 304 for its own date would end it, but makes every poller download at each poll. `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond` has taken the expected failure's place.
