@@ -10,6 +10,8 @@ A backup had the old version, and a copy lost its bytes once its source was dele
 **Fix.** At level 0 it searches on whenever the catalog has a new leader, and for 10 s more, in which that one applies its predecessor's late entries.
 Searching all the time would read every entry of a new store's first hour, and write checkpoints without end under an old leader.
 
-**Left.** A source that is deleted before the recount, some seconds after the last old leader has gone, takes such a copy's bytes, as it does under 505ead59.
+**A source that was deleted before the recount** still took such a copy's bytes. Holding the collector until the recount would not help: by then one version is left, and its count is right.
+So at level 0 the collector looks for versions that name what it is about to delete (`gc/uncounted.go`). That costs a scan of the catalog for each round of collection, until the level rises, an hour after an upgrade or a new store's start.
+`TestACopyThatIsNotCountedYetOutlivesItsSource` fails without it.
 
 **Test.** `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`.
