@@ -14,7 +14,7 @@ func TestTheLinksFileIsReadWholeOrRefused(t *testing.T) {
 	for text, place := range map[string]string{
 		`[{"bucket": "b", "immutable_prefixes": ["a"], "immutable_prefixes": []}]`: "immutable_prefixes",
 		`[{"bucket": "b", "endpoint": null}]`:                                      "/0/endpoint",
-		`[{"bucket": "b", "Bucket": "c"}]`:                                         "Bucket",
+		`[{"bucket": "b", "Bucket": "c"}]`:                                         "line 1, column 18",
 		`[{"bucket": "b"}] [{"bucket": "c"}]`:                                      "offset",
 	} {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
