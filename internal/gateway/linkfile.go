@@ -113,7 +113,7 @@ func (g *gateway) openLink(ctx context.Context, b *linked.Bucket) error {
 		b.Show()
 		epochs, err := identity.ReadEpochs(ctx, g.bucket)
 		if err == nil && epochs.Last.Store != "" {
-			return b.Watch(ctx, epochs.LastKey(), epochs.Last.Store)
+			b.Watch(ctx, epochs.LastKey(), epochs.Last.Store)
 		}
 	}
 	return nil

@@ -25,8 +25,8 @@ func (g *gateway) tellReach(ctx context.Context, name *string) (*bool, error) {
 
 func (g *gateway) compareLinks(ctx context.Context) {
 	for sleep.For(ctx, comparePeriod) {
-		g.aloneWithoutLink.Store(slices.ContainsFunc(g.linked.All(), func(b *linked.Bucket) bool {
-			return b.Troubled() && askAll(ctx, g, askReach, b.Bucket)
+		g.aloneWithoutLink.Store(slices.ContainsFunc(g.linked.Failing(), func(b *linked.Bucket) bool {
+			return askAll(ctx, g, askReach, b.Bucket)
 		}))
 	}
 }

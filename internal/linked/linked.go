@@ -28,6 +28,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -139,6 +140,8 @@ type Bucket struct {
 
 	// See vet.go.
 	vetted, vouched chan struct{}
+	vouching        sync.Once
+	seemsOwn        atomic.Bool // as of the last check
 	requesterPays   atomic.Bool
 	othersPay       bool // set before vouched is closed
 	shutOutAt       atomic.Pointer[time.Time]

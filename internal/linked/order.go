@@ -96,6 +96,11 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer detach()
 
 	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
+	if client.turn != nil {
+		if err := client.turn.begin(c, stop); err != nil {
+			return nil, err
+		}
+	}
 	recorded := startRecord(client, b.Names(r))
 	c.enter = sync.OnceValues(func() (string, error) {
 		defer detach()

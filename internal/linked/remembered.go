@@ -49,8 +49,10 @@ func (b *Bucket) awaitVouching(ctx context.Context) {
 			answer = b.readOpened(ctx)
 		}
 		if answer.Open {
-			b.othersPay = answer.RequesterPays
-			close(b.vouched)
+			b.vouching.Do(func() { // a link whose name was taken is watched anew
+				b.othersPay = answer.RequesterPays
+				close(b.vouched)
+			})
 			return
 		}
 	}

@@ -125,7 +125,7 @@ func TestARestartDoesNotBeginTheHandoverOfPrefixesAgain(t *testing.T) {
 		start := immutableSite(t, new(atomic.Bool))
 		start("old/")
 		changed := start("ref/")
-		go func() { _ = changed.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+		go changed.Watch(t.Context(), "epochs/1", "STORE-ID")
 		for _, over := range []bool{false, true} {
 			time.Sleep(handoverTime * 2 / 3)
 			if found, err := start("ref/").Lookup(t.Context(), "ref/a"); err != nil || found.Remembered() != over {
@@ -169,7 +169,7 @@ func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testi
 				t.Fatal(err)
 			}
 			b := set.Find("refs")
-			go func() { _ = b.Watch(watching, "epochs/1", "STORE-ID") }()
+			go b.Watch(watching, "epochs/1", "STORE-ID")
 			time.Sleep(time.Minute)
 			return b
 		}
@@ -257,7 +257,7 @@ func (c *changingBucket) start(t *testing.T, earlier *Bucket) *Bucket {
 		t.Fatal(err)
 	}
 	b := set.Find("refs")
-	go func() { _ = b.Watch(t.Context(), "epochs/1", "STORE-ID") }()
+	go b.Watch(t.Context(), "epochs/1", "STORE-ID")
 	t.Cleanup(func() { time.Sleep(2 * idleLifetime) })
 	time.Sleep(time.Minute)
 	return b

@@ -114,15 +114,13 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 // head is ask for a HEAD, whose refusal has no code. The key may be absent, or the whole bucket, or a proxy's route.
 // The request may be wrong, or the link's credentials. So a refusal counts only if a small GET of the same thing gets it too.
 func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
-	probe := Request{Method: http.MethodGet, Key: r.Key, Header: http.Header{"Range": {"bytes=0-0"}}}
-	if r.Key == "" {
-		probe = Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
-	}
+	probe := probeOf(r.Key)
 	probe.forChange = r.forChange
 	for try := range maxHeads {
 		answer, err := b.ask(ctx, r)
 		status := statusOf(err)
-		mayBeLinks := try == 0 && (status == http.StatusBadRequest || status == http.StatusForbidden) // if it comes again, it is the HEAD's own
+		// One that keeps coming is the HEAD's own. A 400 may be KMS's rate limit, which strikes at random.
+		mayBeLinks := status == http.StatusForbidden && try == 0 || status == http.StatusBadRequest && try < maxHeads-1
 		if status != http.StatusNotFound && !mayBeLinks {
 			return answer, err
 		}
@@ -134,6 +132,14 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 		}
 	}
 	return nil, b.unavailable(errors.New("its HEADs miss a key that its GETs find"))
+}
+
+// probeOf is a small GET of a key, or of the bucket if that is empty.
+func probeOf(key string) Request {
+	if key == "" {
+		return Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
+	}
+	return Request{Method: http.MethodGet, Key: key, Header: http.Header{"Range": {"bytes=0-0"}}}
 }
 
 // headBeforeChange is head, but for a 404, which the change itself will explain.
@@ -358,7 +364,6 @@ func (x *exchange) explain(method string, status int, document io.Reader) error 
 		return x.unavailable(refusal)
 	case refusal.Code == "AccessDenied":
 		refusal.Message = "The linked bucket denied access." // AWS names the link's identity
-		x.noteFailure()
 	}
 	return refusal
 }

@@ -40,6 +40,9 @@ func (l Link) checkServer() (onS3 bool, err error) {
 	return false, nil
 }
 
+// MayLackETags reports whether the link may show files that were not written as objects.
+func (b *Bucket) MayLackETags() bool { return !b.onS3 }
+
 // checkReach refuses a request for a key or a listing that may lie outside the immutable prefixes, unless the link is on S3.
 func (b *Bucket) checkReach(r Request) error {
 	name := r.Key

@@ -73,11 +73,17 @@ func (s *Set) Listed() Buckets {
 // All returns the links that clients can use.
 func (s *Set) All() Buckets {
 	listed := s.Listed()
-	isHidden := func(b *Bucket) bool { return b.hidden.Load() || b.admitted.Load() == nil }
-	if slices.ContainsFunc(listed, isHidden) {
-		return slices.DeleteFunc(slices.Clone(listed), isHidden)
+	if slices.ContainsFunc(listed, (*Bucket).isHidden) {
+		return slices.DeleteFunc(slices.Clone(listed), (*Bucket).isHidden)
 	}
 	return listed
+}
+
+func (b *Bucket) isHidden() bool { return b.hidden.Load() || b.admitted.Load() == nil }
+
+// Failing returns the links that this gateway lists, but cannot serve.
+func (s *Set) Failing() Buckets {
+	return slices.DeleteFunc(slices.Clone(s.Listed()), func(b *Bucket) bool { return !b.isHidden() && !b.Troubled() })
 }
 
 // Find is All().Find.

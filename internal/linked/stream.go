@@ -30,6 +30,24 @@ func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length in
 	return b.resuming(ctx, found.origin, answer.Body, first, length), nil
 }
 
+// OpenPresent is Lookup and ReadAtOnce in one GET, between which no write can come.
+// It returns nothing if the bucket refuses, or is not known to send each version under its own headers.
+func (b *Bucket) OpenPresent(ctx context.Context, key string) (*Object, io.ReadCloser, error) {
+	if !b.onS3 {
+		return nil, nil, nil
+	}
+	r := Request{Method: http.MethodGet, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}}
+	answer, err := b.Ask(ctx, r)
+	if statusOf(err) != 0 {
+		return nil, nil, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	found, _, err := b.Adopt(ctx, key, answer)
+	return found, answer.Body, err
+}
+
 // CheckUnchanged fails with object.ErrChanged unless the key still holds the version that was found, with the same attributes.
 func (b *Bucket) CheckUnchanged(ctx context.Context, found *Object) error {
 	now, err := b.LookAfresh(ctx, found.Version.Key)

@@ -18,7 +18,6 @@ package linked
 import (
 	"context"
 	"net/http"
-	"sync"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -68,7 +67,7 @@ type Client struct {
 	// Since is when it began to wait, if that was before the call.
 	Since time.Time
 
-	turn Hold // set by InTurn
+	turn *turn // set by InTurn
 }
 
 // PartTry is a part that is about to be sent.
@@ -78,29 +77,6 @@ type PartTry struct {
 	// HasTwin means that an earlier try with the same bytes may land after this one. A part has no condition to stop that.
 	HasTwin bool
 }
-
-// InTurn waits for a change's turn before its body is made, so that no other change through Mayfly can come between a read
-// of the key and the change. do must pass the client that it is given to Change, and be quick, since others wait.
-func (b *Bucket) InTurn(ctx context.Context, r Request, client Client, do func(Client) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go b.endInOutage(ctx, stop)
-	hold, err := b.takeTurn(ctx, b.Names(r), "", client, func(ctx context.Context, h Hold) error { return h.Await(ctx) })
-	if err != nil {
-		return err
-	}
-	client.turn = &releasedOnce{Hold: hold}
-	defer client.turn.Release(nil)
-	return do(client)
-}
-
-// releasedOnce keeps InTurn from freeing a name that the change has left in doubt.
-type releasedOnce struct {
-	Hold
-	once sync.Once
-}
-
-func (h *releasedOnce) Release(inDoubt []string) { h.once.Do(func() { h.Hold.Release(inDoubt) }) }
 
 // takeTurn returns once a change may be sent. await is how it waits in line.
 func (b *Bucket) takeTurn(ctx context.Context, names []string, effect string, client Client, await func(context.Context, Hold) error) (Hold, error) {

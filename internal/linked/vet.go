@@ -34,25 +34,19 @@ const (
 	maxRecord = 1 << 20
 )
 
-// ErrOwnBucket means that a link leads to the bucket in which Mayfly keeps its own data.
+// ErrOwnBucket means that a link leads to the bucket in which Mayfly keeps its own data, or to a copy of it.
 var ErrOwnBucket = errors.New("the store's own bucket cannot be linked")
 
 var errShutOut = errors.New("it denies this gateway everything")
 
 // Watch calls Vet until it succeeds, and again after any request has failed. A link that works
-// and is not used costs no requests. It returns ErrOwnBucket, or nil when ctx ends.
-func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+// and is not used costs no requests. It returns when ctx ends.
+func (b *Bucket) Watch(ctx context.Context, key, storeID string) {
 	go b.keepHandover(ctx)
 	go b.awaitVouching(ctx)
 	go b.keepRenewing(ctx)
 	for ; ctx.Err() == nil; sleep.For(ctx, vetGap) {
-		err := b.Vet(ctx, key, storeID)
-		if errors.Is(err, ErrOwnBucket) {
-			return err
-		}
-		if err != nil {
+		if err := b.Vet(ctx, key, storeID); err != nil {
 			b.trouble.Store(&err)
 			continue
 		}
@@ -65,7 +59,6 @@ func (b *Bucket) Watch(ctx context.Context, key, storeID string) error {
 		case <-ctx.Done():
 		}
 	}
-	return nil
 }
 
 // noteFailure has Watch check the link again.
@@ -102,7 +95,7 @@ func (b *Bucket) Reaches(ctx context.Context) bool {
 	if err == nil {
 		answer.Body.Close()
 	}
-	return err == nil
+	return err == nil || statusOf(err) == http.StatusForbidden // credentials for one prefix get that, and a link that is shut out no Refusal
 }
 
 // Vet opens the bucket for use if it does not hold storeID under key. A bucket that refuses
@@ -113,7 +106,8 @@ func (b *Bucket) Vet(ctx context.Context, key, storeID string) error {
 		return fmt.Errorf("reading %s: %w", key, err)
 	}
 	b.requesterPays.Store(pays)
-	if bytes.Contains(record, []byte(storeID)) {
+	b.seemsOwn.Store(bytes.Contains(record, []byte(storeID)))
+	if b.seemsOwn.Load() {
 		return ErrOwnBucket
 	}
 	b.vettedBy.Store(&key)
@@ -184,6 +178,7 @@ func (b *Bucket) shutOut(ctx context.Context, denied Request) bool {
 		return false
 	}
 	if _, err := b.readRecord(ctx, Request{Key: *key, forChange: denied.forChange}); err != nil {
+		b.noteFailure()
 		b.shutOutAt.Store(new(time.Now()))
 	}
 	when := b.shutOutAt.Load()
@@ -217,6 +212,9 @@ func (b *Bucket) admit(ctx context.Context, r Request) error {
 }
 
 func (b *Bucket) awaitOpen(ctx context.Context, orElse <-chan struct{}) error {
+	if b.seemsOwn.Load() {
+		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrUnavailable, b.Bucket, ErrOwnBucket)
+	}
 	select {
 	case <-orElse:
 		return nil

@@ -72,6 +72,8 @@ type call struct {
 	guestNeeds acl.Permission
 	// lostSources counts the tries of a copy whose source was replaced before they could commit.
 	lostSources int
+	// linkedLooks is how often a copy has looked up a linked source under another key.
+	linkedLooks int
 	// counted is the user under whom Config.Memory counts the request, if it does.
 	counted *fair.User
 	// rulesLeftOut says that bucket lacks its lifecycle rules, which are too many to hold while a client is slow.

@@ -460,11 +460,24 @@ func TestACopyOutlastsTwoThrottledHeadsOfItsSource(t *testing.T) {
 		}
 		return throttled
 	})
-	var failure error
-	if got := c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k"); got.status != http.StatusOK {
-		failure = fmt.Errorf("the copy got %d", got.status)
-	}
-	knownissue.Expect(t, "bugs/linked-head-refusal-is-believed.md", failure)
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+}
+
+func TestAStray404AsAnUploadBeginsDoesNotFailItsCopyOntoItself(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "old").is("200")
+	var strayed atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		strays := r.Method == http.MethodHead && r.URL.Path == "/refs/k" && !strayed.Swap(true)
+		if strays {
+			http.NotFound(w, r)
+		}
+		return strays
+	})
+	p := c.beginCopy("/refs/k")
+	p.copyRange(1, "/refs/k", 0, 3).is("200")
+	p.complete("old").is("200")
 }
 
 func TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown(t *testing.T) {

@@ -40,7 +40,7 @@ func TestALinkedReadThatLosesToAnOverwriteIsAnsweredWithin3Seconds(t *testing.T)
 	if took := time.Since(began); took > 3*time.Second {
 		late = fmt.Errorf("it took %v", took)
 	}
-	knownissue.Expect(t, "bugs/linked-read-stalls-across-an-overwrite.md", late)
+	must(t, late)
 }
 
 func TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites(t *testing.T) {
@@ -62,4 +62,22 @@ func TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites(t *testing.T) {
 		failure = fmt.Errorf("the copy got %s", code)
 	}
 	knownissue.Expect(t, "bugs/large-linked-copy-is-starved.md", failure)
+}
+
+func TestACopyOfALinkedSourceIsNotStarvedByDirectWrites(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var writes atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/refs/k" {
+			text := fmt.Sprint(writes.Add(1))
+			c.direct.do("PUT /refs/k", text, "X-Amz-Meta-Text: "+text).is("200")
+		}
+		return false
+	})
+	for _, to := range []string{"/bkt/copy", "/refs/copy"} {
+		c.do("PUT "+to, "", "X-Amz-Copy-Source: /refs/k").is("200")
+		text := fmt.Sprint(writes.Load())
+		c.do("GET "+to, "").holds(text).has("X-Amz-Meta-Text: " + text)
+	}
 }

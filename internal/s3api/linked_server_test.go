@@ -119,3 +119,26 @@ func TestACopyOfAYoungObjectGetsTheTagsThatFollowItsBytes(t *testing.T) {
 	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/fixed/k").is("200")
 	c.do("GET /bkt/copy?tagging", "").says("Value: b")
 }
+
+func TestACopyMayQuoteTheEmptyETagOfAPlainFile(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t, onAnotherServer)
+	c.direct.do("PUT /refs/fixed/object", "bytes").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		isFile := r.URL.Path == "/refs/fixed/file"
+		if isFile {
+			http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader("plain"))
+		}
+		return isFile
+	})
+	copyOf := func(source string) answer {
+		r := c.request("PUT /bkt/copy", "", "X-Amz-Copy-Source: "+source, "X-Amz-Copy-Source-If-Match:  ")
+		got, err := c.http.Do(r)
+		must(t, err)
+		return read(t, source, got)
+	}
+	copyOf("/refs/fixed/file").is("200")
+	copyOf("/refs/fixed/object").is("412 PreconditionFailed")
+	copyOf("/bkt/copy").is("400 InvalidArgument")
+	c.do("GET /bkt/copy", "").holds("plain")
+}

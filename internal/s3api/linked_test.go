@@ -353,7 +353,9 @@ func TestALinkedObjectThatChangesAfterItsLookupIsReadAnew(t *testing.T) {
 		return r.Method == http.MethodGet
 	})
 	c.do("GET /refs/k", "").holds("new").has("ETag: " + etagOf("new"))
-	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable")
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k", "X-Amz-Copy-Source-If-Match: "+etagOf("old")).is("412 PreconditionFailed")
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("GET /bkt/copy", "").holds("new").has("ETag: "+etagOf("new"), "Content-Type: text/plain; charset=utf-8") // all of it is the GET's
 }
 
 func TestAnImmutablePrefixIsLookedUpOnceAndNeverChanged(t *testing.T) {

@@ -165,3 +165,18 @@ func TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore(t *testing.T
 	}
 	knownissue.Expect(t, "bugs/linked-upload-is-dated-by-its-start.md", failure)
 }
+
+func TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.do("PUT /refs/k", "placeholder").is("200")
+	c.fresh.Store(true)
+	asked := time.Now()
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if waited := time.Since(asked); r.Method == http.MethodPost && waited < time.Second {
+			t.Errorf("it was begun %v after the start of that second", waited)
+		}
+		return false
+	})
+	c.do("POST /refs/k?uploads", "").is("200")
+}

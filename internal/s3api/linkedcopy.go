@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -208,4 +209,15 @@ func setTags(h http.Header, tags map[string]string) {
 	if len(encoded) > 0 {
 		h.Set("X-Amz-Tagging", strings.ReplaceAll(encoded.Encode(), "+", "%20"))
 	}
+}
+
+// echoesEmptyETag reports whether a header, named in lower case, asks for a source without an ETag. Servers
+// other than S3 list plain files so, and `aws s3 sync` sends back what it was told.
+func (c *call) echoesEmptyETag(name string) bool {
+	if name != "x-amz-copy-source-if-match" || !slices.Equal(c.r.Header.Values(name), []string{""}) {
+		return false
+	}
+	bucket, _, _ := parseCopySource(c.header(copySourceHeader)) // one that cannot be read is no link
+	link := c.links.Find(bucket)
+	return link != nil && link.MayLackETags() && link.Admits(c.user.Name, false)
 }

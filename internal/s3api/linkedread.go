@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
@@ -201,16 +203,15 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		return nil, err
 	}
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
-	lookUp := link.Lookup
-	if copiesTags { // which may change even under an immutable prefix
-		lookUp = link.LookAfresh
-	}
-	found, err := lookUp(c.ctx, key)
+	found, opened, err := c.lookUpLinked(link, key, copiesTags)
 	if err == nil && c.agentSecures() && found.Version.Size >= protocol.LeastPlanned {
 		found, err = link.AwaitSealed(c.ctx, found)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if found.Version.ETag != "" && c.isCopy() && c.echoesEmptyETag("x-amz-copy-source-if-match") {
+		return nil, object.ErrPreconditionFailed
 	}
 	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
 	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || !found.Sealed && link.Unsealed(key, found.Header)) {
@@ -231,16 +232,65 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		}
 	}
 	reading := c.linkedReading(link, found, v)
-	if found.Young {
+	switch {
+	case opened != nil:
+		reading.Source = func(context.Context, int64, int64, store.Intent) (io.ReadCloser, error) { return opened, nil }
+	case found.Young, c.linkedLooks > 1 && !link.Immutable(key):
 		readDirectly(reading, link, found, copiesTags)
-	} else if c.r.Method == http.MethodGet && !link.Immutable(key) {
+	case c.r.Method == http.MethodGet && !link.Immutable(key):
 		if !c.agentSecures() {
 			c.r.Header.Del(protocol.BlockHeader)
 		}
 		reading.MayVanish = true
 		outlastOverwrite(reading, link, found.Origin)
+		giveUpIfReplaced(reading, link, found)
 	}
 	return reading, nil
+}
+
+// lookUpLinked also opens the bytes for a whole copy to another key that has lost its source before, and so cannot lose it again.
+// They are closed with the request, at the latest.
+func (c *call) lookUpLinked(link *linked.Bucket, key string, copiesTags bool) (found *linked.Object, opened io.ReadCloser, err error) {
+	if c.isCopy() && (link.Bucket != c.bucketName || key != c.key) {
+		c.linkedLooks++
+	}
+	if c.linkedLooks > 1 && c.header(copySourceHeader+"-Range") == "" {
+		if found, opened, err = link.OpenPresent(c.ctx, key); found != nil || err != nil {
+			return found, opened, err
+		}
+	}
+	lookUp := link.Lookup
+	if copiesTags { // which may change even under an immutable prefix
+		lookUp = link.LookAfresh
+	}
+	found, err = lookUp(c.ctx, key)
+	return found, nil, err
+}
+
+// giveUpIfReplaced has a download that is slow to begin look whether it is waiting for a version that has gone. It looks only
+// while there is time to pass the request on, which takes up to 1.2 s, and to answer within 3 s.
+func giveUpIfReplaced(reading *store.Reading, link *linked.Bucket, found *linked.Object) {
+	const lookGap = 700 * time.Millisecond
+	open := reading.Source
+	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
+		ctx, giveUp := context.WithCancelCause(ctx) // the stream goes on using it, until the request ends
+		var decided atomic.Bool
+		look := func() {
+			if errors.Is(link.CheckUnchanged(ctx, found), object.ErrChanged) && !decided.Swap(true) {
+				giveUp(object.ErrChanged)
+			}
+		}
+		defer time.AfterFunc(lookGap, look).Stop()
+		defer time.AfterFunc(2*lookGap, look).Stop()
+		body, err := open(ctx, offset, length, intent)
+		if givenUp := decided.Swap(true); !givenUp {
+			return body, err
+		}
+		if err == nil {
+			body.Close()
+		}
+		return nil, object.ErrChanged
+	}
 }
 
 func (c *call) reportLinkedHeaders(found *linked.Object) {

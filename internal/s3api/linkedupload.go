@@ -4,7 +4,6 @@ package s3api
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -35,17 +32,12 @@ func (c *call) linkedKeyState() (linked.KeyState, error) {
 
 // beginLinkedUpload notes what the key holds, in case the upload turns out to copy it.
 func (c *call) beginLinkedUpload() error {
-	var held linked.KeyState
-	var looking errgroup.Group // the upload begins at any moment of this call, so the look need not come first
-	looking.Go(func() (err error) {
-		held, err = c.linkedKeyState()
-		if _, refused := errors.AsType[linked.Refusal](err); refused { // then it cannot be copied either
-			return nil
-		}
+	held, err := c.linkedKeyState()
+	if _, refused := errors.AsType[linked.Refusal](err); err != nil && !refused { // if so, it cannot be copied either
 		return err
-	})
+	}
 	answer, err := c.passDocument()
-	if err := cmp.Or(err, looking.Wait()); err != nil {
+	if err != nil {
 		return err
 	}
 	document, _ := io.ReadAll(answer.Body) // it is in memory
@@ -149,9 +141,8 @@ func (c *call) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
 		return nil // it can change nothing now, and the bucket knows the answer
 	case err != nil:
 		return err
-	case now.ETag == "": // by a HEAD alone, whose 404 may be a proxy's
-		_, err := c.link.LookAfresh(c.ctx, c.key)
-		return cmp.Or[error](err, object.ErrUnavailable)
+	case now.ETag == "":
+		return object.ErrNoSuchKey
 	}
 	return object.ErrPreconditionFailed
 }

@@ -62,7 +62,7 @@ func (c *call) checkHeader(r route, name string, values []string) error {
 	case len(values) > 1 && !words.repeatable.has(name):
 		// A signature covers the lines joined by commas, and we would read only the first.
 		return apierr.InvalidArgument(name, values[1], "The header may be given only once")
-	case r.changes() && unreadableCondition(name, values[0]):
+	case r.changes() && unreadableCondition(name, values[0]) && !c.echoesEmptyETag(name):
 		return apierr.InvalidArgument(name, values[0], "The condition cannot be read")
 	case treated == honoured:
 		return checkChoice(name, values[0])

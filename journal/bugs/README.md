@@ -7,6 +7,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [With `AWS_ENDPOINT_URL` set, an agent's calls to STS were meant for Amazon](agent-asks-amazons-sts.md)
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
+- [An agent kept sending linked writes to the one gateway that could not serve the link](agent-keeps-to-a-gateway-without-its-link.md)
 - [Over HTTPS, an agent whose first gateway was gone never got a key again](agent-over-https-keeps-to-a-dead-gateway.md)
 - [An agent gave its client 400 or 403 for a fault of its own](agent-passes-on-its-own-refusal.md)
 - [An agent whose key had ended never got another through a balancer](agent-stranded-behind-a-balancer.md)
@@ -66,6 +67,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A copy of a busy source got 503](copy-loses-every-race.md)
 - [A copy without a condition got 409 if its source was overwritten meanwhile](copy-of-a-busy-source-is-refused.md)
 - [A node with a replica of the bucket, or another list of servers, passed for a right one](copy-of-the-bucket.md)
+- [A copy of the store's bucket in a linked bucket made every gateway exit](copy-of-the-store-in-a-link-ends-gateways.md)
 - [A copy went on after its linked source had dropped the reader](copy-outlasts-its-linked-source.md)
 - [A copy or a Complete replaced a sound object with one under a disabled KMS key](copy-takes-bytes-of-a-disabled-key.md)
 - [A damaged entry was not noticed while the catalog ran](damaged-entry-goes-unnoticed.md)
@@ -159,6 +161,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A scratch disk that hung made some writes hang for as long](hung-scratch-disk-hangs-requests.md)
 - [After large uploads alone have hung for 30 s, large writes fail for 25 s more](hung-upload-delays-the-recovery.md)
 - [An idle leader kept an intent of the one before until its first command](idle-leader-keeps-an-intent.md)
+- [An idle Requester Pays or anonymous link was checked every second](idle-link-is-checked-for-ever.md)
 - [An idle store did not report the problems of its functions](idle-store-misses-its-functions.md)
 - [A rule that led to Intelligent-Tiering's archive passed for harmless](intelligent-tiering-archives-unseen.md)
 - [After an interrupted salvage, the next backup erased the last copy of the lost write](interrupted-salvage-costs-the-backup.md)
@@ -505,6 +508,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A bucket that had fallen behind never caught up, and no write was acknowledged](swamped-bucket-never-catches-up.md)
 - [If the catalog had lost a few objects, the sweep deleted their bytes](sweep-trusts-a-catalog-with-a-few-losses.md)
 - [If the catalog lost the records of a few parts, the sweep deleted their bytes](sweep-trusts-the-catalog-for-parts.md)
+- [`aws s3 sync` could not copy a large linked file that has no ETag](sync-fails-on-a-file-without-an-etag.md)
 - [A short refusal by the bucket made systemd give a node up for good](systemd-gives-nodes-up.md)
 - [Between gateways whose clocks were 20 minutes apart, no download could be resumed](ticket-is-born-expired.md)
 - [A ticket still read a linked object after its user had been taken out of the link](ticket-outlasts-a-link.md)

@@ -1,18 +1,23 @@
 # A linked copy can lose its source time after time
 
-**State:** fixed for a copy onto itself of up to 1 GiB, beside Mayfly's own writes. Otherwise open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
+**State:** fixed for a whole copy to another key, and beside Mayfly's own writes for a copy onto itself that takes under 12 s. Otherwise open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
 
 **How it shows.** It gets 503, and has changed nothing. Beside two writers, each of three copies of 40 MiB onto itself did so at 505ead59.
 
 **Fix.** After its second loss, a copy of over 16 MiB reads under the key's lock too. All three copies then succeeded, in 3 to 5 s, and the slowest writer took 2.2 s where it had taken 1.7.
 
 **Why the rest is open.** No lock keeps direct writers out. And a copy of over 1 GiB would hold the key for longer than the 15 s that other changes can wait, so they would fail in its place.
-A copy from another key could finish its version from a spare GET, as a download does. That was not tried.
+A copy onto itself needs its key to stay as it is from its read to its write, or it would undo the write in between. Against a direct writer who is quicker than that, none can succeed.
 
-**Cost.** After two such losses, the key's other writers wait for the copy: 12 s for 1 GiB at 90 MB/s. Nothing bounds that on a slower link, and they get SlowDown after 15 s.
-A tester of the fix showed it with 48 MiB at 3 MB/s, where at 505ead59 the copy failed instead. To take the lock only if the lost tries were quick was not tried.
+**A copy to another key** lost its source between its HEAD and its GET. After one loss it now takes headers and bytes from one GET (`OpenPresent`), which the bucket finishes whatever happens to the key.
+A range has no checksum, and a GET no tags. So a copy of a range, or with tags, still needs its source to last for three requests.
 
-**Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.
+**Cost.** After two such losses, the key's other writers wait for the copy: 12 s for 1 GiB at 90 MB/s. At first nothing bounded that on a slower link, and they got SlowDown after 15 s.
+A tester of the fix showed it with 48 MiB at 3 MB/s, where at 505ead59 the copy failed instead.
+So the copy now frees the key, and gets SlowDown itself, 12 s after it joined the line, or once it is 2 s behind that pace (`linked/inturn.go`). Counting from the join also bounds a queue of copies.
+To take the lock only if the lost tries were quick was rejected: a try that is lost early says nothing of the link.
+
+**Tests.** `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites/large` fails without the fix, and so do `TestACopyOfALinkedSourceIsNotStarvedByDirectWrites` and `TestACopyUnderItsKeysLockFreesThatBeforeOthersAreRefused` without theirs. `TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites` is expected to fail.
 
 The first once failed in CI. It made each rival write while the bucket held the copy's GET. On busy cores that took over 3 s, so the gateway rightly gave the bucket up: four of four runs that shared one core. The same writes now come just before that GET.
 That was not enough: the mock bucket and the mock data path each assembled all 16 MiB before their first byte. Both now stream them.

@@ -1,6 +1,6 @@
 # `If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts
 
-**State:** fixed for conditions. That two versions are told with one date is open. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
+**State:** fixed for conditions. Two versions are still told with one date if their writes overlap, or are direct. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
 
 **How it showed.** With no fault. A placeholder was written, and an upload begun in the same second. A reader took the placeholder's first bytes and its date. After the Complete, it got the rest from the new version.
 
@@ -27,6 +27,12 @@ Reads and listings still tell the bucket's dates, so two versions can be told wi
 Nor can Mayfly keep the two from arising, since both may be written directly. So it does the first, and lets no condition pass on d.
 
 **Checked** by a tester of links, who wrote none of this. No fix is possible beside direct writers. For Mayfly's own writes, CreateMultipartUpload could hold the key's lock through its second, at about 2 s for each upload. That is not built, and the tester would leave it.
+
+**For writes that follow each other** it is fixed without a lock: CreateMultipartUpload first looks at its key, and waits for that version's second to end (`StateBefore`). That is the placeholder's case.
+It costs each upload one more trip before it begins, and up to 1 s if its key has just been written. `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` fails without it.
+
+The lock would add only Mayfly's writes that overlap, and was rejected by reasoning. Uploads of one key would need a second each, so the fifth of five at once would stall for over the promised 3 s, and the seventeenth be refused.
+A gateway that died in that second would lock the key for 45 s.
 
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 
