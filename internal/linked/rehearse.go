@@ -2,8 +2,9 @@ package linked
 
 // This file finds out whether the bucket would refuse a change, without making it.
 //
-// Policies, Object Lock and KMS keys are known only to the bucket. So it is sent the same request with one flaw, for which
-// it must refuse that. If it objects to something else, it would object to the change too. S3 judges rights first,
+// Policies, Object Lock and KMS keys are known only to the bucket. So it is sent the same request with flaws, each of which
+// alone has it refused. A delete has only one, since it could do no more than was asked. If the bucket objects
+// to something else, it would object to the change too. S3 judges rights first,
 // since any other refusal would tell a stranger about the key. See journal/bugs/malformed-change-aborts-an-upload.md.
 
 import (
@@ -36,22 +37,20 @@ func (c *change) rehearse(ctx context.Context, present *http.Response) error {
 	if present == nil { // a policy may ask for either kind of condition
 		r.Header.Set("If-None-Match", object.Any)
 	} else {
-		r.Header.Set("If-Match", present.Header.Get("ETag"))
+		r.Header.Set("If-Match", falseETag)
 	}
-	var text string
+	body := DocumentBody(nil)
 	switch {
 	case r.completes():
-		text = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + falseETag + "</ETag></Part></CompleteMultipartUpload>"
-	case r.Method == http.MethodDelete:
-		r.Header.Set("If-Match", falseETag)
-	default:
-		text = "x"
+		body = DocumentBody([]byte("<CompleteMultipartUpload><Part><PartNumber>10000</PartNumber><ETag>" + falseETag + "</ETag></Part></CompleteMultipartUpload>"))
+	case r.Method == http.MethodPut:
+		body.Reader, body.Size = strings.NewReader("x"), 1 // under the SHA-256 of no bytes
 		r.Header.Set("Content-Md5", base64.StdEncoding.EncodeToString(make([]byte, md5.Size)))
 	}
-	_, err := c.newChange(ctx, c.client.Abandoned).change(r, DocumentBody([]byte(text)))
+	_, err := c.newChange(ctx, c.client.Abandoned).change(r, body)
 	refusal, _ := errors.AsType[Refusal](err)
 	switch {
-	case c.lostRace(err), refusal.Code == "BadDigest", r.completes() && refusal.Status == http.StatusBadRequest:
+	case c.lostRace(err), refusal.Code == "BadDigest", refusal.Code == "XAmzContentSHA256Mismatch", r.completes() && refusal.Status == http.StatusBadRequest:
 		return nil
 	case err == nil && r.Method != http.MethodDelete: // a delete may have found its key gone
 		return c.unavailable(errors.New("it accepted a request that S3 refuses"))

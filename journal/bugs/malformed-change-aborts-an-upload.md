@@ -19,8 +19,9 @@ The change's own ETag is known by then. So a Complete of other parts, or new tag
 | Send the change again if it was undone | It would take effect twice in one request. Only a delete that had found nothing goes on. |
 
 **If another write has replaced the key** since the failed Complete, [the abort must come first](late-abort-revives-a-failed-complete.md), and a refusal still cost the upload.
-Such a change is now rehearsed (`linked/rehearse.go`): the bucket gets the same request with one flaw, and any other objection is the change's answer.
-A PUT has a wrong MD5, which can only be judged last. A delete has a false `If-Match`. A Complete names a part that is not there, and its real parts are compared with a listing.
+Such a change is now rehearsed (`linked/rehearse.go`): the bucket gets the same request with flaws, and any other objection is the change's answer.
+If the key exists, its `If-Match` is false. A PUT also has a wrong MD5 and a wrong SHA-256. A Complete names a part that is not there, and its real parts are compared with a listing.
+At first a PUT had only the MD5. Review found that a proxy which drops that header would have let it replace the object (`TestARehearsalIsRefusedWhicheverCheckAServerLeavesOut`).
 The doubt about the order of S3's checks does not hold for rights, since a 412 would tell a stranger about the key. A Complete whose parts make another ETag aborts nothing.
 
 **What stays.** A change that succeeds still ends the upload of a Complete that could undo it. Its client had asked for that upload to end, and a delete or PUT would have taken its object too.
