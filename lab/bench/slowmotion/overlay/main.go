@@ -18,29 +18,27 @@ import (
 // epoch is the instant at which a slowed wall clock showed the real time: 2026-01-01, in nanoseconds.
 const epoch = "1767225600000000000"
 
-// edit replaces the only occurrence of old in a file. FACTOR in new stands for the factor.
-type edit struct{ path, old, new string }
-
-func edits(runtime string) []edit {
-	return []edit{
+// edits have FACTOR in their new text where the factor belongs.
+func edits(runtime string) []overlay.Edit {
+	return []overlay.Edit{
 		// The clocks.
-		{runtime + "/time_nofake.go", "return nanotime1()", "return nanotime1() / FACTOR"},
-		{runtime + "/time.go", "\treturn time_now()\n", "\tsec, nsec, mono = time_now()\n" +
-			"\twall := " + epoch + " + (sec*1e9+int64(nsec)-" + epoch + ")/FACTOR\n" +
-			"\treturn wall / 1e9, int32(wall % 1e9), mono / FACTOR\n"},
+		overlay.Replace(runtime+"/time_nofake.go", "return nanotime1()", "return nanotime1() / FACTOR"),
+		overlay.Replace(runtime+"/time.go", "\treturn time_now()\n", "\tsec, nsec, mono = time_now()\n"+
+			"\twall := "+epoch+" + (sec*1e9+int64(nsec)-"+epoch+")/FACTOR\n"+
+			"\treturn wall / 1e9, int32(wall % 1e9), mono / FACTOR\n"),
 		// The two ways in which the runtime sleeps until a timer is due.
-		{runtime + "/netpoll_epoll.go", "\tvar waitms int32\n", "\tvar waitms int32\n\tif delay > 0 && delay < 1e15 {\n\t\tdelay *= FACTOR\n\t}\n"},
-		{runtime + "/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("},
+		overlay.Replace(runtime+"/netpoll_epoll.go", "\tvar waitms int32\n", "\tvar waitms int32\n\tif delay > 0 && delay < 1e15 {\n\t\tdelay *= FACTOR\n\t}\n"),
+		overlay.Replace(runtime+"/os_linux.go", "\tts.setNsec(ns)\n\tfutex(", "\tts.setNsec(min(ns, 1e17) * FACTOR)\n\tfutex("),
 		// The product compares this with a round trip that the kernel has timed on the real clock.
-		{"internal/cluster/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "},
+		overlay.Replace("internal/cluster/network/limits_linux.go", "nearby = ", "nearby = FACTOR * "),
 		// It sets a timer of the kernel's, which refuses over 200 ms. So beyond ten times, lost packets are resent somewhat early.
-		{"internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
-			"min(FACTOR*20, 200) * time.Millisecond\n\tnearbyPeer = FACTOR * "},
+		overlay.Replace("internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
+			"min(FACTOR*20, 200) * time.Millisecond\n\tnearbyPeer = FACTOR * "),
 		// The kernel counts processor time on the real clock. A gateway would take itself for overloaded, and so never for slow.
-		{"internal/admin/utilisation/meter.go", "used.Stime.Nano()).Seconds()", "used.Stime.Nano()).Seconds() / FACTOR"},
+		overlay.Replace("internal/admin/utilisation/meter.go", "used.Stime.Nano()).Seconds()", "used.Stime.Nano()).Seconds() / FACTOR"),
 		// A slowed core stands for several.
-		{"internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "},
-		{"lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"},
+		overlay.Replace("internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "),
+		overlay.Replace("lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"),
 	}
 }
 
@@ -63,9 +61,9 @@ func write(factor int, dir string) error {
 	if err != nil {
 		return err
 	}
-	var slowed []overlay.Edit
-	for _, e := range edits(runtime) {
-		slowed = append(slowed, overlay.Replace(e.path, e.old, strings.ReplaceAll(e.new, "FACTOR", strconv.Itoa(factor))))
+	slowed := edits(runtime)
+	for i, e := range slowed {
+		slowed[i].New = strings.ReplaceAll(e.New, "FACTOR", strconv.Itoa(factor))
 	}
 	_, err = overlay.Write(dir, slowed)
 	return err
