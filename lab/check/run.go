@@ -102,6 +102,9 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 		return err
 	}
 	recorder.Update(func(h *history.History) { noteAccessLines(h, logged) })
+	if err := noteFailedChanges(recorder, filepath.Join(dir, earlierLogs)); err != nil {
+		return err
+	}
 	restarted, err := c.start(ctx, home)
 	if err != nil {
 		return fmt.Errorf("restarting from the bucket alone: %w", err)

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"log/slog"
 	"net/http"
 	"strings"
+	"time"
+
+	"mayfly/lab/cluster/labapi"
 )
 
 // spared reports whether the faults are meant for a linked bucket, and this request is for the store's own.
@@ -38,6 +42,9 @@ func (x *exchange) turnAway() error {
 
 // answerHollow sends the 200 of a request that S3 has begun to answer, and then failed.
 func (x *exchange) answerHollow() error {
+	if x.isWrite() {
+		slog.Info(labapi.Failure{At: time.Now(), Key: x.key}.String())
+	}
 	if x.r.Method == http.MethodPut && (x.key == "" || x.query.Has("tagging") || x.query.Has("acl")) {
 		return errInternal // a change of settings succeeds with an empty 200, so no client could tell
 	}

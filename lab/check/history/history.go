@@ -299,6 +299,8 @@ type History struct {
 	Samples []Sample `json:"samples"`
 	// Logged has the status of each request in the gateways' access logs, by its id. It is nil if they were not read.
 	Logged map[string]int `json:"logged,omitempty"`
+	// FailedChanges has, by key, when the object server failed a change with no fault in force.
+	FailedChanges map[string][]Time `json:"failed_changes,omitempty"`
 	// Referrals counts the lines there in which an agent was sent to another for a block.
 	Referrals int  `json:"referrals,omitempty"`
 	Ops       []Op `json:"-"`

@@ -2,6 +2,7 @@ package validate
 
 import (
 	"fmt"
+	"slices"
 
 	"mayfly/lab/check/history"
 )
@@ -113,6 +114,13 @@ func (t table) metLock(op *history.Op) bool {
 func (t table) metConflict(op *history.Op) bool {
 	conditional := op.IfAbsent || op.IfMatch != 0 && op.Kind != history.Copy
 	return op.Linked() && conditional && op.Code == "ConditionalRequestConflict" && t.faults.conflicts.touch(op)
+}
+
+// metFailure reports whether a linked change got 503 while its bucket failed a change of that very key. Its fate
+// is then unknown, so its gateway may not send it again.
+func (t table) metFailure(op *history.Op) bool {
+	meanwhile := func(at history.Time) bool { return op.Call <= at && at <= op.Return }
+	return op.Linked() && !op.Kind.Reads() && refused(op) && slices.ContainsFunc(t.failedChanges[op.Key], meanwhile)
 }
 
 // checkLinkedRead holds that a linked read asks its bucket, even if memory has the object.

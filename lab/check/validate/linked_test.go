@@ -237,3 +237,28 @@ func TestAValidKeyMayBeDeniedOnlyByAClockThatIsWrong(t *testing.T) {
 		wantRule(t, name, run(skew, ending(c.op, history.Denied)), c.want)
 	}
 }
+
+func TestALinkedChangeMayBeRefusedOnlyIfItsBucketFailedThatChange(t *testing.T) {
+	const linked = history.LinkedPrefix + "k"
+	for name, c := range map[string]struct {
+		op             history.Op
+		key, failedKey string
+		failedAt       float64
+		want           Rule
+	}{
+		"that change":         {put(101, 102, 503), linked, linked, 101.5, ""},
+		"an earlier one":      {put(101, 102, 503), linked, linked, 100.5, RuleWritesSucceed},
+		"a later one":         {put(101, 102, 503), linked, linked, 102.5, RuleWritesSucceed},
+		"another key's":       {put(101, 102, 503), linked, linked + "2", 101.5, RuleWritesSucceed},
+		"with another status": {put(101, 102, 500), linked, linked, 101.5, RuleWritesSucceed},
+		"a read":              {get(101, 102, 503), linked, linked, 101.5, RuleReadsSucceed},
+		"in the store's own":  {put(101, 102, 503), "k", "k", 101.5, RuleWritesSucceed},
+	} {
+		h := run(nil, c.op)
+		for i := range h.Ops {
+			h.Ops[i].Key = c.key
+		}
+		h.FailedChanges = map[string][]history.Time{c.failedKey: {at(c.failedAt)}}
+		wantRule(t, name, h, c.want)
+	}
+}

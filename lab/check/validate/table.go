@@ -18,6 +18,8 @@ type table struct {
 	linkedWrites map[string]spans
 	// locked has, for each linked key, when its changes may get SlowDown.
 	locked map[string]spans
+	// failedChanges is that of the history.
+	failedChanges map[string][]history.Time
 	// spared has the Completes that were rightly kept from undoing a change.
 	spared map[*history.Op]bool
 }
@@ -25,6 +27,7 @@ type table struct {
 func (v *Verdict) checkTable(h *history.History) {
 	t := table{Verdict: v, faults: newActiveFaults(h), hotReads: map[string][]span{}, linkedWrites: linkedWrites(h.Ops)}
 	t.locked = t.faults.lockedKeys(h.Ops)
+	t.failedChanges = h.FailedChanges
 	t.spared = overtakenCopies(h.Ops)
 	for _, op := range undoingCopies(h.Ops) {
 		v.breach(RuleLinearizable, &op, "a copy onto itself undid a write that came after its upload began")
@@ -68,7 +71,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		t.breach(RuleMemoryServes, op, "")
 	case op.Kind == history.AssumeRole && !op.Agent && row != Victim:
 		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
-	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
+	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), t.metFailure(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
 	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op), t.faults.misled(op):
 	case row == Victim:
 		if !unavailable(op) {
