@@ -83,8 +83,8 @@ tools: ## install the linters, Helm and the real S3 clients that the tests drive
 
 lint: deploy/aws/node_modules
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
-	nice go vet -tags planted ./...
-	nice go tool staticcheck -tags planted ./...
+	nice go vet ./...
+	nice go tool staticcheck ./...
 	nice .ci/lint-scripts
 
 # go test, which also lists its skips, and fails on one that is not expected.
@@ -192,7 +192,7 @@ soak: build ## check two million operations under faults, with every kind of cli
 	lab/check/soak $(BIN)/mayfly $(SCRATCH) $(MINUTES)
 
 planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
-	go test -count 1 -tags planted -timeout 90m -v ./test/planted
+	go test -count 1 -timeout 90m -v ./test/planted -catch
 
 dist: dist/mayfly-linux-amd64.tar.gz dist/mayfly-linux-arm64.tar.gz ## static programs and the function's zip, loose and in an archive
 	cd dist && sha256sum */* *.tar.gz > SHA256SUMS

@@ -2129,3 +2129,15 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | not checked |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |
 | `TestALinkedObjectThatChangesAfterItsLookupIsReadAnew` | Its copy from a bucket whose GET always differs from its HEAD had to get 503. It [now takes the GET's version](bugs/large-linked-copy-is-starved.md), and must have that one's bytes and headers, or 412 if it names the HEAD's | not checked |
+
+## Surer catches of the planted bugs
+
+No bug and no rule of `make planted` has changed. [The runs](checks-that-can-fail.md) have the reasons.
+
+| test | change | checked by |
+| --- | --- | --- |
+| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Four episodes follow `blackout`: three that only `--only` picked, and `second-thoughts`. The earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | not checked |
+| the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | not checked |
+| the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | not checked |
+| the runs of six planted bugs | The dropped write has `second-thoughts`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
+| `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | not checked |

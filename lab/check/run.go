@@ -152,7 +152,7 @@ func (c *Command) play(ctx context.Context, injector *faults.Injector, load *tra
 			return err
 		}
 	}
-	return injector.Soak(ctx, c.Only, until)
+	return injector.Soak(ctx, c.Only, until, c.demands().Soak)
 }
 
 func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, error) {

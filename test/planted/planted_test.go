@@ -1,10 +1,7 @@
-//go:build planted
-
 package planted
 
 import (
-	"cmp"
-	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/base/overlay"
 	"mayfly/lab/check/validate"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labtest"
@@ -20,9 +18,11 @@ import (
 
 const root = "../.."
 
+var catching = flag.Bool("catch", false, "see each bug caught, and not only that it still fits the source")
+
 var missedAudit = regexp.MustCompile(`VIOLATED .*\n.*\n *` + validate.NoAudit)
 
-func TestMain(m *testing.M) { labtest.RunSideBySide(m, 8) }
+func TestMain(m *testing.M) { labtest.RunSideBySide(m, 2) }
 
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
@@ -44,15 +44,11 @@ func goingOnInANewVersion() bug {
 func TestTheCheckerCatches(t *testing.T) {
 	const (
 		linkedRun   = "--only=instances-kill --duration=50s --linked --clients=16 --rate=100 --up=--agents=1"
+		rivalsRun   = "--rivals --clients=16 --rate=100"
 		lateRun     = "--only=instances-kill --duration=25s --late --clients=16 --rate=100 --up=--agents=1"
 		expiringRun = "--only=instances-kill --duration=35s --expiring-keys --clients=16 --rate=100"
 	)
-	for _, c := range []struct {
-		name  string
-		bug   bug
-		flags string
-		rule  validate.Rule
-	}{
+	all := []checkedBug{
 		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
 			"// Intent is what is known", `import "io"
 			func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by datapath.Writer, body io.Reader) error {
@@ -88,16 +84,16 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=alone", validate.RuleNoMajority},
 		{"collecting a segment under a running read", bug{"internal/metadata/gc/absent.go",
 			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
-			"--only=instances-kill --duration=50s", validate.RuleReadsSucceed},
+			"--only=instances-kill --duration=70s --time-scale=120 --clients=16 --rate=100", validate.RuleReadsSucceed},
 		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
 			"s.keep(v.Content)", "s.share(v.Content, 0)"},
 			"--only=instances-kill --duration=50s", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
-			"--rivals", validate.RuleStall},
+			rivalsRun, validate.RuleStall},
 		{"a leader that keeps the leadership without the bucket", bug{"internal/metadata/etcdnode/handover/handover.go",
 			"if onlySlow {", "if onlySlow || true {"},
-			"--rivals", validate.RuleStall},
+			rivalsRun, validate.RuleStall},
 		{"a bucket's tags that are acknowledged and not set", bug{"internal/metadata/catalog/ops_bucket.go",
 			"change(&b.Tags, o.Settings.Tags)", ""},
 			"--only=instances-kill --settings --duration=40s", validate.RuleLinearizable},
@@ -112,7 +108,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
 		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
-			"--only=wipe-behind-a-write --clients=8 --rate=30", validate.RuleLinearizable},
+			"--only=wipe-behind-a-write --clients=16 --rate=100", validate.RuleLinearizable},
 		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
 			"	if err == nil {\n		return verified()", "	if err == nil || c.staging != nil {\n		return verified()"},
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
@@ -162,9 +158,9 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=gateway-pause --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"dropping a write for one that was given up before it", bug{"internal/metadata/catalog/fence.go",
 			"others.replaced <= c.Fence.Began {", "others.replaced < c.Fence.Began {"},
-			"--only=backing-(pause|cut)|stuttering-log --retries --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
+			"--only=second-thoughts --clients=16 --rate=100", validate.RuleNotUndone},
 		{"a block that resumes a byte early", resumingEarly(),
-			"--only=^gateway-kill$ --duration=60s --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
+			"--only=crash-loop --stream --clients=16 --rate=100 --up=--agents=2 --up=--gateway-flag=--network-gbit=2", validate.RuleRightBytes},
 		{"an expiry that deletes a later version", bug{"internal/metadata/gc/lifecycle.go",
 			"If: object.Condition{Stamp: v.Stamp}, ", ""},
 			"--only=outrun-expiry --clients=16 --rate=100", validate.RuleLinearizable},
@@ -204,7 +200,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"if !c.inScope(r) {", "if !c.inScope(r) && false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"an expiry that is ignored", bug{"internal/s3api/caller.go",
-			"if !c.start.Before(s.EndUnder(from.Role.MaxSeconds)) {", "if false {"},
+			"if !c.start.Before(s.EndUnder(int64(from.Role.MaxSeconds))) {", "if false {"},
 			expiringRun, validate.RuleKeysRefused},
 		{"a revoked key that goes on working", bug{"internal/s3api/users/file.go",
 			"f.keyring.Store(keys)\n\tf.logger", "for id, g := range f.keyring.Load().grantors { keys.grantors[id] = g }; f.keyring.Store(keys)\n\tf.logger"},
@@ -213,23 +209,40 @@ func TestTheCheckerCatches(t *testing.T) {
 			`func (s Sealer) key() seal.Key { return seal.Key{Secret: s.Secret,`, `var own = rand.Text()
 			func (s Sealer) key() seal.Key { return seal.Key{Secret: own,`},
 			expiringRun, validate.RuleKeysAccepted},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			// A neighbour's load could cause a stall or fail a request, and that would pass for the bug.
-			if !slices.Contains([]validate.Rule{validate.RuleStall, validate.RuleReadsSucceed, validate.RuleWritesSucceed}, c.rule) {
-				t.Parallel()
+	}
+	// A neighbour's load could cause a stall or fail a request, and that would pass for the bug.
+	// So the few bugs that show in that way have a turn of their own, and a light load.
+	timed := []validate.Rule{validate.RuleStall, validate.RuleReadsSucceed, validate.RuleWritesSucceed}
+	for _, turn := range []string{"safety", "service"} {
+		t.Run(turn, func(t *testing.T) {
+			for _, c := range all {
+				if slices.Contains(timed, c.rule) == (turn == "service") {
+					t.Run(c.name, c.check)
+				}
 			}
-			bin := t.TempDir()
-			if output, err := run("go", "build", "-overlay", plant(t, c.bug), "-o", bin, "./cmd/...", "./lab/cmd/..."); err != nil {
-				t.Fatalf("%v\n%s", err, output)
-			}
-			flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
-			output, err := run(filepath.Join(bin, "mayfly"), flags...)
-			// A run that broke off has missed its audit, whatever the reason. That shows no lost data.
-			output = missedAudit.ReplaceAll(output, []byte(validate.NoAudit))
-			expect(t, `VIOLATED \d+ times: `+regexp.QuoteMeta(string(c.rule))+`\n.*\n.*`, output, err)
 		})
 	}
+}
+
+// checkedBug is a bug that `mayfly check` must catch by a rule, given the flags.
+type checkedBug struct {
+	name  string
+	bug   bug
+	flags string
+	rule  validate.Rule
+}
+
+func (c checkedBug) check(t *testing.T) {
+	t.Parallel()
+	plant(t, []bug{c.bug}, func(planted string) {
+		bin := t.TempDir()
+		build(t, planted, "-ldflags=-w", "-o", bin, "./cmd/...", "./lab/cmd/...")
+		flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
+		output, err := run(filepath.Join(bin, "mayfly"), flags...)
+		// A run that broke off has missed its audit, whatever the reason. That shows no lost data.
+		output = missedAudit.ReplaceAll(output, []byte(validate.NoAudit))
+		expect(t, `VIOLATED \d+ times: `+regexp.QuoteMeta(string(c.rule))+`\n.*\n.*`, output, err)
+	})
 }
 
 // A superseded copy's bytes are right, so no client can tell: these take a test from inside.
@@ -241,8 +254,7 @@ func TestTheLinkTestsCatch(t *testing.T) {
 			"case r.instance().Generation.Compare(inst.Generation) > 0:", "case false:"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", plant(t, b), "-vet=off", "-run", "Superseded", "./internal/fleet/link")
-			expect(t, `--- FAIL: .*\n.*`, output, err)
+			failsTests(t, "./internal/fleet/link", "Superseded", "", b)
 		})
 	}
 }
@@ -258,8 +270,7 @@ func TestTheStoreTestsCatch(t *testing.T) {
 			"c.checkWanted(); err != nil {", "c.checkWanted(); err != nil && !c.sent {"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", plant(t, b), "-vet=off", "-run", "AnAbandoned", "./internal/store")
-			expect(t, `--- FAIL: .*\n.*`, output, err)
+			failsTests(t, "./internal/store", "AnAbandoned", "", b)
 		})
 	}
 }
@@ -286,16 +297,14 @@ func TestTheScriptsCatch(t *testing.T) {
 			}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", plant(t, c.edits...), "-vet=off", "-run", "^"+c.test+"$", c.folder)
-			expect(t, `--- FAIL: .*\n *\w+\.go:.*`+c.complaint+`.*`, output, err)
+			failsTests(t, c.folder, "^"+c.test+"$", ` *\w+\.go:.*`+c.complaint, c.edits...)
 		})
 	}
 }
 
 // The checker meets this bug before a read's first byte, and this test in the middle of its body.
 func TestTheLinkedTestsCatch(t *testing.T) {
-	output, err := run("go", "test", "-overlay", plant(t, goingOnInANewVersion()), "-vet=off", "-run", "AReadFinishAfterAnOverwrite", "./internal/s3api")
-	expect(t, `--- FAIL: .*\n.*`, output, err)
+	failsTests(t, "./internal/s3api", "AReadFinishAfterAnOverwrite", "", goingOnInANewVersion())
 }
 
 // These tests aim at the middle of a block, and at the step from blocks to one piece.
@@ -330,8 +339,7 @@ func TestTheAgentTestsCatch(t *testing.T) {
 			"ASlowGateway"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			output, err := run("go", "test", "-overlay", plant(t, c.bug), "-vet=off", "-run", c.tests, "./internal/agent")
-			expect(t, `--- FAIL: .*\n.*`, output, err)
+			failsTests(t, "./internal/agent", c.tests, "", c.bug)
 		})
 	}
 }
@@ -353,32 +361,42 @@ func run(program string, args ...string) ([]byte, error) {
 	return command.CombinedOutput()
 }
 
-// plant returns the path of an overlay that has the edits. With -short it ends the test
-// instead, once it has seen that they still fit the source and compile.
-func plant(t *testing.T, edits ...bug) string {
+// plant gives catch the path of an overlay that has the bugs. Without -catch, it only sees that they fit the source and compile.
+func plant(t *testing.T, bugs []bug, catch func(planted string)) {
 	t.Helper()
-	write := func(name, data string) string {
-		path := filepath.Join(t.TempDir(), name)
-		if err := os.WriteFile(path, []byte(data), 0o600); err != nil {
+	var edits []overlay.Edit
+	var folders []string
+	for _, b := range bugs {
+		path, err := filepath.Abs(filepath.Join(root, b.file))
+		if err != nil {
 			t.Fatal(err)
 		}
-		return path
+		edits = append(edits, overlay.Replace(path, b.right, b.wrong))
+		folders = append(folders, filepath.Dir(path))
 	}
-	replaced := map[string]string{}
-	for _, b := range edits {
-		source, err := os.ReadFile(cmp.Or(replaced[b.file], filepath.Join(root, b.file)))
-		if err != nil || strings.Count(string(source), b.right) != 1 {
-			t.Fatalf("%s must hold %q exactly once; if the code has moved, move the bug with it (%v)", b.file, b.right, err)
-		}
-		replaced[b.file] = write("edited.go", strings.Replace(string(source), b.right, b.wrong, 1))
+	planted, err := overlay.Write(t.TempDir(), edits)
+	if err != nil {
+		t.Fatalf("%v; if the code has moved, move the bug with it", err)
 	}
-	mapping, _ := json.Marshal(map[string]any{"Replace": replaced})
-	overlay := write("overlay.json", string(mapping))
-	if testing.Short() {
-		if output, err := run("go", "build", "-overlay", overlay, "./"+filepath.Dir(edits[0].file)); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
-		t.SkipNow()
+	if *catching {
+		catch(planted)
+	} else if !testing.Short() {
+		build(t, planted, folders...)
 	}
-	return overlay
+}
+
+func build(t *testing.T, planted string, args ...string) {
+	t.Helper()
+	if output, err := run("go", append([]string{"build", "-overlay", planted}, args...)...); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+// failsTests expects the bugs to fail one of a folder's tests, whose first line of output then matches the complaint.
+func failsTests(t *testing.T, folder, tests, complaint string, bugs ...bug) {
+	t.Helper()
+	plant(t, bugs, func(planted string) {
+		output, err := run("go", "test", "-overlay", planted, "-vet=off", "-run", tests, folder)
+		expect(t, `--- FAIL: .*\n`+complaint+`.*`, output, err)
+	})
 }

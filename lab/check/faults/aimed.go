@@ -28,15 +28,7 @@ func aimedEpisodes() []episode {
 		{name: "cold-outage", aimed: true, play: coldOutage},
 		{name: "stuttering-log", aimed: true, play: stutteringLog},
 		{name: "power-all", aimed: true, play: powerOutage},
-		{name: "chased-writes", aimed: true, harmless: true, play: func(s *scene) {
-			defer s.Load.Chase(s.ctx)()
-			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 5*time.Second)
-		}},
-		{name: "outrun-expiry", aimed: true, harmless: true, play: func(s *scene) {
-			defer s.Load.OutrunExpiry(s.ctx)()
-			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 20*time.Second)
-		}},
-		{name: "wipe-behind-a-write", aimed: true, play: wipeBehindAWrite},
+		{name: "crash-loop", aimed: true, play: crashLoop},
 	}
 }
 
@@ -75,18 +67,12 @@ func stutteringLog(s *scene) {
 	}
 }
 
-// wipeBehindAWrite loses the catalog as soon as a write is acknowledged, when the log has not yet settled it. Another
-// client's entry may settle it first, so there are several tries. Give a low --rate.
-func wipeBehindAWrite(s *scene) {
-	for try := range 4 {
-		leader := s.leader(s.ctx)
-		wipe := onMembers(labapi.Wipe, leader, leader+1, leader+2)
-		wipe.ForS = 0.5
-		s.Load.WriteOnce(s.ctx, try%2 == 1)
-		s.suffer(wipe, time.Second)
-		if err := s.Load.AwaitService(s.ctx, giveUp); err != nil {
-			s.fail(err)
-			return
-		}
+// crashLoop kills the gateways in turn, so that agents have gone back to each before its next death. Give --stream.
+func crashLoop(s *scene) {
+	for i := range 12 {
+		s.gateway = i % len(s.Cluster.S3)
+		fault := s.onGateway(labapi.Kill)
+		fault.ForS = 0.5
+		s.suffer(fault, 4*time.Second)
 	}
 }

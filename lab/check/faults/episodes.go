@@ -21,6 +21,8 @@ type episode struct {
 	harmless bool
 	// long episodes are played only in a soak, and only alone.
 	long bool
+	// alone keeps a short one out of pairs, since it has the other clients rest, and so a second fault would meet none.
+	alone bool
 	// aimed episodes are played only if they are picked by name.
 	aimed bool
 }
@@ -79,7 +81,7 @@ func nodeActions() []labapi.Action {
 // store is given to recover from one never excuses it in a milder one.
 func episodes() []episode {
 	return slices.Concat(memoryEpisodes(), singleNodeEpisodes(), edgeEpisodes(), linkedEpisodes(), backingEpisodes(),
-		outageEpisodes(), longEpisodes(), aimedEpisodes())
+		outageEpisodes(), momentEpisodes(), longEpisodes(), aimedEpisodes())
 }
 
 func memoryEpisodes() (all []episode) {

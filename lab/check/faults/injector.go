@@ -30,6 +30,8 @@ type Load interface {
 	Chase(ctx context.Context) (stop func())
 	OutrunExpiry(ctx context.Context) (stop func())
 	WriteOnce(ctx context.Context, inParts bool)
+	Hush(ctx context.Context)
+	ThinkAgain(ctx context.Context)
 	BetweenWrites(do func())
 	Lull(ctx context.Context, length time.Duration)
 	Litter(ctx context.Context) error

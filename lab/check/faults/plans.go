@@ -95,9 +95,10 @@ func (in *Injector) Tour(ctx context.Context, only *regexp.Regexp) error {
 
 // Soak plays episodes alone and together, in random order, until the clock says
 // until. After each, the store gets its whole time to recover, and no more.
-func (in *Injector) Soak(ctx context.Context, only *regexp.Regexp, until history.Time) error {
+// A whole soak goes on beyond that until it has played every long episode.
+func (in *Injector) Soak(ctx context.Context, only *regexp.Regexp, until history.Time, whole bool) error {
 	random := rand.New(rand.NewPCG(in.Seed, 1))
-	for acts := []act(nil); in.Recorder.Now() < until; acts = acts[1:] {
+	for acts := []act(nil); in.Recorder.Now() < until || whole && slices.ContainsFunc(acts, act.long); acts = acts[1:] {
 		if len(acts) == 0 {
 			acts = in.drawRound(only, random)
 		}
@@ -122,6 +123,7 @@ func (in *Injector) drawRound(only *regexp.Regexp, random *rand.Rand) (acts []ac
 	for _, e := range all {
 		acts = append(acts, act{episodes: []episode{e}})
 	}
+	short = slices.DeleteFunc(short, func(e episode) bool { return e.alone })
 	mild := short[:min(len(short), len(agentEpisodes(len(in.Cluster.Agents)))+len(memoryEpisodes())+len(singleNodeEpisodes()))]
 	for range len(short) / 2 {
 		first, second := short[random.IntN(len(short))], mild[random.IntN(len(mild))]

@@ -77,18 +77,42 @@ func (t *Traffic) startLinked(ctx context.Context) {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.replaceUnderFirstReader(ctx) })
 	}
+	for i := range t.gateways {
+		c := t.newClient(i)
+		t.repeat(func() history.Op { return c.replaceBetweenLookups(ctx) })
+	}
+}
+
+// writeCold makes an object behind Mayfly's back, and returns once that is no longer young.
+func (c *client) writeCold(ctx context.Context, op history.Op, size int64) history.Op {
+	const outlastsYouth = 2500 * time.Millisecond
+	put := c.newBypassingClient().put(ctx, op, size)
+	if put.Outcome == history.Done {
+		sleep(c.running, outlastsYouth)
+	}
+	return put
+}
+
+// replaceBetweenLookups asks for an object just before and just after a direct write. The racers' objects are
+// so young that each read waits for the end of a second, which would outlast whatever a gateway remembers briefly.
+func (c *client) replaceBetweenLookups(ctx context.Context) history.Op {
+	op := history.Op{Key: fmt.Sprint(c.linkedPrefix(), "looked-up/", c.id)}
+	if put := c.writeCold(ctx, op, tinySize); put.Outcome != history.Done {
+		return put
+	}
+	c.head(ctx, op.Key)
+	c.chase(ctx, c.newBypassingClient(), op, tinySize)
+	return c.head(ctx, op.Key)
 }
 
 // replaceUnderFirstReader has an object replaced between a gateway's lookup and its fetch. The others hardly ever
 // manage that: what they read is in memory already, or so young that it is passed on with a single request.
 func (c *client) replaceUnderFirstReader(ctx context.Context) history.Op {
-	const outlastsYouth = 2500 * time.Millisecond
 	op, size := history.Op{Key: fmt.Sprint(c.linkedPrefix(), "cold/", c.random.Uint32())}, c.between(200*kiB, miB)
-	rival := c.newBypassingClient()
-	if put := rival.put(ctx, op, size); put.Outcome != history.Done {
+	if put := c.writeCold(ctx, op, size); put.Outcome != history.Done {
 		return put
 	}
-	sleep(c.running, outlastsYouth)
+	rival := c.newBypassingClient()
 	var replacing sync.WaitGroup
 	replacing.Go(func() {
 		sleep(c.running, time.Duration(rival.between(0, 80))*time.Millisecond)

@@ -5,6 +5,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"mayfly/lab/check/history"
@@ -24,17 +25,46 @@ func (t *Traffic) Chase(ctx context.Context) (stop func()) {
 	return t.swarm(ctx, len(t.gateways), func(c *client, i int) history.Op {
 		writer := t.newClient(i + 1)
 		op := history.Op{Key: fmt.Sprint("chased/", writer.id)}
-		writing, answered := context.WithCancel(ctx)
-		go func() {
-			defer answered()
-			writer.put(ctx, op, justStriped)
-		}()
-		for ; writing.Err() == nil; sleep(writing, 20*time.Millisecond) {
-			c.head(ctx, op.Key)
-		}
+		c.chase(ctx, writer, op, justStriped)
 		defer sleep(ctx, 200*time.Millisecond)
 		return c.get(ctx, op, span{}, nil)
 	})
+}
+
+// chase asks for a key without a break, until the writer's PUT of it has been answered.
+func (c *client) chase(ctx context.Context, writer *client, op history.Op, size int64) {
+	writing, answered := context.WithCancel(ctx)
+	go func() {
+		defer answered()
+		writer.put(ctx, op, size)
+	}()
+	for ; writing.Err() == nil; sleep(writing, 20*time.Millisecond) {
+		c.head(ctx, op.Key)
+	}
+}
+
+// Hush has clients start nothing for a while. It returns half way, when they have had time to end their turns.
+func (t *Traffic) Hush(ctx context.Context) {
+	const length = 2 * time.Second
+	go t.Lull(ctx, length)
+	sleep(ctx, length/2)
+}
+
+// ThinkAgain has a client of each gateway give up a write, and at once send another of that key, which is left to the audit.
+func (t *Traffic) ThinkAgain(ctx context.Context) {
+	const patience = 200 * time.Millisecond
+	var writers sync.WaitGroup
+	for i := range t.gateways {
+		c := t.newClient(i)
+		writers.Go(func() {
+			op := history.Op{Key: fmt.Sprint("second-thoughts/", c.id), Try: 1}
+			first, cancel := context.WithTimeoutCause(ctx, patience, errGaveUp)
+			defer cancel()
+			op.Instead = c.put(first, op, tinySize).Outcome != history.Done
+			c.put(ctx, op, tinySize)
+		})
+	}
+	writers.Wait()
 }
 
 // WriteOnce makes an object that nobody replaces, so that no later write can hide its loss from the audit.
