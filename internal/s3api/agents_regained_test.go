@@ -1,25 +1,22 @@
 package s3api_test
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 
 	"mayfly/internal/agent/protocol"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestAGuestWhoGotAnObjectBackKeepsItsTicketAfterADelete(t *testing.T) {
 	const bob = "X-Amz-Grant-Read: id=bob"
-	_, ada := withBucket(t, servesAgents)
-	text := guestsTicket(ada, bob)
-	ada.do("PUT /bkt/k?acl", "", "X-Amz-Acl: private").is("200")
-	ada.do("PUT /bkt/k?acl", "", bob).is("200")
-	ada.do("DELETE /bkt/k", "").is("204")
-	var failure error
-	if renewal := ada.as("bob").do("POST "+protocol.RenewPath, text); renewal.status != http.StatusOK {
-		renewal.is(denied)
-		failure = errors.New("the ticket has ended, though the last ACL let its guest read")
+	for line, headers := range map[string][]string{
+		"PUT /bkt/k?acl": {bob},
+		"PUT /bkt/k":     {bob, "X-Amz-Copy-Source: /bkt/k", "X-Amz-Metadata-Directive: REPLACE"},
+	} {
+		_, ada := withBucket(t, servesAgents)
+		text := guestsTicket(ada, bob)
+		ada.do("PUT /bkt/k?acl", "", "X-Amz-Acl: private").is("200")
+		ada.do(line, "", headers...).is("200")
+		ada.do("DELETE /bkt/k", "").is("204")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is("200")
 	}
-	knownissue.Expect(t, "bugs/another-guests-loss-ends-a-download.md", failure)
 }

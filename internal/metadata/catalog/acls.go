@@ -42,17 +42,23 @@ func (s *state) aclSlotsOf(commands []preparedCommand) (keys []string) {
 	return keys
 }
 
-// noteACL is for a key that keeps its content, but changes its ACL to next. That needs a record only if it may end a ticket.
+// noteACL is for a key that keeps its content, but changes its ACL to next. That needs a record only if it may end a ticket,
+// or adds to the readers of an earlier record.
 func (s *state) noteACL(bucket, key string, old object.Version, next string) {
-	if !object.KeepsReaders(old.ACL, next) {
+	if !object.KeepsReaders(old.ACL, next) || s.staging == nil && next != old.ACL && s.isNoted(bucket, key, old.Content) {
 		s.noteRegrant(bucket, key, old.Content, next)
 	}
+}
+
+func (s *state) isNoted(bucket, key string, content stripe.ContentID) bool {
+	note := aclPlace(versionKey(bucket, key), content)
+	return note.rankIn(s.slotOf(note)) > 0
 }
 
 // noteStagedCopy is for a copy that is being settled, since an intent may not write a shared record.
 func (s *state) noteStagedCopy(in *Intent) {
 	content := in.Blobs[0].Content
-	if len(in.dropped) > 0 && in.dropped[0].Content == content {
+	if len(in.dropped) > 0 && in.dropped[0].Content == content && !s.isNoted(in.Bucket, in.Key, content) {
 		return // noteACL has judged it
 	}
 	for _, p := range in.writes {
