@@ -17,6 +17,8 @@ That covers a gateway that dies or stops during an election, and one that has lo
 | Have the next change look whether the bucket holds the result | A repeat or a direct writer may have put the same bytes there, while the first request is still on its way. |
 | Leave word in the store's bucket | Not tried. It needs a new kind of object, its collection, and a GET by each change that is about to be refused. |
 
+No option covers a gateway that has lost the store's bucket too. To the others, a run in which its PUT was answered then looks like one in which a direct writer has put the same bytes there, and the PUT is still on its way. In the second the key must stay locked. Nobody else has checked that argument yet.
+
 **Cost.** One call to each gateway, and one read of the locks by each, after a slow release.
 
 **Tests.** In `internal/linked/keylock`, `TestAnotherGatewayFreesTheKeyOfOneThatFailsAfterItsChange` fails without the mend. `TestAKeyIsFreedThoughItsGatewayLosesEveryOtherNodeAfterItsChange` is the same story with nobody told, and is expected to fail.

@@ -6,9 +6,14 @@
 
 **Cause.** Mayfly adds a condition to [keep a failed Complete from undoing a later write](linked-late-write.md). S3 reports conflicts only for conditional requests.
 
-**Why it is open.** Without the condition a late Complete could replace an acknowledged direct write, which is worse. AWS documents that sending the Complete again does not help.
-The parts of an open upload cannot be read or copied, so a new upload would need every part to be kept in Mayfly too. Completing under another key and copying would leave objects of Mayfly's own in the bucket. None of these was built.
-The lab's bucket would take the Complete a second time, so sending it again would please the checker, and by AWS's account help nobody on S3.
+**Why no fix seems possible.** Nobody else has checked this argument yet. The Complete is sent with a condition or without.
+
+1. Without one, a late Complete could replace an acknowledged direct write. And S3's guide to uploads in parts warns that after a delete of the key, such a Complete may report success though its object never appears.
+   Mayfly would then acknowledge a write that no read returns, or have to fail it after all.
+2. With one, S3 may answer 409, and AWS documents that the upload must then be begun anew. That takes the parts' bytes. S3 does not give out those of an open upload, and the client sends none with its Complete.
+   Mayfly would have to store every part a second time, and then send up to 5 TB within the Complete. It never sees a part that was sent to the bucket directly, and the new upload can meet a conflict in its turn.
+
+Completing under another key and copying would leave objects of Mayfly's own in the bucket. The lab's bucket ends the upload at a conflict, so sending the Complete again fails there too.
 
 **Cost.** None.
 

@@ -12,6 +12,9 @@ To keep every body would have the client wait in silence, and its rivals in line
 It would also let a few PUTs of 5 GiB fill the scratch disk. To lock the key from the first byte would have its rivals refused instead, and would not keep direct writers out.
 To acknowledge the loser unwritten, as own buckets do, would be wrong if the winner had a condition, and the bucket does not say whether it had.
 
+**Why the largest cannot be fixed.** A PUT needs its condition, or a late one could undo a direct write. The bucket may refuse that after the last byte, and must then get all bytes again: a minute for 5 GiB at 90 MB/s.
+A PUT's answer cannot begin before its ETag is known, so its client would see no progress for longer than the promised 30 s. Parts would be quicker, but give another ETag. Nobody else has checked that argument yet, and it does not cover 1 to 2 GiB.
+
 **What a user can do.** Let the SDK repeat the call, as it does by default, or upload in parts.
 
 **Test.** `TestALargeLinkedPutThatLosesARaceSucceeds` in `internal/s3api` and `TestAPutOfOver256MiBIsSentAgainIfTheDiskHasAmpleRoom` in `internal/linked` fail without the fix. `TestALinkedPutThatIsTooLargeToKeepSucceedsThoughItLosesARace` is expected to fail.

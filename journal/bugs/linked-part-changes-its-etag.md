@@ -14,6 +14,8 @@ Other bytes must not pass for the twin. So a part with other bytes removes the m
 | option | verdict |
 | --- | --- |
 | Make all repeats wait for the lock | It fails ordinary uploads at each death of a gateway. |
+| Keep the repeat's bytes, and send them again before the Complete | It would work, but any gateway may get the Complete, days later. So it needs parts of up to 5 GiB in the store, and their collection. Not built. |
+| Begin every upload with a checksum | S3 then refuses the parts of clients that choose another algorithm. |
 | SlowDown for such a part until the lock has lapsed | The first fix. It lasts about 45 s, which is longer than most SDKs repeat, so it failed uploads that 505ead59 completed. |
 
 **Cost.** One read of the catalog for each linked part, and a commit for one with a twin. ListParts shows the twin's ETag once that has landed, and either completes the upload. A gateway of 505ead59 still answers InvalidPart.
