@@ -73,10 +73,12 @@ func (b bucketKinds) learn(u *upload, answer *http.Response) {
 
 // leaves reports whether to take a write from a gateway that may yet finish it. A linked write cannot be repeated, so
 // that would turn a late success into a 503. If the bucket is unknown, that is risked only for a gateway that may be dead.
-func (b bucketKinds) leaves(r *http.Request, view route.View, address string) bool {
-	linked, known := b.linked.Peek(hashOfBucket(r))
-	return !linked && (view.Leaves(address) || known && view.Outpaces(address))
+func (b bucketKinds) leaves(u *upload, view route.View, address string) bool {
+	linked, known := b.linked.Peek(hashOfBucket(u.r))
+	return !linked && (view.Leaves(address) || (known || u.ownBucket.Load()) && view.Outpaces(address))
 }
+
+func (b bucketKinds) knows(r *http.Request) bool { return b.linked.Contains(hashOfBucket(r)) }
 
 // hashOfBucket covers both the host and the start of the path, since only a gateway knows which of them names the bucket.
 func hashOfBucket(r *http.Request) uint64 {

@@ -329,6 +329,17 @@ func TestAWriteThatASlowGatewayHasGoesToAnother(t *testing.T) {
 	s.do("GET /bkt/k", nil).is(200).holds([]byte("first"))
 }
 
+func TestTheFirstWriteToABucketLeavesASlowGatewayToo(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	s.http.Timeout = 20 * time.Second
+	const body = "<CreateBucketConfiguration></CreateBucketConfiguration>"
+	tries := s.holdUp(body, t.Context().Done())
+	s.do("PUT /new", []byte(body), "Expect: 100-continue").is(200)
+	if tries.Load() != 2 {
+		t.Errorf("it was sent %d times", tries.Load())
+	}
+}
+
 // A repeat would be answered with 503.
 func TestASlowGatewayIsLeftToFinishALinkedWrite(t *testing.T) {
 	s := newSite(t, options{gateways: 2, linked: true})

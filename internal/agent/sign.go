@@ -144,6 +144,7 @@ func vouch(from *http.Request, r *request) error {
 func (s *signer) lend(r request) request {
 	if r.toSign != nil {
 		r.header = r.header.Clone()
+		r.header.Set(protocol.AgentHeader, s.agent)
 		r.lent = s.current.Load()
 		s.sign(&r, *r.toSign, *r.lent)
 	}

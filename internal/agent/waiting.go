@@ -41,6 +41,9 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 			err = u.replyWaiting(c)
 		case protocol.StatusWorking:
 			err = u.showLife(response)
+		case protocol.StatusRepeatable:
+			u.ownBucket.Store(true)
+			continue // the body may still be on its way, for which there is no limit
 		default:
 			return response, nil
 		}

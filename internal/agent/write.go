@@ -41,6 +41,9 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u.lag = cmp.Or(u.client().lag, "0")
 	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
 	request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1").with(protocol.LagHeader, u.lag)
+	if !a.buckets.knows(r) {
+		request = request.with(protocol.KindHeader, "1")
+	}
 	for ; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
 		c, err := a.connect(r, u.failed)
 		if err != nil {
@@ -70,7 +73,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
 			return u.overdue()
 		}
-		return a.buckets.leaves(u.r, view, c.address) && !u.unrepeatable.Load() && !u.overdue() && !u.long.Load()
+		return a.buckets.leaves(u, view, c.address) && !u.unrepeatable.Load() && !u.overdue() && !u.long.Load()
 	})
 
 	earlier := u.id
@@ -219,6 +222,7 @@ type upload struct {
 	failed       string // the gateway of the last try
 	id           string // from the last question
 	unrepeatable atomic.Bool
+	ownBucket    atomic.Bool // a gateway has said so
 	began        time.Time
 	arrived      atomic.Pointer[time.Time] // when the body ended
 

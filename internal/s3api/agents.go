@@ -76,6 +76,7 @@ func (c *call) tellStatus() error {
 	c.polled = true
 	rested, _ := strconv.ParseInt(c.header(protocol.RestedHeader), 10, 32) // absent is 0
 	c.store.HeardFrom(c.agentName(), time.Duration(rested)*time.Millisecond)
+	c.noteAgentsKey()
 	status := c.config.Agents.Status()
 	status.Holder = c.holder()
 	if status.Edition != "" && status.Edition == c.header(protocol.EditionHeader) {

@@ -33,6 +33,10 @@ func (c *call) recallEarlierTry(r route) error {
 	if c.link != nil && c.header(protocol.AskHeader) != "" {
 		c.set(protocol.LinkedHeader, "1")
 	}
+	if c.link == nil && c.header(protocol.KindHeader) != "" {
+		c.r.Header.Del(protocol.KindHeader) // a copy may begin again
+		c.sendInterim(protocol.StatusRepeatable, nil)
+	}
 	isRepeat := c.header(protocol.RepeatHeader) != ""
 	if isRepeat && c.link != nil {
 		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/s3api/policy"
+	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/s3api/users"
 )
@@ -19,7 +20,7 @@ var errRightsEnded = errors.New("its key has expired, or has lost rights that it
 // client gets 503, and its next try is judged afresh.
 func (c *call) checkRights() error {
 	role := c.users.Keyring().Grantor(c.grantor).Role
-	if c.session != nil && !time.Now().Before(c.session.EndUnder(int64(role.MaxSeconds))) {
+	if c.session != nil && !time.Now().Before(c.renewedSession().EndUnder(int64(role.MaxSeconds))) {
 		return errRightsEnded
 	}
 	buckets := []string{c.bucketName}
@@ -40,6 +41,31 @@ func (c *call) checkRights() error {
 		}
 	}
 	return c.checkGuest()
+}
+
+// agentsRights is the same for all the keys that one agent gets by renewing its own.
+type agentsRights struct{ agent, holder string }
+
+// mostAgents is more than the 5,000 that a cluster is sized for.
+const mostAgents = 8192
+
+func (c *call) agentsRights() agentsRights {
+	return agentsRights{c.agentName(), c.holder()}
+}
+
+// noteAgentsKey is for an agent's probe, of which a gateway gets two a second while it has a write of that agent's.
+func (c *call) noteAgentsKey() {
+	if c.session != nil && c.agentName() != "" {
+		c.agentKeys.Add(c.agentsRights(), c.renewedSession())
+	}
+}
+
+// renewedSession is the request's expiring key, or what the agent that signed with it has renewed it to.
+func (c *call) renewedSession() *session.Session {
+	if latest, ok := c.agentKeys.Get(c.agentsRights()); ok && latest.Issued > c.session.Issued && latest.Expires.After(c.session.Expires) {
+		return latest
+	}
+	return c.session
 }
 
 // checkGuest reads the bucket's ACL again, if that is what admitted the caller.

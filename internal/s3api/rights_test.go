@@ -30,9 +30,9 @@ func ci(fields string) string {
 }
 
 // doLate calls meanwhile once the request has been admitted, and before its body is sent.
-func (c client) doLate(line, body string, meanwhile func()) answer {
+func (c client) doLate(line, body string, meanwhile func(), headers ...string) answer {
 	c.t.Helper()
-	r := c.request(line, body, "Expect: 100-continue")
+	r := c.request(line, body, append(headers, "Expect: 100-continue")...)
 	r.Body = io.NopCloser(io.MultiReader(onRead(meanwhile), strings.NewReader(body)))
 	c.http = &http.Client{Transport: &http.Transport{ExpectContinueTimeout: time.Minute, DisableKeepAlives: true}}
 	return c.send(r)

@@ -174,6 +174,8 @@ type Server struct {
 	ownKMS         *kmscheck.Checker
 	linkedKMS      sync.Map // of those, by bucket
 
+	agentKeys *lru.Cache[agentsRights, *session.Session] // see rights.go
+
 	linkedHeaders linkedHeaders
 	passing       *semaphore.Weighted // requests being passed on to linked buckets
 
@@ -221,6 +223,7 @@ func New(config Config) (*Server, error) {
 		linkedHeaders: newLinkedHeaders(),
 		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),
 	}
+	s.agentKeys, _ = lru.New[agentsRights, *session.Session](mostAgents)
 	s.webRefusals.Interval = time.Second
 	return s, nil
 }

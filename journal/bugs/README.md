@@ -125,6 +125,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Members of the first release that were started on an upgraded store took its id](first-release-takes-the-id.md)
 - [The first write after a snapshot was acknowledged by the restored store, without its bytes](first-write-after-a-snapshot.md)
 - [With a bucket that took over 2 s a request, a write on a new connection could get 503](first-write-to-a-slow-bucket.md)
+- [An agent's first write to a bucket stayed at a gateway that had lost the store's bucket](first-write-waits-at-a-slow-gateway.md)
 - [`--network-gbit NaN` was accepted, and broke the status](flag-is-not-a-number.md)
 - [A flipped bit in an epoch record gave the store another id, or kept it from opening](flipped-bit-in-an-epoch-record.md)
 - [One foreign object beside the checkpoints stopped every rebuild](foreign-object-stops-rebuilds.md)
@@ -534,6 +535,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A restart of `mayfly up` revived removed keys, and dropped added ones](up-resets-the-users-file.md)
 - [On a server that ignores checksums, the upgrade left a store that no version served](upgrade-strands-the-store.md)
 - [A gateway without the bucket kept the upkeep](upkeep-without-the-bucket.md)
+- [An upload got 503 after its last byte if it outlasted the key that its agent had signed it with](upload-outlasts-its-agents-key.md)
 - [An upload beside a flood shows no progress for over 30 s](upload-silent-while-read-back.md)
 - [Beside 64 uploads, a listing through an agent broke off at its gateway's death](uploads-leave-listings-unprotected.md)
 - [`usage` billed copies as storage](usage-bills-copies-as-storage.md)

@@ -43,6 +43,9 @@ const StatusReferred = 203
 // HTTP calls it Early Hints.
 const StatusWorking = 103
 
+// StatusRepeatable is the interim answer to KindHeader for a write to one of the store's own buckets.
+const StatusRepeatable = 199
+
 // ChallengeParameter is a random text that the agent has never sent before.
 const ChallengeParameter = "challenge"
 
@@ -92,6 +95,8 @@ const (
 	AskHeader = HeaderPrefix + "Ask"
 	// WorkingHeader forbids the gateway to begin an answer before it knows the outcome. It sends StatusWorking instead.
 	WorkingHeader = HeaderPrefix + "Working"
+	// KindHeader says that the agent does not know whether a write's bucket is linked.
+	KindHeader = HeaderPrefix + "Kind"
 	// RepeatHeader marks a write that another gateway has had. It holds how many milliseconds ago the agent
 	// got it, and then, after a space, the last WriteHeader that the agent was sent for it, if any.
 	RepeatHeader = HeaderPrefix + "Repeat"
