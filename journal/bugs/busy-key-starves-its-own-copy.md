@@ -9,6 +9,8 @@
 **Fix.** After one loss, a copy without conditions lets the log take any version that has the same ACL and kind of checksum (`object.Like`). That needs no level: it is spelt as an ETag, which an earlier leader finds unequal, and the copy then goes on as before.
 
 **What is left.** A copy onto itself that moves its bytes needs its key to stay for that long. A tester proposes to count it as made just before a plain write that replaced its very source, and to store nothing. That needs a record of which write that was, and is not built. A copy with conditions also goes the old way.
+Two ways to do without that record were weighed, and are wrong. The key's present version does not show whether others lay between, of which a reader would have seen the copy's metadata.
+Nor does the log, whose entries hold records and not commands: another copy onto itself looks like a plain PUT there, though it keeps the old metadata, and so would lose an acknowledged change.
 
 **Tests.** `TestACopyOntoItselfOutlastsOtherWritesOfItsKey` in `internal/s3api` fails without the fix, and `TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead` holds the other side. `TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey` is expected to fail.
 

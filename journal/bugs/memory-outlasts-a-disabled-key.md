@@ -34,3 +34,4 @@ An upload that spans two changes of the default could have a key in its middle t
 **A download that has begun** now repeats its check every 5 s, beside the bytes, and closes its socket at a refusal (`s3api/kmsdownload.go`). A check before each write would hold bytes up in an outage, and miss a client that reads slowly.
 An agent's requests for blocks were never checked, so a ticket gave bytes for hours. They are checked once their GET is 5 s old. Quicker downloads, and new objects, wait for nothing. Under KMS, other blocks wait for a trip when their gateway first serves them.
 `TestADownloadThatHasBegunEndsOnceItsKeyIsRefused`, `TestATicketYieldsNoBytesOnceTheirKeyIsRefused` and `TestNoLinkedBytesAreServedOnceTheirKeyIsRefused` fail without that.
+On the real programs, with a proxy for KMS, slow downloads of 60 MiB broke off after 12 MiB at a gateway and 37 MiB through an agent, which reads ahead. Those under another key ended whole.

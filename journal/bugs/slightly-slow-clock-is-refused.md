@@ -9,6 +9,6 @@
 **Fix.** A connection also keeps its least lag in milliseconds. Once it has been behind, a write that is less than a second above that counts as on time. One that arrives after a call of 2 s later by the same clock is always further above.
 To let a lag of 1 keep the proof, in whole seconds, would bring that earlier loss back.
 
-**Test.** `TestAClockThatIsUnderTwoSecondsBehindProvesItself` in `internal/s3api/clientconn`.
+**Test.** `TestAClockThatIsUnderTwoSecondsBehindProvesItself` in `internal/s3api/clientconn` fails without the fix. In the tester's case, 1 of 69 to 76 PUTs is now refused.
 
 **Cost.** Two more numbers in the header in which agents keep the lag. Earlier gateways ignore them.
