@@ -2119,12 +2119,10 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | test | change | checked by |
 | --- | --- | --- |
 | `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | not checked |
-| `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestALateWriteIsRefusedByHowItsLagDiffersFromTheWriteBefore` keeps the old demand for a write that is 2 s late | not checked |
+| `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | not checked |
 | `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | not checked |
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | not checked |
-| `TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne` | Its last call is signed when it is sent. It used to be 4 s late behind a call of its second, and to demand that it undo that | not checked |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | not checked |
-| `minutesLater` in the tests of KMS keys | The client's clock moves on with the gateway's. Its copies used to be three minutes late behind a prompt write of their second, and one run failed for that | not checked |
 | `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | not checked |
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | not checked |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |

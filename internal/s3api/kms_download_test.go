@@ -50,7 +50,7 @@ func TestATicketYieldsNoBytesOnceTheirKeyIsRefused(t *testing.T) {
 	p.complete(part, part, part).is("200")
 	ticket := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
 	for _, want := range []string{"200", denied} {
-		s.minutesLater(underKeys, servesAgents).do("POST "+protocol.ResumePath, ticket, fromTheStart).is(want)
+		s.gateway(underKeys, servesAgents, minutesLater(t)).do("POST "+protocol.ResumePath, ticket, fromTheStart).is(want)
 		keys.disabled.Store(true)
 	}
 }

@@ -101,7 +101,7 @@ func TestNoBytesOutlastAnEarlierDefaultKey(t *testing.T) {
 	middle.complete(part, part, part).is("200")
 	keys.disabled.Store(true)
 
-	later := s.minutesLater(underKeys, func(config *s3api.Config) {
+	later := s.gateway(underKeys, minutesLater(t), func(config *s3api.Config) {
 		config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: s.tier, Clock: config.Clock})
 	})
 	for _, look := range []string{"A: b", "X-Amz-Checksum-Algorithm: CRC32"} {
@@ -145,19 +145,15 @@ func TestAKeyThatIsEnabledAgainFreesNoBytesOfAnother(t *testing.T) {
 	keys.disabled.Store(true)
 	keys.allDisabled.Store(true)
 
-	later := s.minutesLater(underKeys)
+	later := s.gateway(underKeys, minutesLater(t))
 	later.do("GET /bkt/k?partNumber=1", "").is(denied)
 	keys.allDisabled.Store(false)
 	time.Sleep(2 * time.Second) // until the bucket is asked again
 	later.do("GET /bkt/k", "", fmt.Sprintf("Range: bytes=%d-%[1]d", len(part))).is(denied)
 }
 
-// minutesLater returns a gateway and its client for which three minutes have passed.
-func (s *site) minutesLater(adjust ...func(*s3api.Config)) client {
-	const passed = 3 * time.Minute
-	later := s.gateway(slices.Insert(adjust, 0, func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(s.t, passed) })...)
-	later.ahead = passed
-	return later
+func minutesLater(t *testing.T) func(*s3api.Config) {
+	return func(c *s3api.Config) { c.Clock = backingtest.ClockAhead(t, 3*time.Minute) }
 }
 
 func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
@@ -181,13 +177,13 @@ func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
 		}
 		c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/large").is(wantOfWrite)
 
-		later := s.minutesLater(underKey)
+		later := s.gateway(underKey, minutesLater(t))
 		for _, name := range []string{"large", "tiny"} {
 			later.do("GET /bkt/"+name, "").is(want)
 			later.do("HEAD /bkt/"+name, "").is("200")
 			later.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: bkt/"+name).is(want)
 		}
-		s.minutesLater(underKey).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
+		s.gateway(underKey, minutesLater(t)).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
 	}
 }
 
@@ -206,7 +202,7 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 		}
 		return refuse
 	})
-	later := c.site.minutesLater(func(config *s3api.Config) { config.Linked = c.links })
+	later := c.site.gateway(minutesLater(t), func(config *s3api.Config) { config.Linked = c.links })
 	for key, want := range map[string]string{"plain": "200", "enabled": "200", "disabled": "403 AccessDenied", "fixed/disabled": "403 AccessDenied"} {
 		c.direct.do("PUT /refs/"+key, "bytes").is("200")
 		c.do("GET /refs/"+key, "").is("200")
@@ -218,7 +214,7 @@ func TestNoLinkedBytesAreServedOnceTheirKeyIsRefused(t *testing.T) {
 	for key, want := range map[string]string{"large/plain": "200", "large/disabled": denied} {
 		c.direct.do("PUT /refs/"+key, strings.Repeat("x", 100_000)).is("200")
 		begun := c.site.gateway(withLinks, servesAgents).do("GET /refs/"+key, "", protocol.HolderHeader+": ada").is("200")
-		resumed := c.site.minutesLater(withLinks, servesAgents)
+		resumed := c.site.gateway(withLinks, servesAgents, minutesLater(t))
 		resumed.do("POST "+protocol.ResumePath, begun.header.Get(protocol.TicketHeader), fromTheStart).is(want)
 	}
 }
@@ -228,7 +224,7 @@ func TestATinyObjectOfAnEarlierReleaseIsRefusedWithTheKeyOfTheLog(t *testing.T) 
 	s, earlier := withBucket(t) // it keeps tiny objects in the log
 	earlier.do("PUT /bkt/tiny", "x").is("200")
 	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: denied} {
-		s.minutesLater(func(c *s3api.Config) { c.KMS = &oneKey{answer: answer} }).do("GET /bkt/tiny", "").is(want)
+		s.gateway(minutesLater(t), func(c *s3api.Config) { c.KMS = &oneKey{answer: answer} }).do("GET /bkt/tiny", "").is(want)
 	}
 }
 

@@ -63,7 +63,6 @@ func TestAnEarlierAttemptAtACallIsRefusedAfterALaterOne(t *testing.T) {
 			attempt("a", 1)
 			attempt("a", 2)
 			c.do("GET /bkt/k", "").is("200").holds("later")
-			date = time.Now() // the refusals have taken seconds
 			attempt("b", 1).is(succeeded)
 			if c.do("GET /bkt/k", "").body == "later" {
 				t.Error("another call changed nothing")

@@ -140,7 +140,6 @@ type client struct {
 
 	server   *s3api.Server
 	expiring aws.Credentials // used in place of key, if set
-	ahead    time.Duration   // of its clock
 }
 
 func (c client) as(key string) client {
@@ -170,7 +169,7 @@ func (c client) sign(r *http.Request) {
 	if c.key != "" {
 		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 		must(c.t, signer.SignHTTP(c.t.Context(), cmp.Or(c.expiring, aws.Credentials{AccessKeyID: c.key, SecretAccessKey: c.key + "-secret"}),
-			r, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now().Add(c.ahead)))
+			r, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()))
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,6 @@ type Write struct {
 	origin catalog.Origin
 	// sent is the date of the request's signature, or a later time that NoteSentAt gave. Both are in Unix seconds.
 	sent, arrived int64
-	lastPart      int64        // the date of the newest part that it names
 	sources       []catalog.Op // ops whose subjects are what it copies
 	dateChecked   bool
 }
@@ -42,7 +42,7 @@ type Write struct {
 // if the log shows, by its origin, that its client has gone on to a later request (catalog/origin.go).
 func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time) *Write {
 	w := &Write{store: s, client: client, origin: origin, sent: int64(origin.Signed), arrived: arrived.Unix()}
-	w.origin.Signed = rankOfDate(origin.Signed, uint64(w.arrived))
+	w.origin.Signed = min(origin.Signed, uint64(w.arrived))
 	return w
 }
 
@@ -108,4 +108,32 @@ func (w *Write) currentOrigin() catalog.Origin {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.origin
+}
+
+// clearlyLate is a lag, in seconds, that whole seconds and a slight delay cannot make of a prompt one.
+const clearlyLate = 2 * catalog.ClearlyLater
+
+// checkDate refuses a request that was held up so long that a write which was signed clearly later got here first.
+// If it is clearlyLate, the next second is enough. Its own never is, since a client may use one date for many calls.
+//
+// Only the first call for a request checks anything. A write with a body calls it before reading the body, so that a
+// slow upload is not refused for writes that happened while it was arriving.
+func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	prompt := w.arrived-w.sent < catalog.ClearlyLater // so nothing before it was signed clearly later
+	if w.dateChecked || prompt || w.origin.Signed == 0 {
+		return nil
+	}
+	w.dateChecked = true
+	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
+	own := catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}
+	if w.arrived-w.sent >= clearlyLate {
+		own.Signed--
+	}
+	later, err := w.store.catalog.SignedLater(ctx, own, ops)
+	if later {
+		return object.ErrSuperseded
+	}
+	return err
 }

@@ -13,19 +13,20 @@ The store gets the same bytes at the same times, on a live connection. It must c
 
 A tester who checked this agrees, but saw a sign that was not used: a request that is clearly late undid a call that was signed under 2 s after it.
 
-**Fix.** A request that is 4 s late is refused behind a call of the next second, and behind a prompt one of its own (`store/late.go`). A prompt call's date is kept a second higher, so no record has changed.
+**Fix.** A request that is 4 s late is refused behind a call of the next second too (`store.checkDate`).
+Within its own second no date tells: a client may delete a key, and send a PUT with the same date up to 15 minutes later.
 
 | option | why not |
 | --- | --- |
 | Refuse it behind any call of its own second | A lone client whose clock is slow, and who opens a connection for each call as curl and nginx do, is refused for its own last write. |
-| Count 2 s as clearly late | A clock that is 1.5 s behind gives lags of 1 and 2 in turn, with the same result. |
-| Keep each call's arrival too | Twice the table, in a new format. It would add only a held write of a slow clock, within one second. |
+| Refuse it behind a prompt call of its own second | Built, and taken out. The reproduction of a swelling cache sends one signed PUT for 90 s, as load tools do. It was refused for good behind its own first write: 1,837 of 60,000 succeeded. |
+| Count 2 s as clearly late | That is a delay of just over a second, which racing writers on a busy machine have. |
 
-**Cost.** A write that is held for 4 s, as by a proxy that buffers its body, gets one 503 if its client wrote that key in the second of its signature. One that is 2 or 3 s late reads the catalog once more. Prompt writes pay nothing.
+**Cost.** A client whose clock is 4 s behind, or more, is refused for a second longer after another's write.
 
 **Why P16 cannot hold as it is worded.** `Last-Modified` is a reading of a clock. And a linked bucket cannot be asked whether a request is still on its way to it: an ETag can come back, so only the end of its signature stops that for certain.
 What does hold is that no order of writes in the store's own buckets rests on a clock.
 
 **The lists.** P6 and P16 now have the exceptions that the design has always stated.
 
-**Tests.** `TestAClearlyLateWriteUndoesNoCallThatWasSignedASecondLater` in `internal/s3api` and `TestALateWriteIsRefusedByHowItsLagDiffersFromTheWriteBefore` in `internal/store`. [Each other sign has its own](late-write-of-a-direct-client.md).
+**Tests.** `TestAClearlyLateWriteUndoesNoCallThatWasSignedASecondLater` in `internal/s3api` and `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` in `internal/store`. [Each other sign has its own](late-write-of-a-direct-client.md).

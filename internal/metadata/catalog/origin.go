@@ -42,7 +42,8 @@ type Origin struct {
 	// Call is a hash of the SDK's id for the call, of its user and of its target.
 	Call    uint64
 	Attempt uint64 // at that call, from 1
-	// Signer is a hash of who signed, and Signed is when, in Unix seconds, as store/late.go ranks it.
+	// Signer is a hash of who signed, and Signed is when, in Unix seconds. It is no later than the
+	// request's arrival, so that a client whose clock is fast holds up nobody.
 	Signer uint64
 	Signed uint64
 	// Guest means that only the bucket's ACL allows the request. Its gateway has read that after Wanted.
