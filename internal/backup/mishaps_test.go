@@ -147,8 +147,8 @@ func TestACopyThatItsServerDoesNotVouchForIsReadBack(t *testing.T) {
 				return errors.Join(err, to.Put(ctx, key, backing.AnyEncryption, data), backing.ErrCopyUnverified)
 			}
 			to.SetHook(func(c backingtest.Call) backingtest.Fault {
-				if c.Op == "delete" && !garbles {
-					t.Errorf("the sound %s is deleted", c.Key)
+				if c.Op == "delete" {
+					t.Errorf("a DELETE of %s could arrive late, and take the sound segment", c.Key)
 				}
 				return backingtest.None
 			})

@@ -4,7 +4,6 @@ package backup
 // store in pieces, and compares each with a listing: a page answers for a thousand segments.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -295,8 +294,8 @@ func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 	if !r.viaClient.Load() {
 		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
 		case errors.Is(err, backing.ErrCopyUnverified):
-			if err = r.verify(ctx, s, segment); errors.Is(err, backing.ErrSpoilt) { // no backup needs what was only just copied
-				err = cmp.Or(r.target.discard(ctx, []string{segment.Key}), backing.ErrNotFound)
+			if err = r.verify(ctx, s, segment); errors.Is(err, backing.ErrSpoilt) {
+				return r.mendSegment(ctx, s, segment)
 			}
 			if !errors.Is(err, backing.ErrNotFound) {
 				return err

@@ -9,6 +9,6 @@ If its DELETE arrived late, a backup that had exited with 0 lacked the object.
 
 **Fix.** One PUT without a condition replaces it, as it does a segment of the wrong size. A late one writes the same bytes. It saves a request.
 
-**Left.** By reading, a segment that a server has just copied wrongly is still deleted before it is sent again. No finished backup needs that one, but its DELETE too could arrive late.
+**The same mistake** was made for a segment that a server had just copied wrongly. It is now mended alike.
 
-**Test.** `TestAMendThatFailsLeavesWhatIsSoundOfARottedSegment`.
+**Test.** `TestAMendThatFailsLeavesWhatIsSoundOfARottedSegment`, and `TestACopyThatItsServerDoesNotVouchForIsReadBack`, which forbids any DELETE.
