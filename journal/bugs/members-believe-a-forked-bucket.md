@@ -1,6 +1,6 @@
 # Members believed a copy of the bucket that had gone its own way
 
-**State:** fixed, but for [notes that 505ead59 wrote](earlier-notes-believe-a-restarted-copy.md). **Found by:** the project's own page of limits, which called it impossible to fix. A tester of the members, who did not write the code, showed it.
+**State:** fixed, and later also for [notes that 505ead59 wrote](earlier-notes-believe-a-restarted-copy.md). **Found by:** the project's own page of limits, which called it impossible to fix. A tester of the members, who did not write the code, showed it.
 
 **How it showed.** A snapshot of the bucket was opened for a drill, and took writes and a checkpoint. The original's members, with their disks, then served it: an acknowledged object was gone, and a deleted one was back.
 

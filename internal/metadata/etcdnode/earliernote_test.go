@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/lineage"
@@ -50,5 +49,5 @@ func TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket(t *testing.T) {
 	}
 	c.startBucket()
 	c.await("an entry is acknowledged with the bucket", acknowledged)
-	knownissue.Expect(t, "bugs/members-forget-their-last-moment.md", failure)
+	c.must(failure)
 }

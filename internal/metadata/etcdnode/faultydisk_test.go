@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/lineage"
@@ -50,5 +49,5 @@ func TestAMemberWhoseDiskGivesErrorsDoesNotCountAsSynced(t *testing.T) {
 		}
 	}
 	c.must(os.Remove(c.nodes[1].Dir + hungSuffix))
-	knownissue.Expect(t, "bugs/members-forget-their-last-moment.md", failure)
+	c.must(failure)
 }

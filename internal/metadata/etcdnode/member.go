@@ -284,7 +284,7 @@ func (m *Member) recordEpoch(ctx context.Context, founders []Status, needed func
 	if err := holdsTheirStore(epochs, founders); err != nil {
 		return nil, err
 	}
-	notes, err := m.restores(epochs).InForce(ctx, m.notes())
+	notes, err := m.restores(epochs).InForce(ctx, m.notesWith(m.notebook.Note()))
 	if err != nil {
 		return nil, err
 	}

@@ -41,16 +41,11 @@ func (m *Member) hearNotes(others []Status) {
 	}
 }
 
-// notes returns those of this member and its peers, the furthest first.
-func (m *Member) notes() (notes []lineage.Note) {
-	add := func(n *lineage.Note) {
-		if n != nil {
-			notes = append(notes, *n)
-		}
-	}
-	add(m.notebook.Note())
+// notesWith returns the notes of this member and its peers, the furthest first.
+func (m *Member) notesWith(own *lineage.Note) []lineage.Note {
+	notes := own.Each()
 	m.heardNotes.Range(func(_, n any) bool {
-		add(n.(*lineage.Note))
+		notes = append(notes, n.(*lineage.Note).Each()...)
 		return true
 	})
 	slices.SortFunc(notes, func(a, b lineage.Note) int {
@@ -105,7 +100,8 @@ type review struct {
 func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epochs, store string) (r review, err error) {
 	m := l.member
 	m.pollPeers(ctx)
-	notes, restores := m.notes(), m.restores(epochs)
+	own := m.notebook.Note()
+	notes, restores := m.notesWith(own), m.restores(epochs)
 	if restores.Founders, err = identity.FoundersOf(ctx, m.bucket(), l.epoch); err != nil {
 		return r, err
 	}
@@ -113,13 +109,17 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 		return r, err
 	}
 	blank := lineage.Note{Member: m.cfg.Name, Store: store, Epoch: l.epoch, Founders: restores.Founders, Restores: restores.Known(notes)}
+	unvouched, err := lineage.Unvouched(ctx, m.bucket(), r.inForce, restores.Majority)
+	if err != nil {
+		return r, err
+	}
 	var requests errgroup.Group
 	r.noted = make([]rebuild.Noted, len(r.inForce))
 	for i, n := range r.inForce {
 		requests.Go(func() error {
 			// Where this epoch goes on is compared with the notes by its rebuild, and by objection.
 			parting, err := n.Parting(ctx, m.bucket(), min(epochs.Opened, max(n.Epoch, l.epoch-1)))
-			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: parting}
+			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: cmp.Or(parting, unvouched)}
 			return err
 		})
 	}
@@ -131,7 +131,7 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 	if r.head, err = catalog.New(s.records).Head(ctx); err != nil {
 		return r, err
 	}
-	r.own = slices.IndexFunc(r.inForce, func(n lineage.Note) bool { return n.Member == m.cfg.Name })
+	r.own = slices.IndexFunc(r.inForce, func(n lineage.Note) bool { return own != nil && n.Member == own.Member && n.Opening == own.Opening })
 	if r.objection(store) == nil {
 		l.successor.Store(&lineage.Successor{Blank: blank, GivenUp: r.own < 0})
 		l.see(r.head)

@@ -2,7 +2,7 @@ package etcdnode
 
 // No entry is acknowledged until most members have synced their notes of it. Every rebuild takes most members too.
 // So even after the power has failed on all of them, one of those that rebuild knows how far the bucket must reach.
-// Any majority will do, so one disk that is slow, or hangs, delays nothing. See journal/bugs/members-forget-their-last-moment.md.
+// Any majority will do, so one disk that is slow, hangs or fails delays nothing. See journal/bugs/members-forget-their-last-moment.md.
 
 import (
 	"context"
@@ -74,18 +74,29 @@ func (m *Member) noteForPeer(ctx context.Context, request *noteRequest) (*struct
 	if err != nil {
 		return nil, err
 	}
-	next := s.saver.incarnation.successor.Load()
-	// A member that has no note has nothing to compare with the bucket, and so need not reach that.
-	if n := request.Note; next == nil && m.notebook.Note() == nil && n != nil && n.Opening == request.Opening {
-		n.Member = m.cfg.Name
-		next = &lineage.Successor{Blank: *n}
+	head := catalog.Head{Ready: true, Opening: request.Opening, Position: catalog.Position{Number: request.Number, Hash: request.Hash}}
+	s.saver.incarnation.see(head)
+	if n := request.Note; n != nil && n.Opening == head.Opening && !m.notebook.Note().Has(head.Opening, head.Number) {
+		m.borrowNote(ctx, *n, head)
 	}
-	m.notebook.See(catalog.Head{Ready: true, Opening: request.Opening, Position: catalog.Position{Number: request.Number, Hash: request.Hash}}, next)
 	return nil, m.syncNote(ctx, request)
 }
 
+// borrowNote notes a head in the leader's terms, for a member that has not reviewed the bucket, and may not reach it.
+func (m *Member) borrowNote(ctx context.Context, n lineage.Note, head catalog.Head) {
+	n.Member = m.cfg.Name
+	n.Number, n.Hash = head.Number, head.Hash
+	switch own := m.notebook.Note(); {
+	case own == nil:
+		m.notebook.See(head, &lineage.Successor{Blank: n})
+	// Its own note may yet object to this catalog. So it first waits whether the leader, which would end ctx, does without it.
+	case own.Has(head.Opening, 0), sleep.For(ctx, noteEvery):
+		m.notebook.SeeLater(n)
+	}
+}
+
 func (m *Member) syncNote(ctx context.Context, request *noteRequest) error {
-	if n := m.notebook.Note(); n == nil || n.Opening != request.Opening || n.Number < request.Number {
+	if !m.notebook.Note().Has(request.Opening, request.Number) {
 		return errors.New("this member's note has not passed on to the catalog yet")
 	}
 	return m.notebook.Sync(ctx)

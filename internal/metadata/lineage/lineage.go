@@ -9,7 +9,8 @@
 //   - where a checkpoint has replaced that entry, no other catalog has gone on from an earlier one (Note.Parting).
 //
 // A note never makes anything count as saved. It only refuses, and only for what was once in the bucket. So a
-// disk that is old, empty or damaged can cost an alarm, but cannot raise a false one.
+// disk that is old, empty or damaged can cost an alarm, but cannot raise a false one. Only a majority of old disks
+// from 505ead59 can (Unvouched).
 //
 // The operator gives a history up with a restore or a salvage, each of which is good for one use (restores.go).
 // See journal/members-note.md.
@@ -45,6 +46,23 @@ type Note struct {
 	Time int64 `json:"time,omitempty"`
 	// Restores are known to have been recorded by then, in whichever bucket.
 	Restores []identity.Restore `json:"restores,omitempty"`
+	// Later is of a catalog that the member has served while it could not compare this note with the bucket. Both count.
+	Later *Note `json:"later,omitempty"`
+}
+
+// Has reports whether the note, which may be nil, remembers an entry of the catalog with that opening.
+func (n *Note) Has(o catalog.Opening, number uint64) bool {
+	return n != nil && (n.Opening == o && n.Number >= number || n.Later.Has(o, number))
+}
+
+// Each returns the note, unless it is nil, and its later one, as notes of one catalog each.
+func (n *Note) Each() []Note {
+	if n == nil {
+		return nil
+	}
+	alone := *n
+	alone.Later = nil
+	return append(n.Later.Each(), alone)
 }
 
 // LackedBy reports whether the catalog with that opening was built without the noted entry.
@@ -102,6 +120,23 @@ func (n Note) Parting(ctx context.Context, bucket backing.Bucket, opened uint64)
 		return "", err
 	}
 	return trace, nil
+}
+
+// Unvouched is like Parting, for the notes of all members together.
+//
+// A note of 505ead59 does not name its catalog in terms that the bucket keeps. So once a later catalog's checkpoint has
+// replaced its entry, a copy that has gone its own way looks like the right bucket under an old disk. But most members
+// serve each catalog. If most have such notes, and none has another, these are not the members that went on in this bucket.
+func Unvouched(ctx context.Context, bucket backing.Bucket, notes []Note, majority int) (string, error) {
+	if len(notes) < majority || slices.ContainsFunc(notes, func(n Note) bool { return n.Epoch > 0 }) {
+		return "", nil
+	}
+	for _, n := range notes {
+		if saver, err := n.saverBeyond(ctx, bucket); err != nil || !saver.Ready || saver.Opening == n.Opening {
+			return "", err
+		}
+	}
+	return "its checkpoint is of a catalog that none of the members has served", nil
 }
 
 // attribute gives an epoch to the starts that an earlier release has left, which name none, and returns it. That is the last one

@@ -103,3 +103,25 @@ func TestTheStartOfADeposedLeaderOfAnEarlierReleaseRaisesNoAlarm(t *testing.T) {
 	serveAsEarlierRelease(t, bucket, 30, 40)
 	expectParted(t, bucket, false, old)
 }
+
+func TestMostNotesOfAnEarlierReleaseRefuseACatalogThatNoneHasServed(t *testing.T) {
+	bucket := backingtest.New()
+	former := func(n Note) Note { return Note{Store: n.Store, Number: n.Number, Hash: n.Hash, Opening: n.Opening} }
+	expectRefusal := func(want bool, notes ...Note) {
+		t.Helper()
+		if trace, err := Unvouched(t.Context(), bucket, notes, 2); err != nil || (trace != "") != want {
+			t.Errorf("the bucket shows %q (%v)", trace, err)
+		}
+	}
+	first := serveAsEarlierRelease(t, bucket, 5, 10)
+	old := former(first)
+	save(t, bucket, first, 15)
+	expectRefusal(false, old, old)
+	second := serveAsEarlierRelease(t, bucket, 20, 30)
+	save(t, bucket, second, 40)
+	expectRefusal(true, old, old)
+	expectRefusal(false, old)
+	expectRefusal(false, first, first)
+	expectRefusal(false, old, old, former(second))
+	expectRefusal(false, old, old, former(serveAsEarlierRelease(t, bucket, 40, 50)))
+}

@@ -93,9 +93,12 @@ func (b *Notebook) Open(member string, logger *slog.Logger) (err error) {
 	if note.Store != "" {
 		note.Member = member
 		b.note.Store(&note)
+		b.changes.Add(1) // that process may not have synced it
 	}
 	b.latest, err = os.OpenFile(b.path+latestSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
-	_ = b.syncDir() // Save reports a disk that fails
+	if err == nil {
+		_ = fileutil.Preallocate(b.latest, 3*slotSize, false) // so that deletes go on when the disk is full; Sync fails if it already is
+	}
 	return err
 }
 
@@ -139,13 +142,27 @@ type Successor struct {
 func (b *Notebook) See(head catalog.Head, next *Successor) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	note, moved := moveOn(b.note.Load(), head, next)
-	if !moved {
-		return
+	if note, moved := moveOn(b.note.Load(), head, next); moved {
+		b.replace(note)
 	}
+}
+
+// SeeLater keeps a note beside that of an earlier catalog, which must exist: see Note.Later.
+func (b *Notebook) SeeLater(later Note) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if note := *b.note.Load(); note.Opening != later.Opening && !note.Has(later.Opening, later.Number) {
+		later.Time = time.Now().UnixMilli()
+		note.Later = &later
+		b.replace(note)
+	}
+}
+
+// replace needs b.mu.
+func (b *Notebook) replace(note Note) {
 	b.note.Store(&note)
 	b.changes.Add(1)
-	b.writeSlot(0)
+	_ = b.writeSlot(0)
 	if note.Opening != b.saved.Opening {
 		select {
 		case b.Begun <- struct{}{}:
@@ -164,6 +181,9 @@ func moveOn(last *Note, head catalog.Head, next *Successor) (note Note, moved bo
 	case next != nil && (last == nil || next.GivenUp || !last.LackedBy(head.Opening)):
 		note = next.Blank
 		moved = true
+		if last.Has(head.Opening, head.Number) {
+			head.Number, head.Hash = last.Later.Number, last.Later.Hash
+		}
 	default:
 		return note, false
 	}
@@ -180,43 +200,58 @@ func moveOn(last *Note, head catalog.Head, next *Successor) (note Note, moved bo
 	return note, moved
 }
 
-// writeSlot needs b.mu.
-func (b *Notebook) writeSlot(slot int64) {
+// writeSlot needs b.mu. Save too reports its failure.
+func (b *Notebook) writeSlot(slot int64) error {
 	b.writes++
 	_, err := b.latest.WriteAt(marshal(latestNote{*b.note.Load(), b.saved.Opening, b.writes}), slot*slotSize)
 	b.failure = cmp.Or(b.failure, err)
+	return err
 }
 
-// Sync makes all that See has been told outlast a power failure. Callers share one sync. It fails only if ctx ends:
-// a disk that refuses is like one that is lost, which stops nothing, and Save reports it.
+// Sync makes all that the notebook has been told outlast a power failure, or fails. Callers share one sync.
 func (b *Notebook) Sync(ctx context.Context) error {
-	for wanted := b.changes.Load(); b.synced.Load() < wanted; {
+	wanted := b.changes.Load()
+	if b.synced.Load() >= wanted {
+		return nil
+	}
+	ended := make(chan error, 1)
+	for turn := b.syncing; ; turn = nil {
 		select {
-		case b.syncing <- struct{}{}:
-			go b.syncUpTo(wanted)
+		case turn <- struct{}{}:
+			go func() { ended <- b.syncUpTo(wanted) }()
+		case err := <-ended:
+			return err
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
-func (b *Notebook) syncUpTo(wanted uint64) {
+// syncUpTo takes the same slot again after a failure, since the last answer rests on the other.
+func (b *Notebook) syncUpTo(wanted uint64) error {
 	defer func() { <-b.syncing }()
 	if b.synced.Load() >= wanted {
-		return
+		return nil
 	}
-	b.syncs++
 	b.mu.Lock()
 	changes := b.changes.Load()
-	b.writeSlot(1 + b.syncs%2)
+	err := b.writeSlot(1 + b.syncs%2)
 	b.mu.Unlock()
-	if err := b.SyncFile(b.latest); err != nil {
-		b.mu.Lock()
-		b.failure = err
-		b.mu.Unlock()
+	if err == nil {
+		err = b.SyncFile(b.latest)
 	}
+	if err == nil && b.syncs == 0 { // Open may have created the file
+		err = b.syncDir()
+	}
+	if err != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.failure = err
+		return err
+	}
+	b.syncs++
 	b.synced.Store(changes)
+	return nil
 }
 
 func (b *Notebook) syncDir() error {
@@ -251,7 +286,7 @@ func (b *Notebook) Save() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.saved = note
-	b.writeSlot(0)
+	_ = b.writeSlot(0)
 	return failure
 }
 

@@ -137,3 +137,28 @@ func TestANotebooksSyncReachesTheKernel(t *testing.T) {
 		t.Error("it has synced a pipe, which the kernel refuses")
 	}
 }
+
+func TestASyncThatFailsIsReportedAndMadeAgain(t *testing.T) {
+	b := opened(t, t.TempDir())
+	b.See(headAt(catalog.Opening{Nonce: 1}, 1), &Successor{Blank: Note{Store: "S"}})
+	for _, outcome := range []error{os.ErrInvalid, os.ErrInvalid, nil} {
+		b.SyncFile = func(*os.File) error { return outcome }
+		if err := b.Sync(t.Context()); err != outcome {
+			t.Errorf("the disk gives %v, and the notebook %v", outcome, err)
+		}
+	}
+}
+
+func TestALaterNoteIsKeptBesideTheEarlierUntilThatPassesOn(t *testing.T) {
+	dir, first, second := t.TempDir(), catalog.Opening{Nonce: 1}, catalog.Opening{Number: 5, Nonce: 2}
+	b, next := opened(t, dir), &Successor{Blank: Note{Store: "S"}}
+	b.See(headAt(first, 5), next)
+	b.SeeLater(Note{Store: "S", Opening: second, Number: 9})
+	b.SeeLater(Note{Store: "S", Opening: second, Number: 8})
+	if n := opened(t, dir).Note(); !n.Has(first, 5) || !n.Has(second, 9) || len(n.Each()) != 2 {
+		t.Errorf("the next process finds %+v", n.Each())
+	}
+	if b.See(headAt(second, 7), next); !b.Note().Has(second, 9) || b.Note().Later != nil {
+		t.Errorf("the note has passed on as %+v", b.Note().Each())
+	}
+}

@@ -78,7 +78,7 @@ func (rs Restores) sift(ctx context.Context, notes []Note, unused func(identity.
 		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(notes), func(n Note) bool {
-		return slices.ContainsFunc(slices.Concat(void...), func(v Note) bool { return v.Member == n.Member })
+		return slices.ContainsFunc(slices.Concat(void...), func(v Note) bool { return v.Member == n.Member && v.Opening == n.Opening })
 	}), nil
 }
 
