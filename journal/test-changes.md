@@ -2139,3 +2139,11 @@ No bug and no rule of `make planted` has changed. [The runs](checks-that-can-fai
 | the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | not checked |
 | the runs of six planted bugs | The dropped write has `second-thoughts`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
 | `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | not checked |
+
+## Members, rebuilds and backups
+
+| test | change | checked by |
+| --- | --- | --- |
+| `TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey`, an expected failure | It wanted the new version, which [the log cannot know](bugs/late-entry-cancels-an-acknowledged-write.md). `…ServesNoVersionThatAWriteMayHaveReplaced` wants the key in doubt, for copies and Completes too | not checked |
+| `TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost` | It wanted the earlier version at the key. It now wants both as candidates | not checked |
+| `TestACopyThatItsServerDoesNotVouchForIsReadBack` | It also forbids the DELETE of a garbled copy | not checked |

@@ -1,6 +1,6 @@
 # A dead leader's late entry cancelled an acknowledged write
 
-**State:** fixed. Open for a rebuild from a log of 505ead59 alone. **Found by:** a tester of the catalog's members, who did not write the code.
+**State:** fixed. **Found by:** a tester of the catalog's members, who did not write the code.
 
 **How it showed.** A PUT got 200 and was read back. After the next rebuild its key had the version before. An acknowledged copy lost its bytes once its source was deleted, with no rebuild.
 It took two late requests to the log and a change of leader, or one leader whose entry got 403 while the next landed, as a tester of the core then showed. 741 faults at random had missed it, as had 10,000 simulated seeds.
@@ -35,10 +35,12 @@ The other callers of `history.Create` store void entries, empty objects, or byte
 | --- | --- | --- |
 | the tables, with a PUT that the log lacks | a checkpoint at once | the new version, also after a rebuild |
 | the tables, with a copy that is not counted | the new leader's `Recount` | the copy outlives its source |
-| only the log, with a PUT | the rebuild reports it, and keeps it as a candidate | the old version, and the new under `.salvaged/k/1` |
-| only the log, with a copy | the rebuild reports it | the report |
+| only the log, with a PUT | the rebuild reports it, and puts the key in doubt | 403, with the old version under `.salvaged/k/1` and the new under `.salvaged/k/2` |
+| only the log, with a copy or a Complete | the same, with only the old version as a candidate | in a test of the package |
 
-The log alone cannot say whether the write was acknowledged: a gateway that died leaves the same two entries. To settle it would be a guess, and to put the key in doubt would fail reads that are nearly always right.
+The log alone cannot say whether the write was acknowledged: a client that hung up leaves the same two entries. To settle it would be a guess, and readers may have seen the old version since.
+At first the key kept its old version beside a report, since nearly all such cancellations were never acknowledged. A tester of the log's fixes objected that this is a wrong answer in the other cases.
+Two more signs now clear a cancellation: a Recall, and a later entry of the same judge that has seen the intent applied. A busy store nearly always has the second.
 A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
 A tester of this fix, who did not write it, broke the first version in four ways, all since mended. The recount was logged before the checkpoint, so a rebuild in between kept the counts without their records.
 A candidate went to the next owner of a deleted bucket's name, and a refused PUT was kept although its bytes had been released. And only the first entry after the checkpoint was looked at, which missed an upgrade that had once been taken back.
@@ -48,9 +50,7 @@ Not covered: a checkpoint that was taken in the milliseconds between the intent'
 **Test.** `nameless_test.go` in `internal/metadata/commitlog` has those cases. In `internal/metadata/commitlog/simulation`: `TestALateEntryOfADeadLeaderCancelsNothing`, `TestAnEntryBehindARefusedOneCancelsNothing`, and `TestLateSeeds`, which draws the two requests, how the judge
 loses its place, and when each of its four objects lands. All three fail without the fix, the last at its 21st seed. `TestPlantedLateBugsAreCaught` takes the fix out, and sees that again.
 The case of the 403 passed at first, because a simulated member never noticed that a gateway had died, and so judged both commands again. `TestTwoJudgesNeverMakeTheSameEntry` is the unit test.
-`TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey` in `internal/metadata/commitlog` shows the key that a rebuild puts back, and is expected to fail.
+`TestARebuildFromANamelessLogServesNoVersionThatAWriteMayHaveReplaced` in `internal/metadata/commitlog` has the keys in doubt.
 
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.
-
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. Such a rebuild cannot know whether the write was acknowledged. But putting the key in doubt would end the wrong answer, at a cost in availability. To settle it is no fix, since readers may have seen the old version since.
-That fix was declined: nearly all such cancellations were never acknowledged, so sound stores of 505ead59 would no longer open whole.
+If a quiet store of 505ead59 is stopped for its upgrade, a key is in doubt whose last writer gave up within one trip of its intent, since the last checkpoint. For a PUT that holds only until its bytes are swept.

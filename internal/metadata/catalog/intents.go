@@ -299,8 +299,7 @@ func (s *state) settleInDoubt(in *Intent) {
 	for _, v := range candidates {
 		s.putCandidate(in.Bucket, in.Key, *v)
 	}
-	placeholder := object.Placeholder(in.Key, next.Modified)
-	placeholder.Stamp = next.Stamp
+	placeholder := placeholderFor(in.Key, next)
 	more.Bytes += placeholder.Size
 	in.objects += more.Objects
 	in.bytes += more.Bytes
@@ -308,6 +307,12 @@ func (s *state) settleInDoubt(in *Intent) {
 	in.writes[at].Value = codec.Encode(placeholder, codeVersion)
 	in.result = Result{Refusal: object.ErrSuperseded} // or a writer that is still at work could give the bytes a second name
 	s.settle(in)
+}
+
+func placeholderFor(key string, next *object.Version) object.Version {
+	placeholder := object.Placeholder(key, next.Modified)
+	placeholder.Stamp = next.Stamp
+	return placeholder
 }
 
 // versionWrite returns the place among the intent's writes of its key's version, or -1 for a part.

@@ -6,7 +6,8 @@ package catalog
 // entry that cancels it was on its way. The tables then kept the write without counting it, and the log lacked it.
 //
 //   - While those tables last, a checkpoint saves the write (upkeep/nameless.go), and then a Recount counts it (recount.go).
-//   - Once they are lost, nothing says whether the write was acknowledged. Cancellations finds those that may have been.
+//   - Once they are lost, nothing says whether the write was acknowledged. Cancellations finds those that may have been,
+//     and a rebuild puts their keys in doubt.
 
 import (
 	"context"
@@ -21,7 +22,7 @@ func (e *Entry) Nameless() bool { return len(e.Writes) > 0 && len(e.writesIn(und
 
 // Cancellations follows a replay, and finds the writes that a nameless judge cancelled although another may have resolved them.
 //
-// The judge had then not yet seen the intent's entry applied, and the writer was never heard of again. A write that
+// The judge never saw the intent's entry applied, and the writer was never heard of again. A write that
 // a later entry has outdated no longer matters.
 type Cancellations struct {
 	open      map[string]loggedIntent // by their keys
@@ -33,6 +34,8 @@ type loggedIntent struct {
 	buckets []object.BucketRef // that its entry found
 	// read says that a later version has its content, so it had been resolved. replaced says that its key has changed since.
 	read, replaced bool
+	// chained is the last entry that is known to be its canceller's.
+	chained uint64
 }
 
 // NewCancellations has seen no entry.
@@ -59,6 +62,7 @@ func (f *Cancellations) note(e Entry) error {
 		case p.Value == nil:
 			delete(f.open, p.Key)
 			if open && e.Nameless() && e.Applied < in.entry {
+				in.chained = e.Number
 				f.cancelled = append(f.cancelled, in)
 			}
 		case !open && e.Nameless():
@@ -78,6 +82,9 @@ func (f *Cancellations) note(e Entry) error {
 }
 
 func (w *loggedIntent) follow(e Entry) {
+	if e.Number == w.chained+1 && e.Applied < w.chained { // a new judge begins at an entry that has been applied
+		w.chained = e.Number
+	}
 	hasItsContent := func(p Pair) bool { return p.Value != nil && contentOf(p.Value) == w.Blobs[0].Content }
 	ownsContent := !w.shares && w.versionWrite() >= 0
 	w.read = w.read || ownsContent && slices.ContainsFunc(e.writesIn(under(versionKeys)), hasItsContent)
@@ -96,6 +103,10 @@ func (e *Entry) outdates(w loggedIntent) bool {
 		return true
 	case w.read && !w.Fresh:
 		return false // a Complete, whose upload is open and has the bytes of a version
+	case !w.read && w.chained == e.Number && e.Applied >= w.entry: // its judge has kept its place, so there was no other
+		return true
+	case !w.read && e.changes(w.First.receiptKey()): // a Recall, so its client had no answer
+		return true
 	case w.replaced, w.Fresh && slices.Contains(e.released(), w.Blobs[0]):
 		return true
 	}
@@ -112,13 +123,12 @@ func (e *Entry) changes(key string) bool {
 // KeptAside is a cancelled write that may have been acknowledged.
 type KeptAside struct {
 	Bucket, Key string
-	// Candidate is the key that now has its version. There is none for a copy, a Complete or a part, whose bytes
-	// are another key's or an upload's, nor for a PUT whose bytes are gone.
-	Candidate string
+	// InDoubt says that the key is now. It is not for a write that was settled, a part, or a PUT whose bytes are not there.
+	InDoubt bool
 }
 
 // KeepAside makes the next entry for a catalog that has no leader, or returns no bytes if no cancellation was found.
-// The entry deals with one: it settles a write that is known to have been resolved, and keeps any other as salvage keeps a candidate.
+// The entry deals with one: it settles a write that is known to have been resolved, and otherwise puts its key in doubt.
 func (f *Cancellations) KeepAside(ctx context.Context, c *Catalog, at Head, isWhole func(context.Context, *Intent) (bool, error)) (KeptAside, []byte, error) {
 	if len(f.cancelled) == 0 {
 		return KeptAside{}, nil, nil
@@ -150,19 +160,28 @@ func (o keepAside) apply(s *state) error {
 	switch {
 	case in.read && in.replaced: // or an abort would release the bytes of its copies
 		s.settle(&Intent{Bucket: in.Bucket, clears: in.clears, writes: in.ofUpload(), parts: in.parts})
-		return nil
 	case in.read && o.whole:
 		s.settle(in.Intent)
-		o.kept.Candidate = in.Key
-		return nil
-	case at < 0, !in.Fresh, !o.whole, s.admit(in.Blobs, s.head.Horizon) != nil:
-		return nil
+	case at < 0:
+	case !in.Fresh:
+		s.doubtWithoutIt(in.Intent)
+		o.kept.InDoubt = true
+	case o.whole && s.admit(in.Blobs, s.head.Horizon) == nil: // tables that held the write would have kept its bytes
+		s.settleInDoubt(in.Intent)
+		o.kept.InDoubt = true
 	}
-	s.conclude(in.First, Result{Refusal: object.ErrSuperseded}) // or a writer that is still at work could give the bytes a second name
-	v := parse(s, in.writes[at], codeVersion)
-	o.kept.Candidate = s.putCandidate(in.Bucket, in.Key, *v)
-	s.head.Objects++
-	s.head.Bytes += v.Size
-	s.count(in.Bucket, amountOf(v))
 	return nil
+}
+
+// doubtWithoutIt is settleInDoubt for a copy or a Complete, which gets no candidate: its bytes are its source's or its upload's.
+func (s *state) doubtWithoutIt(in *Intent) {
+	key := versionKey(in.Bucket, in.Key)
+	if old := load(s, key, codeVersion); old != nil {
+		s.putCandidate(in.Bucket, in.Key, *old)
+	}
+	placeholder := placeholderFor(in.Key, parse(s, in.writes[in.versionWrite()], codeVersion))
+	s.settle(&Intent{
+		Bucket: in.Bucket, writes: []Pair{{key, codec.Encode(placeholder, codeVersion)}},
+		objects: 1, bytes: placeholder.Size, growth: amountOf(&placeholder),
+	})
 }

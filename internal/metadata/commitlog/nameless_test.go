@@ -14,7 +14,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -250,11 +249,11 @@ func TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost(t *testing.T) 
 			}
 			report, err := s.rebuild(c, 2)
 			must(t, err)
-			if !strings.Contains(report, "key=k candidate=.salvaged/k/1") || !strings.Contains(report, `key=copy candidate=""`) {
+			if !strings.Contains(report, "key=k in_doubt=true") || !strings.Contains(report, "key=copy in_doubt=true") {
 				t.Errorf("the rebuild reported %q", report)
 			}
-			if s.sizeOf(c, "k") != 5000 || s.sizeOf(c, ".salvaged/k/1") != 7000 || recountOf(t, c).Needed() {
-				t.Errorf("the key has %d bytes and its candidate %d, and the counts lack %+v", s.sizeOf(c, "k"), s.sizeOf(c, ".salvaged/k/1"), recountOf(t, c))
+			if old, next := s.sizeOf(c, ".salvaged/k/1"), s.sizeOf(c, ".salvaged/k/2"); old != 5000 || next != 7000 || recountOf(t, c).Needed() {
+				t.Errorf("the candidates have %d and %d bytes, and the counts lack %+v", old, next, recountOf(t, c))
 			}
 
 			next := catalog.New(memkv.New())
@@ -317,6 +316,12 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 		"its judge had seen the intent applied": func(s *oldStore) {
 			s.cancel(s.put("k", 7000), false, func(e *catalog.Entry) { e.Applied = e.Number - 1 })
 		},
+		"its judge went on, and saw the intent applied": func(s *oldStore) {
+			s.cancel(s.put("k", 7000), false, func(*catalog.Entry) {})
+			next := s.decide(s.catalog.NewJudge(s.head()), s.plain(catalog.Collected{}))
+			next.Applied = next.Number - 2
+			s.log(next)
+		},
 		"its bucket has been deleted, and another has the name": func(s *oldStore) {
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
@@ -349,20 +354,28 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 	}
 }
 
-func TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		s := newOldStore(t)
-		s.acknowledgeAndCancel(s.put("k", 7000))
-		if size := s.sizeOf(s.catalog, "k"); size != 7000 {
-			t.Fatalf("before the rebuild the key has %d bytes", size)
+func TestARebuildFromANamelessLogServesNoVersionThatAWriteMayHaveReplaced(t *testing.T) {
+	for name, write := range map[string]func(*oldStore) catalog.Op{
+		"PUT":      func(s *oldStore) catalog.Op { return s.put("copy", 7000) },
+		"copy":     (*oldStore).copyOfSource,
+		"Complete": func(s *oldStore) catalog.Op { return s.complete("copy", 7000) },
+	} {
+		for _, before := range []int64{0, 5000} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newOldStore(t)
+				if before > 0 {
+					s.commit(s.put("copy", before))
+				}
+				s.acknowledgeAndCancel(write(s))
+				c := rebuilt(t, s.bucket)
+				found, err := c.Lookup(t.Context(), s.ref, "copy")
+				if err != nil || found.Version == nil || !found.Version.InDoubt() || s.sizeOf(c, ".salvaged/copy/1") != before && before > 0 {
+					t.Errorf("after a %s over %d bytes, the key holds %+v (%v)", name, before, found.Version, err)
+				}
+				snapshot, err := c.Snapshot(t.Context())
+				must(t, err)
+				must(t, storetest.CheckAccounts(t.Context(), snapshot))
+			})
 		}
-		switch size := s.sizeOf(rebuilt(t, s.bucket), "k"); {
-		case size == 5000:
-			failure = errors.New("the key is back at its earlier version")
-		case size != 7000:
-			t.Fatalf("after the rebuild the key has %d bytes", size)
-		}
-	})
-	knownissue.Expect(t, "bugs/late-entry-cancels-an-acknowledged-write.md", failure)
+	}
 }

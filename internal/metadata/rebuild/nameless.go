@@ -11,21 +11,25 @@ import (
 	"mayfly/internal/metadata/history"
 )
 
-// cancellationsBetween reads again what an interrupted rebuild has applied, for as long as that has nameless entries.
+// cancellationsBetween reads again what an interrupted rebuild has applied.
 func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position, applied uint64) (*catalog.Cancellations, error) {
 	found := catalog.NewCancellations()
-	for more := !r.trial && at.Level == 0; more && at.Number < applied; {
-		run, err := history.Fetch(ctx, r.bucket, at.Number+1, int(min(applied-at.Number, firstReplayBatch)), applied)
+	if r.trial || at.Level > 0 {
+		return found, nil
+	}
+	for entries, err := range history.ReadApplied(ctx, r.bucket, at.Number+1, applied) {
 		if err == nil {
-			err = found.Note(at, run.Entries)
+			err = found.Note(at, entries)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range run.Entries {
+		if !slices.ContainsFunc(entries, func(e catalog.Entry) bool { return e.Nameless() }) {
+			break // or on a slow bucket, a rebuild from this release's log would lose its progress
+		}
+		for _, e := range entries {
 			at = at.After(e)
 		}
-		more = slices.ContainsFunc(run.Entries, func(e catalog.Entry) bool { return e.Nameless() })
 	}
 	return found, nil
 }
@@ -34,8 +38,8 @@ func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position,
 func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) ([]byte, error) {
 	kept, data, err := found.KeepAside(ctx, r.catalog, head, verdicts{bucket: r.bucket}.isWhole)
 	if data != nil {
-		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key; the candidate, if there is one, has the version",
-			"bucket", kept.Bucket, "key", kept.Key, "candidate", kept.Candidate)
+		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key",
+			"bucket", kept.Bucket, "key", kept.Key, "in_doubt", kept.InDoubt)
 	}
 	return data, err
 }
