@@ -391,6 +391,7 @@ func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) er
 	c := cursor{snapshot: s, rest: r, page: bulkPage, bulk: true}
 	for p, ok := c.next(ctx); ok; p, ok = c.next(ctx) {
 		if err := visit(p); err != nil {
+			c.giveUp(ctx)
 			return err
 		}
 	}
