@@ -80,7 +80,7 @@ func (l *incarnation) admit(ctx context.Context, s *server, appender *Appender) 
 	if !known {
 		return
 	}
-	if err := appender.Admit(ctx, store); err != nil {
+	if err := outlastRejection(ctx, func() error { return appender.Admit(ctx, store) }); err != nil {
 		l.member.fail(err)
 	}
 }

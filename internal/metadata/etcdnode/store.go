@@ -22,12 +22,30 @@ func (m *Member) bucket() backing.Bucket {
 // process if the bucket refuses this member, or belongs to another catalog.
 func (m *Member) learnStore(ctx context.Context) {
 	for {
-		epochs, err := m.readEpochs(ctx)
+		var epochs identity.Epochs
+		err := outlastRejection(ctx, func() (err error) {
+			epochs, err = m.readEpochs(ctx)
+			return err
+		})
 		if errors.Is(err, backing.ErrRejected) || errors.Is(err, errSecondCatalog) {
 			m.fail(err)
 		}
 		if epochs.Last.Store != "" || !sleep.For(ctx, refusalPause) {
 			return
+		}
+	}
+}
+
+// rejectionsToExit in a row show that a member lacks a right. Fewer may be a proxy's, or come while a new right spreads.
+const rejectionsToExit = 5
+
+func outlastRejection(ctx context.Context, try func() error) error {
+	for rejections := 1; ; rejections++ {
+		if err := try(); !errors.Is(err, backing.ErrRejected) || rejections == rejectionsToExit {
+			return err
+		}
+		if !sleep.For(ctx, refusalPause) {
+			return nil
 		}
 	}
 }

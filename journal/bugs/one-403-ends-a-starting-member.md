@@ -1,0 +1,13 @@
+# One 403 from the bucket ended a member that was starting
+
+**State:** fixed. **Found by:** a tester, as a lead.
+
+**How it showed.** A proxy refused just the nth request of a restarted member, for n up to 22. Three of those starts ended with `find the last epoch in bucket`.
+
+**Cause.** A member exits if it lacks a right, so that the operator sees that at once. It took one rejection for proof.
+
+**Fix.** It now takes five in a row, for its tests of the bucket too.
+
+**Cost.** A member with wrong credentials exits 2 s later.
+
+**Test.** `TestAStartingMemberExitsOnlyIfTheBucketKeepsRejectingIt` in `internal/metadata/etcdnode`.
