@@ -399,3 +399,14 @@ func TestADeathBetweenAManifestAndItsCopyRaisesNoAlarm(t *testing.T) {
 }
 
 func toHeir(string) string { return "heir" }
+
+func TestATrialFailsLikeARebuildForAMarkBeyondTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := storetest.New(t)
+		grow(t, r, 5)
+		must(t, history.Mark{Number: 1000}.Write(t.Context(), r.Backing))
+		if proof, err := rebuild.Prove(t.Context(), r.Catalog, r.Backing); err != nil || proof.Rebuilds || len(proof.Faults) == 0 {
+			t.Errorf("the trial says %+v, %v", proof, err)
+		}
+	})
+}

@@ -44,12 +44,30 @@ func Prove(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket) (P
 	}
 	proof := Proof{Faults: append([]string{}, faults...)}
 	err = proof.rebuildAndCompare(ctx, live, bucket)
+	if err == nil {
+		err = checkNothingBeyond(ctx, live, bucket, proof.Entry)
+	}
 	proof.Rebuilds = err == nil
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, errDiffers) {
 		proof.Faults = append(proof.Faults, err.Error())
 		return proof, nil
 	}
 	return proof, err
+}
+
+// checkNothingBeyond fails if the bucket shows an entry applied that the catalog has not reached. A rebuild would
+// demand that entry, where the trial stops at the catalog's head.
+func checkNothingBeyond(ctx context.Context, live *catalog.Catalog, bucket backing.Bucket, reached uint64) error {
+	applied, err := history.LastKnownApplied(ctx, bucket, reached+1)
+	if err != nil || applied <= reached {
+		return err
+	}
+	now, err := live.Snapshot(ctx)
+	if err != nil || applied <= now.Head.Number {
+		return err
+	}
+	return fmt.Errorf("%w: it shows entry %d applied, though the live one is at entry %d: no repair deletes such a mark, checkpoint or entry of another history, so do that by hand",
+		errDiffers, applied, now.Head.Number)
 }
 
 var errDiffers = errors.New("the bucket gives another catalog than the live one")
