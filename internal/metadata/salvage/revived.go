@@ -5,7 +5,8 @@ package salvage
 //
 //   - The former owner's objects. Their stamps are lower than the bucket's incarnation, and they are moved aside.
 //   - The former owner's bucket. The present owner is then charged for more than the records give to that
-//     account, and the operator must say who gets the bucket.
+//     account, and the operator must say who gets the bucket. That one gets only the objects that the loss cannot have brought
+//     back, and those that were written after any of them. The others are moved aside.
 
 import (
 	"context"
@@ -13,6 +14,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/object"
 )
@@ -100,6 +103,47 @@ func (r *salvager) findRevived(ctx context.Context, bucket backing.Bucket, claim
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// divideClaimed follows findRevived. If nothing shows where a claimed bucket's last incarnation began, it lets that begin
+// with the first version that is certainly its own. Nobody is then known to own the earlier ones.
+func (r *salvager) divideClaimed(ctx context.Context, bucket backing.Bucket, left checkpoint.Manifest, claimants map[string][]string) error {
+	if len(claimants) == 0 {
+		return nil
+	}
+	above, err := tables.AboveLost(ctx, bucket, left)
+	if err != nil {
+		return err
+	}
+	certain, err := tables.NewScratch(ctx, bucket, above)
+	if err != nil {
+		return err
+	}
+	defer certain.Close()
+	for name := range claimants {
+		known, begins := r.owners[name], left.Position.Stamp+1
+		recorded, err := r.incarnationOf(ctx, name)
+		if err != nil {
+			return err
+		}
+		if known.at(left.Position.Stamp) != recorded {
+			continue
+		}
+		err = r.catalog.Versions(ctx, name, "", func(v object.Version) error {
+			record := catalog.VersionRecord(name, v)
+			found, _, err := certain.Get(ctx, record.Key)
+			if err == nil && slices.Equal(found[0], record.Value) {
+				begins = min(begins, max(v.Stamp, recorded))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		known[recorded] = ""
+		r.noteOwner(object.BucketRef{Name: name, Incarnation: begins}, "")
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/checkpoint"
@@ -131,11 +130,9 @@ func TestAFormerOwnerWhoHadAsManyBytesGetsNoneOfTheNewOnes(t *testing.T) {
 }
 
 func TestTheLossOfEveryRecordOfABucketGivesItsOwnerNothingOfTheFormerOnes(t *testing.T) {
-	var failure error
-	if holdersAfterALostHandover(t)["old"] == "heir" {
-		failure = errors.New("the bucket's new owner has got an object of the former one's")
+	if got := holdersAfterALostHandover(t); got["old"] != "operator" {
+		t.Errorf("the keys have gone to %v", got)
 	}
-	knownissue.Expect(t, "bugs/salvage-gives-away-a-former-owners-objects.md", failure)
 }
 
 func TestALostTableLeavesABucketThatNeverChangedHandsToItsOwner(t *testing.T) {

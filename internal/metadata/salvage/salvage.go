@@ -117,7 +117,10 @@ func (s *Salvaged) beginToEdit(ctx context.Context, lacksTables bool) (err error
 	if s.salvager, err = newSalvager(ctx, s.catalog); err != nil || !lacksTables {
 		return err
 	}
-	return s.salvager.findRevived(ctx, s.bucket, charged, s.distrusted)
+	if err := s.salvager.findRevived(ctx, s.bucket, charged, s.distrusted); err != nil {
+		return err
+	}
+	return s.salvager.divideClaimed(ctx, s.bucket, s.records.Base(), charged)
 }
 
 // putInDoubt does what any loss calls for, once there is one.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -184,23 +185,59 @@ func Read(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest, vis
 // WithoutLost reads all of a checkpoint, and returns one for NewScratch in which each table that cannot be read is empty.
 // What such a table recorded is undone: its keys are absent, or have the values that older tables give them.
 func WithoutLost(ctx context.Context, bucket backing.Bucket, m checkpoint.Manifest) (left checkpoint.Manifest, losses []error, _ error) {
-	var empty objstorage.MemObj
-	if err := newTableWriter(&empty).Close(); err != nil {
-		return m, nil, err
+	lost := map[string]bool{}
+	for _, table := range m.Tables {
+		if err := table.Verify(ctx, bucket); errors.Is(err, checkpoint.ErrIncomplete) {
+			losses = append(losses, err)
+			lost[table.Name] = true
+		} else if err != nil {
+			return m, nil, err
+		}
 	}
-	left = m
+	left, err := emptied(m, lost)
+	return left, losses, err
+}
+
+// AboveLost takes what WithoutLost has returned, and also empties each table in which a lost one may have hidden records.
+// So a record that both checkpoints have is none that the loss has brought back.
+func AboveLost(ctx context.Context, bucket backing.Bucket, left checkpoint.Manifest) (checkpoint.Manifest, error) {
+	t, err := openScratch(ctx, bucket, left)
+	if err != nil {
+		return left, err
+	}
+	defer t.Close()
+	levels, err := t.db.SSTables()
+	if err != nil {
+		return left, err
+	}
+	slices.Reverse(levels[0]) // so that the newer of any two that overlap comes first
+	var lost []pebble.SSTableInfo
+	beneath := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + ".sst"
+		beneath[name] = slices.ContainsFunc(lost, func(l pebble.SSTableInfo) bool {
+			return bytes.Compare(l.Smallest.UserKey, table.Largest.UserKey) <= 0 && bytes.Compare(table.Smallest.UserKey, l.Largest.UserKey) <= 0
+		})
+		if left.Files[name] != nil {
+			lost = append(lost, table)
+		}
+	}
+	return emptied(left, beneath)
+}
+
+// emptied returns a checkpoint in which the tables of some names have no records.
+func emptied(m checkpoint.Manifest, names map[string]bool) (checkpoint.Manifest, error) {
+	var empty objstorage.MemObj
+	err := newTableWriter(&empty).Close()
+	left := m
 	left.Files = maps.Clone(m.Files)
 	left.Tables = nil
 	for _, table := range m.Tables {
-		switch err := table.Verify(ctx, bucket); {
-		case errors.Is(err, checkpoint.ErrIncomplete):
-			losses = append(losses, err)
+		if names[table.Name] {
 			left.Files[table.Name] = empty.Data()
-		case err != nil:
-			return m, nil, err
-		default:
+		} else {
 			left.Tables = append(left.Tables, table)
 		}
 	}
-	return left, losses, nil
+	return left, err
 }
