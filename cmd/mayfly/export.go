@@ -24,6 +24,10 @@ type exportCommand struct {
 	Source      string  `arg:"" optional:"" help:"s3://BUCKET/PREFIX: every object whose key starts with PREFIX. Without it, the buckets are listed."`
 	Destination *string `arg:"" optional:"" help:"A folder, or s3://BUCKET/FOLDER in a plain bucket. Without it, the objects are listed."`
 
+	// AcceptPresumed gains the exit status 0 for a store that has died amid writes. It is off because one that is only paused looks the same, and may
+	// yet cancel them. Turn it on if you know that all nodes have ended. See journal/bugs/export-takes-a-silent-store-for-stopped.md.
+	AcceptPresumed bool `help:"Exit with 0 even if the versions of some keys are only presumed, as when the store has died amid their writes."`
+
 	Bucket backing.Flags `embed:""`
 	Target targetFlags   `embed:""`
 	outputFlags
@@ -35,7 +39,8 @@ format. The store may be running.
 
 Each object becomes DESTINATION/KEY, and replaces what has that name. Every byte is
 checked. Run it again to go on: it skips what it has written. A key that cannot be
-exported is reported, the rest go on, and the exit status is then 1.
+exported is reported, the rest go on, and the exit status is then 1. So it is if a
+key is written in a version that is only presumed.
 
 Examples:
 
@@ -46,7 +51,13 @@ Examples:
 }
 
 func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Logger) (err error) {
-	cfg := export.Config{Progress: &export.Progress{}}
+	cfg := export.Config{
+		Progress: &export.Progress{}, AcceptPresumed: c.AcceptPresumed,
+		Report: func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) },
+		Presumed: func(key string) {
+			logger.Warn("the bucket does not show whether this key's last write took effect, so its version is presumed", "key", key)
+		},
+	}
 	listsBuckets := strings.TrimPrefix(c.Source, "s3://") == "" && c.Destination == nil
 	if !listsBuckets {
 		if cfg.Bucket, cfg.Prefix, err = splitTarget(c.Source); err != nil {
@@ -58,10 +69,6 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	}
 	if c.Destination == nil {
 		return c.list(ctx, cfg, out)
-	}
-	cfg.Report = func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) }
-	cfg.Presumed = func(key string) {
-		logger.Warn("the store has stopped amid a write, which is exported as its next start would decide it", "key", key)
 	}
 	if !strings.Contains(*c.Destination, "://") && !strings.HasPrefix(*c.Destination, "s3:") { // s3:/name is a slip, and not a folder
 		return c.exportToFolder(ctx, cfg, *c.Destination, out)
@@ -158,7 +165,7 @@ func (c *exportCommand) list(ctx context.Context, cfg export.Config, out io.Writ
 			return line(map[string]any{"bucket": b.Name, "owner": b.Owner, "created": b.Created}, b.Created, b.Owner, "s3://"+b.Name)
 		})
 	} else {
-		err = export.Objects(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, func(v object.Version) error {
+		err = export.List(ctx, cfg, func(v object.Version) error {
 			return line(map[string]any{
 				"key": v.Key, "size": v.Size, "modified": v.Modified, "etag": v.ETag, "headers": v.Headers, "metadata": v.Metadata, "tags": v.Tags,
 			}, v.Modified, v.Size, v.Key)

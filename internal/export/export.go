@@ -84,8 +84,11 @@ type Config struct {
 	Progress       *Progress
 	// Report is told of each key that is left out, one at a time.
 	Report func(key string, reason error)
-	// Presumed is told of each key whose write was under way when the store stopped. It gets the version that the store's next start gives it.
+	// Presumed is told of each key whose version the bucket alone does not prove. If the store fell silent amid its write, it gets
+	// the version that a restart would give it. If the log of 505ead59 may have lost its write, it gets the one before.
 	Presumed func(key string)
+	// AcceptPresumed spares ErrPresumed.
+	AcceptPresumed bool
 }
 
 // export is one call of Run.
@@ -98,7 +101,7 @@ type export struct {
 	failuresInARow int
 }
 
-// Run returns nil once every object has been written or reported.
+// Run returns nil, or ErrPresumed, once every object has been written or reported.
 func Run(ctx context.Context, cfg Config) error {
 	e := &export{Config: cfg, reads: semaphore.NewWeighted(parallelReads), memory: semaphore.NewWeighted(memoryLimit)}
 	e.buffers.Limit = memoryLimit / 2
@@ -107,16 +110,16 @@ func Run(ctx context.Context, cfg Config) error {
 	keys := lookahead{visit: func(v object.Version, hasKeysBelow bool) {
 		objects.Go(func() error { return e.note(ctx, v.Key, e.object(ctx, v, hasKeysBelow)) })
 	}}
-	err := objectsOf(ctx, e.Store, e.Bucket, e.Prefix, func(v object.Version) error {
+	err := List(ctx, cfg, func(v object.Version) error {
 		keys.add(v)
 		return ctx.Err()
-	}, e.Presumed)
+	})
 	if undecided, some := errors.AsType[UndecidedError](err); some {
 		for _, key := range undecided.Keys {
 			err = e.note(ctx, key, errUndecided)
 		}
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, ErrPresumed) {
 		keys.reach("")
 	}
 	if stopped := objects.Wait(); stopped != nil {

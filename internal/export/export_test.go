@@ -31,6 +31,8 @@ func must(t *testing.T, err error) {
 
 // rig is a store with the bucket "b", and a folder to export to, which is alone in its parent.
 type rig struct {
+	knownDead bool
+	wantedEnd error
 	*storetest.Rig
 	t   *testing.T
 	ref object.BucketRef
@@ -74,7 +76,11 @@ func (r rig) export(prefix string) (_ *Progress, reported []string) {
 		reported = append(reported, key)
 	}}
 	cfg.Presumed = func(string) {}
-	must(r.t, errors.Join(Run(r.t.Context(), cfg), folder.Close()))
+	cfg.AcceptPresumed = r.knownDead
+	if err := Run(r.t.Context(), cfg); err != r.wantedEnd {
+		r.t.Fatalf("the export ends with %v, want %v", err, r.wantedEnd)
+	}
+	must(r.t, folder.Close())
 	slices.Sort(reported)
 	return cfg.Progress, reported
 }

@@ -74,6 +74,21 @@ func Objects(ctx context.Context, store backing.Bucket, bucket, prefix string, v
 	return objectsOf(ctx, store, bucket, prefix, visit, func(string) {})
 }
 
+// ErrPresumed ends an export that has visited every key.
+var ErrPresumed = errors.New("the versions of some keys are only presumed: run this again once the store serves, or pass --accept-presumed if all its nodes have ended")
+
+// List is Objects for what Run would export, and like that fails if a version is presumed.
+func List(ctx context.Context, cfg Config, visit func(object.Version) error) error {
+	var doubt error
+	err := objectsOf(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, visit, func(key string) {
+		cfg.Presumed(key)
+		if !cfg.AcceptPresumed {
+			doubt = ErrPresumed
+		}
+	})
+	return cmp.Or(err, doubt)
+}
+
 // objectsOf also tells presumed what Config.Presumed is told.
 func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error, presumed func(key string)) error {
 	exists := false
@@ -132,6 +147,13 @@ type source struct {
 }
 
 func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pair) error) error {
+	cancelled, err := s.Cancelled(ctx)
+	if err != nil {
+		return err
+	}
+	for _, in := range cancelled {
+		s.presumed(in.Key)
+	}
 	var leftOut []string
 	for r.From < r.To {
 		page, end, err := s.nextPage(ctx, r)

@@ -41,6 +41,7 @@ The other callers of `history.Create` store void entries, empty objects, or byte
 The log alone cannot say whether the write was acknowledged: a client that hung up leaves the same two entries. To settle it would be a guess, and readers may have seen the old version since.
 At first the key kept its old version beside a report, since nearly all such cancellations were never acknowledged. A tester of the log's fixes objected that this is a wrong answer in the other cases.
 Two more signs now clear a cancellation: a Recall, and a later entry of the same judge that has seen the intent applied. A busy store nearly always has the second.
+An export names such a key and exits with 1, and a backup names it. Candidates are counted, and may take an account over its quota: to drop one for that would lose the write.
 A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
 A tester of this fix, who did not write it, broke the first version in four ways, all since mended. The recount was logged before the checkpoint, so a rebuild in between kept the counts without their records.
 A candidate went to the next owner of a deleted bucket's name, and a refused PUT was kept although its bytes had been released. And only the first entry after the checkpoint was looked at, which missed an upgrade that had once been taken back.

@@ -120,6 +120,16 @@ func (e *Entry) changes(key string) bool {
 	return changed
 }
 
+// Found returns the writes that would have made a version.
+func (f *Cancellations) Found() (found []Intent) {
+	for _, in := range f.cancelled {
+		if !in.replaced && in.versionWrite() >= 0 {
+			found = append(found, *in.Intent)
+		}
+	}
+	return found
+}
+
 // KeptAside is a cancelled write that may have been acknowledged.
 type KeptAside struct {
 	Bucket, Key string

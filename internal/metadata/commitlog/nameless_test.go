@@ -379,3 +379,20 @@ func TestARebuildFromANamelessLogServesNoVersionThatAWriteMayHaveReplaced(t *tes
 		}
 	}
 }
+
+func TestAViewNamesTheWritesThatANamelessLogMayHaveLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		s.acknowledgeAndCancel(s.put("k", 7000))
+		view, err := rebuild.OpenView(t.Context(), s.bucket)
+		must(t, err)
+		defer view.Close()
+		for _, want := range []int{1, 0} {
+			if cancelled, err := view.Cancelled(t.Context()); err != nil || len(cancelled) != want {
+				t.Errorf("it names %d, want %d: %v", len(cancelled), want, err)
+			}
+			s.commit(s.put("k", 8000))
+			must(t, view.Advance(t.Context()))
+		}
+	})
+}

@@ -14,7 +14,13 @@ import (
 // cancellationsBetween reads again what an interrupted rebuild has applied.
 func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position, applied uint64) (*catalog.Cancellations, error) {
 	found := catalog.NewCancellations()
-	if r.trial || at.Level > 0 {
+	if r.trial { // whose rounds share what they find, until one begins at a checkpoint
+		if at.Number == applied {
+			*r.cancellations = *found
+		}
+		return r.cancellations, nil
+	}
+	if at.Level > 0 {
 		return found, nil
 	}
 	for entries, err := range history.ReadApplied(ctx, r.bucket, at.Number+1, applied) {
@@ -42,4 +48,18 @@ func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catal
 			"bucket", kept.Bucket, "key", kept.Key, "in_doubt", kept.InDoubt)
 	}
 	return data, err
+}
+
+// Cancelled returns the writes for which a rebuild would change or doubt what the view shows.
+func (v *View) Cancelled(ctx context.Context) (cancelled []catalog.Intent, _ error) {
+	for _, in := range v.cancellations.Found() {
+		whole, err := verdicts{bucket: v.bucket}.isWhole(ctx, &in)
+		if err != nil {
+			return nil, err
+		}
+		if (whole || !in.Fresh) && slices.ContainsFunc(in.Written(), v.wanted.Contains) {
+			cancelled = append(cancelled, in)
+		}
+	}
+	return cancelled, nil
 }

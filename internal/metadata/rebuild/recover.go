@@ -96,6 +96,8 @@ type recovery struct {
 	logger  *slog.Logger // a trial needs none
 	last    uint64       // the entry after which to stop, if the log goes further
 	trial   bool         // the catalog will not serve, and nothing is written to the bucket
+	// cancellations are what the earlier rounds of a trial have found.
+	cancellations *catalog.Cancellations
 	// stopsAtLoneCopy, if set, is called where a trial ends before an entry that a rebuild would first have to mend.
 	// It is told whether the rest of the log is void, and so changes nothing whoever wins those numbers.
 	stopsAtLoneCopy func(restIsVoid bool)

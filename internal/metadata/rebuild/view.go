@@ -31,8 +31,9 @@ type View struct {
 	// and that some entry from there on is not void.
 	atLoneCopy bool
 	// private says that the view has entries which the log may not share.
-	private bool
-	guess   *Guess
+	private       bool
+	guess         *Guess
+	cancellations *catalog.Cancellations
 }
 
 // OpenView returns a view of all that was acknowledged before the call. It works until ctx ends, and must be closed.
@@ -55,7 +56,7 @@ func OpenViewOf(ctx context.Context, bucket backing.Bucket, wanted catalog.Range
 
 func newView(ctx context.Context, bucket backing.Bucket) (*View, error) {
 	kv, err := tables.NewScratch(ctx, bucket, checkpoint.Manifest{})
-	return &View{Catalog: catalog.New(kv), kv: kv, bucket: bucket}, err
+	return &View{Catalog: catalog.New(kv), kv: kv, bucket: bucket, cancellations: catalog.NewCancellations()}, err
 }
 
 // Advance moves the view to the present end of the log. Earlier snapshots of it can no longer be read.
@@ -130,7 +131,7 @@ func (v *View) LastEntry() uint64 { return v.lastEntry }
 
 func (v *View) nextRound(last uint64) recovery {
 	v.rounds++
-	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true}
+	return recovery{catalog: v.Catalog, bucket: v.bucket, epoch: v.rounds, last: last, trial: true, cancellations: v.cancellations}
 }
 
 // Tables returns what holds the view's records.
