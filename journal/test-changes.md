@@ -2147,3 +2147,5 @@ No bug and no rule of `make planted` has changed. [The runs](checks-that-can-fai
 | `TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey`, an expected failure | It wanted the new version, which [the log cannot know](bugs/late-entry-cancels-an-acknowledged-write.md). `…ServesNoVersionThatAWriteMayHaveReplaced` wants the key in doubt, for copies and Completes too | not checked |
 | `TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost` | It wanted the earlier version at the key. It now wants both as candidates | not checked |
 | `TestACopyThatItsServerDoesNotVouchForIsReadBack` | It also forbids the DELETE of a garbled copy | not checked |
+| `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped`, an expected failure, and `TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported` | They wanted opposite things of [like buckets](bugs/export-takes-a-silent-store-for-stopped.md). Both now want the export to fail. The second still wants the file, and success on the operator's word | not checked |
+| `TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched` | It demanded [the bug](bugs/earlier-key-stops-backups.md). `…IsTakenOnlyByItsOwnHistory` wants that refusal for another store, and for one that was put back | not checked |

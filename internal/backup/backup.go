@@ -126,7 +126,7 @@ func (r *run) run(ctx context.Context) (Result, error) {
 }
 
 func (r *run) begin(ctx context.Context) (err error) {
-	if r.target, err = claim(ctx, r.Target, r.Store, r.Reached.Number); err != nil {
+	if r.target, err = r.claim(ctx); err != nil {
 		return err
 	}
 	if err := r.Prepare(ctx); err != nil {
@@ -134,7 +134,7 @@ func (r *run) begin(ctx context.Context) (err error) {
 	}
 	r.stored = map[string]checkpoint.Table{}
 	r.last, err = history.NewestCheckpoint(ctx, r.target)
-	if errors.Is(err, checkpoint.ErrIncomplete) {
+	if isUnusable(err) {
 		r.Logger.Warn("the last backup is damaged, and this one will replace it", "error", err)
 		return nil
 	}
@@ -146,6 +146,11 @@ func (r *run) begin(ctx context.Context) (err error) {
 		r.stored[table.Hash] = table
 	}
 	return err
+}
+
+// isUnusable reports whether an object of the target is damaged, or under a KMS key that is refused.
+func isUnusable(err error) bool {
+	return errors.Is(err, checkpoint.ErrIncomplete) || errors.Is(err, object.ErrKeyRefused)
 }
 
 // copyState takes a later moment if the store has deleted something that it needs. That may be
@@ -209,6 +214,9 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 	if view.Guess() != nil {
 		return nil, errUndecided
 	}
+	if err := r.reportCancelled(ctx, view); err != nil {
+		return nil, err
+	}
 	m := checkpoint.New(partPrefix, at)
 	m.Backup = true
 	if err := r.leaveTrace(ctx, m); err != nil {
@@ -252,7 +260,7 @@ func (r *run) copyTable(ctx context.Context, table checkpoint.Table, folder stri
 	for part := 0; part < len(had.CRCs) && err == nil; part++ { // one at a time, which bounds the memory
 		_, err = had.ReadPart(ctx, r.target, part)
 	}
-	if found && !errors.Is(err, checkpoint.ErrIncomplete) && !errors.Is(err, object.ErrKeyRefused) {
+	if found && !isUnusable(err) {
 		return had, err
 	}
 	return table.CopyTo(ctx, r.Source, r.target, folder)

@@ -77,13 +77,27 @@ func TestABackupReplacesWhatItsTargetHasUnderADisabledKey(t *testing.T) {
 	})
 }
 
-func TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched(t *testing.T) {
+func TestATargetWhoseRecordIsUnderADisabledKeyIsTakenOnlyByItsOwnHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()
+		putBack, err := open(t, copyOf(t, s.bucket))
+		must(t, err)
+		s.checkpoint()
 		s.backUp(to)
-		before := to.Keys()
-		if _, err := Run(t.Context(), s.config(underEarlierKey(to))); !errors.Is(err, ErrRefused) || !slices.Equal(to.Keys(), before) {
-			t.Errorf("the backup ends with %v, and leaves %q of %q", err, to.Keys(), before)
+		before, disabled := to.Keys(), underEarlierKey(to)
+		for _, other := range []*site{newSite(t, "a"), putBack} {
+			if _, err := Run(t.Context(), other.config(disabled)); !errors.Is(err, ErrRefused) || !slices.Equal(to.Keys(), before) {
+				t.Errorf("the backup ends with %v, and leaves %q of %q", err, to.Keys(), before)
+			}
 		}
+		cfg := s.config(disabled)
+		cfg.ReplaceSegment, cfg.TrustTarget = disabled.replace, true
+		_, err = Run(t.Context(), cfg)
+		must(t, err)
+		for _, key := range to.Keys() {
+			_, err := disabled.Get(t.Context(), key)
+			must(t, err)
+		}
+		expectOneOf(t, to, s.written)
 	})
 }

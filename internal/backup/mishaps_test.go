@@ -56,6 +56,7 @@ func TestABucketThatHasGoneBackAndOnDoesNotReplaceItsBackup(t *testing.T) {
 		}
 		again.expectRefusal(to)
 		expectOneOf(t, to, s.written)
+		s.backUp(to)
 	})
 }
 
@@ -257,7 +258,7 @@ func TestOnlyASalvageEndsTheNoteOfLeftovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()
 		s.backUp(to)
-		_, err := claim(t.Context(), to, s.config(to).Store, 0)
+		_, err := (&run{Config: Config{Target: to, Store: s.config(to).Store}}).claim(t.Context())
 		must(t, err)
 		restored, err := open(t, to)
 		must(t, err)

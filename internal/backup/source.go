@@ -46,6 +46,28 @@ func (r *run) leaveTrace(ctx context.Context, next checkpoint.Manifest) error {
 	return r.Source.Put(ctx, traceOf(next.Folder), backing.AnyEncryption, []byte(restores))
 }
 
+// checkHistory is checkLastTrace before the run has read the store.
+func (r *run) checkHistory(ctx context.Context) error {
+	restores, err := r.restoresUpTo(ctx, r.Reached.Number)
+	if err != nil {
+		return err
+	}
+	return r.checkLastTrace(ctx, restores)
+}
+
+// knowByTrace is for a target whose record cannot be read. A listing still gives the name of its backup's trace, which only this store can have.
+func (r *run) knowByTrace(ctx context.Context, unreadable error) error {
+	r.TrustTarget = false // its segments are probably under the same key
+	finished, err := r.lastFinished(ctx)
+	if err == nil {
+		err = r.checkHistory(ctx)
+	}
+	if errors.Is(err, ErrRefused) || err == nil && finished == 0 {
+		return fmt.Errorf("%w: nothing shows that its backup is of this store's history, so enable its KMS key for one more backup, or use an empty bucket: %w", ErrRefused, unreadable)
+	}
+	return err
+}
+
 // restoresUpTo names the restores of the history that ends at an entry. A salvage that lies beyond it is left out,
 // whether it was never published, or only after this run had read the store.
 func (r *run) restoresUpTo(ctx context.Context, last uint64) (string, error) {
@@ -61,21 +83,39 @@ func (r *run) restoresUpTo(ctx context.Context, last uint64) (string, error) {
 
 // checkLastTrace fails if the target has a finished backup, unless the store has its trace, with these restores.
 func (r *run) checkLastTrace(ctx context.Context, restores string) error {
-	folder := r.last.Folder
+	folders, err := r.lastFolders(ctx)
+	for _, folder := range folders {
+		err = cmp.Or(err, r.checkTrace(ctx, folder, restores))
+	}
+	return err
+}
+
+// lastFolders returns the folder of the target's finished backup, if it has one. Without its manifest, it returns all that have its number.
+func (r *run) lastFolders(ctx context.Context) (folders []string, _ error) {
 	finished, err := r.lastFinished(ctx)
 	if err != nil || finished == 0 {
-		return err
+		return nil, err
 	}
-	if finished != r.last.Position.Number { // its manifest is lost or damaged, but its tables and bytes may be all there
-		parts, err := keysUnder(ctx, r.target, history.Numbered(partPrefix, finished), func(key string) bool {
-			_, _, ours := checkpoint.FolderOf(key)
-			return ours
-		})
-		if err != nil || len(parts) == 0 {
-			return cmp.Or(err, errUntraced)
+	last, err := history.NewestCheckpoint(ctx, r.Target)
+	if err != nil && !isUnusable(err) {
+		return nil, err
+	}
+	if err == nil && last.Position.Number >= finished {
+		return []string{last.Folder}, nil
+	}
+	err = backing.Walk(ctx, r.Target, history.Numbered(partPrefix, finished), "", func(e backing.Entry) error {
+		if folder, _, ours := checkpoint.FolderOf(e.Key); ours {
+			folders = append(folders, folder)
 		}
-		folder, _, _ = checkpoint.FolderOf(parts[0])
+		return nil
+	})
+	if len(folders) == 0 {
+		return nil, cmp.Or(err, errUntraced)
 	}
+	return slices.Compact(folders), err
+}
+
+func (r *run) checkTrace(ctx context.Context, folder, restores string) error {
 	then, err := r.Source.Get(ctx, traceOf(folder))
 	if errors.Is(err, object.ErrKeyRefused) { // restores are only ever added, so the trace's size tells as much
 		trace, _, err := backing.Find(ctx, r.Source, traceOf(folder))
@@ -92,11 +132,11 @@ func (r *run) checkLastTrace(ctx context.Context, restores string) error {
 
 // lastFinished returns the number of the target's last backup, as far as a mark or a manifest's key shows it, or 0.
 func (r *run) lastFinished(ctx context.Context) (uint64, error) {
-	mark, err := history.NewestMark(ctx, r.target)
+	mark, err := history.NewestMark(ctx, r.Target)
 	if err != nil {
 		return 0, err
 	}
-	key, err := history.NewestKey(ctx, r.target)
+	key, err := history.NewestKey(ctx, r.Target)
 	number, _ := history.NumberIn(key, history.ManifestPrefix)
 	return max(mark.Number, number), err
 }
@@ -113,6 +153,15 @@ func (r *run) checkOutside(ctx context.Context, store *rebuild.View) error {
 	found, err := store.Lookup(ctx, b.BucketRef, r.target.recordKey())
 	if found.Version != nil && slices.Equal(found.Version.Inline, r.target.record) {
 		return fmt.Errorf("%w: it is a bucket of the store itself, and would be lost with it", ErrRefused)
+	}
+	return err
+}
+
+// reportCancelled names the writes that only the tables of a running store of 505ead59 may have. Its upgrade saves them, for the next backup.
+func (r *run) reportCancelled(ctx context.Context, store *rebuild.View) error {
+	cancelled, err := store.Cancelled(ctx)
+	for _, in := range cancelled {
+		r.Logger.Error("an earlier release has cancelled a write that it may have acknowledged, and the backup lacks it: back up again after the upgrade", "bucket", in.Bucket, "key", in.Key)
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func TestAStrayMarkHidesNoBackupBesideAnUnfinishedRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, s, to := t.Context(), newSite(t, "a"), backingtest.New()
 		s.backUp(to)
-		_, err := claim(ctx, to, s.config(to).Store, 0)
+		_, err := (&run{Config: s.config(to)}).claim(ctx)
 		must(t, errors.Join(err, history.Mark{Number: 100}.Write(ctx, to)))
 		read, err := WithoutStrays(ctx, to)
 		must(t, err)

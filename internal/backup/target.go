@@ -61,7 +61,8 @@ type target struct {
 func (t target) recordKey() string { return history.Numbered(identity.BackupPrefix, t.run) }
 
 // claim is rule 1. It writes nothing unless the bucket is empty, or holds backups of that store.
-func claim(ctx context.Context, bucket backing.Bucket, of identity.Store, reached uint64) (target, error) {
+func (r *run) claim(ctx context.Context) (target, error) {
+	bucket, of, reached := r.Target, r.Store, r.Reached.Number
 	if err := checkUnopened(ctx, bucket); err != nil {
 		return target{}, err
 	}
@@ -75,8 +76,14 @@ func claim(ctx context.Context, bucket backing.Bucket, of identity.Store, reache
 	} else {
 		earlier, err = readRun(ctx, bucket, last, of)
 	}
+	if errors.Is(err, object.ErrKeyRefused) {
+		err = r.knowByTrace(ctx, err)
+	}
 	if err == nil {
 		err = discardStrays(ctx, bucket)
+	}
+	if err == nil && reached > earlier.Reached { // another history's number would shut the right one out
+		err = r.checkHistory(ctx)
 	}
 	if err != nil {
 		return target{}, err
@@ -117,9 +124,6 @@ func checkEmpty(ctx context.Context, bucket backing.Bucket) error {
 func readRun(ctx context.Context, bucket backing.Bucket, run uint64, of identity.Store) (record runRecord, _ error) {
 	key := history.Numbered(identity.BackupPrefix, run)
 	data, err := bucket.Get(ctx, key)
-	if errors.Is(err, object.ErrKeyRefused) { // it may be another store's backup, or hold what this store has lost
-		return record, fmt.Errorf("%w: nothing shows whose backup it is, so enable its KMS key for one more backup, or use an empty bucket: %w", ErrRefused, err)
-	}
 	if err != nil {
 		return record, err
 	}

@@ -135,6 +135,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Members that spelt the bucket's endpoint differently formed no store, and logged no reason](founders-in-other-words-wait-in-silence.md)
 - [Four slips around commits](four-slips-around-commits.md)
 - [After salvage nothing named the lost writes' bytes, and `fsck --repair --skip-rebuild` did nothing in silence](fsck-hides-the-lost-writes.md)
+- [fsck passed a bucket that no rebuild would accept](fsck-ignores-a-mark-beyond-the-log.md)
 - [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
 - [`fsck --read` called sound objects spoilt during an outage](fsck-takes-failed-reads-for-damage.md)
 - [In a full catalog, an object's grant could not be revoked](full-catalog-keeps-a-grant.md)
@@ -151,6 +152,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
 - [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
 - [Gateways that are upgraded first do not save a write that 505ead59 has cancelled](gateways-first-miss-a-cancelled-write.md)
+- [A full catalog that had been emptied refused writes for five more minutes](given-up-scan-keeps-a-catalog-full.md)
 - [With a bucket that took over 2 s a request, no gateway became ready](guard-gives-up-on-a-slow-bucket.md)
 - [A guest who was taken out of an object's ACL could still read it with a ticket](guest-keeps-a-ticket.md)
 - [A guest's ticket outlived its object's return as a private one, and ended with a wider ACL](guest-ticket-outlives-a-return.md)
@@ -361,6 +363,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After an upgrade, or beside one fast clock, untouched objects counted as modified](old-objects-count-as-late.md)
 - [After a failover and the way back, the members served the other bucket with no new restore](old-restore-admits-another-store.md)
 - [After an upgrade, old agents gave their clients 421, or ignored the upgraded gateways](older-agent-passes-on-421.md)
+- [One 403 from the bucket ended a member that was starting](one-403-ends-a-starting-member.md)
 - [One damaged part of a checkpoint stopped all writes, and could not be salvaged](one-damaged-part-stops-all-writes.md)
 - [One key's stalled requests shut a gateway](one-key-takes-every-connection.md)
 - [One link's outage let another's objects be served after their KMS key was disabled](one-outage-excuses-every-key.md)
@@ -401,6 +404,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A replaced immutable object outlasted a restart of every gateway](recalled-object-outlasts-restarts.md)
 - [At the start of a storm, recovery could send the bucket more reads than its budget](recovery-passes-its-budget.md)
 - [A request that got 503 was in no log with its cause](refusal-is-not-logged.md)
+- [A refused backup from a copy of the store shut the original out of its target](refused-backup-shuts-out-the-store.md)
 - [A refused change of a linked key aborted another client's upload](refused-change-aborts-an-upload.md)
 - [Refused Completes of an upload with 10,000 parts held up everybody's writes](refused-completes-stall-the-log.md)
 - [A key that may only read pinned 3 GB with refused deletes](refused-deletes-pin-memory.md)
