@@ -32,7 +32,8 @@ type monitor struct {
 
 	mu      sync.Mutex
 	table   route.Table
-	problem error // of the last probe that failed, or whose gateway was out of touch
+	wrote   time.Time // when a gateway last acknowledged a write
+	problem error     // of the last probe that failed, or whose gateway was out of touch
 }
 
 func (m *monitor) view() route.View {
@@ -49,6 +50,19 @@ func (m *monitor) await(addresses ...string) {
 	for _, address := range addresses {
 		m.table.Awaited(address)
 	}
+}
+
+func (m *monitor) noteAcknowledged(address string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.table.Acknowledged(address)
+	m.wrote = time.Now()
+}
+
+func (m *monitor) lastAcknowledged() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.wrote
 }
 
 // awaitedHealth returns the health of a gateway that a request is waiting for.

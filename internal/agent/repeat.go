@@ -53,6 +53,13 @@ func (u *upload) overdue() bool {
 	return arrived != nil && time.Since(*arrived) > repeatWithin
 }
 
+// hopeless reports whether to stop waiting for a repeat. While other writes succeed, the store is only busy, and a 503
+// would waste the work that has been done.
+func (u *upload) hopeless(lastAcknowledged time.Time) bool {
+	arrived := u.arrived.Load()
+	return u.overdue() && time.Since(lastAcknowledged) > repeatWithin || arrived != nil && time.Since(*arrived) > silenceLimit
+}
+
 func (u *upload) repeatHeader() string {
 	return fmt.Sprint(time.Since(u.began).Milliseconds(), " ", u.id)
 }

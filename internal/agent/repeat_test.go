@@ -415,3 +415,19 @@ func TestAnUploadWhoseGatewayDiesGoesOnAtAnotherIfTheAgentHasRoomForIt(t *testin
 		})
 	}
 }
+
+func TestASlowRepeatIsAwaitedWhileOtherWritesSucceed(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := random(1000)
+	etag := fmt.Appendf(nil, "%x", md5.Sum(data))
+	s.loseAnswers(func(*site) {
+		for _, g := range s.gateways {
+			g.relayed.Store(func(answer []byte) {
+				for began := time.Now(); bytes.Contains(answer, etag) && time.Since(began) < 11*time.Second; time.Sleep(route.Tick) {
+					s.do("PUT /bkt/other", nil)
+				}
+			})
+		}
+	})
+	s.do("PUT /bkt/k", data).is(200)
+}

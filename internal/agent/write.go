@@ -44,11 +44,14 @@ func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	if !a.buckets.knows(r) {
 		request = request.with(protocol.KindHeader, "1")
 	}
-	for ; ; request = request.with(protocol.RepeatHeader, u.repeatHeader()) {
+	for {
 		c, err := a.connect(r, u.failed)
 		if err != nil {
 			a.failWrite(u, u.failed, err)
 			return
+		}
+		if u.tries > 0 { // only now, or the wait for a connection would count as the client's delay
+			request = request.with(protocol.RepeatHeader, u.repeatHeader())
 		}
 		answered := a.tryWrite(u, c, a.signer.lend(request))
 		if answered {
@@ -71,7 +74,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	isRepeat := u.tries > 1
 	go a.watchWrite(ctx, c.address, cancel, func(view route.View) bool {
 		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
-			return u.overdue()
+			return u.hopeless(a.monitor.lastAcknowledged())
 		}
 		return a.buckets.leaves(u, view, c.address) && !u.unrepeatable.Load() && !u.overdue() && !u.long.Load()
 	})
@@ -102,6 +105,9 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		return true
 	}
 	a.buckets.learn(u, response)
+	if response.StatusCode/100 == 2 && u.id != earlier { // only a write through the log gets an id
+		a.monitor.noteAcknowledged(c.address)
+	}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		a.monitor.await(c.address)
 		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 is followed by one at most.

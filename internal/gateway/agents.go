@@ -61,8 +61,9 @@ func (g *gateway) agentStatus() protocol.Status {
 	if tag := g.storeTag.Load(); tag != 0 {
 		status.Cluster = strconv.FormatUint(tag, 16)
 	}
-	status.InTouch = g.roster.Age() < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
-	status.CutOff = g.roster.Age() > cutOffLimit
+	silence := g.catalogSilence()
+	status.InTouch = silence < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
+	status.CutOff = silence > cutOffLimit
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
 			status.Slow = member.Slow || g.bucketWatch.Unheard()
@@ -70,6 +71,10 @@ func (g *gateway) agentStatus() protocol.Status {
 	}
 	return status
 }
+
+// catalogSilence is how old the latest word from the catalog is. Any read counts, because on full cores the roster's
+// beat, which is several calls in a row, is late long before clients' lookups are.
+func (g *gateway) catalogSilence() time.Duration { return min(g.roster.Age(), g.catalog.Age()) }
 
 // gatewayList is what agents are told of all gateways.
 type gatewayList struct {

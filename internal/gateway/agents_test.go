@@ -5,7 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/store"
+	"mayfly/internal/store/storetest"
 )
 
 func TestARestartedGatewayLetsAgentsRenewBeforeAnythingIsCollected(t *testing.T) {
@@ -24,4 +26,15 @@ func TestARestartedGatewayLetsAgentsRenewBeforeAnythingIsCollected(t *testing.T)
 			t.Error(err)
 		}
 	})
+}
+
+func TestAGatewayWhoseLookupsSucceedIsInTouchThoughItsRosterIsLate(t *testing.T) {
+	g := &gateway{roster: membership.New(nil, membership.Gateway{}, nil), catalog: storetest.New(t).Catalog}
+	asked := time.Now()
+	if _, err := g.catalog.Snapshot(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if silence := g.catalogSilence(); silence > time.Since(asked) {
+		t.Errorf("the catalog is said to have been silent for %v", silence)
+	}
 }

@@ -212,3 +212,23 @@ func TestAWriteOnAGatewayThatIsPausedWhileItDrainsIsAbandoned(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatAcknowledgesWritesKeepsThemThoughItsProbesAreLate(t *testing.T) {
+	for name, answer := range map[string]func(*Table){
+		"late":         func(*Table) {},
+		"out of touch": func(t *Table) { t.Answered("a", protocol.Status{}) },
+	} {
+		table := tableOf("a", "b")
+		for range 2 * lostTicks {
+			table.Acknowledged("a")
+			pass(table, 1, func() { answer(table) })
+			if view := table.View(); view.Leaves("a") || view.Abandons("a") {
+				t.Fatalf("%s: its writes are taken from it", name)
+			}
+		}
+		pass(table, falteringTicks-1, func() { answer(table) })
+		if !table.View().Leaves("a") {
+			t.Errorf("%s: it keeps them though it acknowledges no more", name)
+		}
+	}
+}

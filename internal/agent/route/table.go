@@ -51,7 +51,7 @@ const informants = 2
 // Table is what an agent knows of the gateways. It is for one goroutine at a time.
 //
 // Whether a gateway is fit is judged by its own answers, because those tell within a second of
-// a pause or a partition, and the lists that gateways give take three. Only probes count: if a
+// a pause or a partition, and the lists that gateways give take three. Only probes count against it: if a
 // client's request could make a gateway look unfit, one odd request would condemn each of them in turn.
 //
 // But 5,000 agents cannot all probe 72 gateways twice a second. So a gateway keeps the health
@@ -187,6 +187,14 @@ func (t *Table) Unanswered(address string, closed bool) {
 		r.broken = true
 		r.rested = 0
 		r.closed = closed && (r.closed || r.silent < silentTicks)
+	}
+}
+
+// Acknowledged notes that a gateway has just made a write. It is then alive and in touch, however late its probes are.
+func (t *Table) Acknowledged(address string) {
+	if r := t.gateways[address]; r != nil {
+		r.silent = 0
+		r.troubled = 0
 	}
 }
 

@@ -90,6 +90,13 @@ func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)
 	return &Snapshot{Head: head, catalog: c, revision: revision, record: record}, nil
 }
 
+// Age is the time since the latest read that succeeded was sent.
+func (c *Catalog) Age() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.seenAt)
+}
+
 // RecentEntry returns an entry that has been applied, and was the last at most age before
 // the call. Every read tells one, so a busy gateway need not ask.
 func (c *Catalog) RecentEntry(ctx context.Context, age time.Duration) (uint64, error) {
