@@ -13,7 +13,8 @@ import (
 	"mayfly/internal/datapath/overload"
 )
 
-// If WatchLoad's rounds are more than stoppedAfter apart, the process must have been paused.
+// If WatchLoad's rounds are more than stoppedAfter apart, and the process has hardly run meanwhile, it was paused.
+// On full cores a round can be that late too.
 const stoppedAfter = 400 * time.Millisecond
 
 type userLoad struct{ requests, reads, writes overload.Judge }
@@ -54,16 +55,17 @@ type loads = atomic.Pointer[map[string]userLoad]
 
 // Admits waits for the turn of a request of the context's user. It reports false, at once, if that
 // user has for some time sent more requests than the gateway's cores can serve. See Sheds for begun.
-func (t *Tier) Admits(ctx context.Context, begun bool) bool {
+func (t *Tier) Admits(ctx context.Context, write, begun bool) bool {
 	user := fair.UserOf(ctx).Name
 	allowed := t.entrance.Allows(user)
 	if allowed {
 		return true
 	}
 	if t.loadOf(user).requests.RefusesBehind(t.entrance.Backlog(), begun) {
+		t.entrance.NoteRefusal()
 		return false
 	}
-	t.entrance.Wait(ctx)
+	t.entrance.Wait(ctx, write)
 	return true
 }
 
@@ -87,6 +89,7 @@ func (t *Tier) Sheds(user string, write, begun bool) bool {
 // WatchLoad keeps Admits and Sheds up to date until ctx ends.
 func (t *Tier) WatchLoad(ctx context.Context) error {
 	var byUser map[string]userLoad
+	used := turns.ProcessorTime()
 	fullness := 0.0 // the share of the latest looks that found a line at the cores or the link
 	for looked := time.Now(); sleep.For(ctx, overload.Period); looked = time.Now() {
 		now := t.waitsForCoresAndLink()
@@ -102,7 +105,9 @@ func (t *Tier) WatchLoad(ctx context.Context) error {
 		}
 		t.readRate.note(t.served.Load(), time.Since(looked))
 		t.writeRate.note(t.uploads.Stats().UploadedBytes, time.Since(looked))
-		if time.Since(looked) > stoppedAfter {
+		usedBefore := used
+		used = turns.ProcessorTime()
+		if gap := time.Since(looked); gap > stoppedAfter && used-usedBefore < gap/4 {
 			byUser = nil // those waits are no user's doing
 		}
 		byUser = t.judgeLoads(byUser, now, full)

@@ -38,8 +38,7 @@ func (c *call) trackLag(signed int64, arrived time.Time) (isClockSkew bool) {
 // trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
 // connection is.
 func (c *call) trackLagOfRefused() {
-	isRead := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead
-	if signed := c.signedAt(); signed > 0 && !isRead {
+	if signed := c.signedAt(); signed > 0 && !c.isRead() {
 		c.trackLag(signed, c.config.Clock.At(c.start))
 	}
 }

@@ -83,7 +83,7 @@ type Config struct {
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
 	// Admits, if set, is asked before each request of a client, and may wait. See datapath.Tier.Admits.
-	Admits func(ctx context.Context, begun bool) bool
+	Admits func(ctx context.Context, write, begun bool) bool
 	// Sheds, if set, is asked before each large transfer. See datapath.Tier.Sheds.
 	Sheds  func(user string, write, begun bool) bool
 	Users  []users.User // until Server.Users is given a newer version of their file
@@ -237,7 +237,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	connections := clientconn.Config{StallLimit: s.config.StallLimit, Downloads: &s.downloads, TLS: s.config.TLS, Logger: s.config.Logger}
 	var memory connlimit.Memory
 	if ledger := s.config.Memory; ledger != nil {
-		memory = connlimit.Memory{Room: ledger.RoomForConnections(), Count: ledger.CountConnections}
+		memory = connlimit.Memory{Room: ledger.RoomForConnections(), Count: ledger.CountConnections, Spare: ledger.Spare}
 	}
 	l = clientconn.Listen(l, connections)
 	server := &http.Server{

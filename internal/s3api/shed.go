@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -29,11 +30,13 @@ func (c *call) enter() error {
 	if err := c.takeMemory(begun); err != nil {
 		return err
 	}
-	if c.config.Admits != nil && !c.config.Admits(c.ctx, begun) {
+	if c.config.Admits != nil && !c.config.Admits(c.ctx, !c.isRead(), begun) {
 		return errShed
 	}
 	return nil
 }
+
+func (c *call) isRead() bool { return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead }
 
 // continuesWork reports whether a client's request is a part of work that has begun.
 func (c *call) continuesWork() bool {

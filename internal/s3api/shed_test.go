@@ -38,7 +38,7 @@ func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T)
 func TestAUserWhoFloodsTheEntranceIsRefusedAllButItsOpenUploads(t *testing.T) {
 	var flooding atomic.Bool
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Admits = func(ctx context.Context, begun bool) bool {
+		config.Admits = func(ctx context.Context, _, begun bool) bool {
 			return !flooding.Load() || begun || fair.UserOf(ctx).Name == ""
 		}
 	})

@@ -1,6 +1,6 @@
 # A gateway passes its memory limit
 
-**State:** fixed. That it keeps fewer connections than promised under TLS is open. **Found by:** testers of reads and of overload, who did not write the code, and by `.ci/run`, in which `TestThePromisesHoldBesideSlowClients` once saw 506 MB of 500.
+**State:** fixed. That a gateway with under 400 MB keeps fewer idle connections than promised under TLS is open. **Found by:** testers of reads and of overload, who did not write the code, and by `.ci/run`, in which `TestThePromisesHoldBesideSlowClients` once saw 506 MB of 500.
 
 **How it showed.** Evictions beside slow downloads took a gateway of 2 GB to 2.4. One of 500 MB took 576 under 24 readers and 24 writers, and 743 beside 1,000 slow clients.
 
@@ -43,8 +43,15 @@ idle ones are parked: net/http lets go of them, and one epoll instance watches t
 A gateway of 256 MiB then kept 16,300 connections beside 24 readers and 12 writers, and peaked at 231 MB. When all of them sent a GET at once, a quarter got SlowDown.
 At first 878 were reset instead, since connections whose requests had not been read yet were taken for idle. `TestLittleMemoryKeepsManyConnections` is in `internal/cluster/network/connlimit`.
 
-A parked connection counts for 2 KiB. Under TLS it counts for 10 to 38, since crypto/tls keeps its keys and its largest buffer. By arithmetic, a gateway with TLS so takes about 4,000 that only read at 256 MiB,
-and all 16,384 from about 1 GB on. Of those that have uploaded, a tester of the fix saw it keep 962 at 256 MiB, twice. By arithmetic that is about 8,100 at 2 GB, and a quarter fewer than before the fix: `makeRoom` closes parked connections once they hold half of the room, though the rest is free. Doing so only when the room is full was not tried. **That part is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail.
+A parked connection counts for 2 KiB. Under TLS it at first counted for 10 to 38, since crypto/tls keeps its largest buffer, and parked ones could hold only half of their room.
+A tester of the fix so saw a gateway of 256 MiB keep 962 that had uploaded, which makes about 8,100 at 2 GB. Two changes mend most of that:
 
-**Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
+- Parked connections borrow the room that requests do not need, and the longest idle are closed when requests do. That alone kept 2,000, but the gateway peaked at 277 MB: an uploader really holds about 50 KiB.
+- A connection that is parked frees those buffers (`bulktls/rest.go`), and counts for 6 KiB. A heap profile shows 4.2. crypto/tls has no call for that, so it is done by reflection. With a Go that lacks the fields, a test fails, and such a connection counts for 50 KiB.
+
+With both, and seven eighths of the clients' memory to borrow, it kept 10,700 uploaders. It peaked at 258 MB when all asked at once, which is close to its limit, so they may borrow only three quarters.
+
+**The rest is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail. By arithmetic, all 16,384 fit from about 400 MB on. At 256 MiB their keys and sockets would leave no room for requests. 505ead59 kept them by passing its limit.
+
+**Tests.** `TestTheSmallestGatewayKeepsToItsMemoryLimit` in `test` fails on the programs of 505ead59. `TestParkedConnectionsBorrowSpareMemoryUntilRequestsNeedIt` is in `connlimit`, and `TestAConnectionRestsOnlyWithoutUnreadBytesAndLosesNone` in `bulktls`. `TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget` and
 `TestTheCacheAndIdleBuffersFollowTheAllowance` are in `internal/datapath`, and the ledger has its own.

@@ -3,10 +3,11 @@ package utilisation
 import (
 	"context"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"mayfly/internal/base/turns"
 )
 
 const (
@@ -84,10 +85,7 @@ func (m *Meter) SharesOver(last time.Duration) Shares {
 // bytes. They are all that the process has read and written, so they cover every kind of
 // connection, with TLS's overhead. They include the scratch disk's, which errs towards more gateways.
 func processUsage() (total Usage) {
-	var used syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil {
-		total.ProcessorSeconds = time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
-	}
+	total.ProcessorSeconds = turns.ProcessorTime().Seconds()
 	self, err := procfs.Self()
 	if err != nil {
 		return total

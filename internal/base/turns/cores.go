@@ -20,6 +20,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -55,6 +56,13 @@ func allowedCores() (int, error) {
 	}
 	status, err := self.NewStatus()
 	return len(status.CpusAllowedList), err
+}
+
+// ProcessorTime is how much of the cores' time the process has used.
+func ProcessorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // it fails only for a wrong argument
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 // Unordered counts the goroutines that wait for the cores where no user can pass another: in

@@ -35,8 +35,15 @@ const (
 	// The rate changes by one of these factors in each period. So it settles where one look in eight finds a crowd.
 	period     = 10 * time.Millisecond
 	fall, rise = 0.8, 1.03
+	// While requests are being refused, and for floodMemory after, it rises only by floodRise. A write's work comes
+	// well after its entry, so a quick rise lets in seconds of work before the first crowd shows.
+	floodRise   = 1.01
+	floodMemory = 2 * time.Second
 	// burst is how far ahead of the rate requests may enter.
 	burst = 10 * time.Millisecond
+	// writeCost is for how many reads a write counts in the line. At the least rate, writes would otherwise enter faster
+	// than a core can commit them, and queue inside, where nobody is refused.
+	writeCost = 4
 	// userMemory is how long a user who has stopped still counts.
 	userMemory = 10 * time.Second
 )
@@ -46,22 +53,27 @@ type regime struct {
 	// leastRate keeps requests moving if something else fills the cores, such as their own refusals.
 	leastRate float64
 	mostReady int
+	rise      float64
 }
 
 func regimeFor(users int) regime {
 	if users > 1 {
-		return regime{restingRate: 500, leastRate: 50, mostReady: 12}
+		return regime{restingRate: 500, leastRate: 50, mostReady: 12, rise: rise}
 	}
-	return regime{restingRate: 50_000, leastRate: 400, mostReady: 256}
+	return regime{restingRate: 50_000, leastRate: 400, mostReady: 256, rise: rise}
+}
+
+func (r regime) inFlood() regime {
+	return regime{restingRate: r.leastRate, leastRate: r.leastRate, mostReady: r.mostReady, rise: floodRise}
 }
 
 // next returns the rate after a look that found so many goroutines ready, so many periods after the last look.
 func (r regime) next(rate float64, ready int, line bool, periods float64) float64 {
-	switch drift := math.Pow(rise, periods); {
+	switch drift := math.Pow(r.rise, periods); {
 	case ready > r.mostReady:
 		return max(r.leastRate, rate*fall)
 	case line:
-		return rate * rise
+		return rate * r.rise
 	case rate < r.restingRate:
 		return min(r.restingRate, rate*drift)
 	default:
@@ -71,7 +83,7 @@ func (r regime) next(rate float64, ready int, line bool, periods float64) float6
 
 // Entrance decides when each of a gateway's requests may start. It is safe for concurrent use.
 type Entrance struct {
-	line         *pace.Link // each request counts as one byte
+	line         *pace.Link // each read counts as one byte
 	cores, ready func() int
 
 	mu        sync.Mutex
@@ -79,6 +91,7 @@ type Entrance struct {
 	inLine    map[string]int // requests, by user
 	rate      float64
 	looked    time.Time
+	refused   time.Time
 	lastReady int
 }
 
@@ -112,11 +125,15 @@ func (e *Entrance) Allows(name string) bool {
 }
 
 // Wait returns when it is the turn of a request of the context's user, or when ctx ends.
-func (e *Entrance) Wait(ctx context.Context) {
+func (e *Entrance) Wait(ctx context.Context, write bool) {
 	name := fair.UserOf(ctx).Name
 	e.countInLine(name, 1)
 	defer e.countInLine(name, -1)
-	e.line.Wait(ctx, time.Now(), 1)
+	cost := int64(1)
+	if write {
+		cost = writeCost
+	}
+	e.line.Wait(ctx, time.Now(), cost)
 }
 
 func (e *Entrance) countInLine(name string, change int) {
@@ -127,6 +144,13 @@ func (e *Entrance) countInLine(name string, change int) {
 		delete(e.inLine, name)
 	}
 	e.adjust()
+}
+
+// NoteRefusal says that a request was turned away because of the line.
+func (e *Entrance) NoteRefusal() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.refused = time.Now()
 }
 
 // Backlog is how long the requests in line will take to enter, at the present rate.
@@ -153,7 +177,11 @@ func (e *Entrance) adjust() {
 		u.allowance.SetLimit(each)
 	}
 	ready := e.ready() / e.cores()
-	e.setRate(regimeFor(len(e.users)).next(e.rate, min(ready, e.lastReady), e.line.Backlog() > 0, periods))
+	r := regimeFor(len(e.users))
+	if now.Sub(e.refused) < floodMemory {
+		r = r.inFlood()
+	}
+	e.setRate(r.next(e.rate, min(ready, e.lastReady), e.line.Backlog() > 0, periods))
 	e.lastReady = ready
 }
 

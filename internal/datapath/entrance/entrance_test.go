@@ -15,6 +15,7 @@ import (
 type gateway struct {
 	*Entrance
 	cost          time.Duration
+	writes        bool
 	core          chan struct{}
 	ready, served atomic.Int64
 }
@@ -28,7 +29,7 @@ func newGateway(cost time.Duration) *gateway {
 func (g *gateway) request(ctx context.Context, user string) time.Duration {
 	began := time.Now()
 	if !g.Allows(user) {
-		g.Wait(fair.WithUser(ctx, fair.User{Name: user}))
+		g.Wait(fair.WithUser(ctx, fair.User{Name: user}), g.writes)
 	}
 	g.ready.Add(1)
 	g.core <- struct{}{}
@@ -102,6 +103,18 @@ func TestNoRequestPassesItsUsersLineOnTheAllowance(t *testing.T) {
 			if took := g.request(t.Context(), "greedy"); took > clients*cost*3/2 {
 				t.Fatalf("a request took %v, where all in turn take %v", took, clients*cost)
 			}
+		}
+	})
+}
+
+func TestAFloodOfWritesWaitsAtTheEntranceThoughEachIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(4 * time.Millisecond)
+		g.writes = true
+		g.flood(t, 3000)
+		time.Sleep(40 * time.Second)
+		if inside := g.ready.Load(); inside > 750 {
+			t.Errorf("%d writes wait inside, which is over 3 s of work", inside)
 		}
 	})
 }

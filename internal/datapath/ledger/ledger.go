@@ -82,6 +82,13 @@ func (l *Ledger) RoomForConnections() int64 { return l.forClients * 3 / 4 }
 // CountConnections notes that they hold so many bytes more, or fewer if change is negative.
 func (l *Ledger) CountConnections(change int64) { l.update(func() { l.connections += change }) }
 
+// Spare reports whether idle connections may take more, and still leave room for a crowd of new requests.
+func (l *Ledger) Spare() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clients() <= l.RoomForConnections()
+}
+
 // Enter counts a request, or reports that there is no room for it. If it reports true, call Leave.
 //
 // The last sixteenth of the room is kept for users who have less than their share of the requests, and half of that

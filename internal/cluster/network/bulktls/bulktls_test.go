@@ -137,3 +137,24 @@ func BenchmarkOneFlow(b *testing.B) {
 		})
 	}
 }
+
+// This also fails if a release of Go has changed the fields that Rest needs.
+func TestAConnectionRestsOnlyWithoutUnreadBytesAndLosesNone(t *testing.T) {
+	socket, config, server := connect(t)
+	client := bulktls.Client(socket, config, &buffer.Pool{Limit: 1 << 20})
+	for range 3 {
+		sent, got := make([]byte, 40_000), make([]byte, 40_000)
+		rand.Read(sent)
+		go server.Write(sent)
+		last := len(got) - 1
+		if _, err := io.ReadFull(client, got[:last]); err != nil || client.Rest() {
+			t.Fatalf("it rests with a byte unread: %v", err)
+		}
+		if _, err := io.ReadFull(client, got[last:]); err != nil || !bytes.Equal(got, sent) {
+			t.Fatalf("the bytes differ: %v", err)
+		}
+		if !client.Rest() {
+			t.Fatal("it keeps its buffers though they are empty")
+		}
+	}
+}

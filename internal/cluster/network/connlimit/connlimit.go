@@ -198,11 +198,11 @@ type conn struct {
 	beganInFinish atomic.Bool               // the listener was finishing by then
 	held          atomic.Bool               // that request has been put off
 	leaving       atomic.Bool               // net/http has been told that it has ended, so that it can be parked
+	keptBuffers   atomic.Bool               // TLS could not free them when it last was
 
 	// These count from the end of the last request.
-	lines, headBytes, bodyBytes atomic.Int64
-	deadlines                   atomic.Int64
-	largestRequest              atomic.Int64 // of those before
+	lines, headBytes atomic.Int64
+	deadlines        atomic.Int64
 
 	// These belong to the listener's lock.
 	line                   *list.List
@@ -231,7 +231,7 @@ func (c *conn) beginRequest() {
 func (c *conn) awaitRequest() {
 	c.lines.Store(0)
 	c.deadlines.Store(0)
-	c.largestRequest.Store(max(c.largestRequest.Load(), c.headBytes.Swap(0)+c.bodyBytes.Swap(0)))
+	c.headBytes.Store(0)
 	c.serving.Store(false)
 	c.joinLine(&c.listener.waiting)
 }

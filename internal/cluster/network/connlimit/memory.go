@@ -11,13 +11,13 @@ import (
 const (
 	// servedPrice is net/http's goroutine and buffers, with a head of up to usualHead. Under TLS, tlsPrice comes on top.
 	servedPrice = 20 << 10
-	tlsPrice    = 36 << 10
+	tlsPrice    = 48 << 10
 	usualHead   = 4 << 10
 	// perHeadLine is what a header takes beside its text.
 	perHeadLine = 64
-	// parkedPrice is a socket alone. TLS adds at least its keys, and keeps a buffer as large as it has ever needed.
+	// parkedPrice is a socket alone. TLS adds its keys, if it could give up its buffers.
 	parkedPrice   = 2 << 10
-	leastTLSPrice = 8 << 10
+	leastTLSPrice = 4 << 10
 )
 
 // Memory bounds what a server's connections hold together. The zero value bounds nothing.
@@ -25,6 +25,9 @@ type Memory struct {
 	Room int64
 	// Count is told of each change in what they hold.
 	Count func(bytes int64)
+	// Spare, if set, reports whether the server has memory that requests do not need now. Parked connections may hold
+	// half of Room, and borrow more while it has.
+	Spare func() bool
 }
 
 // headPrice is what the latest head takes beyond a usual one, until its request ends. Its buffers grow in steps.
@@ -39,8 +42,10 @@ func (c *conn) price() int64 {
 	switch {
 	case !c.listener.open[c]:
 		return 0
+	case parked && encrypted && c.keptBuffers.Load():
+		return parkedPrice + tlsPrice
 	case parked && encrypted:
-		return parkedPrice + min(tlsPrice, leastTLSPrice+2*c.largestRequest.Load())
+		return parkedPrice + leastTLSPrice
 	case parked:
 		return parkedPrice
 	case encrypted:
@@ -68,17 +73,27 @@ func (l *listener) charge(c *conn) {
 	}
 }
 
+// borrowed is what parked connections hold beyond their half of the room. The other half is for those that are being served.
+func (l *listener) borrowed() int64 { return max(0, l.heldParked-l.memory.Room/2) }
+
+func (l *listener) mustRepay() bool {
+	return l.borrowed() > 0 && (l.memory.Spare == nil || !l.memory.Spare())
+}
+
+// nextToRepay is the connection that has been parked for longest, which is c only if no other is.
+func (l *listener) nextToRepay(c *conn) *conn { return cmp.Or(longestIn(c, &l.parked), c) }
+
 // makeRoom returns the connections that must be closed now that c has come, or grown. The last is c itself if
 // all the others have requests that move: an SDK retries this at once, and would hang in the backlog.
 func (l *listener) makeRoom(c *conn) (losers []*conn) {
 	for l.open[c] {
 		var loser *conn
 		switch {
-		case l.heldParked > l.memory.Room/2: // the rest is for those that are being served
-			loser = longestIn(c, &l.parked)
+		case l.mustRepay() && !l.nextToRepay(c).readable(): // one whose request has come is about to leave anyway
+			loser = l.nextToRepay(c)
 		case len(l.open) > l.limit:
 			loser = longestIn(c, &l.waiting, &l.dismissed, &l.parked)
-		case l.held.Load() > l.memory.Room:
+		case l.held.Load()-l.borrowed() > l.memory.Room:
 			loser = cmp.Or(longestIn(c, &l.waiting, &l.dismissed), longestIn(c, &l.parked))
 		default:
 			return losers

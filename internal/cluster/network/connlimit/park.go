@@ -65,6 +65,8 @@ func (c *conn) readOrLeave(p []byte) (int, error) {
 	if n > 0 {
 		return n, nil
 	}
+	secure, ok := c.Conn.(interface{ Rest() bool })
+	c.keptBuffers.Store(!ok || !secure.Rest())
 	c.leaving.Store(true)
 	return 0, io.EOF
 }
@@ -134,7 +136,8 @@ func (p *parking) fullOfNewcomers() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	next := longestIn(nil, &p.waiting, &p.dismissed)
-	return p.held.Load()+servedPrice+tlsPrice > p.memory.Room && next != nil && (time.Since(next.joined) < firstRead || next.readable())
+	full := p.mustRepay() || p.held.Load()-p.borrowed()+servedPrice+tlsPrice > p.memory.Room
+	return full && next != nil && (time.Since(next.joined) < firstRead || next.readable())
 }
 
 // readable reports whether c's client is waiting for the server, and not the other way round.

@@ -89,6 +89,30 @@ type underTLS struct{ Conn }
 
 func (underTLS) NetConn() net.Conn { return nil }
 
+func TestParkedConnectionsBorrowSpareMemoryUntilRequestsNeedIt(t *testing.T) {
+	const each, count = parkedPrice + leastTLSPrice, 100
+	spare := true
+	l := &listener{limit: 1024, open: map[*conn]bool{}}
+	l.memory = Memory{Room: count / 2 * each, Count: func(int64) {}, Spare: func() bool { return spare }}
+	parkOne := func() {
+		c := &conn{Conn: underTLS{}, listener: l}
+		l.open[c] = true
+		l.move(c, &l.parked)
+		l.makeRoom(c)
+	}
+	for range count {
+		parkOne()
+	}
+	if len(l.open) != count {
+		t.Errorf("with memory to spare, %d of %d are kept", len(l.open), count)
+	}
+	spare = false
+	parkOne()
+	if len(l.open) != count/4 {
+		t.Errorf("without, %d are kept, and half the room has space for %d", len(l.open), count/4)
+	}
+}
+
 func TestLittleMemoryKeepsManyConnectionsUnderTLS(t *testing.T) {
 	l := &listener{limit: 1024, memory: Memory{Room: 72e6 / 16, Count: func(int64) {}}, open: map[*conn]bool{}}
 	for range l.limit {

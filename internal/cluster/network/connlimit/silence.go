@@ -46,7 +46,6 @@ func (c *conn) readBody(p []byte) (int, error) {
 	c.reading.resume(c.waited)
 	n, err := c.Conn.Read(p)
 	c.waited = c.reading.End()
-	c.bodyBytes.Add(int64(n))
 	c.progress += n
 	if c.progress >= leastProgress {
 		c.progress = 0
