@@ -22,6 +22,7 @@ type entry struct {
 	lastUse      time.Duration
 	loaded       bool          // from another zone, so one read ends its probation
 	read         bool          // by any client
+	lastRead     time.Duration // unlike lastUse, an eviction does not move it
 	firstMiss    time.Duration // when it became a ghost, or went on probation
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then
@@ -210,7 +211,7 @@ func (p *Pool) resident(yield func(*entry) bool) {
 }
 
 func (p *Pool) newEntry(s stripe.Stripe) *entry {
-	e := &entry{stripe: s, size: footprint(s), tenant: p.tenantOf(s), firstMiss: p.now}
+	e := &entry{stripe: s, size: footprint(s), tenant: p.tenantOf(s), firstMiss: p.now, lastRead: p.now}
 	p.stripes[s.ID] = e
 	return e
 }

@@ -204,6 +204,7 @@ func (p *Pool) evictFor(e *entry) bool {
 	}
 	if victim.queue != forgotten {
 		p.counters.Evicted++
+		p.evictedAt = p.now
 	}
 	if victim.queue != probation {
 		p.remove(victim)

@@ -62,7 +62,9 @@ type Pool struct {
 	nextSlide time.Duration
 	// evictingUntil is in the future while an eviction waits.
 	evictingUntil time.Duration
-	nextUnpin     time.Duration
+	// evictedAt is when a stripe last had to make room for another.
+	evictedAt time.Duration
+	nextUnpin time.Duration
 
 	repairsHeld bool
 	backlog     backlog

@@ -5,13 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
 	"mayfly/internal/stripe"
 )
 
 func TestAScanALittleLargerThanThePoolEvictsNoHotData(t *testing.T) {
+	for _, length := range []int{125, 130, 135, 140, 150, 180, 250, 400} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) { scanBesideHotData(t, length) })
+	}
+}
+
+func scanBesideHotData(t *testing.T, length int) {
 	w := newWorld(t, pool.Fleet{MaxInstances: 16, InstanceMemory: 128 << 20, Data: 10, Parity: 4, Window: time.Hour}.Shard(0), 1)
 	write := func(name string, count int) (stripes []stripe.Stripe) {
 		for i := range count {
@@ -30,14 +35,12 @@ func TestAScanALittleLargerThanThePoolEvictsNoHotData(t *testing.T) {
 		}
 		return misses
 	}
-	scanned, hot := write("scanned", 150), write("hot", 12)
+	scanned, hot := write("scanned", length), write("hot", 12)
 	read(hot, 8)
-	var failure error
 	for pass := range 6 {
 		read(scanned, 1)
 		if misses := read(hot, 4); misses > 0 {
-			failure = fmt.Errorf("after pass %d, %d reads of hot stripes missed", pass+1, misses)
+			t.Errorf("after pass %d, %d reads of hot stripes missed", pass+1, misses)
 		}
 	}
-	knownissue.Expect(t, "bugs/short-scan-evicts-hot-data.md", failure)
 }

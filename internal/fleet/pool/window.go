@@ -30,15 +30,34 @@ func (p *Pool) touch(e *entry, s stripe.Stripe) *entry {
 	case e == nil:
 		e = p.newEntry(s)
 		p.addGhost(e)
-	case (e.queue == ghosts || e.queue == probation) && (e.loaded || p.now-e.firstMiss >= oneRead):
+	case (e.queue == ghosts || e.queue == probation) && (e.loaded || p.now-e.firstMiss >= oneRead && !p.isScanned(e)):
 		p.use(e, e.protectedQueue())
 	default:
 		p.use(e, e.queue)
 	}
 	e.fromInventory = false
 	e.read = true
+	e.lastRead = p.now
 	p.noteRead(e)
 	return e
+}
+
+// isScanned reports whether a stripe that is being read again has come round too late to be worth protecting. That is
+// so if the pool is full, and has used every protected stripe since. It could only take the place of a better one.
+func (p *Pool) isScanned(e *entry) bool {
+	if p.evictedAt <= e.lastRead {
+		return false
+	}
+	anyProtected := false
+	for _, kind := range []queueID{bodies, heads} {
+		for q := range p.queuesOf(kind) {
+			if q.oldest != nil && q.oldest.lastUse < e.lastRead {
+				return false
+			}
+			anyProtected = anyProtected || q.oldest != nil
+		}
+	}
+	return anyProtected
 }
 
 // addGhost remembers a stripe that is not in memory. A scan longer than the pool is
