@@ -118,7 +118,7 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 	k.mu.RUnlock()
 	firstOwnerEver := claim.Epoch == 1 && expect.Term == 0
 	pins := handoff.Pins
-	var newerThanCopy map[stripe.ID]bool
+	newerThanCopy := newerThanCopyIn(pins)
 	if pins == nil && running == nil && !firstOwnerEver {
 		if pins, err = readPinCopy(k.ctx, k.cfg.Bucket, index); err != nil {
 			k.cfg.Logger.Warn("any pins of a shard are out of force until the bucket answers", "shard", index, "error", err)
@@ -131,9 +131,6 @@ func (k *Keeper) take(index int, expect ownership.Claim, handed *pool.Handoff) e
 		handoff = running.handoff().Merge(handoff)
 		running.with(func(p *pool.Pool, now time.Duration) {
 			pins = p.Pins(now, mostSavedPins)
-			if len(running.recordedPins) > 0 {
-				pins = markCopyBehind(pins)
-			}
 			newerThanCopy = maps.Clone(running.newerThanCopy)
 		})
 	}

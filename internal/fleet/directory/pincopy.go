@@ -7,6 +7,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"mayfly/internal/backing"
@@ -70,13 +71,34 @@ func (s *shard) overruleCopy(id stripe.ID) {
 	}
 }
 
-// markCopyBehind makes the owner that inherits pins replace the copy. It does so if there are any, so an empty
-// list gets one that pins nothing. No release takes that up, since its stripe is not valid.
-func markCopyBehind(pins []pool.Pin) []pool.Pin {
-	if len(pins) == 0 {
-		return []pool.Pin{{}}
+// copyUnread stands in the catalog's record while the copy is still to be read. No release pins it, since it is not valid.
+func copyUnread() stripe.Stripe { return stripe.Stripe{Size: 1} }
+
+// withUnreadCopy adds to a record's pins what lets the next owner read the copy in this one's place: the mark, and
+// an ended pin for each stripe about which the copy is out of date.
+func withUnreadCopy(pins []pool.Pin, newerThanCopy map[stripe.ID]bool) []pool.Pin {
+	if newerThanCopy == nil {
+		return pins
+	}
+	pins = append(pins, pool.Pin{Stripe: copyUnread()})
+	for id := range newerThanCopy {
+		if len(pins) < 2*mostSavedPins {
+			pins = append(pins, pool.Pin{Stripe: stripe.Stripe{ID: id}})
+		}
 	}
 	return pins
+}
+
+// newerThanCopyIn is the inverse of withUnreadCopy.
+func newerThanCopyIn(recorded []pool.Pin) map[stripe.ID]bool {
+	if !slices.ContainsFunc(recorded, func(pin pool.Pin) bool { return pin.Stripe == copyUnread() }) {
+		return nil
+	}
+	newer := map[stripe.ID]bool{}
+	for _, pin := range recorded {
+		newer[pin.Stripe.ID] = true
+	}
+	return newer
 }
 
 // pinCopier writes the copies of one owner.
@@ -85,12 +107,20 @@ type pinCopier struct {
 	shard  int
 	claim  ownership.Claim
 	tries  int
+	// inherited means that the shard had pins, so that an earlier owner's copy may be on its way.
+	inherited bool
 }
 
 // write replaces the earlier copies. An empty record is written too, since it must outrank one that lands late.
 func (c *pinCopier) write(ctx context.Context, record []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, pinCopyTimeout)
 	defer cancel()
+	if c.tries == 0 && len(record) == 0 && !c.inherited {
+		// A shard that has never had pins gets no copy. But an earlier owner may have ended them and left one.
+		if copies, err := listPinCopies(ctx, c.bucket, c.shard); err != nil || len(copies) == 0 {
+			return err
+		}
+	}
 	c.tries++
 	own := fmt.Sprintf("%s/%016x-%016x-%08x", key(pinFolder, c.shard), c.claim.Epoch, c.claim.Term, c.tries)
 	if err := c.bucket.Put(ctx, own, backing.AnyEncryption, record); err != nil {

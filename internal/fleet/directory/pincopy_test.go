@@ -72,3 +72,43 @@ func (c *cluster) awaitPins(g *gateway, wanted func(stripe int) bool) {
 		return true
 	})
 }
+
+// replace crashes the owners, calls between, and returns a new gateway that has taken all their shards.
+func (c *cluster) replace(between func(), owners ...*gateway) *gateway {
+	c.awaitSaved(owners...)
+	for _, g := range owners {
+		g.crash()
+	}
+	between()
+	next := c.start(owners[0].name + "-next")
+	c.readFromMemory(next)
+	c.settle(next)
+	return next
+}
+
+func TestPinsOutlastAnOwnerThatNeverReadTheirCopy(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
+	c.must(err)
+	c.bucket.SetHook(failPinCopies)
+	second := c.replace(func() {}, a, b)
+	const ended, marks = 6, 2
+	for i := range ended {
+		c.must(second.Pin(t.Context(), c.blob.Stripe(i), 0))
+	}
+	c.eventually("the ended pins are on record", func() bool { return c.pinsOnRecord() == ended+marks })
+	third := c.replace(func() { c.bucket.SetHook(nil) }, second)
+	c.awaitPins(third, func(i int) bool { return i >= ended })
+}
+
+// An owner of 505ead59 changes the catalog's record, and knows of no copy.
+func TestTheCopyFollowsAnEarlierReleaseThatEndedAllPins(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	c.replace(func() {
+		for _, key := range []string{"shards/pins/0", "shards/pins/1"} {
+			_, err := c.etcd.Put(t.Context(), key, "")
+			c.must(err)
+		}
+	}, a, b)
+	c.eventually("the bucket has no pins", func() bool { return !c.bucketHasPins() })
+}

@@ -25,40 +25,44 @@ type savedPin struct {
 	Until  int64 // in Unix seconds
 }
 
+// pinsVersion changes whenever a shard's record of pins would.
+type pinsVersion struct {
+	ofPool     [2]int
+	copyUnread bool
+	overruled  int
+}
+
 // recordPins saves the pins whenever they have changed.
 func (s *shard) recordPins() {
-	saved := [2]int{-1} // no version, since a catalog that was rebuilt has none
+	saved := pinsVersion{overruled: -1} // no version, since a catalog that was rebuilt has none
 	copier, copied := pinCopier{bucket: s.k.cfg.Bucket, shard: s.index, claim: s.claim}, saved
-	everPinned := false // a shard without pins costs the bucket nothing
 	for pause := saveGap; sleep.For(s.ctx, pause); {
 		adopted := s.adoptPinCopy()
-		everPinned = everPinned || !adopted
 		var pins []pool.Pin
-		var version [2]int
+		var version pinsVersion
 		var ends pinEnds
 		var taken time.Duration
 		s.with(func(p *pool.Pool, now time.Duration) {
 			taken = now
-			version = p.PinsVersion()
-			if version != saved || everPinned && version != copied {
+			version = pinsVersion{p.PinsVersion(), !adopted, len(s.newerThanCopy)}
+			if version != saved || version != copied {
 				pins = p.Pins(now, mostSavedPins)
 			}
 			ends = endsOf(pins, now)
 			for id, end := range ends { // a save that fails may still land
 				s.recordedPins[id] = max(s.recordedPins[id], end)
 			}
-			everPinned = everPinned || len(s.recordedPins) > 0
+			copier.inherited = copier.inherited || len(s.recordedPins) > 0
+			pins = withUnreadCopy(pins, s.newerThanCopy)
 		})
 		record := encodePins(pins, time.Now())
 		pause = saveGap + time.Duration(len(record))*time.Second/pinBytesPerSecond
 		// The copy comes first, so that it is there when the operator is answered. If it fails, it is tried again.
-		if everPinned && version != copied {
+		if version != copied {
 			if adopted && copier.write(s.ctx, record) == nil {
 				copied = version
 			} else {
 				pause = max(pause, time.Second)
-				pins = markCopyBehind(pins)
-				record, ends = encodePins(pins, time.Now()), endsOf(pins, taken)
 			}
 		}
 		if version == saved {
@@ -81,7 +85,9 @@ type pinEnds map[stripe.ID]time.Duration
 func endsOf(pins []pool.Pin, now time.Duration) pinEnds {
 	ends := make(pinEnds, len(pins))
 	for _, pin := range pins {
-		ends[pin.Stripe.ID] = now + pin.For
+		if pin.Stripe.Valid() {
+			ends[pin.Stripe.ID] = now + pin.For
+		}
 	}
 	return ends
 }
