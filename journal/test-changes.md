@@ -2126,6 +2126,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | not checked |
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | not checked |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |
+| `TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack` | This expected failure had only the hedging wrapper, and [the fix](bugs/hung-upload-delays-the-recovery.md) lies in the gateway's probes. It is now a plain test in `bucketwatch`, with the real client, the same 20 s, and twelve outages in which only large bodies hang | not checked |
 | `TestALinkedObjectThatChangesAfterItsLookupIsReadAnew` | Its copy from a bucket whose GET always differs from its HEAD had to get 503. It [now takes the GET's version](bugs/large-linked-copy-is-starved.md), and must have that one's bytes and headers, or 412 if it names the HEAD's | not checked |
 
 ## Surer catches of the planted bugs

@@ -41,9 +41,12 @@ type Evidence struct {
 	// A policy, a proxy or a bad link may stop one kind of request alone, so these are also counted apart.
 	Writes, LogReads, Segments Tally
 	Entries, Copies            Tally // writes to LogFolder and CopiesFolder
+	Large                      Tally // those of the Segments that may be silent for long at a slow bucket
 	// LargeRejections counts the rejected segments that were larger than ProbeSegment's. RejectedSize is that of the last.
 	LargeRejections uint64
 	RejectedSize    int64
+	// Swamped is when a large segment last ran out of time, which stops the hedges for a while.
+	Swamped time.Time
 	// CreateThrottled is when the bucket last refused a Create for its rate limit.
 	CreateThrottled time.Time
 }
@@ -51,6 +54,7 @@ type Evidence struct {
 // Tally counts the requests of one kind.
 type Tally struct {
 	Begun, Answered uint64
+	Open            int
 	Prompt          uint64 // answers
 	SincePrompt     uint64 // requests begun since the last prompt answer
 }
@@ -126,16 +130,20 @@ func (l *ledger) count(ctx context.Context, like *Tally, tallies []*Tally, reque
 		e.Open++
 		for _, t := range tallies {
 			t.Begun++
+			t.Open++
 			t.SincePrompt++
 		}
 	})
-	defer l.update(func(e *Evidence) { e.Open-- })
 	began := time.Now()
 	err := l.observe(ctx, like, request)
-	if !IsAnswer(err) {
-		return err
-	}
 	l.update(func(e *Evidence) {
+		e.Open--
+		for _, t := range tallies {
+			t.Open--
+		}
+		if !IsAnswer(err) {
+			return
+		}
 		e.Answers++
 		for _, t := range tallies {
 			t.Answered++
@@ -154,13 +162,15 @@ func (l *ledger) update(change func(*Evidence)) {
 	change(&l.evidence)
 }
 
-func (l *ledger) write(ctx context.Context, key string, request func() error) error {
+func (l *ledger) write(ctx context.Context, key string, size int64, request func() error) error {
 	e := &l.evidence
 	switch {
 	case strings.HasPrefix(key, LogFolder):
 		return l.count(ctx, &e.Entries, []*Tally{&e.Writes, &e.Entries}, request)
 	case strings.HasPrefix(key, CopiesFolder):
 		return l.count(ctx, &e.Copies, []*Tally{&e.Writes, &e.Copies}, request)
+	case isSegment(key) && key != mockSegmentKey && size >= largeUpload:
+		return l.count(ctx, &e.Writes, []*Tally{&e.Writes, &e.Segments, &e.Large}, request)
 	case isSegment(key) && key != mockSegmentKey:
 		return l.count(ctx, &e.Writes, []*Tally{&e.Writes, &e.Segments}, request)
 	}
@@ -173,7 +183,11 @@ func (l *ledger) write(ctx context.Context, key string, request func() error) er
 
 // Put implements Bucket.
 func (w *Watched) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	err := w.write(ctx, key, func() error { return w.Bucket.Put(ctx, key, required, body...) })
+	began := time.Now()
+	err := w.write(ctx, key, totalSize(body), func() error { return w.Bucket.Put(ctx, key, required, body...) })
+	if err != nil && totalSize(body) >= largeUpload && time.Since(began) > swampedAfter {
+		w.update(func(e *Evidence) { e.Swamped = time.Now() })
+	}
 	if errors.Is(err, ErrRejected) && isSegment(key) && totalSize(body) > mockSegmentSize {
 		w.update(func(e *Evidence) {
 			e.LargeRejections++
@@ -185,7 +199,7 @@ func (w *Watched) Put(ctx context.Context, key string, required object.Encryptio
 
 // Create implements Bucket.
 func (w *Watched) Create(ctx context.Context, key string, body ...[]byte) error {
-	err := w.write(ctx, key, func() error { return w.Bucket.Create(ctx, key, body...) })
+	err := w.write(ctx, key, totalSize(body), func() error { return w.Bucket.Create(ctx, key, body...) })
 	if errors.Is(err, ErrThrottled) {
 		w.update(func(e *Evidence) { e.CreateThrottled = time.Now() })
 	}

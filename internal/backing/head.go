@@ -38,7 +38,6 @@ func (g guarded) Head(ctx context.Context, key string, required object.Encryptio
 	case errors.Is(err, ErrRejected):
 		g.checker.refused.Store(&refusal{key, time.Now()})
 	case err == nil:
-		p.cancel(nil)
 		g.heads.leaveServed(p, true)
 		if answer.err != nil {
 			return 0, g.afterCheck(ctx, time.Now(), answer.err)

@@ -16,7 +16,6 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -275,24 +274,4 @@ func TestSmallSegmentsAloneGetASwampedBucketNoHedges(t *testing.T) {
 			}
 		})
 	}
-}
-
-// No small segment shows here that the bucket is back, as when only large ones hang.
-func TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		back := time.Now().Add(30 * time.Second)
-		hedged := backing.WithHedging(newTimedBucket(func(*rand.Rand) time.Duration {
-			if time.Now().Before(back) {
-				return time.Hour
-			}
-			return 50 * time.Millisecond
-		}))
-		for _, deadline := range []time.Time{back.Add(-3 * time.Second), back.Add(20 * time.Second)} {
-			ctx, cancel := context.WithDeadline(t.Context(), deadline)
-			failure = hedged.Put(ctx, "key", backing.AnyEncryption, make([]byte, 1<<20))
-			cancel()
-		}
-	})
-	knownissue.Expect(t, "bugs/hung-upload-delays-the-recovery.md", failure)
 }

@@ -20,7 +20,7 @@ const (
 	getsPerCore = 32
 	// fewestGets is one request for each data column of a stripe.
 	fewestGets = 10
-	// longWait, for a GET's answer or for more of its body, shows a queue at the bucket. It is well
+	// longWait, for more of a GET's body or for its answer beyond the bucket's lateness, shows a queue there. It is well
 	// under the stall limit, so the queue is gone before any request is taken for hung.
 	longWait = defaultStall / 3
 
@@ -72,17 +72,22 @@ func WithTurns(b Bucket) *InTurn {
 // ReadsAreThrottled reports whether the bucket has just refused a ranged GET for its rate limit.
 func (b *InTurn) ReadsAreThrottled() bool { return b.gets.throttledLately() }
 
+// Lateness is how long the bucket has lately taken to answer a ranged GET, however few it was sent.
+func (b *InTurn) Lateness() time.Duration { return b.gets.ownLateness() }
+
 // GetRange implements Bucket. The turn lasts until the body is closed.
 func (b *InTurn) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	body := &bodyInTurn{window: b.gets}
+	var waited time.Duration
 	_, err := sendInTurn(ctx, b.gets, contentIn(key), func(ctx context.Context, p *place) (err error) {
 		body.place = p
-		body.longestWait = p.await(func() { body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length) })
+		waited = p.await(func() { body.ReadCloser, err = b.Bucket.GetRange(ctx, key, offset, length) })
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	body.longestWait = b.gets.noteAnswer(body.place, waited)
 	b.gets.noteWait(body.longestWait)
 	return body, nil
 }
@@ -105,7 +110,6 @@ func (b *bodyInTurn) Read(p []byte) (n int, err error) {
 }
 
 func (b *bodyInTurn) Close() error {
-	defer b.place.cancel(nil)
 	defer b.leave.Do(func() { b.window.leaveServed(b.place, b.longestWait < longWait) })
 	return b.ReadCloser.Close()
 }
@@ -140,9 +144,8 @@ func (b *InTurn) Delete(ctx context.Context, keys ...string) error {
 }
 
 func (b *InTurn) writeInTurn(ctx context.Context, write func() error) error {
-	p, err := sendInTurn(ctx, b.puts, "", func(context.Context, *place) error { return write() }) // it never has to make room
+	p, err := sendInTurn(ctx, b.puts, "", func(context.Context, *place) error { return write() })
 	if err == nil {
-		p.cancel(nil)
 		b.puts.leaveServed(p, true) // package admission follows the bucket's bandwidth
 	}
 	return err
@@ -164,10 +167,12 @@ func sendInTurn(ctx context.Context, w *window, content string, send func(contex
 	arrived := time.Now()
 	pauses := newPauses()
 	for {
-		sending, cancel := context.WithCancelCause(ctx)
-		p := &place{arrived: arrived, content: content, cancel: cancel}
+		sending, p := ctx, &place{arrived: arrived, content: content, cancel: func(error) {}}
+		if content != "" { // only a read may have to make room
+			sending, p.cancel = context.WithCancelCause(ctx)
+		}
 		if err := w.enter(ctx, p); err != nil {
-			cancel(nil)
+			p.cancel(nil)
 			return nil, err
 		}
 		began := time.Now()
@@ -182,7 +187,6 @@ func sendInTurn(ctx context.Context, w *window, content string, send func(contex
 		if err == nil {
 			return p, nil
 		}
-		cancel(nil)
 		throttled := errors.Is(err, ErrThrottled)
 		if throttled {
 			sleep.For(ctx, pause) // in its turn, or the next in line would be sent at once

@@ -45,6 +45,10 @@ func ProbeBoth(ctx context.Context, b Bucket) error {
 // path that drops large packets, may stop those and let the other probes through.
 func ProbeSegment(ctx context.Context, b Bucket) error { return ProbeSize(ctx, b, mockSegmentSize) }
 
+// ProbeSpeed stores the smallest body whose time shows the bucket's bandwidth. If that is quick, the uploads that have
+// long been silent are taken for hung, and sent again (stallDetector.mayJustBeSlow).
+func ProbeSpeed(ctx context.Context, b Bucket) { _ = ProbeSize(ctx, b, largeUpload) } // a failure shows nothing new
+
 // ProbeSize is ProbeSegment with a body of that size, which a proxy's limit may stop.
 func ProbeSize(ctx context.Context, b Bucket, size int64) error {
 	err := b.Put(ctx, mockSegmentKey, AnyEncryption, make([]byte, min(max(size, mockSegmentSize), largestMockSegment)))

@@ -52,6 +52,7 @@ type window struct {
 	throttled time.Time
 	narrowed  time.Time
 	trickled  time.Time // when bytes last came after a wait
+	lateness  lateness
 }
 
 // errYielded ends a request whose place has gone to another.
@@ -65,10 +66,11 @@ type trial struct {
 
 // place is one request, in line or running.
 type place struct {
-	arrived time.Time
-	content string // that it reads; empty for a write
-	verdict chan error
-	left    bool
+	arrived  time.Time
+	content  string // that it reads; empty for a write
+	verdict  chan error
+	left     bool
+	amongFew bool // the narrowest window would have had room for it
 
 	cancel  context.CancelCauseFunc   // ends the request
 	yielded bool                      // it no longer counts as running
@@ -95,7 +97,7 @@ func (w *window) update(change func()) {
 	defer w.mu.Unlock()
 	change()
 	if time.Since(w.narrowed) > narrowFor {
-		w.width = w.widest
+		w.width = min(max(w.width, w.widest), w.limit())
 	}
 	for w.waiting.Len() > 0 && w.running < int(w.width) {
 		if next := w.waiting.Pop(); !next.left {
@@ -106,6 +108,7 @@ func (w *window) update(change func()) {
 
 func (w *window) admit(p *place) {
 	w.running++
+	p.amongFew = w.running <= int(w.narrowest)
 	w.byContent[p.content]++
 	p.decide(nil)
 }
@@ -146,7 +149,7 @@ func (w *window) makeRoomFor(p *place) bool {
 	}
 	i := slices.IndexFunc(w.passed, func(other *place) bool {
 		since := other.awaits.Load()
-		return since != nil && time.Since(*since) >= yieldAfter
+		return since != nil && time.Since(*since) >= w.lateness.own+yieldAfter
 	})
 	if i < 0 {
 		return false
@@ -195,7 +198,11 @@ func (w *window) enter(ctx context.Context, p *place) error {
 	return context.Cause(ctx)
 }
 
-func (w *window) leave(p *place) { w.update(func() { w.release(p) }) }
+// leave ends a request and its turn.
+func (w *window) leave(p *place) {
+	p.cancel(nil)
+	w.update(func() { w.release(p) })
+}
 
 func (w *window) release(p *place) {
 	if p.yielded {
@@ -211,9 +218,10 @@ func (w *window) release(p *place) {
 
 // leaveServed is leave for a request that the bucket has served, promptly or not.
 func (w *window) leaveServed(p *place, promptly bool) {
+	p.cancel(nil)
 	w.update(func() {
 		if promptly {
-			w.width = min(w.widest, w.width+w.growth)
+			w.width = min(w.limit(), w.width+w.growth)
 		} else {
 			w.narrow()
 		}
@@ -222,6 +230,28 @@ func (w *window) leaveServed(p *place, promptly bool) {
 		}
 		w.release(p)
 	})
+}
+
+// noteAnswer records how long an answer's head took, and returns how much of that shows a queue.
+func (w *window) noteAnswer(p *place, waited time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lateness.note(waited, p.amongFew)
+	return w.lateness.queued(waited)
+}
+
+func (w *window) ownLateness() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lateness.own
+}
+
+// limit is the widest that the window gets. A request that only waits needs no core, so a late bucket is sent more.
+func (w *window) limit() float64 {
+	if w.lateness.own >= passAfter {
+		return w.widest + mostPassing
+	}
+	return w.widest
 }
 
 // noteWait records that an answer's head or bytes arrived after a wait. A long wait shows that the bucket is busy.

@@ -81,6 +81,7 @@ type bucketLine struct {
 	memory *portion
 	// throttled reports whether the bucket is short of requests, and not of bandwidth.
 	throttled func() bool
+	lateness  func() time.Duration // see Config.Lateness
 	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
 	laboured atomic.Pointer[time.Time]
 	// heard is when it last sent any bytes, and silent when a fetch last gave up on it. Both are in Unix nanoseconds.
@@ -109,8 +110,11 @@ type turn struct {
 	watch   *time.Timer // calls review
 }
 
-func newBucketLine(memory *portion, throttled func() bool) *bucketLine {
-	return &bucketLine{memory: memory, throttled: throttled, byStart: map[cell]*turn{}}
+func newBucketLine(memory *portion, throttled func() bool, lateness func() time.Duration) *bucketLine {
+	if lateness == nil {
+		lateness = func() time.Duration { return 0 }
+	}
+	return &bucketLine{memory: memory, throttled: throttled, lateness: lateness, byStart: map[cell]*turn{}}
 }
 
 // behind reports whether the bucket has lately been too slow for its readers. It is not enough
@@ -229,7 +233,7 @@ func (l *bucketLine) learn(t *turn, err error) {
 		if took > turnLength/2 {
 			l.laboured.Store(new(l.served))
 		}
-		l.ration = l.nextRation(t.cost(), took)
+		l.ration = l.nextRation(t.cost(), took-l.lateness()) // a smaller one would be just as late
 	case errors.Is(err, errHeldUp) && took >= longestTurn:
 		l.ration = leastRation
 	case errors.Is(err, ErrUnavailable) && took >= deadTurn && l.served.Before(t.began):
@@ -261,7 +265,7 @@ func (t *Tier) lineFor(s stripe.Stripe) *bucketLine {
 	if !s.ID.Linked() {
 		return t.bucketLine
 	}
-	line, _ := t.linkedLines.LoadOrStore(t.cfg.Linked.BucketOf(s.ID.Content), newBucketLine(&t.linkedMemory, nil))
+	line, _ := t.linkedLines.LoadOrStore(t.cfg.Linked.BucketOf(s.ID.Content), newBucketLine(&t.linkedMemory, nil, nil))
 	return line.(*bucketLine)
 }
 

@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet"
@@ -36,8 +37,9 @@ type narrowBucket struct {
 
 	stalled map[string]bool // keys whose GETs get no answer
 	// midAnswer makes those get a few bytes first.
-	midAnswer bool
-	bothWays  atomic.Bool // uploads share the rate
+	midAnswer  bool
+	bothWays   atomic.Bool // uploads share the rate
+	rejectNext atomic.Bool // upload
 }
 
 func (b *narrowBucket) setRate(rate float64) {
@@ -71,6 +73,9 @@ func (b *narrowBucket) Put(ctx context.Context, key string, required object.Encr
 				return err
 			}
 		}
+	}
+	if b.rejectNext.Swap(false) {
+		return backing.ErrRejected
 	}
 	return b.Bucket.Put(ctx, key, required, body...)
 }
@@ -133,13 +138,17 @@ func (noInstances) Locate(context.Context, stripe.Stripe, bool) (fleet.Location,
 const coldReaders, coldSize = 40, 40 * 4 * stripe.MaxCell
 
 // newBucketRig has a stripe for each reader, all in the bucket alone, and memory for eight. It needs no sockets.
-func newBucketRig(t *testing.T, rate float64) (*rig, *narrowBucket) {
+func newBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config)) (*rig, *narrowBucket) {
 	bucket := &narrowBucket{Bucket: backingtest.New(), rate: rate}
 	logger := slog.New(slog.DiscardHandler)
-	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(datapath.Config{
+	cfg := datapath.Config{
 		Bucket: bucket, Linked: zeros{bucket}, Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}},
 		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 64 << 20, Logger: logger,
-	})}
+	}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(cfg)}
 	rand.NewChaCha8([32]byte{}).Read(r.data)
 	for i := range coldReaders {
 		r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), coldSize))
@@ -380,4 +389,60 @@ func TestWritersGetMostOfASlowBucketBesideColdReads(t *testing.T) {
 		clients.Wait()
 	})
 	knownissue.Expect(t, "bugs/cold-reads-take-the-writers-bandwidth.md", failure)
+}
+
+// lateBucket answers each GET after a fixed time, however many it is sent.
+type lateBucket struct {
+	backing.Bucket
+	by time.Duration
+}
+
+func (b lateBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	sleep.For(ctx, b.by)
+	return b.Bucket.GetRange(ctx, key, offset, length)
+}
+
+func TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests(t *testing.T) {
+	for _, late := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 3500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r, _ := newBucketRig(t, 1e9, func(cfg *datapath.Config) {
+				inTurn := backing.WithTurns(lateBucket{cfg.Bucket, late})
+				cfg.Bucket, cfg.Lateness = inTurn, inTurn.Lateness
+			})
+			began := time.Now()
+			var readers sync.WaitGroup
+			for i := range int64(coldReaders) {
+				readers.Go(func() {
+					if err := r.readWithoutHanging(i*coldSize, coldSize); err != nil {
+						t.Errorf("%v late: %v", late, err)
+					}
+				})
+			}
+			readers.Wait()
+			if took := time.Since(began); took > 40*late { // memory alone allows no fewer than ten trips
+				t.Errorf("%v late, the reads took %v", late, took)
+			}
+		})
+	}
+}
+
+func TestOneRejectedSegmentFailsNoOtherWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, 100e6)
+		bucket.bothWays.Store(true)
+		bucket.rejectNext.Store(true)
+		var failed atomic.Int64
+		var writers sync.WaitGroup
+		for range 20 {
+			writers.Go(func() {
+				if r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), coldSize), datapath.Writer{}, bytes.NewReader(r.data)) != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		writers.Wait()
+		if failed.Load() != 1 {
+			t.Errorf("%d writes failed", failed.Load())
+		}
+	})
 }

@@ -70,6 +70,8 @@ type Config struct {
 	Gateways func() int
 	// ReadsAreThrottled, if set, reports whether the bucket is at its rate limit.
 	ReadsAreThrottled func() bool
+	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
+	Lateness func() time.Duration
 }
 
 // Tier is one gateway's data path.
@@ -159,7 +161,7 @@ func New(cfg Config) *Tier {
 		restoring: semaphore.NewWeighted(max(min(maxRestoring, memory/10), stripe.MaxData*stripe.MaxChunk)),
 		refills:   semaphore.NewWeighted(maxRefills),
 
-		bucketLine:   newBucketLine(&portion{}, cfg.ReadsAreThrottled),
+		bucketLine:   newBucketLine(&portion{}, cfg.ReadsAreThrottled, cfg.Lateness),
 		slowRestores: semaphore.NewWeighted(maxSlowRestores),
 	}
 	t.pieces.written = uploads.Held

@@ -180,8 +180,8 @@ func (w *write) upload(s stripe.Stripe, data grid) error {
 	if err == nil || errors.Is(err, backing.ErrThrottled) || w.ctx.Err() != nil {
 		return err
 	}
-	// A request that hung by itself, or was not encrypted as it asked, says nothing about the writes that are waiting.
-	onlyThis := errors.Is(err, backing.ErrNotEncrypted) || errors.Is(err, backing.ErrPlugged)
+	// A request that hung by itself, was rejected, or was not encrypted as it asked, says nothing about the writes that are waiting.
+	onlyThis := errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotEncrypted) || errors.Is(err, backing.ErrPlugged)
 	gone := errors.Is(err, backing.ErrUnreachable) || !errors.Is(err, backing.ErrStalled)
 	err = fmt.Errorf("%w: %v", ErrUnavailable, err)
 	if gone && !onlyThis {

@@ -228,7 +228,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: c.cacheSize(),
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
-		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled,
+		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
 	})
 	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)
 	return nil

@@ -367,6 +367,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One damaged part of a checkpoint stopped all writes, and could not be salvaged](one-damaged-part-stops-all-writes.md)
 - [One key's stalled requests shut a gateway](one-key-takes-every-connection.md)
 - [One link's outage let another's objects be served after their KMS key was disabled](one-outage-excuses-every-key.md)
+- [One 403 from the bucket failed every write that was waiting](one-rejection-fails-waiting-writes.md)
 - [After one SlowDown, the appender slept in its loop for 5 s](one-slowdown-stalls-the-appender.md)
 - [A direct write trusts the bucket in two ways](one-trip-trusts-the-bucket.md)
 - [The lab's `cut_in` let new connections through](one-way-cut-leaks.md)

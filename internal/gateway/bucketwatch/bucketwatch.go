@@ -30,6 +30,11 @@ const (
 
 	// vanishAfter is how many checks in a row find no write answered, no read of the log, or no write of a segment, before other answers stop counting as proof.
 	vanishAfter = 3
+	// speedEvery is how many checks in a row find a large segment open and none stored, for each probe of the bucket's speed.
+	// Those probes take 3 % of a bucket of 1 MB/s.
+	speedEvery = 8
+	// They are needed only while no hedge rescues an upload that hangs, which is for unhedgedFor after one ran out of time.
+	unhedgedFor = 40 * time.Second
 	// noticeTime is long enough for every gateway to notice an outage, and to say so in the roster.
 	noticeTime = 7 * time.Second
 )
@@ -54,6 +59,8 @@ type Watch struct {
 	// Other answers do not show that these get through.
 	writes, logReads, segments silence
 	loss                       atomic.Pointer[Loss]
+	// noneStored counts the checks in a row at which large segments were open, and none had been stored since the last.
+	noneStored int
 	// largeRejected counts the checks in a row before which a large segment, or a probe of its size, was rejected.
 	largeRejected int
 	// failedSize is that size, if the current check has found that only large segments fail.
@@ -97,6 +104,9 @@ func (w *Watch) Check(ctx context.Context) {
 	if err == nil {
 		err = w.probeLargeSegments(ctx)
 	}
+	if err == nil {
+		w.probeSpeed(ctx)
+	}
 	if err != nil {
 		loss = &Loss{Cause: err, Alone: w.OthersCan(ctx, ProbeRequest{Segment: onlySegments, Size: w.failedSize}), since: time.Now()}
 		if before := w.loss.Load(); before != nil {
@@ -123,6 +133,10 @@ func (w *Watch) probe(ctx context.Context) error {
 	w.writes.note(earlier.Writes, now.Writes)
 	w.logReads.note(earlier.LogReads, now.LogReads)
 	w.segments.note(earlier.Segments, now.Segments)
+	w.noneStored++
+	if now.Large.Answered > earlier.Large.Answered || now.Large.Open == 0 {
+		w.noneStored = 0
+	}
 	w.largeRejected++
 	if now.LargeRejections == earlier.LargeRejections {
 		w.largeRejected = 0
@@ -182,6 +196,17 @@ func (w *Watch) probeLargeSegments(ctx context.Context) error {
 	}
 	w.failedSize = w.seen.RejectedSize
 	return fmt.Errorf("a body of %d bytes is refused, though small ones are stored: %w", w.failedSize, err)
+}
+
+// probeSpeed tells large uploads that hang from those at a bucket that has fallen behind. Small ones pass in both cases.
+func (w *Watch) probeSpeed(ctx context.Context) {
+	if w.noneStored < speedEvery || time.Since(w.seen.Swamped) > unhedgedFor {
+		return
+	}
+	w.noneStored = 0
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	backing.ProbeSpeed(ctx, w.Bucket)
 }
 
 // ProbeForPeer returns nil if this gateway can do what another has failed at.
