@@ -2124,6 +2124,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | not checked |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | not checked |
 | `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | not checked |
+| `TestStorageIsPaidForAsLongAsItWasHeld` | Its two lines of 365 hours were 360 apart, so it demanded that [an overlap be billed twice](bugs/usage-bills-a-pause-twice.md). They are now 365 apart, with the same demands | not checked |
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | not checked |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |
 | `TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack` | This expected failure had only the hedging wrapper, and [the fix](bugs/hung-upload-delays-the-recovery.md) lies in the gateway's probes. It is now a plain test in `bucketwatch`, with the real client, the same 20 s, and twelve outages in which only large bodies hang | not checked |

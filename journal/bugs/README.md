@@ -564,3 +564,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An entry that was moved out of the list kept its rights](parked-entry-keeps-its-rights.md)
 - [A clock that was 1 to 2 s behind was refused again and again](slightly-slow-clock-is-refused.md)
 - [Two errors put secret keys into logs and `status`](errors-quote-secrets.md)
+- [`usage` billed storage twice for a gateway's pause, and not at all for an outage](usage-bills-a-pause-twice.md)

@@ -128,6 +128,7 @@ type Report struct {
 
 	spent    Spent
 	storage  map[holder]*storage
+	spans    []span
 	storedAt time.Time // of the latest line that says what is stored
 
 	firstRequest, firstBill time.Time
@@ -204,7 +205,9 @@ func (r *Report) addStorage(at time.Time, c charges) {
 	if at.After(r.storedAt) {
 		r.storedAt = at
 	}
+	r.spans = append(r.spans, span{end: at, seconds: c.Seconds})
 	for _, stored := range c.Stored {
+		r.spans[len(r.spans)-1].bytes += float64(stored.Bytes - stored.Spared)
 		r.StorageAtMost = r.StorageAtMost || !c.CopiesKnown
 		s := r.storageOf(holder{stored.Owner, stored.Bucket})
 		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes-stored.Spared, time.Second).GBMonths
@@ -230,7 +233,9 @@ func (r *Report) AddObject(owner, bucket, key string, size int64) {
 
 // Finish shares out the bill.
 func (r *Report) Finish() {
+	factor := correction(r.spans)
 	for h, s := range r.storage {
+		s.gbMonths *= factor
 		r.shareStorage(h, s)
 	}
 	if !r.Metered {

@@ -65,7 +65,7 @@ func TestStorageIsPaidForAsLongAsItWasHeld(t *testing.T) {
 	const gb, halfMonth = 1 << 30, 365 * 3600
 	day := time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC)
 	lines := []any{
-		billLine{Time: day.AddDate(0, 0, 15), charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 2, 4 * gb, 0}}}},
+		billLine{Time: day.Add(halfMonth * time.Second), charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 2, 4 * gb, 0}}}},
 		billLine{Time: day, charges: charges{Seconds: halfMonth, Stored: []Stored{{"kept", "ada", 1, 2 * gb, 0}, {"gone", "bob", 9, 10 * gb, 0}}}},
 	}
 	r := reportOf(t, lines...)
@@ -122,5 +122,20 @@ func TestStorageInTheLogOfAnEarlierReleaseIsCalledAnUpperBound(t *testing.T) {
 		if r.StorageAtMost == known {
 			t.Errorf("the log knows of copies: %v; its storage is called a bound: %v", known, r.StorageAtMost)
 		}
+	}
+}
+
+func TestEachSecondOfStorageIsBilledOnce(t *testing.T) {
+	line := func(end int64, seconds float64, bucket string) any {
+		return billLine{Time: time.Unix(end, 0), charges: charges{Seconds: seconds, Stored: []Stored{{Bucket: bucket, Bytes: 1 << 40}}}}
+	}
+	for name, lines := range map[string][]any{
+		"a paused gateway": {line(10, 10, "a"), line(40, 30, "a"), line(20, 8, "a"), line(39, 19, "a")},
+		"an outage":        {line(10, 10, "a"), line(40, 1, "a")},
+		"a split line":     {line(10, 10, "a"), line(10, 10, "b"), line(20, 10, "a"), line(20, 10, "b")},
+	} {
+		r := reportOf(t, lines...)
+		r.Finish()
+		expectNear(t, name, r.Total.GBMonths, bill.Storage(1<<40, 40*time.Second).GBMonths)
 	}
 }
