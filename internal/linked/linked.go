@@ -109,12 +109,10 @@ type Bucket struct {
 	complaints     rate.Sometimes
 	batches        *semaphore.Weighted // of keys. See batch.go
 
-	// See remembered.go, renew.go and noted.go.
+	// See remembered.go and renew.go.
 	remembered *lru.Cache[string, *Object] // by key, and only under immutable prefixes
 	lastRead   *lru.Cache[string, time.Time]
 	refreshes  singleflight.Group
-	noter      *noter
-	turnedAway atomic.Bool // the latest read was refused
 
 	// See prefixes.go.
 	declaration atomic.Pointer[declaration]
@@ -182,7 +180,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
-		batches: semaphore.NewWeighted(lockedAtOnce), noter: newNoter(),
+		batches: semaphore.NewWeighted(lockedAtOnce),
 	}
 	b.admitted.Store(&l)
 	b.spareTransport = newTransport(s.config.Dial)

@@ -163,7 +163,7 @@ func (b *Bucket) readVersion(ctx context.Context, o origin, first, length int64)
 	if !errors.Is(err, object.ErrChanged) {
 		return body, err
 	}
-	b.forget(o.Key) // in case the promise of an immutable prefix was broken
+	b.remembered.Remove(o.Key) // in case the promise of an immutable prefix was broken
 	if !o.versioned() {
 		return nil, err
 	}

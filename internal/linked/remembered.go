@@ -2,8 +2,7 @@ package linked
 
 // This file remembers what the bucket has said of objects under immutable prefixes, so that warm reads outlast its outage.
 //
-// An object is warmed, or first read, through one gateway. The others ask that one if the bucket does not answer,
-// and then the catalog (noted.go).
+// An object is warmed, or first read, through one gateway. The others ask that one if the bucket does not answer.
 
 import (
 	"context"
@@ -23,7 +22,9 @@ const recallTime = 400 * time.Millisecond
 // Recollection is one gateway's question to another. It is answered only for the same endpoint and the same declaration of prefixes.
 type Recollection struct {
 	Bucket, Place, Key, Declaration string
-	// Signer, in place of the last two, asks whether the link is open under those credentials.
+	// AskedAs names the asker's credentials, which must be the same. Gateways of 505ead59 leave it out.
+	AskedAs string
+	// Signer, in place of the last three, asks whether the link is open under those credentials.
 	Signer string
 }
 
@@ -45,9 +46,6 @@ func (b *Bucket) signerName() string {
 func (b *Bucket) awaitVouching(ctx context.Context) {
 	for ; !b.isOpen() && ctx.Err() == nil; sleep.For(ctx, vetGap) {
 		answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Signer: b.signerName()})
-		if !answer.Open && b.Troubled() {
-			answer = b.readOpened(ctx)
-		}
 		if answer.Open {
 			b.vouching.Do(func() { // a link whose name was taken is watched anew
 				b.othersPay = answer.RequesterPays
@@ -90,7 +88,6 @@ func (b *Bucket) askBucketFor(ctx context.Context, key string, under *declaratio
 		b.dateNote(ctx, key, complete)
 	} else if settled {
 		found = b.remember(b.underKnownID(*found), under)
-		b.note(key, under, found)
 	}
 	return found, nil
 }
@@ -109,19 +106,12 @@ func (b *Bucket) underKnownID(found Object) Object {
 	return found
 }
 
-// askOthersFor returns nil if neither a gateway nor the catalog has the key. Its answer is not kept, or that
-// of a replaced object would pass from gateway to gateway, and outlast the outage.
+// askOthersFor returns nil if no gateway remembers the key. Its answer is not kept, or that of a replaced
+// or denied object would pass from gateway to gateway, and outlast a restart of them all.
 func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaration) *Object {
-	asking, cancel := context.WithTimeout(ctx, recallTime)
+	ctx, cancel := context.WithTimeout(ctx, recallTime)
 	defer cancel()
-	answer := b.set.config.Recall(asking, Recollection{Bucket: b.Bucket, Place: b.root.String(), Key: key, Declaration: under.ID})
-	if known := b.describeRecalled(key, under, answer); known != nil {
-		return known
-	}
-	return b.readNoted(ctx, key, under)
-}
-
-func (b *Bucket) describeRecalled(key string, under *declaration, answer Recalled) *Object {
+	answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Key: key, Declaration: under.ID, AskedAs: b.signerName()})
 	header, err := url.ParseQuery(answer.Header)
 	if err != nil || len(header) == 0 {
 		return nil
@@ -139,13 +129,6 @@ func (b *Bucket) remember(found Object, under *declaration) *Object {
 	return &found
 }
 
-func (b *Bucket) forget(key string) {
-	if known, ok := b.remembered.Peek(key); ok {
-		b.remembered.Remove(key)
-		b.note(key, known.under, nil)
-	}
-}
-
 // Recall answers another gateway's Config.Recall.
 func (s *Set) Recall(r Recollection) Recalled {
 	b := s.Listed().Find(r.Bucket)
@@ -156,7 +139,7 @@ func (s *Set) Recall(r Recollection) Recalled {
 		return Recalled{Open: b.isOpen() && r.Signer == b.signerName(), RequesterPays: b.requesterPays.Load()}
 	}
 	known, ok := b.remembered.Get(r.Key)
-	if !ok || known.under.ID != r.Declaration {
+	if !ok || known.under.ID != r.Declaration || r.AskedAs != "" && r.AskedAs != b.signerName() {
 		return Recalled{}
 	}
 	return Recalled{Header: url.Values(known.Header).Encode(), Size: known.Version.Size}

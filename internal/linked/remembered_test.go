@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -86,9 +87,7 @@ func TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage(t *testing.T)
 		warmer = restarted
 		_, failure = other.Lookup(t.Context(), "ref/a")
 	})
-	if failure != nil {
-		t.Error(failure)
-	}
+	knownissue.Expect(t, "bugs/linked-warm-read-fails-in-an-outage.md", failure)
 }
 
 func TestARenewalKeepsAnObjectsIDOnceItsBucketHasVersions(t *testing.T) {
@@ -318,25 +317,33 @@ func TestRememberedHeadersAreAtMostTwoMinutesOld(t *testing.T) {
 	})
 }
 
-func TestAWarmObjectOutlastsARestartOfAllGatewaysInAnOutage(t *testing.T) {
-	for name, story := range map[string]struct{ before, during, want string }{
-		"an outage":          {"200 OK\r\n" + TagCount + ": 2", "", "2"},
-		"a bucket's errors":  {"200 OK\r\n" + TagCount + ": 2", "500 Internal Server Error", "2"},
-		"a revoked link":     {"200 OK\r\n" + TagCount + ": 2", "403 Forbidden", ""},
-		"an archived object": {"200 OK\r\nX-Amz-Storage-Class: GLACIER", "", ""},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var bucket changingBucket
-			first := bucket.start(t, nil)
-			if _, err := tagsOf(t, first); err != nil {
-				t.Fatal(err)
-			}
-			bucket.answer.Store(story.before)
+func TestAnOutageRevivesNoObjectThatTheBucketHasDenied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bucket changingBucket
+		b := bucket.start(t, nil)
+		for i, answer := range []string{"200 OK", "403 Forbidden", "500 Internal Server Error"} {
+			bucket.answer.Store(answer)
 			time.Sleep(2 * time.Minute)
-			bucket.answer.Store(story.during)
-			if got, err := tagsOf(t, bucket.start(t, first)); got != story.want || (err == nil) != (got != "") {
-				t.Errorf("%s: a read counts %q tags, with the error %v", name, got, err)
+			if _, err := tagsOf(t, b); (err == nil) != (i == 0) {
+				t.Errorf("after the bucket's %s, a read gets %v", answer, err)
 			}
-		})
-	}
+		}
+	})
+}
+
+func TestALinkWithOtherCredentialsLearnsNothingFromAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var away atomic.Bool
+		start := immutableSite(t, &away)
+		warmer, other := start("ref/"), start("ref/")
+		other.AccessKey = "narrower"
+		other.set.config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
+		if _, err := warmer.Lookup(t.Context(), "ref/a"); err != nil {
+			t.Fatal(err)
+		}
+		away.Store(true)
+		if _, err := other.Lookup(t.Context(), "ref/a"); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -70,7 +70,7 @@ func (b *Bucket) renew(ctx context.Context, known *Object) <-chan singleflight.R
 		case err == nil && found.Remembered():
 			return found, nil
 		case err == nil, errors.Is(err, object.ErrNoSuchKey), statusOf(err) != 0: // it is archived, has expired, or is now denied
-			b.forget(key)
+			b.remembered.Remove(key)
 			return (*Object)(nil), nil
 		}
 		if now, _ := b.remembered.Peek(key); now == known {

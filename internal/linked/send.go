@@ -169,7 +169,6 @@ func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
 		x := b.newExchange(ctx, stall)
 		answer, err := x.send(r, unsignedBody, http.NoBody, 0)
 		shutOut := x.refusal.Status/100 == 4 && errors.Is(err, object.ErrUnavailable)
-		b.turnedAway.Store(x.refusal.Status >= http.StatusBadRequest && x.refusal.Status <= http.StatusForbidden && !x.refusal.throttles())
 		late := attempt > 1 && (time.Since(start) > retryPeriod || shutOut && r.forChange)
 		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
 			return answer, err

@@ -51,9 +51,6 @@ func (b *Bucket) Watch(ctx context.Context, key, storeID string) {
 			continue
 		}
 		b.trouble.Store(nil)
-		if len(b.ImmutablePrefixes) > 0 && b.noteOpened(ctx) != nil {
-			continue
-		}
 		select {
 		case <-b.failed:
 		case <-ctx.Done():

@@ -1,6 +1,6 @@
 # Warm reads under an immutable prefix did not outlast an outage
 
-**State:** fixed. **Found by:** two testers who did not write the code.
+**State:** fixed in part. **Found by:** two testers who did not write the code.
 
 **How it showed.** They got 503 on any gateway but the one that had warmed the object, and after a reader had been added. By reading, so they did for six minutes after each restart, once the prefixes had ever been changed.
 
@@ -11,18 +11,21 @@
 A gateway that starts during the outage cannot open the link, since it cannot tell the bucket from the store's own. But it serves what the others remember, once one of them says that it has opened the same endpoint with the same credentials.
 To open the link on their word was rejected: its own resolver might lead elsewhere, and it would then write there.
 
-**Restarts.** A tester of this fix found that the 503 was back once each gateway that had looked the object up had restarted. So each answer is also noted in the catalog, in the background, and so is the opening of the link (`linked/noted.go`).
-Such a read needs the catalog anyway. The notes count only while the bucket fails, and not while it turns the link away, so a restart still ends a link whose credentials were revoked.
+**What is open.** A tester of this fix found that the 503 is back once each gateway that had looked the object up has restarted, since the others keep nothing.
+
+**A fix that was undone** (310fc2d9). Each answer was also written, in the background, to one of 4,096 notes of the catalog, and read while the bucket failed. Warm objects then outlasted a restart of all gateways.
+But its tester showed that a note revived rights. A gateway answered 403 or 404, and at the bucket's next SlowDown gave all the bytes again, even to a new reader under narrower credentials.
+Those four cases could be patched. But a note's removal can fail, or die with its gateway, so each denial would have to wait for a commit to the log. The old 503 is the lesser bug.
 
 | option | verdict |
 | --- | --- |
 | Keep a recalled answer while the outage lasts | It helps only if somebody asked before the restart. |
-| Hand the answers from gateway to gateway | It needs a new protocol, and fails if all restart at once. |
-| A note for each object | A scan would fill the catalog for good. |
-| **4,096 notes of eight objects, by hash** | Chosen. They hold about four times what one gateway remembers of a link. |
+| Hand the answers from gateway to gateway | They would outlive a denial in the same way. |
 
-**Cost.** Up to 0.4 s more for a read that fails anyway. One commit for each object that is new to the catalog, of which a link has one under way on each gateway. About 20 MB of the catalog if all notes are full, by estimate.
+That tester also saw that gateways answered each other for any credentials. They now do only for the same (`TestALinkWithOtherCredentialsLearnsNothingFromAnotherGateway`).
+
+**Cost.** Up to 0.4 s more for a read that fails anyway.
 
 **Test.** `TestInAnOutageAGatewayLearnsAnImmutableObjectFromAnother` and `TestARestartDoesNotBeginTheHandoverOfPrefixesAgain` in `internal/linked` fail without the fix.
 `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` in `internal/linked` does so for the gateway that starts in the outage.
-`TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage` and `TestAWarmObjectOutlastsARestartOfAllGatewaysInAnOutage` fail without the notes.
+`TestAWarmObjectOutlastsTheGatewayThatLookedItUpBeforeAnOutage` is expected to fail.
