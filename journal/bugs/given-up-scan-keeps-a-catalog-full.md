@@ -2,11 +2,12 @@
 
 **State:** fixed. **Found by:** a tester of the core, who did not write the code.
 
-**How it showed.** A catalog of 32 MiB was filled, given 22 batches of deletes, and emptied. One member stayed at 29.9 MB, and every PUT got 507 for 300 s.
+**How it showed.** A catalog of 32 MiB was filled, rebuilt beside deletes, and emptied. One member stayed at 29.9 MB, and every PUT got 507 for 300 s.
 
-**Cause.** The upkeep stops counting receipts once it has enough. The member took that scan for unfinished, kept its state for five minutes, and so could free nothing.
+**Cause.** The search for holes after a rebuild takes each page from a new snapshot. The member took the scan of each earlier one for unfinished, kept that state for five minutes, and so could free nothing.
+The first guess was the count of receipts, which stops early. That has the same flaw, but was not the trigger.
 
-**Fix.** Any scan whose visitor stops it now asks for one last page that has no next. That covers the sweep too, and members of 505ead59 understand it.
+**Fix.** A scan that stops early, or goes on in another snapshot, now asks for one last page that has no next. That covers the sweep, expiry and fsck too, and members of 505ead59 understand it.
 
 **Cost.** One small request for each such scan.
 

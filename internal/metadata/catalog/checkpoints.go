@@ -29,3 +29,11 @@ func (s *Snapshot) Page(ctx context.Context, r Range, limit int) (records []Pair
 	c.fetch(ctx)
 	return c.fetched, c.rest.From, c.err
 }
+
+// Leave says that upkeep will not read the rest of a range from this snapshot, by asking for a page that has no next.
+// Or else its member would keep the state for minutes, in which a full catalog could free no room.
+func (s *Snapshot) Leave(ctx context.Context, rest Range) {
+	if rest.From < rest.To {
+		_, _, _ = s.Page(ctx, Range{rest.From, rest.From + "\x00"}, 1)
+	}
+}

@@ -8,12 +8,18 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/object"
 )
 
 // midScan notes what a member's tables do: whether upkeep will be back for a page.
 type midScan struct {
 	catalog.KV
-	open bool
+	open, abandoned bool
+}
+
+func (m *midScan) Get(ctx context.Context, keys ...string) ([][]byte, int64, error) {
+	m.abandoned = m.abandoned || m.open
+	return m.KV.Get(ctx, keys...)
 }
 
 func (m *midScan) Scan(ctx context.Context, q catalog.Query) (page []catalog.Pair, more bool, err error) {
@@ -31,7 +37,8 @@ func TestAScanThatIsGivenUpKeepsNoState(t *testing.T) {
 	for thousand := range 50 {
 		batch := catalog.SwapHead(head, head)
 		for i := range 1000 {
-			batch.Writes = append(batch.Writes, catalog.Pair{Key: fmt.Sprintf("r%02d%03d", thousand, i), Value: []byte{1}})
+			key := fmt.Sprintf("r%02d%03d", thousand, i)
+			batch.Writes = append(batch.Writes, catalog.Pair{Key: key, Value: []byte{1}}, catalog.VersionRecord("b", object.Version{Key: key}))
 		}
 		written = errors.Join(written, kv.Write(ctx, batch))
 	}
@@ -41,5 +48,10 @@ func TestAScanThatIsGivenUpKeepsNoState(t *testing.T) {
 	}
 	if has, err := snapshot.HasReceipts(ctx, 10); !has || err != nil || kv.open {
 		t.Errorf("got %v (%v), and the scan is left open: %v", has, err, kv.open)
+	}
+	c, ignore := catalog.New(kv), func(object.Version) error { return nil }
+	err = errors.Join(c.Versions(ctx, "b", "", ignore), c.RecentVersions(ctx, "b", func() uint64 { return 0 }, ignore))
+	if err != nil || kv.abandoned {
+		t.Errorf("a scan was left open for a newer snapshot: %v (%v)", kv.abandoned, err)
 	}
 }

@@ -151,14 +151,6 @@ func (c *cursor) fetch(ctx context.Context) {
 	c.passFetched(more)
 }
 
-// giveUp ends a bulk scan with a page that has no next. Or else its member would keep the state for minutes, and a full catalog could free no room.
-func (c *cursor) giveUp(ctx context.Context) {
-	if c.rest.From < c.rest.To {
-		c.rest.To = c.rest.From + "\x00"
-		c.fetch(ctx)
-	}
-}
-
 // passFetched takes the page that has just been fetched off the rest.
 func (c *cursor) passFetched(more bool) {
 	c.page = max(c.page, min(2*c.page, scanPage))

@@ -351,6 +351,7 @@ func (c *Catalog) VersionsFrom(ctx context.Context, bucket, prefix, first string
 			return err
 		}
 		piece, end, err := s.Page(ctx, rest, bulkPage)
+		s.Leave(ctx, Range{end, rest.To})
 		for i := 0; i < len(piece) && err == nil; i++ {
 			err = each(piece[i])
 		}
@@ -398,7 +399,7 @@ func (s *Snapshot) each(ctx context.Context, r Range, visit func(Pair) error) er
 	c := cursor{snapshot: s, rest: r, page: bulkPage, bulk: true}
 	for p, ok := c.next(ctx); ok; p, ok = c.next(ctx) {
 		if err := visit(p); err != nil {
-			c.giveUp(ctx)
+			s.Leave(ctx, c.rest)
 			return err
 		}
 	}

@@ -85,6 +85,7 @@ func (c *Catalog) RecentVersions(ctx context.Context, bucket string, fromStamp f
 		s, err := c.Snapshot(ctx)
 		if err == nil {
 			_, err = s.siftPage(ctx, &rest, Filter{Minutes: stripe.AllMinutes(), FromStamp: fromStamp()}, visit)
+			s.Leave(ctx, rest)
 		}
 		if err != nil {
 			return err
@@ -126,6 +127,7 @@ func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visi
 	for rest := under(versionKeys); rest.From < rest.To; {
 		examined, err := s.siftPage(ctx, &rest, Filter{Minutes: minutes}, func(v object.Version) error { return all(v.Blobs) })
 		if err != nil {
+			s.Leave(ctx, rest)
 			return 0, err
 		}
 		records += examined

@@ -98,6 +98,7 @@ func (p *Proof) rebuildAndCompare(ctx context.Context, live *catalog.Catalog, bu
 		if level {
 			p.Entry = want.Head.Number
 			err = p.compare(ctx, want, got, &rest)
+			want.Leave(ctx, rest)
 		} else {
 			err = fmt.Errorf("%w: it ends at entry %d after %d commands, and the live one at entry %d after %d",
 				errDiffers, got.Head.Number, got.Head.Stamp, want.Head.Number, want.Head.Stamp)
