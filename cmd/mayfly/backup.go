@@ -110,15 +110,16 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 }
 
 func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backing.Bucket, logger *slog.Logger) (backup.Result, error) {
+	uplink := backing.NewUplink()
 	cfg := backup.Config{
-		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(target), TargetName: c.targetName(),
+		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(uplink.Around(target)), TargetName: c.targetName(),
 		Progress: &backup.Progress{}, Logger: logger, TrustTarget: c.TrustTarget,
 		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			return backing.CopySegment(ctx, s.bare, target, key, sum)
 		},
 		ReplaceSegment: func(ctx context.Context, key string, data []byte) error {
-			return backing.ReplaceSegment(ctx, target, key, data)
+			return uplink.Upload(ctx, len(data), func() error { return backing.ReplaceSegment(ctx, target, key, data) })
 		},
 		HasSum: func(ctx context.Context, key string, sum uint32) bool { return backing.HasSum(ctx, target, key, sum) },
 	}

@@ -40,6 +40,7 @@ const (
 type Bucket struct {
 	client       *s3.Client
 	reader       backing.Bucket // the same bucket, whose downloads end if they stall
+	uplink       *backing.Uplink
 	name, prefix string
 }
 
@@ -60,7 +61,7 @@ func OpenBucket(ctx context.Context, bare backing.Bucket, name, prefix string) (
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
-	return &Bucket{backing.ClientOf(bare), bucket, name, prefix}, nil
+	return &Bucket{backing.ClientOf(bare), bucket, backing.NewUplink(), name, prefix}, nil
 }
 
 // originOf includes the stamp, which changes with an object's tags too.
@@ -74,6 +75,17 @@ func send[T any](ctx context.Context, verb, key string, request func() (T, error
 		return backing.Classify(verb, key, err)
 	})
 	return out, err
+}
+
+// inTurn has each try of an upload wait for room on the link.
+func inTurn[T any](ctx context.Context, link *backing.Uplink, size int, request func() (T, error)) func() (T, error) {
+	return func() (out T, err error) {
+		err = link.Upload(ctx, size, func() error {
+			out, err = request()
+			return err
+		})
+		return out, err
+	}
 }
 
 // Has implements Target.
@@ -189,19 +201,19 @@ func (w *objectWriter) Write(ctx context.Context, p Part) error {
 	data := slices.Concat(p.Data...) // a request that was given up may go on reading its body
 	checksum := backing.ChecksumOf(data)
 	if p.Size == w.version.Size {
-		_, err := send(ctx, "put", w.key, func() (*s3.PutObjectOutput, error) {
+		_, err := send(ctx, "put", w.key, inTurn(ctx, w.uplink, len(data), func() (*s3.PutObjectOutput, error) {
 			in := &s3.PutObjectInput{Bucket: &w.name, Key: &w.key, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum}
 			return w.client.PutObject(ctx, in, unsigned, w.withAttributes)
-		})
+		}))
 		return err
 	}
 	if err := w.begin(ctx); err != nil {
 		return err
 	}
-	stored, err := send(ctx, "put a part of", w.key, func() (*s3.UploadPartOutput, error) {
+	stored, err := send(ctx, "put a part of", w.key, inTurn(ctx, w.uplink, len(data), func() (*s3.UploadPartOutput, error) {
 		in := &s3.UploadPartInput{Bucket: &w.name, Key: &w.key, UploadId: w.upload, PartNumber: &p.Number, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum}
 		return w.client.UploadPart(ctx, in, unsigned)
-	})
+	}))
 	if err != nil {
 		return err
 	}

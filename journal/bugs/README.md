@@ -347,6 +347,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
 - [After the guide's move of a store, agents answered 503 for good](move-strands-agents.md)
 - [A date that a refused condition has moved on can hide an edit from a sync](moved-date-hides-an-edit.md)
+- [Over a narrow link, a backup or an export to a bucket stored nothing](narrow-link-stores-no-backup.md)
 - [A running gateway whose bucket's name came to lead to a copy acknowledged writes for up to 10 s](new-connection-leads-to-a-copy.md)
 - [A date that was read again after a 412 failed again](new-date-comes-after-the-refusal.md)
 - [Members founded a new, empty store on a copy of a bucket that was not finished](new-store-on-an-unfinished-copy.md)

@@ -11,6 +11,7 @@
 - The rebuild could go on without those entries, since their writes got 503. But the bucket holds just what it would if acknowledged entries were lost. And readers may have seen those writes.
 - The appender could look for each entry's predecessor, and so write nothing beyond a gap. Then no trace would be left, and the rebuild would silently undo what readers have seen. That turns a wait into a wrong answer.
 - The members could keep their last entries on disk, and give the rebuild those that the hashes of later ones vouch for. That is the one fix left to try. It writes each entry once more, and helps only if a disk survives.
+  It must not fill the like gap of a bucket that was put back under running nodes, whose later bytes are gone.
 - A sooner repair only shortens the time in which a restart does this.
 
 **What a user can do.** Copy the entries that the rebuild names from `log/` of the copy into the bucket. It then goes on by itself. If the copy is gone, run `mayfly salvage`.
