@@ -92,7 +92,7 @@ func (m *Member) Notes(ctx context.Context) ([]rebuild.Noted, error) {
 type review struct {
 	inForce []lineage.Note
 	noted   []rebuild.Noted // of the same notes
-	own     int             // the index of this member's, or -1
+	member  string          // that has made it
 	head    catalog.Head    // as it was afterwards
 }
 
@@ -131,26 +131,25 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 	if r.head, err = catalog.New(s.records).Head(ctx); err != nil {
 		return r, err
 	}
-	r.own = slices.IndexFunc(r.inForce, func(n lineage.Note) bool { return own != nil && n.Member == own.Member && n.Opening == own.Opening })
+	r.member = m.cfg.Name
 	if r.objection(store) == nil {
-		l.successor.Store(&lineage.Successor{Blank: blank, GivenUp: r.own < 0})
+		isOwn := func(n lineage.Note) bool { return n.Member == r.member && own != nil && n.Opening == own.Opening }
+		l.successor.Store(&lineage.Successor{Blank: blank, GivenUp: !slices.ContainsFunc(r.inForce, isOwn)})
 		l.see(r.head)
 	}
 	return r, nil
 }
 
-// objection is that of this member's note to a catalog of the store, if it has one.
+// objection is that of this member's notes to a catalog of the store, if it has one.
 func (r review) objection(store string) error {
-	if r.own < 0 {
-		return nil
-	}
-	n := r.inForce[r.own]
-	switch parting := r.noted[r.own].Parting; {
-	case n.Opening == r.head.Opening:
-	case n.Store != store, r.head.Ready && n.LackedBy(r.head.Opening):
-		return rollbackError(n, fmt.Sprintf("the other members serve store %s as it was at entry %d", store, r.head.Opening.Number))
-	case parting != "":
-		return rollbackError(n, "the other members serve a bucket with another history, for "+parting)
+	for i, n := range r.inForce {
+		switch parting := r.noted[i].Parting; {
+		case n.Member != r.member, n.Opening == r.head.Opening:
+		case n.Store != store, r.head.Ready && n.LackedBy(r.head.Opening):
+			return rollbackError(n, fmt.Sprintf("the other members serve store %s as it was at entry %d", store, r.head.Opening.Number))
+		case parting != "":
+			return rollbackError(n, "the other members serve a bucket with another history, for "+parting)
+		}
 	}
 	return nil
 }
