@@ -144,7 +144,7 @@ func (r *salvager) distrust(ctx context.Context, e catalog.Entry) error {
 // trusted returns the bucket that the catalog has under a name, or nil, and notes its owner.
 func (r *salvager) trusted(ctx context.Context, name string) (*object.Bucket, error) {
 	b, err := r.Bucket(ctx, name)
-	if b != nil {
+	if b != nil && r.byStamp[name] == nil { // or else revived.go has decided what the record proves
 		r.noteOwner(b.BucketRef, b.Owner)
 	}
 	return b, err
