@@ -33,7 +33,7 @@ func plainBucket(t *testing.T, meddle func(http.ResponseWriter, *http.Request) (
 	bare := backing.NewS3(backing.Config{
 		Endpoint: server.URL, Region: "us-east-1", Bucket: "plain", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 	})
-	return &Bucket{client: backing.ClientOf(bare), reader: bare, name: "plain"}
+	return &Bucket{uplink: backing.NewUplink(), client: backing.ClientOf(bare), reader: bare, name: "plain"}
 }
 
 // writeBytes writes an object in parts of one byte.

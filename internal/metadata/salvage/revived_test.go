@@ -108,8 +108,8 @@ func TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName(t *testing.T) {
 	}
 }
 
-// holdersAfterALostHandover loses the table in which a name has changed hands. Each owner has put one object, of the same size.
-func holdersAfterALostHandover(t *testing.T) map[string]string {
+// handOver returns the table in which a name has changed hands. Each owner has put one object, of the same size.
+func handOver(t *testing.T) (*layers, string) {
 	l := newLayers(t)
 	l.create("former")
 	l.commit("old", l.put("old"))
@@ -120,6 +120,11 @@ func holdersAfterALostHandover(t *testing.T) map[string]string {
 	lost := l.flush()
 	l.commit("new", l.put("new"))
 	l.flush()
+	return l, lost
+}
+
+func holdersAfterALostHandover(t *testing.T) map[string]string {
+	l, lost := handOver(t)
 	return l.holders(lost, "heir")
 }
 
@@ -144,6 +149,21 @@ func TestALostTableLeavesABucketThatNeverChangedHandsToItsOwner(t *testing.T) {
 		prefixes = append(prefixes, l.flush())
 	}
 	if got, want := l.holders(prefixes[1], ""), (map[string]string{"first": "owner", "last": "owner"}); !maps.Equal(got, want) {
+		t.Errorf("the keys have gone to %v", got)
+	}
+}
+
+func TestAnOpenIntentDoesNotGiveUncertainObjectsToTheFormerOwner(t *testing.T) {
+	l, lost := handOver(t)
+	id, at := catalog.NewCommandID(l.head.Number), l.head.Number
+	staged := catalog.Command{ID: id, First: id, Op: l.putBytes("staged"), Stage: true, Fence: &catalog.Fence{Began: at, Wanted: at}}
+	entry, _, err := l.catalog.NewJudge(l.head).Decide(t.Context(), []catalog.Command{staged})
+	must(t, err)
+	applied, err := l.catalog.Apply(t.Context(), l.head, []catalog.Entry{entry})
+	must(t, err)
+	l.head = applied.Head
+	l.flush()
+	if got := l.holders(lost, "heir"); got["old"] != "operator" || got["new"] != "heir" {
 		t.Errorf("the keys have gone to %v", got)
 	}
 }
