@@ -242,16 +242,14 @@ type changingBucket struct {
 	heads  atomic.Int64
 }
 
-// start runs a gateway's link until the test ends. It shares its catalog with an earlier one, if that is given.
-func (c *changingBucket) start(t *testing.T, earlier *Bucket) *Bucket {
-	if earlier == nil {
-		c.answer.Store("200 OK")
-		earlier = linkTo(t, "http://bucket", pipeTo(c.serve), nil)
-		keepNotes(earlier)
-		earlier.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
-		earlier.set.config.Links[0].ImmutablePrefixes = []string{""}
-	}
-	set, err := New(t.Context(), earlier.set.config)
+// start runs a gateway's link until the test ends.
+func (c *changingBucket) start(t *testing.T) *Bucket {
+	c.answer.Store("200 OK")
+	model := linkTo(t, "http://bucket", pipeTo(c.serve), nil)
+	keepNotes(model)
+	model.set.config.Shape = func(int64) stripe.Shape { return stripe.Shape{Data: 1, Rows: 1} }
+	model.set.config.Links[0].ImmutablePrefixes = []string{""}
+	set, err := New(t.Context(), model.set.config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -266,6 +264,10 @@ func (c *changingBucket) serve(conn net.Conn) {
 	defer conn.Close()
 	r, err := http.ReadRequest(bufio.NewReader(conn))
 	if err != nil || c.answer.Load() == "" {
+		return
+	}
+	if r.URL.Path == "/refs/epochs/1" { // the link itself is not turned away
+		fmt.Fprint(conn, "HTTP/1.0 ", absence)
 		return
 	}
 	if r.Method == http.MethodHead {
@@ -290,7 +292,7 @@ func tagsOf(t *testing.T, b *Bucket) (string, error) {
 func TestRememberedHeadersAreAtMostTwoMinutesOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var bucket changingBucket
-		b := bucket.start(t, nil)
+		b := bucket.start(t)
 		for count, unread := range []time.Duration{0, 2 * time.Minute, 50 * time.Minute, 3 * time.Hour} {
 			time.Sleep(unread - 2*time.Minute)
 			bucket.answer.Store(fmt.Sprintf("200 OK\r\n%s: %d", TagCount, count))
@@ -320,7 +322,7 @@ func TestRememberedHeadersAreAtMostTwoMinutesOld(t *testing.T) {
 func TestAnOutageRevivesNoObjectThatTheBucketHasDenied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var bucket changingBucket
-		b := bucket.start(t, nil)
+		b := bucket.start(t)
 		for i, answer := range []string{"200 OK", "403 Forbidden", "500 Internal Server Error"} {
 			bucket.answer.Store(answer)
 			time.Sleep(2 * time.Minute)
