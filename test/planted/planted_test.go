@@ -178,7 +178,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			func (b *Bucket) lookupAfresh(`},
 			linkedRun, validate.RuleLinearizable},
 		{"a linked read that goes on in a new version of the same size", goingOnInANewVersion(),
-			linkedRun, validate.RuleRightBytes},
+			"--only=replaced-in-mid-stream --linked --clients=16 --rate=100 --up=--agents=1", validate.RuleRightBytes},
 		{"memory that takes all versions of a linked key for one", bug{"internal/linked/origin.go",
 			"sha256.Sum256([]byte(encodedOrigin))", `func() [32]byte {
 				var o origin
@@ -302,7 +302,6 @@ func TestTheScriptsCatch(t *testing.T) {
 	}
 }
 
-// The checker meets this bug before a read's first byte, and this test in the middle of its body.
 func TestTheLinkedTestsCatch(t *testing.T) {
 	failsTests(t, "./internal/s3api", "AReadFinishAfterAnOverwrite", "", goingOnInANewVersion())
 }

@@ -26,10 +26,12 @@ type Load interface {
 	Flood(ctx context.Context, writers int, size int64) (stop func())
 	PrepareNibbling(ctx context.Context) (start func() (stop func()), err error)
 	LeaveYoungObjects(ctx context.Context) error
+	LeaveUploads(ctx context.Context) (stop func())
 	Rush(ctx context.Context) (stop func())
 	Chase(ctx context.Context) (stop func())
 	OutrunExpiry(ctx context.Context) (stop func())
 	WriteOnce(ctx context.Context, inParts bool)
+	ReplaceInMidStream(ctx context.Context, loseMemory func())
 	Hush(ctx context.Context)
 	ThinkAgain(ctx context.Context)
 	BetweenWrites(do func())

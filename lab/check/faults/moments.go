@@ -18,6 +18,9 @@ func momentEpisodes() []episode {
 			defer s.Load.OutrunExpiry(s.ctx)()
 			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 20*time.Second)
 		}},
+		{name: "replaced-in-mid-stream", harmless: true, play: func(s *scene) {
+			s.Load.ReplaceInMidStream(s.ctx, func() { s.start(onAll(labapi.RoleInstance, labapi.Kill)) })
+		}},
 		{name: "second-thoughts", alone: true, play: secondThoughts},
 		{name: "wipe-behind-a-write", alone: true, play: wipeBehindAWrite},
 	}

@@ -236,6 +236,7 @@ func (in *Injector) Finale(ctx context.Context, destroy func()) error {
 		flood := usualBacklog()
 		s.start(flood.throttle())
 		defer in.Load.Flood(ctx, flood.writers, flood.size)()
+		defer in.Load.LeaveUploads(ctx)() // a part is acknowledged by other rules than a PUT
 		s.wait(5 * time.Second)
 		death := history.Fault{Episode: s.name, Asked: in.Recorder.Now(), Undoing: never, Undone: never}
 		destroy()

@@ -152,6 +152,38 @@ func (c *client) replaceUnderReaders(ctx context.Context) (last history.Op) {
 	return c.anyWayToLinked().delete(ctx, op)
 }
 
+// ReplaceInMidStream has a linked object replaced by one of the same size, once a reader by each way in has its first
+// bytes. Its end is beyond any read-ahead, so it has to be fetched again if loseMemory takes it.
+// Without Config.Linked it does nothing.
+func (t *Traffic) ReplaceInMidStream(ctx context.Context, loseMemory func()) {
+	if !t.config.Linked {
+		return
+	}
+	const size = 400 * miB // a gateway reads 320 MiB ahead in the bucket
+	rival := t.newBypassingClient()
+	op := history.Op{Key: fmt.Sprint(t.linkedPrefix(), "mid-stream/", rival.id)}
+	rival.writeCold(ctx, op, size)
+	var starting, readers sync.WaitGroup
+	replaced := make(chan struct{})
+	for i := range t.gateways {
+		starting.Add(1)
+		started := sync.OnceFunc(starting.Done)
+		readers.Go(func() {
+			defer started()
+			t.newClient(i).get(ctx, op, span{}, func() {
+				started()
+				<-replaced
+			})
+		})
+	}
+	starting.Wait()
+	rival.put(ctx, op, size)
+	loseMemory()
+	close(replaced)
+	readers.Wait()
+	rival.delete(ctx, op)
+}
+
 func (c *client) anyWayToLinked() *client {
 	if c.random.IntN(2) == 0 {
 		return c.newBypassingClient()

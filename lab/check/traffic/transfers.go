@@ -80,6 +80,12 @@ func (t *Traffic) startTransfers(ctx context.Context) {
 	t.repeat(func() history.Op { return c.download(ctx) })
 }
 
+// LeaveUploads adds uploaders whose uploads the audit finishes, unless another client has, and returns their end.
+func (t *Traffic) LeaveUploads(ctx context.Context) (stop func()) {
+	const uploaders = 8
+	return t.swarm(ctx, uploaders, func(c *client, _ int) history.Op { return c.uploadAndHandOver(ctx) })
+}
+
 func (c *client) uploadAndHandOver(ctx context.Context) history.Op {
 	version := c.contents.fresh(c.uploadSize(), true)
 	key := fmt.Sprint("handed/", version.Write)
