@@ -2132,7 +2132,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 
 ## Surer catches of the planted bugs
 
-No bug and no rule of `make planted` has changed. [The runs](checks-that-can-fail.md) have the reasons.
+No rule of `make planted` has changed, and only one bug. [The runs](checks-that-can-fail.md) have the reasons.
 
 | test | change | checked by |
 | --- | --- | --- |
@@ -2141,6 +2141,7 @@ No bug and no rule of `make planted` has changed. [The runs](checks-that-can-fai
 | the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | not checked |
 | the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | not checked |
 | the runs of seven planted bugs | The dropped write has `second-thoughts`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
+| the planted bug of a shared segment | It also has the collector act as after a store's first hour. Until then a new guard mends the bug, and no client could tell | not checked |
 | `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | not checked |
 
 ## Members, rebuilds and backups

@@ -27,6 +27,12 @@ func TestMain(m *testing.M) { labtest.RunSideBySide(m, 2) }
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
 
+// bugs are planted together.
+type bugs []bug
+
+func (b bug) all() bugs  { return bugs{b} }
+func (b bugs) all() bugs { return b }
+
 func resumingEarly() bug {
 	return bug{"internal/agent/block.go", `b.logger.Debug("resuming a read",`, `b.next--; b.end--; b.logger.Debug("resuming a read",`}
 }
@@ -85,8 +91,10 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"collecting a segment under a running read", bug{"internal/metadata/gc/absent.go",
 			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
 			"--only=instances-kill --duration=70s --time-scale=120 --clients=16 --rate=100", validate.RuleReadsSucceed},
-		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
-			"s.keep(v.Content)", "s.share(v.Content, 0)"},
+		{"collecting a segment that a copy shares", bugs{
+			{"internal/metadata/catalog/ops_object.go", "s.keep(v.Content)", "s.share(v.Content, 0)"},
+			// The collector trusts the counts only after a store's first hour, which no run lasts.
+			{"internal/metadata/gc/uncounted.go", "snapshot.Head.Level > 0", "true"}},
 			"--only=instances-kill --duration=50s", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
@@ -227,14 +235,14 @@ func TestTheCheckerCatches(t *testing.T) {
 // checkedBug is a bug that `mayfly check` must catch by a rule, given the flags.
 type checkedBug struct {
 	name  string
-	bug   bug
+	edits interface{ all() bugs }
 	flags string
 	rule  validate.Rule
 }
 
 func (c checkedBug) check(t *testing.T) {
 	t.Parallel()
-	plant(t, []bug{c.bug}, func(planted string) {
+	plant(t, c.edits.all(), func(planted string) {
 		bin := t.TempDir()
 		build(t, planted, "-ldflags=-w", "-o", bin, "./cmd/...", "./lab/cmd/...")
 		flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
@@ -361,11 +369,11 @@ func run(program string, args ...string) ([]byte, error) {
 }
 
 // plant gives catch the path of an overlay that has the bugs. Without -catch, it only sees that they fit the source and compile.
-func plant(t *testing.T, bugs []bug, catch func(planted string)) {
+func plant(t *testing.T, all bugs, catch func(planted string)) {
 	t.Helper()
 	var edits []overlay.Edit
 	var folders []string
-	for _, b := range bugs {
+	for _, b := range all {
 		path, err := filepath.Abs(filepath.Join(root, b.file))
 		if err != nil {
 			t.Fatal(err)
@@ -392,9 +400,9 @@ func build(t *testing.T, planted string, args ...string) {
 }
 
 // failsTests expects the bugs to fail one of a folder's tests, whose first line of output then matches the complaint.
-func failsTests(t *testing.T, folder, tests, complaint string, bugs ...bug) {
+func failsTests(t *testing.T, folder, tests, complaint string, all ...bug) {
 	t.Helper()
-	plant(t, bugs, func(planted string) {
+	plant(t, all, func(planted string) {
 		output, err := run("go", "test", "-overlay", planted, "-vet=off", "-run", tests, folder)
 		expect(t, `--- FAIL: .*\n`+complaint+`.*`, output, err)
 	})
