@@ -128,6 +128,24 @@ func TestAWriteThatGivesWayIsToldADateOfItsOwn(t *testing.T) {
 	}
 }
 
+// Its writer may copy the key by the size that it wrote, which only a key's first version allows without an ETag.
+func TestAVersionThatAWriteGaveWayToIsNotItsKeysFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		var before object.Version
+		later := func() {
+			must(t, amid(1, putting("new", 9), 0)(s.Write, s))
+			before, _ = s.Head(t.Context(), s.full, "new")
+		}
+		must(t, putting("new", 3)(s.pausedFor(later, nil), s))
+		after, err := s.Head(t.Context(), s.full, "new")
+		must(t, err)
+		if !before.First || after.First || after.Stamp != before.Stamp || after.Size != 9 {
+			t.Errorf("the version was %+v, and is %+v", before, after)
+		}
+	})
+}
+
 // The owner's change began first, so it does not overtake the guest's as a later write would.
 func TestAGuestIsJudgedAgainIfTheACLChangesJustBeforeItsCommit(t *testing.T) {
 	setting := func(acl string) write {

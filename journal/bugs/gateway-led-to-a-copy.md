@@ -32,3 +32,5 @@ The answer to a commit has a new field, and members ask each other their questio
 | the longest of eight such PUTs after the leader is cut from the bucket | 1.27 s | 1.40 s |
 
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That is not built. `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` is expected to fail. Its rig has no third node.
+
+That look was weighed again, and not built. To be safe it must refuse a write when no third node answers, so writes would stop if one member were down and another had lost the bucket, which the store survives today. And the bug would remain for three nodes.

@@ -41,6 +41,14 @@ No write of one trip can end that. Take the run in which a node's address moves 
 Two nodes can race to create one key in a single trip, and so prove that those two requests met. But the entry and the segments are other requests, and need not take the same route.
 So the only fix is to ignore the flag, which anybody gets by not giving it. That doubles the time of those writes behind a proxy, and leaves the direct way, which S3 itself takes, without a test on real programs.
 
+Three more ways were weighed later, and none was built.
+
+| option | why not |
+| --- | --- |
+| a second member stores the entry's copy, by its own address | The real bucket then has each entry though one node is astray, in one trip. So the argument above is true only of *knowing*. But each write would rest on a second member's way to the bucket, the commit protocol would change, and parts would still need a witness. |
+| be direct only while the last entry is a fraction of a second old | A copy would have to be that fresh. It narrows the bug, and a lone write takes two trips. |
+| compare the date of the store's own record beside each entry | A copy by `aws s3 sync` has another, but a disk's snapshot and a replica do not. |
+
 **Tests.** In `internal/metadata/commitlog/onetrip_test.go`. Each case of these fails without the fix: `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack`,
 `TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt` fails with the early claim. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
 

@@ -157,6 +157,16 @@ func (s *state) dateReplaced(o Put) {
 	}
 }
 
+// notePredecessor records that a key's version, if it has one, has replaced another.
+func (s *state) notePredecessor(bucket, key string) {
+	if v := load(s, versionKey(bucket, key), codeVersion); v != nil && v.First {
+		v.Key = key
+		v.First = false
+		record := VersionRecord(bucket, *v)
+		s.put(record.Key, record.Value)
+	}
+}
+
 // Redate moves a version that shares its second on to the next, by a millisecond, so that a client
 // can name it by its date. It does nothing unless the key's version still has the given date.
 type Redate struct {
