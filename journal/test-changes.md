@@ -2136,11 +2136,11 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 
 | test | change | checked by |
 | --- | --- | --- |
-| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Five episodes follow `blackout`: three that only `--only` picked, `replaced-in-mid-stream` and `second-thoughts`. The earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | not checked |
+| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Six episodes follow `blackout`: three that only `--only` picked, `renames`, `replaced-in-mid-stream` and `second-thoughts`. The earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | not checked |
 | the checker's finale | Eight more clients send parts, and the audit finishes their uploads | not checked |
 | the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | not checked |
 | the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | not checked |
-| the runs of seven planted bugs | The dropped write has `second-thoughts`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
+| the runs of eight planted bugs | The dropped write has `second-thoughts`, the shared segment `renames`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
 | the planted bug of a shared segment | It also has the collector act as after a store's first hour. Until then a new guard mends the bug, and no client could tell | not checked |
 | `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | not checked |
 

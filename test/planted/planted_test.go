@@ -95,7 +95,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			{"internal/metadata/catalog/ops_object.go", "s.keep(v.Content)", "s.share(v.Content, 0)"},
 			// The collector trusts the counts only after a store's first hour, which no run lasts.
 			{"internal/metadata/gc/uncounted.go", "snapshot.Head.Level > 0", "true"}},
-			"--only=instances-kill --duration=50s", validate.RuleDurable},
+			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
 			rivalsRun, validate.RuleStall},

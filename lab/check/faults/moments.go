@@ -10,6 +10,10 @@ import (
 // answers, which no fault excuses, so they lose nothing by following the gravest episodes.
 func momentEpisodes() []episode {
 	return []episode{
+		{name: "renames", harmless: true, play: func(s *scene) {
+			s.Load.Rename(s.ctx)
+			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 8*time.Second) // for the collector
+		}},
 		{name: "chased-writes", harmless: true, play: func(s *scene) {
 			defer s.Load.Chase(s.ctx)()
 			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 5*time.Second)
