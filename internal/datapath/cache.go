@@ -273,6 +273,15 @@ func (t *Tier) EmptyCache() {
 	}
 }
 
+// evictUnlessFresh drops a stripe's pieces, but for those so new that a gateway without a cache would keep them too.
+func (pt *pieceTable) evictUnlessFresh(id stripe.ID) {
+	for _, p := range slices.Clone(pt.pieces[id]) {
+		if p.arrived() && time.Since(p.origin.began) >= keptLife {
+			pt.evict(p)
+		}
+	}
+}
+
 func (pt *pieceTable) evictStripe(id stripe.ID) {
 	for len(pt.pieces[id]) > 0 {
 		pt.evict(pt.pieces[id][0])

@@ -2,6 +2,7 @@ package datapath_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"mayfly/internal/datapath"
@@ -75,4 +76,19 @@ func TestTheCacheAndIdleBuffersFollowTheAllowance(t *testing.T) {
 	r.settle()
 	r.breakBucket()
 	r.must(r.readAll())
+}
+
+func TestAGatewayThatMayMissEvictionsServesNothingOldFromItsCache(t *testing.T) {
+	const size = 1 << 20
+	var absent atomic.Bool
+	o := usual()
+	o.slots, o.cache = 0, 8*size
+	o.hearsEvictions = func() bool { return !absent.Load() }
+	r := newRig(t, o, size)
+	r.breakBucket()
+	r.must(r.readAll())
+	absent.Store(true)
+	if r.readAll() == nil {
+		t.Error("it was served from the cache")
+	}
 }

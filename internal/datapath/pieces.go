@@ -93,8 +93,12 @@ func (t *Tier) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*p
 	pt := t.pieces
 	_, here := t.cfg.Directory.Home(spans[0].Stripe.ID)
 	c := &pieceRequest{spans: spans, demand: d, user: fair.UserOf(ctx), guest: !here, start: func(ctx context.Context, j *job) { go t.fetch(ctx, j, d) }}
+	mayMissEvictions := t.cfg.HearsEvictions != nil && !t.cfg.HearsEvictions()
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
+	if mayMissEvictions {
+		pt.evictUnlessFresh(spans[0].Stripe.ID)
+	}
 	granted := pt.grant(c, pt.limitAtOnce(c))
 	if granted && !d.peek {
 		t.noteUse(c.pieces)

@@ -121,6 +121,8 @@ func (d *directory) Forget(blobs []stripe.Blob) {
 }
 
 type options struct {
+	hearsEvictions func() bool
+
 	shape         stripe.Shape
 	key           stripe.Key
 	parity, slots int
@@ -203,7 +205,7 @@ func (r *rig) addGateway() gateway {
 	o := r.options
 	g := gateway{hub: hub, address: peers.Address, Tier: datapath.New(datapath.Config{
 		Bucket: r.bucket, Linked: o.linked, Hub: hub, Directory: directoryAt{r.directory, peers.Address}, Peers: peers, Shape: o.shape, Key: o.key,
-		LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
+		HearsEvictions: o.hearsEvictions, LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	if !o.batches {
 		g.Drain()

@@ -70,6 +70,8 @@ type Config struct {
 	Gateways func() int
 	// ReadsAreThrottled, if set, reports whether the bucket is at its rate limit.
 	ReadsAreThrottled func() bool
+	// HearsEvictions, if set, reports whether an eviction would reach this gateway now.
+	HearsEvictions func() bool
 	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
 	Lateness func() time.Duration
 }

@@ -55,15 +55,3 @@ func (g *gateway) evictFromGateways(ctx context.Context, s stripe.Stripe) error 
 		}
 	}
 }
-
-// emptyCacheAfterAbsence makes up for the evictions that a gateway misses while it is off the roster.
-func (g *gateway) emptyCacheAfterAbsence(ctx context.Context) error {
-	for {
-		select {
-		case <-g.roster.Rejoined():
-			g.tier.EmptyCache()
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}

@@ -229,7 +229,9 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
+		HearsEvictions: g.roster.Registered,
 	})
+	g.roster.OnRejoin = g.tier.EmptyCache // it may have missed evictions
 	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)
 	return nil
 }

@@ -79,7 +79,6 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.watchSpeed))
 	parts.Go(g.onceAdmitted(ctx, g.keepDefending))
 	parts.Go(g.onceAdmitted(ctx, g.shareKMSUse))
-	parts.Go(g.onceAdmitted(ctx, g.emptyCacheAfterAbsence))
 	parts.Go(func() error { return g.probeCatalog(ctx) })
 	parts.Go(func() error { return g.watchCatalog(ctx) })
 	parts.Go(func() error { return g.watchBucket(ctx) })

@@ -379,6 +379,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
 - [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)
 - [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
+- [A gateway that was paused during `evict` served the objects from its cache](paused-gateway-misses-an-eviction.md)
 - [A pause of the process fails linked downloads, and two tests of the directory](pauses-fail-tests.md)
 - [A copy took another object if its source had a bare plus](plus-in-a-copy-source.md)
 - [In some histories a pool left a stripe degraded for good](pool-does-not-converge.md)

@@ -54,11 +54,14 @@ type Gateway struct {
 
 // Roster registers one gateway and follows the others.
 type Roster struct {
-	etcd     *clientv3.Client
-	logger   *slog.Logger
-	nudge    chan struct{}
-	rejoined chan struct{}
-	lease    clientv3.LeaseID // belongs to Run
+	// OnRejoin, if set before Run, is called when this gateway is listed again after a time in which the others did not
+	// know of it. It returns before Registered is true again.
+	OnRejoin func()
+
+	etcd   *clientv3.Client
+	logger *slog.Logger
+	nudge  chan struct{}
+	lease  clientv3.LeaseID // belongs to Run
 
 	mu        sync.Mutex
 	self      Gateway
@@ -70,7 +73,7 @@ type Roster struct {
 // New returns a roster that is empty until Run has reached etcd.
 func New(etcd *clientv3.Client, self Gateway, logger *slog.Logger) *Roster {
 	self.Boot = rand.Text()
-	return &Roster{etcd: etcd, logger: logger, self: self, nudge: make(chan struct{}, 1), rejoined: make(chan struct{}, 1), changed: make(chan struct{})}
+	return &Roster{etcd: etcd, logger: logger, self: self, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 // Self returns this gateway's own entry.
@@ -129,9 +132,6 @@ func (r *Roster) Changed() <-chan struct{} {
 	defer r.mu.Unlock()
 	return r.changed
 }
-
-// Rejoined yields whenever this gateway is listed again after a time in which the others did not know of it.
-func (r *Roster) Rejoined() <-chan struct{} { return r.rejoined }
 
 // Registered reports whether this gateway renewed its entry within the last
 // lease. If not, the others may be taking over its work.
@@ -202,8 +202,8 @@ func (r *Roster) refresh(ctx context.Context) error {
 	}
 	if err == nil && !(leased && slices.Contains(members, self)) {
 		err = r.register(ctx, self)
-		if !leased && r.Members() != nil {
-			prompt(r.rejoined)
+		if !leased && r.Members() != nil && r.OnRejoin != nil {
+			r.OnRejoin()
 		}
 		if err == nil {
 			members, _, err = list(ctx, r.etcd, r.lease)
@@ -321,11 +321,9 @@ func (r *Roster) watch(ctx context.Context) {
 	}
 }
 
-func (r *Roster) refreshSoon() { prompt(r.nudge) }
-
-func prompt(c chan struct{}) {
+func (r *Roster) refreshSoon() {
 	select {
-	case c <- struct{}{}:
+	case r.nudge <- struct{}{}:
 	default:
 	}
 }
