@@ -5,8 +5,11 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -16,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 	"golang.org/x/time/rate"
 
+	"mayfly/internal/agent/route"
 	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/base/sleep"
 )
@@ -56,7 +60,7 @@ func (a *Agent) keepKey(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: keyLimit}
 	for ctx.Err() == nil {
 		key := a.signer.key()
-		if !key.HasKeys() || key.CanExpire && time.Now().After(due) || !a.monitor.view().AnyReady() {
+		if !key.HasKeys() || key.CanExpire && time.Now().After(due) || !a.monitor.view().AnyReady() || a.fileHasNewKey(ctx, key) {
 			renewed, err := a.fetchKey(ctx)
 			if err == nil {
 				a.signer.current.Store(&renewed)
@@ -68,6 +72,32 @@ func (a *Agent) keepKey(ctx context.Context) {
 		}
 		sleep.For(ctx, keyCheck)
 	}
+}
+
+// fileHasNewKey reports whether the file that gave a lasting key now gives another, which a gateway accepts.
+// Until one does, as when the users file comes later, the old key is the better one.
+func (a *Agent) fileHasNewKey(ctx context.Context, old aws.Credentials) bool {
+	if old.CanExpire || !strings.HasPrefix(old.Source, "SharedConfigCredentials") {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	source, err := a.findKeySource(ctx)
+	if err != nil {
+		return false
+	}
+	key, err := source.Retrieve(ctx)
+	gateways := a.monitor.view().Rank(route.AnyKey())
+	if err != nil || key == old || len(gateways) == 0 {
+		return false
+	}
+	c, err := a.pool.get(ctx, gateways[0].Address)
+	if err != nil {
+		return false
+	}
+	defer c.close()
+	answer, _, err := c.ask(ctx, a.signer.greeting(c.address, rand.Text(), key))
+	return err == nil && answer.StatusCode == http.StatusOK
 }
 
 // fetchKey starts from the configuration each time, so that it sees files that have been replaced.

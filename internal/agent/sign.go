@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/agent/protocol"
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 )
@@ -34,7 +34,7 @@ const (
 
 // signer holds the user's key.
 type signer struct {
-	v4     *v4.Signer
+	v4     awsconfig.Signer
 	region string
 	agent  string // for protocol.AgentHeader
 
@@ -46,7 +46,7 @@ type signer struct {
 }
 
 func newSigner(c Config) *signer {
-	s := &signer{v4: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), region: c.Region}
+	s := &signer{region: c.Region}
 	s.byHolder, _ = lru.New[string, sourcedKey](mostHolders) // fails only for a size of 0
 	s.agent = agentName(c.Listen, networkName())
 	s.current.Store(&aws.Credentials{AccessKeyID: c.AccessKey, SecretAccessKey: c.SecretKey})
@@ -75,9 +75,13 @@ func networkName() string {
 
 func (s *signer) key() aws.Credentials { return *s.current.Load() }
 
+func (s *signer) ownHeader() http.Header {
+	return http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}, protocol.OwnCallHeader: {"1"}}
+}
+
 // own returns one of the agent's own calls, signed as that holder.
 func (s *signer) own(ctx context.Context, holder, method, address, path, body string) request {
-	r := request{method: method, host: address, body: body, header: http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}}}
+	r := request{method: method, host: address, body: body, header: s.ownHeader()}
 	if body != "" {
 		r.header.Set("Content-Length", strconv.Itoa(len(body)))
 	}
@@ -88,7 +92,7 @@ func (s *signer) own(ctx context.Context, holder, method, address, path, body st
 // greeting asks for a gateway's status. The challenge is signed, so a stranger who receives
 // this request cannot use it to have other challenges answered.
 func (s *signer) greeting(address, challenge string, key aws.Credentials) request {
-	r := request{method: http.MethodGet, host: address, header: http.Header{payloadHeader: {unsignedPayload}, protocol.AgentHeader: {s.agent}}}
+	r := request{method: http.MethodGet, host: address, header: s.ownHeader()}
 	s.sign(&r, url.URL{Path: protocol.StatusPath, RawQuery: protocol.ChallengeParameter + "=" + challenge}, key)
 	return r
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/object"
 )
 
@@ -61,6 +62,7 @@ func NewS3(c Config) *S3 {
 		Region:                     c.Region,
 		Credentials:                c.Credentials,
 		HTTPClient:                 b.transport,
+		HTTPSignerV4:               new(awsconfig.Signer),
 		Retryer:                    aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
@@ -72,7 +74,7 @@ func NewS3(c Config) *S3 {
 		options.UsePathStyle = true
 	}
 	// A signed URL's holder sends no headers. It can only read, and checks what it gets.
-	b.presigner = s3.NewPresignClient(s3.New(options))
+	b.presigner = s3.NewPresignClient(s3.New(options), func(o *s3.PresignOptions) { o.Presigner = new(awsconfig.Signer) })
 	if c.Owner != "" {
 		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Expected-Bucket-Owner", c.Owner))
 	}

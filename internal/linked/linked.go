@@ -33,7 +33,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -101,7 +100,7 @@ type Bucket struct {
 	onS3        bool    // see server.go
 	root        url.URL // of the bucket itself
 	credentials aws.CredentialsProvider
-	signer      *v4.Signer
+	signer      awsconfig.Signer
 	transport   *http.Transport
 	// spareTransport has no idle connections. A spare would use one up, and fill the buffer that it has grown.
 	spareTransport *http.Transport
@@ -178,7 +177,6 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 		Link: l.withoutNames(), set: s, root: root, transport: newTransport(s.config.Dial), remembered: remembered, onS3: onS3,
 		vetted: make(chan struct{}), vouched: make(chan struct{}), failed: make(chan struct{}, 1),
 		credentials: credentials.NewStaticCredentialsProvider(l.AccessKey, l.SecretKey, ""),
-		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		complaints:  rate.Sometimes{Interval: complaintGap}, probes: rate.Sometimes{Interval: probeGap},
 		batches: semaphore.NewWeighted(lockedAtOnce),
 	}

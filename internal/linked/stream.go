@@ -31,7 +31,7 @@ func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length in
 }
 
 // OpenPresent is Lookup and ReadAtOnce in one GET, between which no write can come.
-// It returns nothing if the bucket refuses, or is not known to send each version under its own headers.
+// It returns nothing if the bucket refuses, gives no size, or is not known to send each version under its own headers.
 func (b *Bucket) OpenPresent(ctx context.Context, key string) (*Object, io.ReadCloser, error) {
 	if !b.onS3 {
 		return nil, nil, nil
@@ -43,6 +43,9 @@ func (b *Bucket) OpenPresent(ctx context.Context, key string) (*Object, io.ReadC
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if answer.ContentLength < 0 { // as from a proxy
+		return nil, nil, answer.Body.Close()
 	}
 	found, _, err := b.Adopt(ctx, key, answer)
 	return found, answer.Body, err

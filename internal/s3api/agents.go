@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +40,17 @@ type AgentConfig struct {
 
 func (c *call) isAgentCall() bool {
 	return c.config.Agents.Status != nil && c.hostBucket == "" && strings.HasPrefix(c.r.URL.Path, protocol.Prefix)
+}
+
+// signedAsAgentCall lets agents reach a gateway whose own name lies under a domain. Whoever passes on
+// a request that was signed for a key cannot make it one.
+func (c *call) signedAsAgentCall() bool {
+	if !strings.HasPrefix(c.r.URL.Path, protocol.Prefix) || c.query.Has("X-Amz-Signature") || c.query.Has("Signature") {
+		return false
+	}
+	_, names, _ := strings.Cut(c.header("Authorization"), "SignedHeaders=")
+	names, rest, _ := strings.Cut(names, ",")
+	return !strings.Contains(rest, "SignedHeaders") && slices.Contains(strings.Split(names, ";"), strings.ToLower(protocol.OwnCallHeader))
 }
 
 // agentOperation names an agent's call, which would otherwise be logged as one on a bucket "_mayfly".

@@ -35,3 +35,12 @@ func TestAnAgentsWriteOutlastsItsKeyOnlyIfThatAgentHasRenewedIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAgentReachesAGatewayWhoseNameLiesUnderItsDomain(t *testing.T) {
+	const host = "Host: bkt.localhost"
+	_, ada := withBucket(t, servesAgents)
+	ada.do("GET "+protocol.StatusPath, "", host, protocol.OwnCallHeader+": 1").is("200")
+	ofAKey := ada.request("GET "+protocol.StatusPath, "", host)
+	ofAKey.Header.Set(protocol.OwnCallHeader, "1") // after it was signed
+	ada.send(ofAKey).is("404 NoSuchKey")
+}

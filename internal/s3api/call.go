@@ -192,7 +192,9 @@ func (c *call) parseTarget() (err error) {
 	if err != nil || !rooted || !utf8.ValidString(path) {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	c.hostBucket = bucketOfHost(c.r.Host, c.config.Domains)
+	if !c.signedAsAgentCall() {
+		c.hostBucket = bucketOfHost(c.r.Host, c.config.Domains)
+	}
 	if c.hostBucket != "" {
 		c.bucketName = c.hostBucket
 		c.key = path

@@ -81,3 +81,23 @@ func TestACopyOfALinkedSourceIsNotStarvedByDirectWrites(t *testing.T) {
 		c.do("GET "+to, "").holds(text).has("X-Amz-Meta-Text: " + text)
 	}
 }
+
+func TestACopyThatHasLostItsSourceOutlastsAGETWithoutALength(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "old").is("200")
+	var replaced atomic.Bool
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" && !replaced.Swap(true) {
+			c.direct.do("PUT /refs/k", "new").is("200")
+		}
+		chunked := r.Method == http.MethodGet && r.Header.Get("Range") == ""
+		if chunked {
+			w.(http.Flusher).Flush()
+			fmt.Fprint(w, "new")
+		}
+		return chunked
+	})
+	c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: /refs/k").is("200")
+	c.do("GET /bkt/copy", "").holds("new")
+}

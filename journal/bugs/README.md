@@ -6,6 +6,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A write was acknowledged beyond a gap in the log, and no rebuild applied it](acknowledged-beyond-a-gap.md)
 - [With `AWS_ENDPOINT_URL` set, an agent's calls to STS were meant for Amazon](agent-asks-amazons-sts.md)
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)
+- [An agent never took up a new secret of the same access key](agent-keeps-an-old-secret.md)
 - [An agent kept each ticket twice, and passed its memory limit](agent-keeps-each-ticket-twice.md)
 - [An agent kept sending linked writes to the one gateway that could not serve the link](agent-keeps-to-a-gateway-without-its-link.md)
 - [Over HTTPS, an agent whose first gateway was gone never got a key again](agent-over-https-keeps-to-a-dead-gateway.md)
@@ -149,6 +150,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway passes its memory limit](gateway-passes-its-memory-limit.md)
 - [A gateway that could store no segment stayed ready, if its small probe got through](gateway-that-stores-no-segment-stays.md)
 - [A gateway that can store only small segments stays ready](gateway-that-stores-only-small-segments-stays.md)
+- [No agent could use a gateway that was advertised under its `--domain`](gateway-under-its-domain-shuts-agents-out.md)
 - [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
 - [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
 - [Gateways that are upgraded first do not save a write that 505ead59 has cancelled](gateways-first-miss-a-cancelled-write.md)

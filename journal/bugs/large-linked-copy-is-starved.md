@@ -10,6 +10,7 @@
 A copy onto itself needs its key to stay as it is from its read to its write, or it would undo the write in between. Against a direct writer who is quicker than that, none can succeed.
 
 **A copy to another key** lost its source between its HEAD and its GET. After one loss it now takes headers and bytes from one GET (`OpenPresent`), which the bucket finishes whatever happens to the key.
+Its tester found that a proxy's GET without a length then gave 500. Such a copy takes the usual way (`TestACopyThatHasLostItsSourceOutlastsAGETWithoutALength`).
 A range has no checksum, and a GET no tags. So a copy of a range, or with tags, still needs its source to last for three requests.
 
 **Cost.** After two such losses, the key's other writers wait for the copy: 12 s for 1 GiB at 90 MB/s. At first nothing bounded that on a slower link, and they got SlowDown after 15 s.

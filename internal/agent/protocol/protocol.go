@@ -60,6 +60,8 @@ const MaxAgentName = 32
 const (
 	// HolderHeader asks for a ticket, and names who may use it: see Status.Holder.
 	HolderHeader = HeaderPrefix + "Holder"
+	// OwnCallHeader, if it is signed, says that a path under Prefix is no key, even if the Host could name a bucket.
+	OwnCallHeader = HeaderPrefix + "Own-Call"
 	// AgentHeader tells agents apart, so that a gateway lets an agent's leases run out only while
 	// it hears from that one. An agent that is restarted in its place has the same name.
 	AgentHeader = HeaderPrefix + "Agent"

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
+	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/fleet/wire"
 )
 
@@ -46,7 +46,7 @@ type Invoker interface {
 type Lambda struct {
 	endpoints []endpoint
 	function  func(wire.Slot) string
-	signer    *v4.Signer
+	signer    awsconfig.Signer
 }
 
 type endpoint struct {
@@ -60,7 +60,7 @@ const maxAnswer = 64 << 10
 // NewLambda returns an invoker that spreads slots over the clients, which every
 // gateway must list in the same order. function names a slot's function.
 func NewLambda(ctx context.Context, clients []*lambda.Client, function func(wire.Slot) string) (*Lambda, error) {
-	l := &Lambda{function: function, signer: v4.NewSigner()}
+	l := &Lambda{function: function}
 	for _, client := range clients {
 		o := client.Options()
 		found, err := o.EndpointResolverV2.ResolveEndpoint(ctx, lambda.EndpointParameters{
