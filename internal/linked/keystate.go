@@ -32,14 +32,12 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 	}
 	begins := change.Query.Has("uploads")
 	if begins { // most such keys are new, and only a GET says whose 404 it is
-		answer, err := b.ask(ctx, probeOf(change.Key))
-		switch {
-		case err == nil:
-			answer.Body.Close()
-		case errors.Is(err, object.ErrNoSuchKey):
+		answer, err := b.newExchange(ctx, firstStall).send(probeOf(change.Key), unsignedBody, http.NoBody, 0)
+		if errors.Is(err, object.ErrNoSuchKey) {
 			return KeyState{}, nil
-		case statusOf(err) == 0:
-			return KeyState{}, err
+		}
+		if err == nil { // any other failure may be that of the bytes alone
+			answer.Body.Close()
 		}
 	}
 	answer, err := b.head(ctx, Request{Method: http.MethodHead, Key: change.Key})

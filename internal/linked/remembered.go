@@ -142,5 +142,10 @@ func (s *Set) Recall(r Recollection) Recalled {
 	if !ok || known.under.ID != r.Declaration || r.AskedAs != "" && r.AskedAs != b.signerName() {
 		return Recalled{}
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), recallTime*3/4)
+	defer cancel()
+	if known = b.recent(ctx, r.Key, known.under); known == nil {
+		return Recalled{}
+	}
 	return Recalled{Header: url.Values(known.Header).Encode(), Size: known.Version.Size}
 }

@@ -349,3 +349,18 @@ func TestALinkWithOtherCredentialsLearnsNothingFromAnotherGateway(t *testing.T) 
 		}
 	})
 }
+
+func TestAGatewayRenewsAnOldAnswerBeforeItTellsAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bucket changingBucket
+		b := bucket.start(t)
+		if _, err := tagsOf(t, b); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * inUseFor)
+		bucket.answer.Store("403 Forbidden")
+		if told := b.set.Recall(Recollection{Bucket: "refs", Place: b.root.String(), Key: "k", Declaration: b.declaration.Load().ID}); told.Header != "" {
+			t.Errorf("it tells %q of a denied object", told.Header)
+		}
+	})
+}

@@ -42,8 +42,9 @@ func (b *Bucket) recent(ctx context.Context, key string, under *declaration) *Ob
 	case result := <-renewed:
 		return result.Val.(*Object)
 	case <-time.After(renewalWait):
-		return known
+	case <-ctx.Done():
 	}
+	return known
 }
 
 // keepRenewing returns when ctx ends.

@@ -701,3 +701,16 @@ func TestAChangeThatAProxyGaveUpOnHasAnUnknownFate(t *testing.T) {
 		c.locks.lapse()
 	}
 }
+
+func TestAnUploadBeginsThoughItsKeysPresentBytesCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "old").is("200")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" {
+			refuse(w, http.StatusBadRequest, "KMS.KeyUnavailableException")
+		}
+		return r.Header.Get("Range") != ""
+	})
+	c.do("POST /refs/k?uploads", "").is("200")
+}

@@ -8,6 +8,7 @@
 
 **Fix.** A 400 that a GET does not share is believed only at the eighth HEAD. `StateBefore` confirms its 404.
 To do that by a HEAD and then a GET cost each upload of a new key a request, which a test of costs caught. So the GET comes first, since its 404 has a code.
+At first any failure of that GET failed the upload, which a tester showed with an unavailable KMS key (`TestAnUploadBeginsThoughItsKeysPresentBytesCannotBeRead`).
 
 **Cost.** One more GET for an upload to a key that exists.
 

@@ -23,4 +23,6 @@ That costs up to one HEAD a minute for each key and gateway. `TestWhatIsRemember
 A timer alone would cost an idle gateway 136 HEADs a second for good. The wait alone would give most reads of a large set of references a HEAD. A renewal that the bucket refuses now forgets the object too.
 It costs those HEADs during that hour, and one HEAD's time for the first read after it. `TestRememberedHeadersAreAtMostTwoMinutesOld` in `internal/linked` fails without it.
 
+Its tester found that a gateway still told others an answer of any age, so one that was throttled served a denied object. It now renews that first, for up to 0.3 s (`TestAGatewayRenewsAnOldAnswerBeforeItTellsAnother`).
+
 **Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.
