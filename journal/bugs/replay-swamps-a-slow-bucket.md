@@ -12,3 +12,5 @@ One request that runs out of its 5 s then throws away its whole batch. S3 answer
 A window that shrinks whenever answers are late was not built: it would also throttle a bucket that is merely far away.
 
 **Test.** `TestALongLogIsReplayedFromABucketThatQueuesItsRequests` in `internal/metadata/commitlog`.
+
+**Salvage** still gave up at the first read of the log that timed out. A tester of the operator's tools saw that in three tries of five, at about 2 s a request. Each read is now repeated for a minute (`TestSalvageOutlastsAReadThatTimesOut`).

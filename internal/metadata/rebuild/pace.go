@@ -40,9 +40,11 @@ func ReadPairs(ctx context.Context, bucket backing.Bucket, numbers []uint64, app
 		began, paced := time.Now(), newHedgeLimiter(bucket)
 		var reads errgroup.Group
 		for i := done; i < min(done+batch, len(numbers)); i++ {
-			reads.Go(func() (err error) {
-				pairs[i], err = history.ReadPair(ctx, paced, numbers[i], applied)
-				return err
+			reads.Go(func() error {
+				return backing.RetryLong(ctx, func() (err error) { // no caller tries again, as a member does
+					pairs[i], err = history.ReadPair(ctx, paced, numbers[i], applied)
+					return err
+				})
 			})
 		}
 		if err := reads.Wait(); err != nil {

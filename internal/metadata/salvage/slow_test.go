@@ -44,3 +44,17 @@ func TestFsckAndSalvageReadALongLogFromABucketThatQueuesItsRequests(t *testing.T
 		time.Sleep(2 * time.Minute)
 	})
 }
+
+func TestSalvageOutlastsAReadThatTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, back := backingtest.New(), time.Now().Add(20*time.Second)
+		bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			if time.Now().Before(back) {
+				return backingtest.Fail
+			}
+			return backingtest.None
+		})
+		_, err := rebuild.ReadPairs(t.Context(), bucket, []uint64{1}, 1)
+		must(t, err)
+	})
+}
