@@ -16,3 +16,11 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | The checker found 334 stalls and 503s. | a tester's run with links, at load averages of 72 to 166 on 32 cores | They were not traced. [Full cores](full-cores-fail-requests.md) are a guess. |
 | Two linked Completes took 3.7 and 5.5 s with no fault. | [a run with losses of power](../checks-that-can-fail.md#the-soak-and-losses-of-power), seed 7301 | The cores were 98 % busy, and direct writers replaced their keys meanwhile. That they lost those races is a guess. |
 | A request stalled for 4.36 s with no fault, in a run that passed. | `mayfly check --linked --retries --only=linked-lost_replies`, seed 931071585, at a load average of 198 | It was not traced. |
+
+## Two reproductions that failed among twelve at a time
+
+Both held when run alone.
+
+- **C22 got 507.** Its agent's case alone took 25.4 GB of disk, and 25.6 GB on 505ead59. The gateway's has twice the parts. Together they need more than the machine had free, and a member refuses writes on a full disk.
+- **C3's log was not truncated.** Its 1,100 overwrites of one key took 549 s while a second write [waited for its second's end](moved-date-hides-an-edit.md), and 24 s on 505ead59. That wait is gone.
+  The truncation followed within 4 s on both builds, so the failure itself is unexplained. The case ignores the answers to its batches, and if two are refused, no checkpoint is due.
