@@ -41,6 +41,8 @@ The other callers of `history.Create` store void entries, empty objects, or byte
 The log alone cannot say whether the write was acknowledged: a client that hung up leaves the same two entries. To settle it would be a guess, and readers may have seen the old version since.
 At first the key kept its old version beside a report, since nearly all such cancellations were never acknowledged. A tester of the log's fixes objected that this is a wrong answer in the other cases.
 Two more signs now clear a cancellation: a Recall, and a later entry of the same judge that has seen the intent applied. A busy store nearly always has the second.
+That was too little: on a quiet store of the real 505ead59, 30 clients hung up amid copies, and the upgrade put 18 sound keys in doubt. An intent is cancelled by a command that meets it, after 4 s, or by its gateway, which then never resolves it.
+The entry shows the first, and the bucket's date of the entry the second. So any other is cleared. A copy of the bucket has later dates, which errs towards doubt. The entry alone cannot tell: the watchdog's empty command looks like a withdrawal.
 An export names such a key and exits with 1, and a backup names it. Candidates are counted, and may take an account over its quota: to drop one for that would lose the write.
 A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
 A tester of this fix, who did not write it, broke the first version in four ways, all since mended. The recount was logged before the checkpoint, so a rebuild in between kept the counts without their records.
@@ -54,4 +56,4 @@ The case of the 403 passed at first, because a simulated member never noticed th
 `TestARebuildFromANamelessLogServesNoVersionThatAWriteMayHaveReplaced` in `internal/metadata/commitlog` has the keys in doubt.
 
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.
-If a quiet store of 505ead59 is stopped for its upgrade, a key is in doubt whose last writer gave up within one trip of its intent, since the last checkpoint. For a PUT that holds only until its bytes are swept.
+If a quiet store of 505ead59 is stopped for its upgrade, a key can be in doubt whose last write failed while the log was slow, or before the bucket was copied, or was a copy that lost a race for its source.

@@ -12,6 +12,8 @@ package catalog
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
@@ -36,6 +38,8 @@ type loggedIntent struct {
 	read, replaced bool
 	// chained is the last entry that is known to be its canceller's.
 	chained uint64
+	// unmetIn is the entry that cancelled it, if none of its commands can have met the intent.
+	unmetIn uint64
 }
 
 // NewCancellations has seen no entry.
@@ -63,6 +67,9 @@ func (f *Cancellations) note(e Entry) error {
 			delete(f.open, p.Key)
 			if open && e.Nameless() && e.Applied < in.entry {
 				in.chained = e.Number
+				if !e.mayHaveMet(in) {
+					in.unmetIn = e.Number
+				}
 				f.cancelled = append(f.cancelled, in)
 			}
 		case !open && e.Nameless():
@@ -78,6 +85,36 @@ func (f *Cancellations) note(e Entry) error {
 		f.cancelled[i].follow(e)
 	}
 	f.cancelled = slices.DeleteFunc(f.cancelled, e.outdates)
+	return nil
+}
+
+// mayHaveMet reports whether a command of the entry may have conflicted with an intent. A refused one does not show what it wanted.
+func (e *Entry) mayHaveMet(w loggedIntent) bool {
+	return slices.ContainsFunc(e.Verdicts, func(v Verdict) bool { return v.Result.Refusal != 0 }) ||
+		slices.ContainsFunc(e.Buckets, func(b object.BucketRef) bool { return slices.Contains(w.buckets, b) }) ||
+		slices.ContainsFunc(e.Writes, func(p Pair) bool { return strings.Contains(bucketKeys+condemnedKey, p.Key[:1]) })
+}
+
+// DropWithdrawn forgets the writes that their gateways gave up, as when a client hangs up. Those are the ones that no command
+// has met, and whose cancellation the bucket had too soon for them to be stale. storedBefore goes by the bucket's date of an entry.
+func (f *Cancellations) DropWithdrawn(storedBefore func(entry uint64, t time.Time) (bool, error)) error {
+	var left []loggedIntent
+	for _, in := range f.cancelled {
+		withdrawn := false
+		if at := in.versionWrite(); at >= 0 && in.unmetIn > 0 && !in.read {
+			v, err := codec.Decode(in.writes[at].Value, codeVersion)
+			if err == nil {
+				withdrawn, err = storedBefore(in.unmetIn, v.Modified.Add(StaleAfter/2)) // either date may be a second off
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if !withdrawn {
+			left = append(left, in)
+		}
+	}
+	f.cancelled = left
 	return nil
 }
 

@@ -322,6 +322,9 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 			next.Applied = next.Number - 2
 			s.log(next)
 		},
+		"its client hung up at once": func(s *oldStore) {
+			s.cancel(s.datedPut(), false, func(*catalog.Entry) {})
+		},
 		"its bucket has been deleted, and another has the name": func(s *oldStore) {
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
@@ -395,4 +398,26 @@ func TestAViewNamesTheWritesThatANamelessLogMayHaveLost(t *testing.T) {
 			must(t, view.Advance(t.Context()))
 		}
 	})
+}
+
+func (s *oldStore) datedPut() catalog.Put {
+	put := s.put("k", 7000)
+	put.Version.Modified = time.Now()
+	return put
+}
+
+func TestAStaleOrMetIntentDoesNotPassForWithdrawn(t *testing.T) {
+	for name, edit := range map[string]func(*oldStore, *catalog.Entry){
+		"stale":                    func(*oldStore, *catalog.Entry) { time.Sleep(4 * time.Second) },
+		"met":                      func(s *oldStore, e *catalog.Entry) { e.Buckets = []object.BucketRef{s.ref} },
+		"met by a refused command": func(_ *oldStore, e *catalog.Entry) { e.Verdicts[0].Result.Refusal = object.ErrOvertaken },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOldStore(t)
+			s.cancel(s.datedPut(), true, func(e *catalog.Entry) { edit(s, e) })
+			if s.sizeOf(rebuilt(t, s.bucket), ".salvaged/k/2") != 7000 {
+				t.Errorf("an intent that was %s has not put its key in doubt", name)
+			}
+		})
+	}
 }

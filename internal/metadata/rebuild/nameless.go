@@ -6,7 +6,9 @@ package rebuild
 import (
 	"context"
 	"slices"
+	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/history"
 )
@@ -40,8 +42,18 @@ func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position,
 	return found, nil
 }
 
+func dropWithdrawn(ctx context.Context, bucket backing.Bucket, found *catalog.Cancellations) error {
+	return found.DropWithdrawn(func(entry uint64, t time.Time) (bool, error) {
+		stored, listed, err := backing.Find(ctx, bucket, history.Numbered(history.LogPrefix, entry))
+		return listed && !stored.Modified.IsZero() && stored.Modified.Before(t), err
+	})
+}
+
 // keepAside returns the bytes of the entry that deals with the next such write, if there is one.
 func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) ([]byte, error) {
+	if err := dropWithdrawn(ctx, r.bucket, found); err != nil {
+		return nil, err
+	}
 	kept, data, err := found.KeepAside(ctx, r.catalog, head, verdicts{bucket: r.bucket}.isWhole)
 	if data != nil {
 		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key",
@@ -52,6 +64,9 @@ func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catal
 
 // Cancelled returns the writes for which a rebuild would change or doubt what the view shows.
 func (v *View) Cancelled(ctx context.Context) (cancelled []catalog.Intent, _ error) {
+	if err := dropWithdrawn(ctx, v.bucket, v.cancellations); err != nil {
+		return nil, err
+	}
 	for _, in := range v.cancellations.Found() {
 		whole, err := verdicts{bucket: v.bucket}.isWhole(ctx, &in)
 		if err != nil {
