@@ -2087,9 +2087,9 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `TestAMemberThatJoinsCopiesTheRecordsBeforeItVotes`, again | It failed once more, and now outruns raft's log too | the members' tester: accepted |
 | `TestAPausedSalvageUndoesNoLaterWrite` | It hung on a lock, which stops a fake clock, and now waits on a channel | the members' tester: accepted |
 | `TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother` | It is a plain test, and after one failure waits out an idle connection | the links' tester: accepted. The wait comes after all checks |
-| the expected failures of a very slow bucket, a starved linked copy and a busy copy onto itself | Each shows what is left of its bug. The first is now only allowed to fail | not checked |
+| the expected failures of a very slow bucket, a starved linked copy and a busy copy onto itself | Each shows what is left of its bug. The first is now only allowed to fail | a tester of clients, who wrote none of it: both copies are sound as they stand; their predecessors were not read. The slow bucket's is **weaker**, since `Allow` cannot fail |
 | the expected failures of a lone server, a very slow bucket's first writes, stalled objects, pins, an agent's table and lost linked Completes | They are plain tests | the agents' and the links' testers: each demands as much or more |
-| `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack` | It is a plain test, and wants the key in doubt | not checked |
+| `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack` | It is a plain test, and wants the key in doubt | a tester of clients, who wrote none of it: the old one was outdated by its fix, and this is stricter |
 | the simulation | It runs with [an exact runtime](exact-simulation.md), and its earlier gateways have their single trip again | the checks' tester: accepted. The three tests still see no PUT of one trip |
 | the agent's rig and its linked mock | The rig answers linked changes, and closes its listeners. The mock gives 404 for a key that was never put | the agents' tester: accepted. `TestASlowGatewayIsLeftToFinishALinkedWrite` had wrongly been made to run alone, which is undone. It never looks at its PUT's answer |
 | the mocks of `linked/outlast_test.go`, `s3api/linked_test.go` and `TestAnInvocationGoesWhereTheSDKWouldSendIt`; keylock's `sweepAt` | A 404 has its code, all stripes are read, an answer has a boot id; one more field | the links' and the agents' testers: accepted |
@@ -2100,11 +2100,11 @@ Testers of the fixes, who wrote none of them, read these. Some are also in the t
 | `TestAReadOutlivesItsGatewayAndItsKey`, `TestNothingIsReadAheadBesideACrowd`, `TestAnAgentSendsBlocksOnlyEncryptedAndOnlyForTheirKey` | see above | the agents' tester: accepted. The cause of the last one's failure was not reproduced |
 | the tests of a repeated part under KMS, a written version's date and an ended upload's notes | see above | the links' tester: accepted. The first has other bytes refused only if they come through this release |
 | `TestABackupReplacesWhatItsTargetHasUnderADisabledKey`, and `hasOwnMounts` | The mock learns that a PUT changes the key. A child's skip is passed on | the checks' tester: accepted |
-| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held, or made to fail | not checked |
+| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage`, and the members of `etcdnode`'s tests | It gains a log that begins after the copy. Their syncs can be held, or made to fail | a tester of clients, who wrote none of it: right, and only additions |
 | `storetest`'s shared write | It has no time of arrival, so [its answer is never held](bugs/moved-date-hides-an-edit.md). Three tests that act just behind a commit failed without that | the checks' tester: accepted as the fix's cost. The test of trips passes only because it does not see the hold |
 | `TestARefusedConditionDatesNoVersionAfterItsWrite` | It is a plain test | the checks' tester: the same demand. It covers only a PUT |
 | `TestALinkedCopyOntoItselfIsNotStarvedByOtherWrites` | It failed in CI, since its large writes came while the mock held a GET, for over 3 s on busy cores. They now come before the GET, with the same sizes and limits | the checks' tester: accepted. It no longer writes in the middle of a read |
-| `TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete` | Its delete is an expected failure again, which is the price of [a fix](bugs/late-abort-revives-a-failed-complete.md) | not checked |
+| `TestAChangeThatOnlyTheBucketKnowsToRefuseLeavesTheUploadOfAFailedComplete` | Its delete is an expected failure again, which is the price of [a fix](bugs/late-abort-revives-a-failed-complete.md) | a tester of clients, who wrote none of it: it was a weakening, but the test is plain again since 9604426f, and as strict |
 | `TestAChangeIsNotAcknowledgedIfAFailedCompleteLandsBeforeItsAbort` | The links' tester found that its delete pinned an unsafe order. The late Complete must now get 412, and the key stay absent | the checks' tester: accepted |
 | `TestARepeatedPartIsCompletedThoughItsFailedTryChangesItsETag` | Its parts have checksums. The case without is an expected failure | the checks' tester: accepted |
 | the data path of `s3api`'s tests of links | It streams an object | the checks' tester: accepted |
@@ -2118,17 +2118,17 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 
 | test | change | checked by |
 | --- | --- | --- |
-| `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | not checked |
-| `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | not checked |
-| `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | not checked |
-| `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | not checked |
-| `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | not checked |
-| `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | not checked |
+| `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | a tester of clients, who wrote none of it: **weaker, and the old test was not wrong**: its fix was undone, as the known issues say. Any fix must bring the slow write's case back |
+| `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | a tester of clients, who wrote none of it: right, and its purpose is kept, though not over HTTP. No case is exactly 3 s late |
+| `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | a tester of clients, who wrote none of it: right, and stricter. It does not itself show that writes use `Steady` |
+| `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | a tester of clients, who wrote none of it: the old one was outdated by the new rule. No case is left for a prompt request of the Go SDK that is 2 s early |
+| `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | a tester of clients, who wrote none of it: right: the old 200 acknowledged a write under an unchecked key |
+| `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | a tester of clients, who wrote none of it: right, and as strict |
 | `TestStorageIsPaidForAsLongAsItWasHeld` | Its two lines of 365 hours were 360 apart, so it demanded that [an overlap be billed twice](bugs/usage-bills-a-pause-twice.md). They are now 365 apart, with the same demands | not checked |
-| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | not checked |
+| `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | a tester of clients, who wrote none of it: right for a log that begins after the copy. **Not as strict** for a log that has the copy, which was dropped by choice |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |
 | `TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack` | This expected failure had only the hedging wrapper, and [the fix](bugs/hung-upload-delays-the-recovery.md) lies in the gateway's probes. It is now a plain test in `bucketwatch`, with the real client, the same 20 s, and twelve outages in which only large bodies hang | not checked |
-| `TestALinkedObjectThatChangesAfterItsLookupIsReadAnew` | Its copy from a bucket whose GET always differs from its HEAD had to get 503. It [now takes the GET's version](bugs/large-linked-copy-is-starved.md), and must have that one's bytes and headers, or 412 if it names the HEAD's | not checked |
+| `TestALinkedObjectThatChangesAfterItsLookupIsReadAnew` | Its copy from a bucket whose GET always differs from its HEAD had to get 503. It [now takes the GET's version](bugs/large-linked-copy-is-starved.md), and must have that one's bytes and headers, or 412 if it names the HEAD's | a tester of clients, who wrote none of it: the old one was outdated, and this is stricter |
 
 ## Surer catches of the planted bugs
 
@@ -2136,13 +2136,13 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 
 | test | change | checked by |
 | --- | --- | --- |
-| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Six episodes follow `blackout`: three that only `--only` picked, `renames`, `replaced-in-mid-stream` and `second-thoughts`. The earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | not checked |
+| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Six episodes follow `blackout`: three that only `--only` picked, `renames`, `replaced-in-mid-stream` and `second-thoughts`. The tour's earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | a tester of clients, who wrote none of it: stricter, read before `renames` and `replaced-in-mid-stream` were added, which are not checked. A soak's seed now draws other pairs |
 | the checker's finale | Eight more clients send parts, and the audit finishes their uploads | not checked |
-| the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | not checked |
-| the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | not checked |
-| the runs of eight planted bugs | The dropped write has `second-thoughts`, the shared segment `renames`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | not checked |
+| the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | a tester of clients, who wrote none of it: right, and an addition |
+| the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | a tester of clients, who wrote none of it: looser, but justified and narrow, unless it excuses requests that are safe to send again. It does excuse the start and the abort of an upload, as `linked-errors` does, since no promise has a gateway repeat those |
+| the runs of eight planted bugs | The dropped write has `second-thoughts`, the shared segment `renames`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | a tester of clients, who wrote none of it: acceptable, read before the runs of the shared segment and the linked read changed, which are not checked. `crash-loop` is in no default run |
 | the planted bug of a shared segment | It also has the collector act as after a store's first hour. Until then a new guard mends the bug, and no client could tell | not checked |
-| `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | not checked |
+| `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | a tester of clients, who wrote none of it: **not as strict**, since a neighbour could fake a catch. It asked for a store without a bug beside them, which must now pass |
 
 ## Members, rebuilds and backups
 

@@ -219,7 +219,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			expiringRun, validate.RuleKeysAccepted},
 	}
 	// A neighbour's load could cause a stall or fail a request, and that would pass for the bug.
-	// So the few bugs that show in that way have a turn of their own, and a light load.
+	// So the few bugs that show in that way have a turn of their own, a light load, and a sound store beside them.
 	timed := []validate.Rule{validate.RuleStall, validate.RuleReadsSucceed, validate.RuleWritesSucceed}
 	for _, turn := range []string{"safety", "service"} {
 		t.Run(turn, func(t *testing.T) {
@@ -227,6 +227,14 @@ func TestTheCheckerCatches(t *testing.T) {
 				if slices.Contains(timed, c.rule) == (turn == "service") {
 					t.Run(c.name, c.check)
 				}
+			}
+			if turn == "service" && *catching {
+				t.Run("no bug", func(t *testing.T) {
+					t.Parallel()
+					if output, err := runChecker(t, "", rivalsRun); err != nil {
+						t.Fatalf("the catches of this turn show nothing, since a run without a bug fails too: %v\n%s", err, output)
+					}
+				})
 			}
 		})
 	}
@@ -243,14 +251,18 @@ type checkedBug struct {
 func (c checkedBug) check(t *testing.T) {
 	t.Parallel()
 	plant(t, c.edits.all(), func(planted string) {
-		bin := t.TempDir()
-		build(t, planted, "-ldflags=-w", "-o", bin, "./cmd/...", "./lab/cmd/...")
-		flags := append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(c.flags)...)
-		output, err := run(filepath.Join(bin, "mayfly"), flags...)
+		output, err := runChecker(t, planted, c.flags)
 		// A run that broke off has missed its audit, whatever the reason. That shows no lost data.
 		output = missedAudit.ReplaceAll(output, []byte(validate.NoAudit))
 		expect(t, `VIOLATED \d+ times: `+regexp.QuoteMeta(string(c.rule))+`\n.*\n.*`, output, err)
 	})
+}
+
+// runChecker builds the programs with the overlay, if there is one.
+func runChecker(t *testing.T, planted, flags string) ([]byte, error) {
+	bin := t.TempDir()
+	build(t, planted, "-ldflags=-w", "-o", bin, "./cmd/...", "./lab/cmd/...")
+	return run(filepath.Join(bin, "mayfly"), append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(flags)...)...)
 }
 
 // A superseded copy's bytes are right, so no client can tell: these take a test from inside.
