@@ -6,8 +6,8 @@
 
 **Cause.** A member exits if it lacks a right, so that the operator sees that at once. It took one rejection for proof.
 
-**Fix.** It now takes five in a row, for its tests of the bucket too.
+**Fix.** It now takes five in a row, for its tests of the bucket too. A starting gateway made the same mistake, and now follows the same rule (`backing.OutlastRejection`).
 
-**Cost.** A member with wrong credentials exits 2 s later.
+**Cost.** A node with wrong credentials exits 2 s later.
 
-**Test.** `TestAStartingMemberExitsOnlyIfTheBucketKeepsRejectingIt` in `internal/metadata/etcdnode`.
+**Test.** `TestAStartingMemberExitsOnlyIfTheBucketKeepsRejectingIt` in `internal/metadata/etcdnode`, and `TestAStartingGatewayFailsOnlyIfTheBucketKeepsRejectingIt` in `internal/metadata/identity`.

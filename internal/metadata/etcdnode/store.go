@@ -23,7 +23,7 @@ func (m *Member) bucket() backing.Bucket {
 func (m *Member) learnStore(ctx context.Context) {
 	for {
 		var epochs identity.Epochs
-		err := outlastRejection(ctx, func() (err error) {
+		err := backing.OutlastRejection(ctx, func() (err error) {
 			epochs, err = m.readEpochs(ctx)
 			return err
 		})
@@ -32,20 +32,6 @@ func (m *Member) learnStore(ctx context.Context) {
 		}
 		if epochs.Last.Store != "" || !sleep.For(ctx, refusalPause) {
 			return
-		}
-	}
-}
-
-// rejectionsToExit in a row show that a member lacks a right. Fewer may be a proxy's, or come while a new right spreads.
-const rejectionsToExit = 5
-
-func outlastRejection(ctx context.Context, try func() error) error {
-	for rejections := 1; ; rejections++ {
-		if err := try(); !errors.Is(err, backing.ErrRejected) || rejections == rejectionsToExit {
-			return err
-		}
-		if !sleep.For(ctx, refusalPause) {
-			return nil
 		}
 	}
 }

@@ -86,10 +86,14 @@ func (q Inquiry) outnumbered(inBucket Store) error {
 	return nil
 }
 
-// AwaitBucket waits out an outage. It fails only if the bucket rejects this gateway.
+// AwaitBucket waits out an outage. It fails only if the bucket keeps rejecting this gateway.
 func (q Inquiry) AwaitBucket(ctx context.Context) (Store, error) {
 	for {
-		store, err := InBucket(ctx, q.Bucket, q.Way.at)
+		var store Store
+		err := backing.OutlastRejection(ctx, func() (err error) {
+			store, err = InBucket(ctx, q.Bucket, q.Way.at)
+			return err
+		})
 		switch {
 		case err == nil, ctx.Err() != nil:
 			return store, nil
@@ -122,14 +126,16 @@ func (q Inquiry) Watch(ctx context.Context, inBucket Store) error {
 }
 
 // AwaitProof waits until the catalog has seen what this gateway writes, on every server.
-// It fails if the catalog does not, or if the bucket rejects this gateway.
+// It fails if the catalog does not, or if the bucket keeps rejecting this gateway.
 func (q Inquiry) AwaitProof(ctx context.Context) error {
 	// The first limit is short, for a leader that is paused. It grows, for one whose bucket is slow.
 	for limit := firstLimit; ; limit = min(2*limit, SlowestProof) {
-		err := q.Prove(ctx, limit)
-		if err == nil {
-			err = q.Way.Label(ctx)
-		}
+		err := backing.OutlastRejection(ctx, func() error {
+			if err := q.Prove(ctx, limit); err != nil {
+				return err
+			}
+			return q.Way.Label(ctx)
+		})
 		switch {
 		case err == nil, ctx.Err() != nil:
 			return nil
