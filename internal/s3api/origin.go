@@ -23,16 +23,16 @@ import (
 )
 
 // trackLag reports whether the request's date is off only as its client's clock is.
-func (c *call) trackLag(signed int64, arrived time.Time) (isClockSkew bool) {
+func (c *call) trackLag(signed int64, arrived time.Time) bool {
 	known := c.conn.Lag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
 		known = new(clientconn.ParseLag(kept))
 	}
-	*known, isClockSkew = known.AfterExactly(signed, arrived)
+	*known = known.After(signed, arrived.Unix())
 	if c.header(protocol.LagHeader) != "" {
 		c.set(protocol.LagHeader, known.String())
 	}
-	return isClockSkew
+	return known.IsClockSkew(signed)
 }
 
 // trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its

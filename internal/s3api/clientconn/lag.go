@@ -1,9 +1,7 @@
 package clientconn
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -31,28 +29,6 @@ type Lag struct {
 	since   int64 // the date of the first of those writes
 	doubt   int64 // doubtSeconds once a write has been on time, or the lag has risen
 	least   int64 // the smallest lag so far, since a growing queue raises it in small steps
-
-	// These are for AfterExactly.
-	ceiling     int64 // in milliseconds: a second above the least exact lag, and 0 before any write
-	firstBehind int64 // the date of the first write that was behind
-}
-
-// AfterExactly is After for a write whose arrival is known to the millisecond. It also reports whether the write is late
-// only as its client's clock is.
-//
-// A clock that is 1.5 s behind gives whole lags of 1 and 2 in turn, and so is never steadily behind. But its exact lags
-// all lie within a second, whereas a write that arrives after a call of 2 s later lies over a second above the least.
-func (l Lag) AfterExactly(signed int64, arrived time.Time) (next Lag, isClockSkew bool) {
-	exact := arrived.Sub(time.Unix(signed, 0)).Milliseconds()
-	next = l.After(signed, arrived.Unix())
-	next.ceiling = max(1, min(cmp.Or(l.ceiling, math.MaxInt64), exact+1000))
-	next.firstBehind = l.firstBehind
-	if l.firstBehind == 0 && arrived.Unix()-signed >= catalog.ClearlyLater {
-		next.firstBehind = signed
-	}
-	wasOnTime := l.ceiling < (catalog.ClearlyLater+1)*1000
-	proved := l.firstBehind != 0 && signed >= l.firstBehind+int64(ProvingTime/time.Second)
-	return next, next.IsClockSkew(signed) || wasOnTime && proved && exact < l.ceiling
 }
 
 // After returns the lag after one more write. One that is dated ahead of its arrival is on time too.
@@ -81,12 +57,10 @@ func (l Lag) IsClockSkew(signed int64) bool {
 }
 
 // String is the form in which an agent keeps a lag.
-func (l Lag) String() string {
-	return fmt.Sprint(l.seconds, l.since, l.doubt, l.least, l.ceiling, l.firstBehind)
-}
+func (l Lag) String() string { return fmt.Sprint(l.seconds, " ", l.since, " ", l.doubt, " ", l.least) }
 
 // ParseLag is the inverse of String.
 func ParseLag(text string) (l Lag) {
-	_, _ = fmt.Sscan(text, &l.seconds, &l.since, &l.doubt, &l.least, &l.ceiling, &l.firstBehind) // anything else is as good as none
+	_, _ = fmt.Sscan(text, &l.seconds, &l.since, &l.doubt, &l.least) // anything else is as good as none
 	return l
 }

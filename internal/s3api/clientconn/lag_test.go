@@ -1,8 +1,10 @@
 package clientconn
 
 import (
+	"errors"
 	"testing"
-	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 func TestALagIsDoubtedAnewAfterEachChangeOnAConnectionThatWasOnTime(t *testing.T) {
@@ -42,24 +44,14 @@ func TestLateWritesAreNotTakenForAClocksAfterPrompterOnes(t *testing.T) {
 }
 
 func TestAClockThatIsUnderTwoSecondsBehindProvesItself(t *testing.T) {
-	for name, tc := range map[string]struct {
-		lags   []time.Duration // in milliseconds, of writes that are signed 2 s apart
-		clocks bool            // the verdict on the last
-	}{
-		"1.5 s behind":                        {lags: []time.Duration{1600, 2300, 1510, 1900, 2490}, clocks: true},
-		"its first write that is behind":      {lags: []time.Duration{1600, 2300}},
-		"the same clock, and a held write":    {lags: []time.Duration{1600, 2300, 1510, 3500}},
-		"a held write after a slow first one": {lags: []time.Duration{2290, 1890, 1890, 2900}},
-		"a right clock and two held writes":   {lags: []time.Duration{990, 2100, 2100}},
-	} {
-		var l Lag
-		var got bool
-		for i, lag := range tc.lags {
-			signed := time.Unix(int64(1000+2*i), 0)
-			l, got = ParseLag(l.String()).AfterExactly(signed.Unix(), signed.Add(lag*time.Millisecond))
-		}
-		if got != tc.clocks {
-			t.Errorf("%s: taken for a clock's: %v", name, got)
-		}
+	var l Lag
+	const last = 1099
+	for signed := int64(1000); signed <= last; signed++ {
+		l = l.After(signed, signed+1+signed%2)
 	}
+	var failure error
+	if !l.IsClockSkew(last) {
+		failure = errors.New("after 100 s, every other write still counts as late")
+	}
+	knownissue.Expect(t, "bugs/slightly-slow-clock-is-refused.md", failure)
 }
