@@ -27,3 +27,14 @@ Each run hashes all its calls, with their times and order. Of 400 seeds, each ru
 `TestUploadSeeds` once ended with a gateway that did not read, and did not print why. That trace cannot be had again: at c93c8c82, the commit before the suspected fix, the seed passed 4,000 more runs.
 The [suspected cause](staged-writes.md), an answer with one catalog's entry and another's opening, gives just that symptom, and did in `TestRepeatedSeeds`.
 But with that mistake put back into today's `collectReceipts`, 5,000 seeds of uploads passed. So the cause stays likely, and is not shown.
+
+The exact runtime was then brought to the two commits between which it had failed, with a salt that gives one seed other orders within an instant. **None of these runs failed:**
+
+| commit | runs |
+| --- | --- |
+| c93c8c82 | seed 494 with 1,000 salts; 27,000 seeds of uploads that, like it, lose the catalog and change its leader; 15,000 more that lose the catalog |
+| 6c800b03 | seed 494 with 2,000 salts; the first 4,500 seeds of uploads |
+| c93c8c82, `TestRepeatedSeeds` | its seed 298 with 400 salts; 4,000 seeds with both of those faults |
+
+The last row is the control: it does not find the failure whose cause is known, either. So the search says nothing against that cause. Both failures may have needed two threads, or edits that were never committed.
+How many different traces the salts gave was not counted. Seed 494 is still not explained.

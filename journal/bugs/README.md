@@ -45,6 +45,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A deleted key's bytes were collected under an agent's download](bytes-collected-under-an-agent.md)
 - [The checker calls a right history not linearizable, because its search runs out of time](checker-drowns-in-failed-expiring-puts.md)
 - [The checker took a slow refusal for a failure](checker-misreads-a-slow-refusal.md)
+- [The checker did not know of the rough profile's failures](checker-misses-the-rough-profiles-failures.md)
 - [At a slow bucket, a write failed once a checkpoint had truncated the last entry found](checkpoint-at-a-slow-bucket.md)
 - [A token's claim `Sub` passed for its subject](claim-in-another-case.md)
 - [The AWS CLI took a refused copy onto itself for a success](cli-takes-a-refused-copy-for-a-success.md)
