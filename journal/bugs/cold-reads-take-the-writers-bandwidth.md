@@ -9,6 +9,8 @@
 **What was weighed.** No fix was built. Rations could be held to 30 % of the bucket while uploads queue there. But a gateway cannot tell a shared limit from one for each direction, where that would slow reads for nothing.
 It would also triple the rate at which [reads begin to fail](reads-beyond-a-very-slow-bucket.md).
 
+Turns could also start together and then rest, which leaves the bucket to uploads and keeps the length of a round. But uploads also queue on full cores or a full link. So a loss of instances at the peak would slow cold reads about sevenfold. That was not built either.
+
 **Test.** `TestWritersGetMostOfASlowBucketBesideColdReads` in `internal/datapath`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on.

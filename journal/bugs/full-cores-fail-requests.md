@@ -24,12 +24,27 @@ A gateway that [has a core to itself](../overload.md#a-gateway-whose-cores-are-f
 
 At babaaea2 the test was tried as a stage of CI, with compilers on the same three cores for part of the time. Two runs only stalled. The storm failed outright, since 72 writes got a 503 other than SlowDown in its finale, which the test does not expect.
 423 more writes failed, 187 of them with no fault. The first of those was refused as superseded after 7.4 s. All three that were looked at were of contested keys.
-That is far worse than the runs above. It was not traced, and not compared with 505ead59, so [the claim's second trip](one-trip-trusts-the-bucket.md) is not ruled out as a cause.
-The test of a gateway on one core then failed for small reads and for small writes, on a machine that also ran the end-to-end tests. That was not traced either.
+That is far worse than the runs above.
+The test of a gateway on one core then failed for small reads and for small writes, on a machine that also ran the end-to-end tests. [That has other causes](full-cores-stall-requests.md).
 The stage took 9 minutes, and was left out of CI again.
+
+**The storm's collapse, traced.** On three cores of a calmer machine, 505ead59 failed one write and 57380a8b 38. On two cores 57380a8b had 1,802 violations, and 1,450 of those were agents giving writes up.
+The claim's trips raised a PUT's median from 1.5 to 2.6 s or helped to, but the causes are older:
+
+1. A gateway told agents that it had lost the catalog whenever its roster's beat was 0.7 s old. That beat is several calls in a row, so calls of 0.2 s were enough. Now any read of the catalog counts.
+2. Agents then moved its writes to a gateway that was just as busy, where each cost a recall and all its work again. Now a gateway that acknowledges writes keeps the others, however late its probes are.
+3. A repeat was given up 9.5 s after its body, so that an outage of the bucket gets its 503 in time. Now those seconds count from the agent's last acknowledged write, up to 28 s in all.
+4. A repeat's age was taken before it had a connection. By reading, that wait passed for its client's delay, and got it refused as superseded. It is now taken afterwards. No test shows this one.
+
+With the first three, the storm on two cores had 137 violations, one of them a write refused as superseded. With all four it passed on three cores, at a load average of 222. Each figure is one run.
+Nearly all of the 137 were commits that passed their 6 s. Some followed a leader that took itself for slow, being the busiest member, and handed over.
+
+In one run each, "a fault" then only stalled, and in "a crowd" one read got SlowDown. So this stays open.
 
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).
 
-**Cost.** None beyond that of [the stalls](full-cores-stall-requests.md), since nothing was changed for it alone.
+`TestAGatewayWhoseLookupsSucceedIsInTouchThoughItsRosterIsLate`, `TestAGatewayThatAcknowledgesWritesKeepsThemThoughItsProbesAreLate` and `TestASlowRepeatIsAwaitedWhileOtherWritesSucceed` each fail without their fix.
+
+**Cost.** An agent takes one more lock for each write. A repeat that hangs while other writes succeed gets its 503 after 28 s, and not 9.5.

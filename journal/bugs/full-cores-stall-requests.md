@@ -15,6 +15,15 @@ The test's three runs then had stalls of up to 4.6, 13.0 and 8.2 s.
 [The entrance](../overload.md#a-gateway-whose-cores-are-full) does the same for small requests on a gateway's own cores. With it the three runs still had stalls of up to 5.8, 8.7 and 4.5 s.
 The first run had 13 to 206 stalls of over 3 s, and 14 and 198 without the entrance. All but one of the first stalls that it names were writes. The one log that was read for it had a checkpoint of 5 s, which ended just before.
 
+**A gateway on one core.** On a busy machine, its test failed for small reads and for small writes, with 505ead59 too. Three causes are mended:
+
+- The entrance's least rate was 550 requests a second, and that core committed under 400 writes. So 2,400 waited inside, where nobody is refused. A write now counts for four reads in the line. `TestAFloodOfWritesWaitsAtTheEntranceThoughEachIsSlow` fails without that.
+- The rate could grow nineteenfold in a second, while a write's work comes well after its entry. While requests are being refused, it now grows less than threefold.
+- By reading, a round of `WatchLoad` that waited 0.4 s for the core passed for a pause of the process, which ends the shedding. That now also needs the process to have hardly run.
+
+With all three, small writes passed four runs of five. Small reads failed all five, for refusals that took 1.3 to 2.1 s. That core gave about 5,500 refusals a second, and 8,000 clients ask for more, so the queue forms before any request is read.
+Both kinds also fail if the first rush, which is never refused, is still in line when the counting begins. Two of each five had five times the collector's slack, which did not help enough, and was not kept. No run was on a calm machine.
+
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:

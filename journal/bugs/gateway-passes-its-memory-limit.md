@@ -49,7 +49,7 @@ A tester of the fix so saw a gateway of 256 MiB keep 962 that had uploaded, whic
 - Parked connections borrow the room that requests do not need, and the longest idle are closed when requests do. That alone kept 2,000, but the gateway peaked at 277 MB: an uploader really holds about 50 KiB.
 - A connection that is parked frees those buffers (`bulktls/rest.go`), and counts for 6 KiB. A heap profile shows 4.2. crypto/tls has no call for that, so it is done by reflection. With a Go that lacks the fields, a test fails, and such a connection counts for 50 KiB.
 
-With both, and seven eighths of the clients' memory to borrow, it kept 10,700 uploaders. It peaked at 258 MB when all asked at once, which is close to its limit, so they may borrow only three quarters.
+With both, and seven eighths of the clients' memory to borrow, it kept 10,700 uploaders. It peaked at 258 MB when all asked at once, which is close to its limit, so they may borrow only three quarters. It then kept 8,700, answered them all at once, and peaked at 239 MB.
 
 **The rest is open:** `TestLittleMemoryKeepsManyConnectionsUnderTLS` is expected to fail. By arithmetic, all 16,384 fit from about 400 MB on. At 256 MiB their keys and sockets would leave no room for requests. 505ead59 kept them by passing its limit.
 

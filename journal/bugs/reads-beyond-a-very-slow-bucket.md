@@ -13,6 +13,9 @@ That alone did not mend the first case: each reader had asked for its whole row 
 **What is left.** Two promises meet: losing instances fails no read, and no request hangs for 30 s. A cell is the least that can be verified, so a bucket that cannot send each reader one in that time
 breaks one of them, and the store keeps the second. Linked buckets are still read by the row. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
 
+**Why no fix can be whole.** If N readers want different bytes from a bucket that sends B a second, one of them waits at least N × u / B for its first, where u is the least that can be verified.
+Stored checksums fix u at a cell, and in any design it is at least a byte. Once that wait passes 30 s, the read must fail or hang. This does not cover linked buckets, whose u could be lowered. Nobody else has checked this argument.
+
 **Tests.** In `internal/datapath`, `TestNoReadFailsWhileTheBucketCanSendEachACellInTime` has the first case, and fails without the fix, as does `TestThousandsOfRangesShareASlowBucket`.
 `TestNoReadFailsHoweverSlowTheBucketIs` now has a bucket of 10 kB/s, and is expected to fail.
 

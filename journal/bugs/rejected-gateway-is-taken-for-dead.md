@@ -14,6 +14,9 @@ Only a reset now counts as death. `TestAFirewallThatRejectsIsNoClosedPort` in `i
 
 A gateway that is cut off from the bucket too, behind forged resets, gives no sign that a dead one does not. Its reads of objects that are replaced meanwhile may fail, as after six hours of silence. They give no wrong byte.
 
+**Why no fix keeps both promises.** Such a gateway and a dead process send every other node, and the bucket, the very same packets. So the collector must treat them alike. If it spares both, an ordinary crash
+keeps garbage for six hours, where seconds are promised. If it spares neither, these reads can fail. Nobody else has checked this argument.
+
 **Test.** `TestAGatewayBehindAFirewallThatRejectsIsNotTakenForDead` in `internal/metadata/gc`, which fails without the fix. `TestAGatewayBehindForgedResetsIsNotTakenForDead` is expected to fail.
 
 **Cost.** Format 4. While the catalog is away, each gateway sends a PUT every 2 s. One that dies then keeps older garbage for 15 s more. One that dies behind a firewall that rejects keeps it for six hours, as a silent one does.
