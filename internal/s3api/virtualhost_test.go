@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/s3api"
 )
 
@@ -26,4 +27,13 @@ func TestNoSpellingOfAVirtualHostLeadsToAnotherBucket(t *testing.T) {
 			t.Errorf("%s: got %v", domain, err)
 		}
 	}
+}
+
+func TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain(t *testing.T) {
+	const own = "bkt.localhost:9000"
+	_, c := withBucket(t, servesAgents, func(c *s3api.Config) {
+		c.Agents.Status = func() protocol.Status { return protocol.Status{Address: own} }
+	})
+	c.do("GET "+protocol.StatusPath, "", "Host: "+own, protocol.AgentHeader+": one").is("200")
+	c.do("GET "+protocol.StatusPath, "", "Host: "+own).is("404 NoSuchKey")
 }

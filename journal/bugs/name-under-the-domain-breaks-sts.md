@@ -9,3 +9,6 @@
 **Fix.** A form that is posted to a virtual host's root, with no query, is a call of STS. S3 has no such request. Sending an address from the agent would have left other clients of STS as they were. It costs nothing.
 
 **Test.** `TestAGatewayWhoseNameLiesUnderItsDomainIssuesKeys` in `internal/s3api` fails without the fix.
+
+**The same mistake elsewhere.** A tester of agents found that none could use a gateway whose `--s3-advertise` lies under its domain. An agent's own call to that name is now known by its header and path (`TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain`).
+To refuse the two flags would stop gateways that work today, without agents.
