@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -14,4 +15,13 @@ func TestAClearlyLateWriteUndoesNoCallThatWasSignedASecondLater(t *testing.T) {
 	c.sendAlone(c.signedAt(signed.Add(time.Second), "DELETE /bkt/k", "")).is("204")
 	c.sendAlone(held).is("503 ServiceUnavailable")
 	c.do("GET /bkt/k", "").is("404 NoSuchKey")
+}
+
+func TestAPromptRequestOfTheGoSDKMayBeTwoSecondsEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newSite(t).gatewayInMemory()
+		c.do("PUT /bkt", "").is("200")
+		c.do("PUT /bkt/k", "").is("200")
+		c.send(c.signedAt(time.Now().Add(-2*time.Second), "DELETE /bkt/k", "", "User-Agent: aws-sdk-go-v2/1.39")).is("204")
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
+	"mayfly/internal/store/storetest"
 )
 
 // byDate has each way to change the store on the condition that "k" still is the version of some date.
@@ -219,17 +220,32 @@ func TestACopyByDateIsRefusedByItsTargetsCondition(t *testing.T) {
 	})
 }
 
-func TestARefusedConditionDatesNoVersionAfterItsWrite(t *testing.T) {
-	var failure error
+// datedAfterItsAnswer overwrites a key within a second, has a condition refused, and returns how late the date is then.
+func datedAfterItsAnswer(t *testing.T, heldUp time.Duration) (late time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		must(t, putting("k", 3)(s.Write, s))
+		request := s.NewWrite(storetest.Client(func() error { return nil }), catalog.Origin{}, time.Now())
+		if heldUp > 0 {
+			time.Sleep(heldUp)
+			must(t, putting("k", 2)(s.Write, s))
+		}
+		must(t, putting("k", 3)(request, s))
 		written := time.Now()
 		_ = byDate(t, s)["copy"](dateOf(t, s)) // it may be refused
 		time.Sleep(time.Minute)
-		if late := dateOf(t, s).Sub(written); late > 0 {
-			failure = fmt.Errorf("the version is dated %v after its write was answered", late)
-		}
+		late = dateOf(t, s).Sub(written)
 	})
-	knownissue.Expect(t, "bugs/moved-date-hides-an-edit.md", failure)
+	return late
+}
+
+func TestARefusedConditionDatesNoVersionAfterItsWrite(t *testing.T) {
+	for name, heldUp := range map[string]time.Duration{"prompt": 0, "slow": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			var failure error
+			if late := datedAfterItsAnswer(t, heldUp); late > 0 {
+				failure = fmt.Errorf("the version is dated %v after its write was answered", late)
+			}
+			knownissue.Expect(t, "bugs/moved-date-hides-an-edit.md", failure)
+		})
+	}
 }

@@ -1,6 +1,6 @@
 # `usage` billed copies as storage
 
-**State:** fixed. **Found by:** a tester of the operator's tools, who did not write the code.
+**State:** fixed for this release's logs. Those of 505ead59 give only a bound, and `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` is expected to fail. **Found by:** a tester of the operator's tools, who did not write the code.
 
 **How it showed.** One object was copied 19 times. `usage` gave 20 times the storage that the bucket held.
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/base/bill"
+	"mayfly/internal/base/knownissue"
 )
 
 func expectNear(t *testing.T, what string, got, want float64) {
@@ -138,4 +140,18 @@ func TestEachSecondOfStorageIsBilledOnce(t *testing.T) {
 		r.Finish()
 		expectNear(t, name, r.Total.GBMonths, bill.Storage(1<<40, 40*time.Second).GBMonths)
 	}
+}
+
+func TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage(t *testing.T) {
+	const gb, month = 1 << 30, 730 * 3600
+	r := reportOf(t,
+		Entry{User: "ada", Operation: "PutObject", Bucket: "b", Key: "k", Status: 200, BytesWritten: gb},
+		Entry{User: "ada", Operation: "CopyObject", Bucket: "b", Key: "copy", CopySource: "b/k", Status: 200},
+		billLine{charges: charges{Seconds: month, Stored: []Stored{{Bucket: "b", Owner: "ada", Objects: 2, Bytes: 2 * gb}}}})
+	r.Finish()
+	var failure error
+	if r.Total.GBMonths > 1.01 {
+		failure = fmt.Errorf("a GB and its copy are billed as %.1f", r.Total.GBMonths)
+	}
+	knownissue.Expect(t, "bugs/usage-bills-copies-as-storage.md", failure)
 }
