@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -83,23 +84,24 @@ func (c Client) Residency(ctx context.Context, r residency.Request, progress fun
 	}
 }
 
+// login matches a URL up to the end of its password, even one that does not parse. No error may show that.
+var login = regexp.MustCompile(`^(\w+://)?.*@`)
+
 func (c Client) send(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	if !strings.Contains(c.AdminURL, "://") {
-		return nil, fmt.Errorf("--admin-url %q is not of the form https://HOST:PORT or http://HOST:PORT", c.AdminURL)
-	}
+	shown := login.ReplaceAllString(c.AdminURL, "$1")
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.AdminURL, "/")+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
+	if err != nil || !strings.Contains(c.AdminURL, "://") {
+		return nil, fmt.Errorf("--admin-url %q is not of the form https://HOST:PORT or http://HOST:PORT", shown)
 	}
 	request.SetBasicAuth(user, c.AdminPassword)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("no gateway at --admin-url %s: %w", c.AdminURL, errors.Unwrap(err))
+		return nil, fmt.Errorf("no gateway at --admin-url %s: %w", shown, errors.Unwrap(err))
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-		return nil, fmt.Errorf("%s answered %s: %s", c.AdminURL, response.Status, bytes.TrimSpace(reason))
+		return nil, fmt.Errorf("%s answered %s: %s", shown, response.Status, bytes.TrimSpace(reason))
 	}
 	return response.Body, nil
 }

@@ -3,6 +3,9 @@ package admin
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"mayfly/internal/admin/residency"
@@ -20,5 +23,16 @@ func TestAnOperatorsCommandGivesUpOnAPausedGateway(t *testing.T) {
 	_, err = Client{AdminURL: "http://" + paused.Addr().String()}.Residency(ctx, residency.Request{Action: residency.Stat}, func(int64) {})
 	if err == nil || ctx.Err() != nil {
 		t.Errorf("it did not give up by itself: %v", err)
+	}
+}
+
+func TestNoErrorShowsThePasswordOfAnAdminURL(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	for _, start := range []string{"http://admin:SECRET@", "https://admin:SECRET@", "admin:SECRET@", "http://admin:SECRET%@"} {
+		_, err := Client{AdminURL: start + server.Listener.Addr().String()}.Status(t.Context())
+		if err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("got %v", err)
+		}
 	}
 }

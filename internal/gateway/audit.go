@@ -57,7 +57,7 @@ func (g *gateway) openAuditTrail() (*auditTrail, error) {
 			return nil, fmt.Errorf("--access-log: %w", err)
 		}
 		a.file = file
-		out = file
+		out = inPieces{file}
 	}
 	a.log = audit.NewLog(out, a.gateway, g.registry, g.logger)
 	return a, nil
@@ -140,16 +140,6 @@ func (g *gateway) stored(ctx context.Context) (all []audit.Stored, _ error) {
 		return nil
 	})
 	return all, err
-}
-
-func openLogFile(path string, limitMiB int) (*lumberjack.Logger, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a file, and rotation would rename it; give - for standard output", path)
-	}
-	fileMiB := min(max(limitMiB/2, smallestLogMiB), largestLogMiB)
-	file := &lumberjack.Logger{Filename: path, MaxSize: fileMiB, MaxBackups: max(1, limitMiB/fileMiB-1)}
-	_, err := file.Write(nil) // which opens it
-	return file, err
 }
 
 func (a *auditTrail) record(s s3api.Served) {

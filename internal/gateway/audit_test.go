@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +89,33 @@ func TestAGatewayOutlivesTheReaderOfItsAccessLog(t *testing.T) {
 	process.Stdout = writer
 	if err := process.Run(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNeitherATornLineNorALargeBatchCostsTheLogAnotherLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "access.jsonl")
+	writing := os.WriteFile(path, []byte(`{"torn`), 0o600)
+	file, err := openLogFile(path, 2*smallestLogMiB)
+	if err != nil || writing != nil {
+		t.Fatal(err, writing)
+	}
+	defer file.Close()
+	const count = 9000 // which is more than a file holds
+	line := strings.Repeat("x", 999) + "\n"
+	if _, err := (inPieces{file}).Write([]byte(strings.Repeat(line, count))); err != nil {
+		t.Fatal(err)
+	}
+	var whole int
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "*"))
+	for _, path := range paths {
+		text, _ := os.ReadFile(path)
+		for got := range strings.Lines(string(text)) {
+			if got == line {
+				whole++
+			}
+		}
+	}
+	if whole != count {
+		t.Errorf("%d of %d lines are whole", whole, count)
 	}
 }

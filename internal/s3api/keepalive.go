@@ -19,12 +19,18 @@ import (
 func (c *call) keepAlive() (stop func()) {
 	stopped := make(chan struct{})
 	var running sync.WaitGroup
+	period := c.config.StallLimit / 3
+	first := period
+	if c.isCopy() && c.link == nil { // opening its source may have taken much of that
+		first -= time.Since(c.start)
+	}
 	running.Go(func() {
-		beat := time.NewTicker(c.config.StallLimit / 3)
+		beat := time.NewTimer(first)
 		defer beat.Stop()
 		for {
 			select {
 			case <-beat.C:
+				beat.Reset(period)
 				c.sendKeepAlive()
 			case <-stopped:
 				return

@@ -273,3 +273,23 @@ func TestACopyWaitsToHearWhetherItsKeyWorks(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyIsKeptAliveTenSecondsAfterItsArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t)
+		c := s.gatewayInMemory()
+		c.do("PUT /bkt", "").is("200")
+		c.do("PUT /bkt/k", "bytes").is("200")
+		slow := s.gatewayInMemory(func(config *s3api.Config) {
+			config.KMS = &slowKey{}
+			config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: slowTier{s.tier}})
+		})
+		sent := time.Now()
+		begun, err := slow.http.Do(slow.request("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: SHA1"))
+		must(t, err)
+		if took := time.Since(sent); took != 10*time.Second {
+			t.Errorf("its answer began after %v", took)
+		}
+		read(t, "the copy", begun).is("200")
+	})
+}
