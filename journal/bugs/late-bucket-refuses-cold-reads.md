@@ -14,6 +14,10 @@ passed it, or cuts a ration. A bucket that is half a second late by itself may a
 **Options and wrong guesses.** The least recent wait was not taken for the bucket's own: a standing queue raises it, and one quick answer among late ones hides it.
 A first version capped the bucket's own wait by the mean of all, and judged each answer by itself. With waits spread evenly up to 3 s, the cap ratcheted down, and 412 of 1,600 reads failed.
 
+**On the real programs,** 400 readers then made 800 reads of 300 kB without a failure, at 1.5 s and at 3 s. In an earlier run at 3 s, on cores that other tests filled, 76 failed, which was not traced.
+A tester of the fix made GETs 2 to 4 s late, which reaches the stall limit. Of 200 reads, at least 167 had failed before. Now the slowest took 78 and 101 s, and in one of those two runs, two broke off behind an agent.
+That was not traced either. Giving a late bucket more turns at once did not shorten it (112 s), and was not kept.
+
 **Tests.** `TestABucketThatIsOnlyLateServesManyReaders` in `internal/backing`, and `TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests` in `internal/datapath`. Both fail without the fix.
 
 **Cost.** One more lock for each ranged GET. A queue that other gateways keep at the bucket passes for its own lateness, so together they let it grow closer to the stall limit. A bucket that answers nothing within 4 s still counts as unreachable.
