@@ -62,6 +62,7 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 		`[{` + adaFields + "},\n// " + bobEntry + "\n]", `[{` + adaFields + "},\n# " + bobEntry + "\n]", `[/* ` + bobEntry + `, */ {` + adaFields + `}]`,
 		`[{` + adaFields + `}, {"name": "bob", "access_key": "bob", "secret_key": "rotated"},]`,
 		"\ufeff[{" + adaFields + "},\r\n]",
+		"see [OPS-12]\n[{" + adaFields + `}]`, `"buckets": ["a"], [{` + adaFields + `}]`,
 		`[{` + adaFields + `}, {"disabled": [` + bobEntry + `]}]`, `[[` + bobEntry + `], {` + adaFields + `}]`,
 		`[{` + adaFields + "}]\nrevoked: [" + bobEntry + `]`, `[{` + adaFields + "}]\n" + bobEntry, bobEntry + "\n[{" + adaFields + `}]`,
 	} {
@@ -81,6 +82,7 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 		`[{` + adaFields + `, "buckets": null}]`, `[{` + adaFields + `, "read_only": null}]`, `[{` + adaFields + `, "roles": null}]`,
 		adaWithRole(`, "policy": null`), `[{` + adaFields + `, "comment": "bob", "was": "bob-secret"}]`,
 		`[{` + adaFields + `}, "read_only": true}]`, `[{` + adaFields + `}, {` + adaFields + `, "read_only": yes}]`, `[-- {` + adaFields + "}\n]",
+		`[` + bobEntry + `] [{` + adaFields + `}]`, `[] ` + bobEntry,
 		`{"revoked": [` + bobEntry + `], "users": [{` + adaFields + `}]}`, adaWithRole(`, "max_seconds": 0`),
 	} {
 		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)

@@ -9,6 +9,8 @@ Also, `"max_seconds": 0` gave keys for 12 hours. And with the users file missing
 
 **Fix.** If the brackets pair up, an entry stands only as a member of the file's list. If they do not, it cannot be told from an untouched one behind a stray bracket, which must go on working. The zero is refused, and the web identity gets 503.
 
+A tester of this fix found that a note such as `see [OPS-12]` above the list passed for the list, and locked everybody out. Brackets around plain words no longer count. And of two lists without names, neither is believed.
+
 **Tests.** `TestABrokenUsersFileGrantsNothingAndStillRevokes` and `TestKeysOutlastAnUnreadableUsersFileForMinutesOnly` in `internal/s3api` fail without the fix.
 
 **Cost.** A file with two named lists gives nothing, since only their names could say which is meant.

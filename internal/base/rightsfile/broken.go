@@ -95,14 +95,16 @@ func findEntries[E Entry[E]](tokens []string) (entries []E, gaps [][]string) {
 }
 
 // inTheList reports, for the entry after each gap, whether it is a member of the file's list. That is the one with which
-// the file begins, or else its only one. If the brackets do not pair up, they show nothing against any entry.
+// the file begins, if the others have names, or else its only one.
+// If the brackets do not pair up, they show nothing against any entry.
 func inTheList(gaps [][]string) (listed []bool) {
 	var open []string
 	var lists int // that lie in no other
-	paired := true
+	paired, othersNamed := true, true
 	for _, gap := range gaps {
-		for _, token := range gap {
-			if token == "[" && !slices.Contains(open, "[") {
+		for i, token := range gap {
+			if token == "[" && !slices.Contains(open, "[") && !holdsOnlyWords(gap[i+1:]) {
+				othersNamed = othersNamed && (lists == 0 || i > 0 && nesting(gap[i-1]) == 0)
 				lists++
 			}
 			switch last := len(open) - 1; {
@@ -119,8 +121,14 @@ func inTheList(gaps [][]string) (listed []bool) {
 	switch {
 	case !paired || len(open) > 0 || lists == 0:
 		return slices.Repeat([]bool{true}, len(gaps))
-	case lists > 1 && slices.Index(gaps[0], "[") != 0:
+	case lists > 1 && (slices.Index(gaps[0], "[") != 0 || holdsOnlyWords(gaps[0][1:]) || !othersNamed):
 		clear(listed)
 	}
 	return listed
+}
+
+// holdsOnlyWords is given what follows an opening bracket. Such brackets are a note's, and no list of entries.
+func holdsOnlyWords(rest []string) bool {
+	end := slices.IndexFunc(rest, func(token string) bool { return nesting(token) != 0 })
+	return end > 0 && rest[end] == "]"
 }
