@@ -8,6 +8,7 @@
 
 **Fix.** The report puts the lines of all logs in order, and counts each for the time since the one before (`audit/spans.go`). That mends earlier logs too. A gateway cannot know whether another logged its pause, so a fix there would guess.
 The total is corrected exactly, and the buckets' shares in proportion, since keeping each bucket's lines could take gigabytes.
+A tester of this fix showed that an outage was then billed to users who had stored nothing yet. So a gap now goes to the buckets of the line that ends it.
 
 **Test.** `TestEachSecondOfStorageIsBilledOnce` in `internal/admin/audit` fails without the fix.
 

@@ -205,16 +205,21 @@ func (r *Report) addStorage(at time.Time, c charges) {
 	if at.After(r.storedAt) {
 		r.storedAt = at
 	}
-	r.spans = append(r.spans, span{end: at, seconds: c.Seconds})
+	r.spans = appendSpan(r.spans, at, c)
+	r.charge(c.Stored, c.Seconds)
 	for _, stored := range c.Stored {
-		r.spans[len(r.spans)-1].bytes += float64(stored.Bytes - stored.Spared)
 		r.StorageAtMost = r.StorageAtMost || !c.CopiesKnown
 		s := r.storageOf(holder{stored.Owner, stored.Bucket})
-		s.gbMonths += c.Seconds * bill.Storage(stored.Bytes-stored.Spared, time.Second).GBMonths
 		if at.After(s.at) {
 			s.at = at
 			s.latest = stored
 		}
+	}
+}
+
+func (r *Report) charge(all []Stored, seconds float64) {
+	for _, stored := range all {
+		r.storageOf(holder{stored.Owner, stored.Bucket}).gbMonths += seconds * bill.Storage(stored.Bytes-stored.Spared, time.Second).GBMonths
 	}
 }
 
@@ -233,7 +238,7 @@ func (r *Report) AddObject(owner, bucket, key string, size int64) {
 
 // Finish shares out the bill.
 func (r *Report) Finish() {
-	factor := correction(r.spans)
+	factor := correction(r.spans, r.charge)
 	for h, s := range r.storage {
 		s.gbMonths *= factor
 		r.shareStorage(h, s)

@@ -140,6 +140,9 @@ func TestEachSecondOfStorageIsBilledOnce(t *testing.T) {
 		r.Finish()
 		expectNear(t, name, r.Total.GBMonths, bill.Storage(1<<40, 40*time.Second).GBMonths)
 	}
+	r := reportOf(t, line(10, 10, "a"), line(100, 1, "a"), line(110, 10, "a"), line(110, 10, "later"))
+	r.Finish()
+	expectNear(t, "a bucket from after an outage", r.Buckets["later"].GBMonths, bill.Storage(1<<40, 10*time.Second).GBMonths)
 }
 
 func TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage(t *testing.T) {
