@@ -51,3 +51,29 @@ The same, after [every version was given a claim](bugs/one-trip-trusts-the-bucke
 
 A small PUT with segments and a copy take twice as long. A Complete has the same further trip, which these uploads hide. A rebuild takes about 0.3 s longer.
 The backup's target was on the same fast server. A tester's second backup of 537 MB at 5 MB/s took 116 s, and 8 s with `--trust-target`.
+
+The same near the end of the fixes, with an agent and a link too. Here a figure is of 60 tiny PUTs, 40 calls for the other small objects, 10 copies, or 6 calls for 64 MiB. No rebuild was timed.
+
+| | 505ead59 | 1a9c80fb |
+| --- | --- | --- |
+| PUT of 1 kB | 78.0, 75.0, 79.2 | **81.3, 80.6, 80.8** |
+| the same, of one key | 79.5, 81.7, 75.5 | 81.4, 84.0, 82.7 |
+| PUT of 100 kB | 81.2, 83.6, 80.4 | **158.6, 160.2, 163.8** |
+| copy | 82.6, 81.2, 82.0 | **154.1, 157.6, 160.7** |
+| 64 MiB in parts | 1,195, 1,076, 1,129 | 1,182, 1,213, 1,258 |
+| GET of 100 kB | 3.9, 3.9, 4.2 | 3.8, 3.8, 4.2 |
+| GET of 64 MiB | 167.6, 66.9, 69.4 | 56.7, 59.1, 70.4 |
+| backup | 4,661, 5,097, 5,090 | **5,228, 5,273, 5,290** |
+| agent: PUT of 100 kB | 80.7, 82.2, 83.1 | **161.0, 161.4, 164.2** |
+| agent: copy | 81.2, 85.4, 88.8 | **158.7, 154.5, 156.0** |
+| agent: 64 MiB in parts | 1,171, 1,136, 1,136 | 1,148, 1,197, 1,260 |
+| agent: GET of 100 kB | 3.3, 4.2, 4.5 | 4.2, 4.0, 4.2 |
+| agent: GET of 64 MiB | 239.3, 66.4, 64.4 | 66.3, 63.0, 71.7 |
+| link: PUT of 100 kB | 130.7, 122.3, 123.3 | 129.6, 126.6, 122.3 |
+| link: copy | 1,004, 1,005, 1,007 | 1,013, 996, 997 |
+| link: 64 MiB in parts | 1,214, 1,135, 1,148 | **1,325, 1,261, 1,313** |
+| link: GET of 100 kB | 124.8, 118.5, 125.8 | 120.7, 123.4, 120.5 |
+| link: GET of 64 MiB | 357.4, 241.1, 222.2 | 217.9, 218.4, 233.5 |
+
+Bold rows are slower in every run. A linked upload in parts takes about 0.15 s more; its start now [looks at its key](bugs/linked-upload-is-dated-by-its-start.md). KMS was not timed.
+On three busy cores a small PUT took about 6 ms of processor time in all processes, against 3.3, in one run each. That was not traced.

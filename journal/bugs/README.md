@@ -400,6 +400,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [At the bucket's rate limit, reads of the log left a third of the stored writes unconfirmed](confirmations-starve-writes-at-the-rate-limit.md)
 - [A thousand leftover challenges hid the store's id](challenges-hide-the-epochs.md)
 - [A copy in parts could be cut short after its client's PUT had given way](write-that-gave-way-cuts-a-copy.md)
+- [CI failed on a fresh machine, for want of `nft`](ci-lacks-its-packet-filter.md)
 - [rclone got 403 under the guide's policy for one prefix](rclone-cannot-write-its-prefix.md)
 - [An agent kept its read-ahead for as long as a gateway stalled the download](read-ahead-is-kept-in-a-stall.md)
 - [While readers fill the cores, writes get SlowDown from an idle bucket](readers-get-writes-refused.md)

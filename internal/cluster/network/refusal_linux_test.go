@@ -41,7 +41,7 @@ func TestAFirewallThatRejectsIsNoClosedPort(t *testing.T) {
 	name := fmt.Sprint("mayfly-test-", os.Getpid())
 	defer exec.Command("ip", "netns", "delete", name).Run()
 	if out, err := exec.Command("sh", "-c", `ip netns add "$0" && ip netns exec "$0" sh -c "$1"`, name, setUp).CombinedOutput(); err != nil {
-		t.Skipf("it needs root, iproute2 and nftables: %v: %s", err, out)
+		t.Skipf("it needs a packet filter in a namespace, and so root: %v: %s", err, out)
 	}
 	again := exec.Command("ip", "netns", "exec", name, os.Args[0], "-test.run=^"+t.Name()+"$")
 	again.Env = append(os.Environ(), inside+"=1")
