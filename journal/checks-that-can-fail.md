@@ -63,3 +63,43 @@ That fits [the open bug of full cores](bugs/full-cores-stall-requests.md). The s
 The other four were two linked Completes of 3.7 and 5.5 s, and the changes behind them. No fault was in force, the cores were 98 % busy, and direct writers replaced their keys several times meanwhile. They probably lost those races and were sent again; that was not shown.
 
 Two tests of `lab/cluster/partition` also failed once: a relay's Multipath listener was still closing when the next test set its filters. On one core 20 of 24 runs then failed. Relays now use plain TCP, and none of 24 did.
+
+## Surer catches
+
+| bug | why it was caught by luck, or not at all | what catches it now | violations |
+| --- | --- | --- | --- |
+| the dropped write | Both writes must begin at one entry and reach the log. The earlier tries paused the bucket under a busy log, whose queue probably dropped the first when its client left | `second-thoughts` has the other clients rest first | 9 and 8, of 9 tries |
+| the block that resumes early | A run had three kills, and the first came before the download | `crash-loop` has twelve | 5 |
+| the stale linked read | The racers' objects are young, so their reads outwait the bug's 200 ms | A client looks up an old object across a direct write | 5 keys |
+| the segment that is collected under a read | A slow reader takes 40 s, so a run had one | A faster clock, and so five | 5 of 5, twice |
+
+The episodes that only `--only` picked for three other bugs are now part of every tour, and so of the soak. CI compiles every bug into its package; on the first try one no longer fitted.
+
+**The first whole run, at 3fbd7a1d, caught 49 of 52.** It took 20 minutes on eight cores. Each of the three had been hidden by a guard of the store's:
+
+| bug | the guard | what catches it now | violations |
+| --- | --- | --- | --- |
+| acknowledging before the bucket has the data | A PUT is witnessed, so only parts were lost, of uploads that nobody finished. `fsck` saw them | The finale sends parts, and the audit finishes their uploads | 7 |
+| the linked read that goes on in a new version | A read that is slow to begin looks again | `replaced-in-mid-stream`. It needs 400 MiB: 160 and 256 were read ahead whole. A copy across a write caught nothing, since it looks again too | 4 of 4 |
+| collecting a segment that a copy shares | At level 0 the collector looks for uncounted copies | The bug also turns that off, as the first hour's end does. Racers then lost 2 keys, so `renames` leaves eight copies alone | 16 |
+
+In a trial with three clusters on two cores, the early block and the stale linked read escaped: requests took over 20 s, and the long object was never written. `make planted` gives each cluster two.
+
+## The soak at its full length
+
+Each cluster had the script's load and its 12 minutes, while other work filled the rest of the machine. **None lost data or gave a wrong answer.**
+
+| run | commit | seed | cores | operations | result |
+| --- | --- | --- | --- | --- | --- |
+| `direct` | 57380a8b | 432864639 | 8 | 1,050,142 | passed. The longest stall under one node's fault was 2.73 s, and instances sent 20 % |
+| `crowd` | 57380a8b | 470598135 | 6 | 113,618 | passed |
+| `linked` | 57380a8b | 918109555 | 6 | 514,473 | **failed:** 5 stalls of up to 4.14 s |
+| `linked`, with a fix | about 18c864e9 | the same | 8 | 603,475 | passed |
+| `witnessed` | about 18c864e9 | 758759086 | 6, shared | 513,252 | **failed:** 1,552 stalls of up to 7.6 s |
+| losses of power, for 5 minutes | about 18c864e9 | 7301 | 6, shared | 141,244 | **failed:** 70 stalls of up to 5.1 s |
+
+**Of `linked`'s five**, one was [a bug of agents](bugs/first-write-waits-at-a-slow-gateway.md), which is fixed. Four were [waits that add up in one key's line](bugs/linked-wait-adds-to-an-election.md), on cores that were 98 % busy. That is open: they went with two more cores than the script gives.
+
+**The last two shared their cores with other clusters**, which I saw too late. Their stalls came in spells, in which a GET's median rose three- to fivefold while fewer were served, also with no fault in force.
+`witnessed` did 110 operations a second on each core, where [its run that passed](fifth-round-check.md) did 190. That points to the neighbours, but does not rule out the second trip, which came in between.
+A repeat of the losses of power was stopped after three minutes, since the cores were needed.
