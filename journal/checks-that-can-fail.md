@@ -83,6 +83,9 @@ The episodes that only `--only` picked for three other bugs are now part of ever
 | the linked read that goes on in a new version | A read that is slow to begin looks again | `replaced-in-mid-stream`. It needs 400 MiB: 160 and 256 were read ahead whole. A copy across a write caught nothing, since it looks again too | 4 of 4 |
 | collecting a segment that a copy shares | At level 0 the collector looks for uncounted copies | The bug also turns that off, as the first hour's end does. Racers then lost 2 keys, so `renames` leaves eight copies alone | 16 |
 
+**The second, at about 65860dc4, passed**: all 52, and a store without a bug beside those that show by a stall. It took 16 minutes on 13 cores, beside a run of the whole suite.
+The first report of nine bugs had only one to three violations. For a rule of linearizability that counts keys.
+
 In a trial with three clusters on two cores, the early block and the stale linked read escaped: requests took over 20 s, and the long object was never written. `make planted` gives each cluster two.
 
 ## The soak at its full length

@@ -2124,10 +2124,10 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | a tester of clients, who wrote none of it: the old one was outdated by the new rule. No case is left for a prompt request of the Go SDK that is 2 s early |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | a tester of clients, who wrote none of it: right: the old 200 acknowledged a write under an unchecked key |
 | `TestTheLinksFileIsReadWholeOrRefused` | An unknown field must be named by its line and column, since [its name may be a secret](bugs/errors-quote-secrets.md) | a tester of clients, who wrote none of it: right, and as strict |
-| `TestStorageIsPaidForAsLongAsItWasHeld` | Its two lines of 365 hours were 360 apart, so it demanded that [an overlap be billed twice](bugs/usage-bills-a-pause-twice.md). They are now 365 apart, with the same demands | not checked |
+| `TestStorageIsPaidForAsLongAsItWasHeld` | Its two lines of 365 hours were 360 apart, so it demanded that [an overlap be billed twice](bugs/usage-bills-a-pause-twice.md). They are now 365 apart, with the same demands | a tester of the members' fixes, who wrote none of it: the old fixture was wrong, and this is as strict |
 | `TestACopyInTheLogOfAnEarlierReleaseIsNotBilledAsStorage` | This expected failure asked for a figure that [the log does not hold](bugs/usage-bills-copies-as-storage.md). Its successor demands that the report call it a bound | a tester of clients, who wrote none of it: right for a log that begins after the copy. **Not as strict** for a log that has the copy, which was dropped by choice |
 | The expected failures for a download's own second, a slow clock behind a proxy, tiny objects of an earlier key, and an idle store's functions | Each is now [a limit](../docs/limits.md), with a plain test of what does hold | an engineer of the commit log checked the four arguments, but not the tests |
-| `TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack` | This expected failure had only the hedging wrapper, and [the fix](bugs/hung-upload-delays-the-recovery.md) lies in the gateway's probes. It is now a plain test in `bucketwatch`, with the real client, the same 20 s, and twelve outages in which only large bodies hang | not checked |
+| `TestAnUploadThatHangsAfterOneRanOutOfTimeEndsSoonAfterTheBucketIsBack` | This expected failure had only the hedging wrapper, and [the fix](bugs/hung-upload-delays-the-recovery.md) lies in the gateway's probes. It is now a plain test in `bucketwatch`, with the real client, the same 20 s, and twelve outages in which only large bodies hang | a tester of the members' fixes, who wrote none of it: the old one was outdated. It is as strict in time, but repeats a failed PUT, where the old one wanted that very PUT to succeed |
 | `TestALinkedObjectThatChangesAfterItsLookupIsReadAnew` | Its copy from a bucket whose GET always differs from its HEAD had to get 503. It [now takes the GET's version](bugs/large-linked-copy-is-starved.md), and must have that one's bytes and headers, or 412 if it names the HEAD's | a tester of clients, who wrote none of it: the old one was outdated, and this is stricter |
 
 ## Surer catches of the planted bugs
@@ -2136,20 +2136,20 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 
 | test | change | checked by |
 | --- | --- | --- |
-| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Six episodes follow `blackout`: three that only `--only` picked, `renames`, `replaced-in-mid-stream` and `second-thoughts`. The tour's earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | a tester of clients, who wrote none of it: stricter, read before `renames` and `replaced-in-mid-stream` were added, which are not checked. A soak's seed now draws other pairs |
-| the checker's finale | Eight more clients send parts, and the audit finishes their uploads | not checked |
+| the checker's tour and soak, and so `TestThePromisesHoldThroughEveryFault` | Six episodes follow `blackout`: three that only `--only` picked, `renames`, `replaced-in-mid-stream` and `second-thoughts`. The tour's earlier ones are as they were. A whole soak now plays every long episode, even if its time is up | a tester of clients, who wrote none of it: stricter. A tester of the members' fixes found the same of `renames` and `replaced-in-mid-stream`, which came later. A soak's seed now draws other pairs |
+| the checker's finale | Eight more clients send parts, and the audit finishes their uploads | a tester of the members' fixes, who wrote none of it: stricter |
 | the checker's `--linked` | One more client for each way in, which looks a key up across a direct write | a tester of clients, who wrote none of it: right, and an addition |
 | the checker with `--profile=rough` | A linked change may get 503 if the object server logged that it failed a change of that key while the request ran. Reads, other keys and the store's own buckets get no excuse | a tester of clients, who wrote none of it: looser, but justified and narrow, unless it excuses requests that are safe to send again. It does excuse the start and the abort of an upload, as `linked-errors` does, since no promise has a gateway repeat those |
-| the runs of eight planted bugs | The dropped write has `second-thoughts`, the shared segment `renames`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | a tester of clients, who wrote none of it: acceptable, read before the runs of the shared segment and the linked read changed, which are not checked. `crash-loop` is in no default run |
-| the planted bug of a shared segment | It also has the collector act as after a store's first hour. Until then a new guard mends the bug, and no client could tell | not checked |
+| the runs of eight planted bugs | The dropped write has `second-thoughts`, the shared segment `renames`, the linked read in a new version `replaced-in-mid-stream`, and the early block `crash-loop`. The cancelled intents have a higher rate. The collected segment has a faster clock, so that five readers dawdle in turn. It and the two slow leaders have a lighter load, at which a stall or failure is less likely to come by itself | a tester of clients, who wrote none of it: acceptable. So, to a tester of the members' fixes, are the later runs of the shared segment and the linked read, though they no longer show that general load catches those. `crash-loop` is in no default run |
+| the planted bug of a shared segment | It also has the collector act as after a store's first hour. Until then a new guard mends the bug, and no client could tell | a tester of the members' fixes, who wrote none of it: as strict, since the edit only takes that guard out |
 | `make planted` | It runs a cluster for every two cores, and not eight. The three bugs that are caught by a stall or a failed read run beside each other, and no longer each alone | a tester of clients, who wrote none of it: **not as strict**, since a neighbour could fake a catch. It asked for a store without a bug beside them, which must now pass |
 
 ## Members, rebuilds and backups
 
 | test | change | checked by |
 | --- | --- | --- |
-| `TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey`, an expected failure | It wanted the new version, which [the log cannot know](bugs/late-entry-cancels-an-acknowledged-write.md). `…ServesNoVersionThatAWriteMayHaveReplaced` wants the key in doubt, for copies and Completes too | not checked |
-| `TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost` | It wanted the earlier version at the key. It now wants both as candidates | not checked |
-| `TestACopyThatItsServerDoesNotVouchForIsReadBack` | It also forbids the DELETE of a garbled copy | not checked |
-| `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped`, an expected failure, and `TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported` | They wanted opposite things of [like buckets](bugs/export-takes-a-silent-store-for-stopped.md). Both now want the export to fail. The second still wants the file, and success on the operator's word | not checked |
-| `TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched` | It demanded [the bug](bugs/earlier-key-stops-backups.md). `…IsTakenOnlyByItsOwnHistory` wants that refusal for another store, and for one that was put back | not checked |
+| `TestARebuildFromANamelessLogLeavesAnAcknowledgedWriteAtItsKey`, an expected failure | It wanted the new version, which [the log cannot know](bugs/late-entry-cancels-an-acknowledged-write.md). `…ServesNoVersionThatAWriteMayHaveReplaced` wants the key in doubt, for copies and Completes too | a tester of the members' fixes, who wrote none of it: the old one was wrong if the log cannot tell the cases apart. It is wider, but **demands less**: doubt, and not the write. An acknowledged copy or Complete gets no candidate, and the test does not show that its bytes can be had |
+| `TestARebuildKeepsAndReportsAWriteThatANamelessLogMayHaveLost` | It wanted the earlier version at the key. It now wants both as candidates | a tester of the members' fixes, who wrote none of it: the old one demanded a stale answer, and this is as strict |
+| `TestACopyThatItsServerDoesNotVouchForIsReadBack` | It also forbids the DELETE of a garbled copy | a tester of the members' fixes, who wrote none of it: stricter |
+| `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped`, an expected failure, and `TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported` | They wanted opposite things of [like buckets](bugs/export-takes-a-silent-store-for-stopped.md). Both now want the export to fail. The second still wants the file, and success on the operator's word | a tester of the members' fixes, who wrote none of it: the two contradicted each other. The second is as strict. The first is **weaker**, since it allows the file of a write that is later cancelled, which is justified since the export fails |
+| `TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched` | It demanded [the bug](bugs/earlier-key-stops-backups.md). `…IsTakenOnlyByItsOwnHistory` wants that refusal for another store, and for one that was put back | a tester of the members' fixes, who wrote none of it: the old one demanded the bug, and this is stricter |
