@@ -90,7 +90,7 @@ In a trial with three clusters on two cores, the early block and the stale linke
 
 ## The soak at its full length
 
-Each cluster had the script's load and its 12 minutes, while other work filled the rest of the machine. **None lost data or gave a wrong answer.**
+Each of the soak's clusters had its 12 minutes, and the load that the script gives it on so many cores, while other work filled the rest of the machine. **None lost data or gave a wrong answer.**
 
 | run | commit | seed | cores | operations | result |
 | --- | --- | --- | --- | --- | --- |
@@ -100,9 +100,10 @@ Each cluster had the script's load and its 12 minutes, while other work filled t
 | `linked`, with a fix | about 18c864e9 | the same | 8 | 603,475 | passed |
 | `witnessed` | about 18c864e9 | 758759086 | 6, shared | 513,252 | **failed:** 1,552 stalls of up to 7.6 s |
 | losses of power, for 5 minutes | about 18c864e9 | 7301 | 6, shared | 141,244 | **failed:** 70 stalls of up to 5.1 s |
+| the same programs and load, on a quiet machine | the same | 7301 | 8 | 215,621 | passed, with 2.79 s at most |
 
 **Of `linked`'s five**, one was [a bug of agents](bugs/first-write-waits-at-a-slow-gateway.md), which is fixed. Four were [waits that add up in one key's line](bugs/linked-wait-adds-to-an-election.md), on cores that were 98 % busy. That is open: they went with two more cores than the script gives.
 
-**The last two shared their cores with other clusters**, which I saw too late. Their stalls came in spells, in which a GET's median rose three- to fivefold while fewer were served, also with no fault in force.
+**Two runs shared their cores with other clusters**, which I saw too late. Their stalls came in spells, in which a GET's median rose three- to fivefold while fewer were served, also with no fault in force.
 `witnessed` did 110 operations a second on each core, where [its run that passed](fifth-round-check.md) did 190. That points to the neighbours, but does not rule out the second trip, which came in between.
-A repeat of the losses of power was stopped after three minutes, since the cores were needed.
+For the losses of power, the run on quiet cores tested that guess, and bore it out. An earlier try of it was stopped after three minutes, since the cores were needed. `witnessed` has not had that test.
