@@ -212,5 +212,6 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [exact-simulation](exact-simulation.md) | How does one seed of the simulation come to give one trace? |
 | [checks-that-can-fail](checks-that-can-fail.md) | Why did planted bugs escape, and how did the restored checks fare? |
 | [promises-at-fc438469](promises-at-fc438469.md) | Which promises held for a tester with a checker of its own, which broke, and which were not judged? |
+| [promises-at-57380a8b](promises-at-57380a8b.md) | And which held once every version was claimed? |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |

@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
+
+	"mayfly/internal/base/knownissue"
 )
 
 const adaFields = `"name": "ada", "access_key": "ada", "secret_key": "ada-secret"`
@@ -95,6 +98,18 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 			t.Errorf("%s is not reported", text)
 		}
 	}
+}
+
+func TestAParkedEntryEndsThoughABracketIsMissingToo(t *testing.T) {
+	_, ada := withBucket(t, issuesKeys)
+	ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
+	ada.as("bob").do("GET /", "").is("200")
+	ada.settle(`[{` + adaFields + "}]\n[" + bobEntry)
+	var failure error
+	if ada.as("bob").do("GET /", "").status != http.StatusForbidden {
+		failure = errors.New("the key behind the list still works")
+	}
+	knownissue.Expect(t, "bugs/parked-entry-keeps-its-rights.md", failure)
 }
 
 func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {

@@ -1,6 +1,6 @@
 # An entry that was moved out of the list kept its rights
 
-**State:** fixed. **Found by:** a tester of clients, who did not write the code.
+**State:** fixed, unless a bracket is unpaired too. **Found by:** a tester of clients, who did not write the code.
 
 **How it showed.** JSON has no comments, so a key was parked in `{"disabled": […]}`, or behind the list. `status` called the file broken, and the key went on writing.
 Also, `"max_seconds": 0` gave keys for 12 hours. And with the users file missing, a web identity got InvalidIdentityToken, which no SDK repeats.
@@ -11,6 +11,6 @@ Also, `"max_seconds": 0` gave keys for 12 hours. And with the users file missing
 
 A tester of this fix found that a note such as `see [OPS-12]` above the list passed for the list, and locked everybody out. Brackets around plain words no longer count. And of two lists without names, neither is believed.
 
-**Tests.** `TestABrokenUsersFileGrantsNothingAndStillRevokes` and `TestKeysOutlastAnUnreadableUsersFileForMinutesOnly` in `internal/s3api` fail without the fix.
+**Tests.** `TestABrokenUsersFileGrantsNothingAndStillRevokes` and `TestKeysOutlastAnUnreadableUsersFileForMinutesOnly` in `internal/s3api` fail without the fix. `TestAParkedEntryEndsThoughABracketIsMissingToo` is expected to fail.
 
 **Cost.** A file with two named lists gives nothing, since only their names could say which is meant.
