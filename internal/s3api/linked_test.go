@@ -23,6 +23,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/agent/protocol"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/s3api"
@@ -139,6 +140,8 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 	}
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rig.requests.Add(1)
+		// A link dates its changes far back. S3 does not judge the order of requests by that, so neither must the second site.
+		r.Header.Set(protocol.SignedHeader, "no date")
 		if meddle := rig.meddle.Load(); meddle == nil || !(*meddle)(w, r) {
 			proxy.ServeHTTP(w, r)
 		}
