@@ -32,7 +32,7 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 	}
 	begins := change.Query.Has("uploads")
 	if begins { // most such keys are new, and only a GET says whose 404 it is
-		answer, err := b.newExchange(ctx, firstStall).send(probeOf(change.Key), unsignedBody, http.NoBody, 0)
+		answer, err := b.newExchange(ctx, firstStall).send(ProbeOf(change.Key), unsignedBody, http.NoBody, 0)
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return KeyState{}, nil
 		}

@@ -114,7 +114,7 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 // head is ask for a HEAD, whose refusal has no code. The key may be absent, or the whole bucket, or a proxy's route.
 // The request may be wrong, or the link's credentials. So a refusal counts only if a small GET of the same thing gets it too.
 func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
-	probe := probeOf(r.Key)
+	probe := ProbeOf(r.Key)
 	probe.forChange = r.forChange
 	for try := range maxHeads {
 		answer, err := b.ask(ctx, r)
@@ -134,8 +134,8 @@ func (b *Bucket) head(ctx context.Context, r Request) (*http.Response, error) {
 	return nil, b.unavailable(errors.New("its HEADs miss a key that its GETs find"))
 }
 
-// probeOf is a small GET of a key, or of the bucket if that is empty.
-func probeOf(key string) Request {
+// ProbeOf is a small GET of a key, or of the bucket if that is empty.
+func ProbeOf(key string) Request {
 	if key == "" {
 		return Request{Method: http.MethodGet, Query: url.Values{"list-type": {"2"}, "max-keys": {"1"}}}
 	}

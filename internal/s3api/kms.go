@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net/http"
 	"slices"
 	"time"
 
@@ -192,7 +191,7 @@ func (c *call) checkLinkedKMS(link *linked.Bucket, v object.Version, age time.Du
 
 func (c *call) checkLinkedKey(link *linked.Bucket, key string, content stripe.ContentID, age time.Duration) error {
 	return c.kmsOfLink(link.Bucket).Check(c.ctx, content, age, func(ctx context.Context) error {
-		answer, err := link.Ask(ctx, linked.Request{Method: http.MethodGet, Key: key, Header: http.Header{"Range": {"bytes=0-0"}}})
+		answer, err := link.Ask(ctx, linked.ProbeOf(key))
 		if err == nil {
 			return answer.Body.Close()
 		}

@@ -127,11 +127,11 @@ func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 	}
 	w.dateChecked = true
 	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
-	own := catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}
+	gap := uint64(catalog.ClearlyLater)
 	if w.arrived-w.sent >= clearlyLate {
-		own.Signed--
+		gap = 1
 	}
-	later, err := w.store.catalog.SignedLater(ctx, own, ops)
+	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, gap, ops)
 	if later {
 		return object.ErrSuperseded
 	}

@@ -190,12 +190,12 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
-// SignedLater reports whether ops could undo a write that the same signer signed clearly later. A request that is older
-// than all that the catalog remembers could.
-func (c *Catalog) SignedLater(ctx context.Context, o Origin, ops []Op) (bool, error) {
+// SignedLater reports whether ops could undo a write that the same signer signed at least gap seconds later.
+// A request that is older than all that the catalog remembers could.
+func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (bool, error) {
 	var places []place
 	for _, op := range ops {
 		places = append(places, o.datePlaces(op.scope().undoes)...)
 	}
-	return c.anyDateFrom(ctx, places, o.Signed+ClearlyLater)
+	return c.anyDateFrom(ctx, places, o.Signed+gap)
 }
