@@ -12,7 +12,7 @@ ARCH  ?= amd64
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
 .PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: upgrades full-cores simulate-seeds simulate-the-rest replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: upgrades full-cores slow-motion simulate-seeds simulate-the-rest replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -30,14 +30,17 @@ bench: build ## start a cluster, measure it against the plain object store, prin
 
 # For example: make peak PEAK='--reads 0 --fault slow-gateway'.
 peak: SLOW = 4
-peak: ## play a share of Larkspur's peak in slow motion, with every node behind a link of its own
-	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
+peak: slow-motion ## play a share of Larkspur's peak in slow motion, with every node behind a link of its own
 	$(if $(PRODUCT),$(MAKE) -C $(PRODUCT) build SLOW=$(SLOW) BIN=bin/slow$(SLOW))
 	$(BIN)/slow$(SLOW)/mayfly-lab peak $(if $(PRODUCT),--product $(PRODUCT)/bin/slow$(SLOW)) $(PEAK)
 
 crowd: SLOW = 64
 crowd: ## have 400 machines read one file at once, through the whole peak's gateways
 	$(MAKE) peak SLOW=$(SLOW) PEAK='--crowd --machines 400 --gateways 24 --share 0.1 $(PEAK)'
+
+slow-motion: SLOW = 4
+slow-motion: ## the programs of `make peak`, whose edits of the source must still fit and compile
+	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
 
 # Go runs again only those packages that a change can affect.
 quick: build ## between commits: lint, the packages' tests without the race detector, and the main job
@@ -69,7 +72,7 @@ unit-then-the-rest:
 the-rest:
 	+$(SIDE_BY_SIDE) untimed clusters
 untimed:
-	+nice -n 19 $(IN_TURN) models simulate-the-rest
+	+nice -n 19 $(IN_TURN) models simulate-the-rest slow-motion
 clusters:
 	+$(IN_TURN) before-e2e e2e
 # These take every core for moments, which could pass for a stall of the store.
@@ -191,7 +194,7 @@ soak: SCRATCH = results/soak
 soak: build ## check two million operations under faults, with every kind of client (15 minutes on 32 cores, and an hour on 10)
 	lab/check/soak $(BIN)/mayfly $(SCRATCH) $(MINUTES)
 
-planted: ## build the store with one bug at a time, and see each caught (about 12 minutes on 32 cores, and 30 or more on under 16)
+planted: ## build the store with one bug at a time, and see each caught (about 20 minutes on eight cores)
 	go test -count 1 -timeout 90m -v ./test/planted -catch
 
 dist: dist/mayfly-linux-amd64.tar.gz dist/mayfly-linux-arm64.tar.gz ## static programs and the function's zip, loose and in an archive

@@ -35,7 +35,7 @@ func edits(runtime string) []overlay.Edit {
 		overlay.Replace("internal/cluster/network/nonblock/resend_linux.go", "20 * time.Millisecond\n\t// nearbyPeer is the longest round trip that is taken for one within a region.\n\tnearbyPeer = ",
 			"min(FACTOR*20, 200) * time.Millisecond\n\tnearbyPeer = FACTOR * "),
 		// The kernel counts processor time on the real clock. A gateway would take itself for overloaded, and so never for slow.
-		overlay.Replace("internal/admin/utilisation/meter.go", "used.Stime.Nano()).Seconds()", "used.Stime.Nano()).Seconds() / FACTOR"),
+		overlay.Replace("internal/base/turns/cores.go", "used.Stime.Nano())", "used.Stime.Nano()) / FACTOR"),
 		// A slowed core stands for several.
 		overlay.Replace("internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "),
 		overlay.Replace("lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"),
