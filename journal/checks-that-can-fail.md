@@ -107,3 +107,7 @@ Each of the soak's clusters had its 12 minutes, and the load that the script giv
 **Two runs shared their cores with other clusters**, which I saw too late. Their stalls came in spells, in which a GET's median rose three- to fivefold while fewer were served, also with no fault in force.
 `witnessed` did 110 operations a second on each core, where [its run that passed](fifth-round-check.md) did 190. That points to the neighbours, but does not rule out the second trip, which came in between.
 For the losses of power, the run on quiet cores tested that guess, and bore it out. An earlier try of it was stopped after three minutes, since the cores were needed. `witnessed` has not had that test.
+
+## At level 1
+
+The checker now [raises its store's level](bugs/checker-never-leaves-the-first-hour.md) at the start.

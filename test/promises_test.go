@@ -11,7 +11,7 @@ import (
 
 // The short form of `mayfly check`: one tour of every fault, under a load that
 // two cores can carry. If it fails, fix the store, not the seed or the load.
-// It is in the direct way. Two of the shorter runs below are witnessed.
+// It is in the direct way, at the store's lasting level. Two of the shorter runs below are witnessed, and two in its first hour.
 func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check",
@@ -27,7 +27,7 @@ func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 // read, and the instances would go untested.
 func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings",
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings", "--first-hour",
 		"--seed=1", "--clients=24", "--rate=100", "--time-scale=60", "--min-ops=3000", "--min-faults=3",
 		"--up=--witnessed", "--up=--gateway-cache=24MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
@@ -50,7 +50,7 @@ func TestThePromisesHoldWithTheDefaultCache(t *testing.T) {
 // that a quarter of the promised 1,000 are as hard on it.
 func TestThePromisesHoldBesideSlowClients(t *testing.T) {
 	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed",
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed", "--first-hour",
 		"--seed=1", "--clients=8", "--rate=30", "--min-ops=300", "--gateway-memory=0.5", "--up=--gateway-flag=--memory-limit=500MB",
 		"--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)

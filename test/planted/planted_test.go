@@ -27,12 +27,6 @@ func TestMain(m *testing.M) { labtest.RunSideBySide(m, 2) }
 // bug replaces one text in one file.
 type bug struct{ file, right, wrong string }
 
-// bugs are planted together.
-type bugs []bug
-
-func (b bug) all() bugs  { return bugs{b} }
-func (b bugs) all() bugs { return b }
-
 func resumingEarly() bug {
 	return bug{"internal/agent/block.go", `b.logger.Debug("resuming a read",`, `b.next--; b.end--; b.logger.Debug("resuming a read",`}
 }
@@ -91,10 +85,8 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"collecting a segment under a running read", bug{"internal/metadata/gc/absent.go",
 			"return count.used[b.Content] ||", "return len(count.used) < 0 ||"},
 			"--only=instances-kill --duration=70s --time-scale=120 --clients=16 --rate=100", validate.RuleReadsSucceed},
-		{"collecting a segment that a copy shares", bugs{
-			{"internal/metadata/catalog/ops_object.go", "s.keep(v.Content)", "s.share(v.Content, 0)"},
-			// The collector trusts the counts only after a store's first hour, which no run lasts.
-			{"internal/metadata/gc/uncounted.go", "snapshot.Head.Level > 0", "true"}},
+		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
+			"s.keep(v.Content)", "s.share(v.Content, 0)"},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
@@ -243,14 +235,14 @@ func TestTheCheckerCatches(t *testing.T) {
 // checkedBug is a bug that `mayfly check` must catch by a rule, given the flags.
 type checkedBug struct {
 	name  string
-	edits interface{ all() bugs }
+	bug   bug
 	flags string
 	rule  validate.Rule
 }
 
 func (c checkedBug) check(t *testing.T) {
 	t.Parallel()
-	plant(t, c.edits.all(), func(planted string) {
+	plant(t, []bug{c.bug}, func(planted string) {
 		output, err := runChecker(t, planted, c.flags)
 		// A run that broke off has missed its audit, whatever the reason. That shows no lost data.
 		output = missedAudit.ReplaceAll(output, []byte(validate.NoAudit))
@@ -381,7 +373,7 @@ func run(program string, args ...string) ([]byte, error) {
 }
 
 // plant gives catch the path of an overlay that has the bugs. Without -catch, it only sees that they fit the source and compile.
-func plant(t *testing.T, all bugs, catch func(planted string)) {
+func plant(t *testing.T, all []bug, catch func(planted string)) {
 	t.Helper()
 	var edits []overlay.Edit
 	var folders []string

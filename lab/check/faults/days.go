@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/etcdclient"
 	"mayfly/lab/check/history"
 )
@@ -50,21 +49,17 @@ func (in *Injector) Days(ctx context.Context, days int, day time.Duration) error
 
 // tombstones looks into the catalog, since no client can see them.
 func (in *Injector) tombstones(ctx context.Context) (map[catalog.Attempt]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: in.Cluster.Etcd, TLS: in.MemberTLS})
-	if err != nil {
-		return nil, err
-	}
-	defer etcd.Close()
 	found := map[catalog.Attempt]bool{}
-	snapshot, err := catalog.New(remotekv.New(etcd)).Snapshot(ctx)
-	if err == nil {
-		err = snapshot.Tombstones(ctx, math.MaxUint64, func(a catalog.Attempt) error {
+	err := in.withCatalog(ctx, func(ctx context.Context, _ *etcdclient.Client, records *catalog.Catalog) error {
+		snapshot, err := records.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		return snapshot.Tombstones(ctx, math.MaxUint64, func(a catalog.Attempt) error {
 			found[a] = true
 			return nil
 		})
-	}
+	})
 	if err != nil {
 		return nil, fmt.Errorf("reading the catalog's tombstones: %w", err)
 	}
