@@ -100,9 +100,12 @@ func TestTheFirstWritesToAVerySlowBucketBecomeObjects(t *testing.T) {
 }
 
 func TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects(t *testing.T) {
+	const tries = 40 // the bug shows in half of them
 	var failure error
-	if share := shareAfter(t, 1, 400*mb, 2*time.Second, 2*mb, time.Minute); share < 0.7 {
-		failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
+	for try := 0; try < tries && failure == nil; try++ {
+		if share := shareAfter(t, 1, 400*mb, 2*time.Second, 2*mb, time.Minute); share < 0.7 {
+			failure = fmt.Errorf("%.2f of the bandwidth became objects", share)
+		}
 	}
-	knownissue.Allow(t, "bugs/very-slow-bucket-loses-the-first-writes.md", failure)
+	knownissue.Expect(t, "bugs/very-slow-bucket-loses-the-first-writes.md", failure)
 }
