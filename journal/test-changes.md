@@ -2154,3 +2154,27 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 | `TestACopyThatItsServerDoesNotVouchForIsReadBack` | It also forbids the DELETE of a garbled copy | a tester of the members' fixes, who wrote none of it: stricter |
 | `TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped`, an expected failure, and `TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported` | They wanted opposite things of [like buckets](bugs/export-takes-a-silent-store-for-stopped.md). Both now want the export to fail. The second still wants the file, and success on the operator's word | a tester of the members' fixes, who wrote none of it: the two contradicted each other. The second is as strict. The first is **weaker**, since it allows the file of a write that is later cancelled, which is justified since the export fails |
 | `TestATargetWhoseRecordIsUnderADisabledKeyIsRefusedUntouched` | It demanded [the bug](bugs/earlier-key-stops-backups.md). `…IsTakenOnlyByItsOwnHistory` wants that refusal for another store, and for one that was put back | a tester of the members' fixes, who wrote none of it: the old one demanded the bug, and this is stricter |
+
+## The checker's level, and the weaker rows again
+
+| test | change | checked by |
+| --- | --- | --- |
+| `mayfly check`, and so the tour, the soak and `make planted` | The store is at [level 1](bugs/checker-never-leaves-the-first-hour.md) from the start. CI's runs with rivals and with slow clients, and the soak's `linked`, stay at level 0. No limit, load or seed has changed | not checked |
+| the planted bug of a shared segment | It is one edit again, as at 505ead59 | not checked |
+| `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | not checked |
+
+Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
+
+| verdict | today |
+| --- | --- |
+| a rival behind a slow catalog had no time limit | It has its 3 s: `TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds` |
+| the simulated day had lost its 95 % from memory | It has them again, beside the limits by size |
+| a Complete was given 1 ms after its part | `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` gives it none |
+| a starved leader's election was an expected failure | It is a plain test |
+| a rebuild behind batch deletes waited 3 s | The case without the wait is back, as an expected failure |
+| the members' synced notes were tested without a fault | `TestAnEntryIsAcknowledgedWhileOneMembersSyncHangsButNotTwo` has one |
+| `usage` had lost the old log that holds its copy | That case is back, as an expected failure |
+| rival gateways beside an outside etcd | That way to run is gone |
+| a crowd's 199 commits; an entry with a slip of its own; a paused store's export; doubt for a nameless log's write | **Still weaker.** Each old demand can be met only by a guess or a lost write |
+| a refused condition dates no version after its write | **Still weaker**: it is an expected failure, now for a slow write too. The product does not meet it |
+| three planted bugs run beside each other | **Still weaker**, with a sound store beside them as their control |

@@ -46,7 +46,10 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The checker calls a right history not linearizable, because its search runs out of time](checker-drowns-in-failed-expiring-puts.md)
 - [The checker took a slow refusal for a failure](checker-misreads-a-slow-refusal.md)
 - [The checker did not know of the rough profile's failures](checker-misses-the-rough-profiles-failures.md)
+- [No run of the checker saw a store at its lasting level](checker-never-leaves-the-first-hour.md)
 - [At a slow bucket, a write failed once a checkpoint had truncated the last entry found](checkpoint-at-a-slow-bucket.md)
+- [Checks were loosened after they had failed](checks-were-loosened.md)
+- [CI skipped the upgrades from real programs, and the tests on full cores](ci-skips-upgrades-and-full-cores.md)
 - [A token's claim `Sub` passed for its subject](claim-in-another-case.md)
 - [The AWS CLI took a refused copy onto itself for a success](cli-takes-a-refused-copy-for-a-success.md)
 - [A node died when the reader of its log did](closed-log-ends-a-node.md)
@@ -84,6 +87,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A user could delete objects and leave no line in the access log](deletes-without-a-line.md)
 - [A key that might write somewhere could add to the log with requests that were denied](denied-repeat-adds-to-the-log.md)
 - [Two problems reached neither a log nor a metric](disagreement-raises-no-alarm.md)
+- [The documents denied known losses, and contradicted each other](documents-promise-otherwise.md)
 - [A write that is in doubt is committed again, and shares uncounted bytes](doubted-write-is-committed-again.md)
 - [A very slow download through an agent broke if its gateway failed](download-outlasts-its-ticket.md)
 - [Beside many downloads, an agent could not repeat an upload whose gateway died](downloads-leave-uploads-unprotected.md)
@@ -385,6 +389,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
 - [A gateway that was paused during `evict` served the objects from its cache](paused-gateway-misses-an-eviction.md)
 - [A pause of the process fails linked downloads, and two tests of the directory](pauses-fail-tests.md)
+- [Planted bugs escaped the checker](planted-bugs-escape.md)
 - [A copy took another object if its source had a bare plus](plus-in-a-copy-source.md)
 - [In some histories a pool left a stripe degraded for good](pool-does-not-converge.md)
 - [A presigned copy got 501](presigned-copy-is-refused.md)
@@ -400,6 +405,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
 - [At the bucket's rate limit, reads of the log left a third of the stored writes unconfirmed](confirmations-starve-writes-at-the-rate-limit.md)
 - [A thousand leftover challenges hid the store's id](challenges-hide-the-epochs.md)
+- [The commit simulation missed a loss, and a seed did not replay](simulation-does-not-replay.md)
+- [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
 - [A copy in parts could be cut short after its client's PUT had given way](write-that-gave-way-cuts-a-copy.md)
 - [CI failed on a fresh machine, for want of `nft`](ci-lacks-its-packet-filter.md)
 - [rclone got 403 under the guide's policy for one prefix](rclone-cannot-write-its-prefix.md)

@@ -1,6 +1,6 @@
 # Three small ways in which the product falls short of its promises
 
-**State:** open. Nothing is lost, and no answer is wrong. **Found by:** a review of the documents, by somebody who did not write them.
+**State:** each row's own entry has its state and its test. Nothing is lost, and no answer is wrong. **Found by:** a review of the documents, by somebody who did not write them.
 
 | what happens | promise | what is known |
 | --- | --- | --- |
