@@ -47,7 +47,8 @@ func (v *Vetted) Vet(ctx context.Context, logger *slog.Logger) error {
 // Pass lets writes and deletes through. It may be called once.
 func (v *Vetted) Pass() { close(v.passed) }
 
-// Examine tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit.
+// Examine tries until the bucket gives a verdict or ctx ends. It fails if the bucket is unfit, or keeps rejecting
+// this node.
 func (v *Vetted) Examine(ctx context.Context, logger *slog.Logger) error {
 	for {
 		switch err := v.verify(ctx); {
@@ -66,14 +67,17 @@ func (v *Vetted) Examine(ctx context.Context, logger *slog.Logger) error {
 
 func (v *Vetted) verify(ctx context.Context) error {
 	var checks errgroup.Group
+	start := func(check func(context.Context) error) {
+		checks.Go(func() error { return OutlastRejection(ctx, func() error { return check(ctx) }) })
+	}
 	for place, server := range v.servers {
 		if place > 0 { // these hold only segments, but a rebuild's plug must not replace one
-			checks.Go(func() error { return verifyCreate(ctx, server) })
+			start(func(ctx context.Context) error { return verifyCreate(ctx, server) })
 		}
-		checks.Go(func() error { return server.verifyChecksums(ctx) })
-		checks.Go(func() error { return server.verifyOneStep(ctx) })
+		start(server.verifyChecksums)
+		start(server.verifyOneStep)
 	}
-	err := verifyCreate(ctx, v.Bucket)
+	err := OutlastRejection(ctx, func() error { return verifyCreate(ctx, v.Bucket) })
 	return cmp.Or(err, checks.Wait())
 }
 

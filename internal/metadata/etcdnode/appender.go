@@ -7,7 +7,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/identity"
@@ -81,7 +80,7 @@ func (l *incarnation) admit(ctx context.Context, s *server, appender *Appender) 
 	if !known {
 		return
 	}
-	if err := backing.OutlastRejection(ctx, func() error { return appender.Admit(ctx, store) }); err != nil {
+	if err := appender.Admit(ctx, store); err != nil {
 		l.member.fail(err)
 	}
 }
