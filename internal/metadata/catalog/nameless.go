@@ -38,7 +38,7 @@ type loggedIntent struct {
 	read, replaced bool
 	// chained is the last entry that is known to be its canceller's.
 	chained uint64
-	// unmetIn is the entry that cancelled it, if none of its commands can have met the intent.
+	// unmetIn is the entry that cancelled it, while that may be a withdrawal: none of its commands can have met the intent.
 	unmetIn uint64
 }
 
@@ -96,26 +96,40 @@ func (e *Entry) mayHaveMet(w loggedIntent) bool {
 }
 
 // DropWithdrawn forgets the writes that their gateways gave up, as when a client hangs up. Those are the ones that no command
-// has met, and whose cancellation the bucket had too soon for them to be stale. storedBefore goes by the bucket's date of an entry.
-func (f *Cancellations) DropWithdrawn(storedBefore func(entry uint64, t time.Time) (bool, error)) error {
+// has met, and whose cancellation the bucket had too soon for them to be stale. dateOf gives the bucket's date of an entry, or zero.
+func (f *Cancellations) DropWithdrawn(dateOf func(entry uint64) (time.Time, error)) error {
 	var left []loggedIntent
 	for _, in := range f.cancelled {
-		withdrawn := false
-		if at := in.versionWrite(); at >= 0 && in.unmetIn > 0 && !in.read {
-			v, err := codec.Decode(in.writes[at].Value, codeVersion)
-			if err == nil {
-				withdrawn, err = storedBefore(in.unmetIn, v.Modified.Add(StaleAfter/2)) // either date may be a second off
-			}
-			if err != nil {
-				return err
-			}
+		withdrawn, err := in.wasWithdrawn(dateOf)
+		if err != nil {
+			return err
 		}
 		if !withdrawn {
+			in.unmetIn = 0 // so that the bucket is asked once
 			left = append(left, in)
 		}
 	}
 	f.cancelled = left
 	return nil
+}
+
+func (w *loggedIntent) wasWithdrawn(dateOf func(entry uint64) (time.Time, error)) (bool, error) {
+	at := w.versionWrite()
+	if at < 0 || w.unmetIn == 0 || w.read {
+		return false, nil
+	}
+	v, err := codec.Decode(w.writes[at].Value, codeVersion)
+	if err != nil {
+		return false, err
+	}
+	staged, err := dateOf(w.entry)
+	if err != nil {
+		return false, err
+	}
+	cancelled, err := dateOf(w.unmetIn)
+	// Either date of the intent can be too late: its entry's if that was held up, and its version's if the key's is ahead.
+	age := max(cancelled.Sub(staged), cancelled.Sub(v.Modified))
+	return !cancelled.IsZero() && age < StaleAfter/2, err // any date may be a second off
 }
 
 func (w *loggedIntent) follow(e Entry) {

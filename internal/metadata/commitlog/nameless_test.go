@@ -406,6 +406,19 @@ func (s *oldStore) datedPut() catalog.Put {
 	return put
 }
 
+// A key's date never goes back, so after a leap of the bucket's clock its versions are dated ahead.
+func TestAStaleIntentThatIsDatedAheadDoesNotPassForWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		put := s.put("k", 7000)
+		put.Version.Modified = time.Now().Add(10 * time.Minute)
+		s.cancel(put, true, func(*catalog.Entry) { time.Sleep(4 * time.Second) })
+		if s.sizeOf(rebuilt(t, s.bucket), ".salvaged/k/2") != 7000 {
+			t.Error("the key is not in doubt")
+		}
+	})
+}
+
 func TestAStaleOrMetIntentDoesNotPassForWithdrawn(t *testing.T) {
 	for name, edit := range map[string]func(*oldStore, *catalog.Entry){
 		"stale":                    func(*oldStore, *catalog.Entry) { time.Sleep(4 * time.Second) },

@@ -43,9 +43,9 @@ func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position,
 }
 
 func dropWithdrawn(ctx context.Context, bucket backing.Bucket, found *catalog.Cancellations) error {
-	return found.DropWithdrawn(func(entry uint64, t time.Time) (bool, error) {
-		stored, listed, err := backing.Find(ctx, bucket, history.Numbered(history.LogPrefix, entry))
-		return listed && !stored.Modified.IsZero() && stored.Modified.Before(t), err
+	return found.DropWithdrawn(func(entry uint64) (time.Time, error) {
+		stored, _, err := backing.Find(ctx, bucket, history.Numbered(history.LogPrefix, entry))
+		return stored.Modified, err
 	})
 }
 
