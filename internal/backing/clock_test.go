@@ -1,6 +1,7 @@
 package backing_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -90,6 +92,17 @@ func TestAShortLeapOfTheBucketsClockDatesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGatewayThatStartsInALeapDatesNothingByIt(t *testing.T) {
+	var c clock.Clock
+	date := time.Now().Add(14 * time.Minute).UTC().Format(http.TimeFormat)
+	c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
+	var failure error
+	if ahead := time.Until(c.Steady()); ahead > time.Second {
+		failure = fmt.Errorf("a write is dated %v ahead", ahead)
+	}
+	knownissue.Expect(t, "bugs/short-leap-of-the-buckets-clock.md", failure)
 }
 
 func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {
