@@ -14,8 +14,6 @@ import (
 	"mayfly/internal/stripe"
 )
 
-const oneTripEntry = "bugs/one-trip-trusts-the-bucket.md"
-
 func TestADirectLeaderThatIsLedToACopyAcknowledgesNothing(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
@@ -26,7 +24,7 @@ func TestADirectLeaderThatIsLedToACopyAcknowledgesNothing(t *testing.T) {
 			failure = errors.New("a write is acknowledged in the copy")
 		}
 	})
-	knownissue.Expect(t, oneTripEntry, failure)
+	knownissue.Expect(t, "bugs/one-trip-trusts-the-bucket.md", failure)
 }
 
 func TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite(t *testing.T) {
