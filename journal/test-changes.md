@@ -2120,7 +2120,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | --- | --- | --- |
 | `storetest`'s shared write, and `TestARefusedConditionDatesNoVersionAfterItsWrite` | Both are as they were before [the hold](bugs/moved-date-hides-an-edit.md), which is taken out. So the latter is an expected failure again, and covers that of a slow write | a tester of clients, who wrote none of it: **weaker, and the old test was not wrong**: its fix was undone, as the known issues say. Any fix must bring the slow write's case back |
 | `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | a tester of clients, who wrote none of it: right, and its purpose is kept, though not over HTTP. No case is exactly 3 s late |
-| the rig of the linked tests in `internal/s3api` | Its stand-in for S3 [no longer refuses late writes by their dates](bugs/stand-in-judges-a-links-dates.md). No test has changed | not checked |
+| the rig of the linked tests in `internal/s3api` | Its stand-in for S3 [no longer refuses late writes by their dates](bugs/stand-in-judges-a-links-dates.md). No test has changed | an engineer of the checks, who wrote none of it: the rig was wrong, since S3 has no such rule, and this is stricter. With the link's condition taken out, `TestAChangeThatOutlastsItsLockFindsTheKeyChanged` fails for all four keys |
 | `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | a tester of clients, who wrote none of it: right, and stricter. It does not itself show that writes use `Steady` |
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | a tester of clients, who wrote none of it: the old one was outdated by the new rule. No case is left for a prompt request of the Go SDK that is 2 s early |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | a tester of clients, who wrote none of it: right: the old 200 acknowledged a write under an unchecked key |
@@ -2159,9 +2159,11 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 
 | test | change | checked by |
 | --- | --- | --- |
-| `mayfly check`, and so the tour, the soak and `make planted` | The store is at [level 1](bugs/checker-never-leaves-the-first-hour.md) from the start. CI's runs with rivals and with slow clients, and the soak's `linked`, stay at level 0. No limit, load or seed has changed | not checked |
-| the planted bug of a shared segment | It is one edit again, as at 505ead59 | not checked |
-| `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | not checked |
+| `mayfly check`, and so the tour, the soak and `make planted` | The store is at [level 1](bugs/checker-never-leaves-the-first-hour.md) from the start. CI's runs with rivals and with slow clients, and the soak's `linked`, stay at level 0. No limit, load or seed has changed | an engineer of the checks, who wrote none of it: right. Every rule stands, and the level must now outlast the rebuild too. The whole tour no longer meets the code of the first hour in CI; the soak's `linked` plays it there |
+| the planted bug of a shared segment | It is one edit again, as at 505ead59 | an engineer of the checks, who wrote none of it: stricter. The edit is that release's, and no guard is taken out for it |
+| `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | an engineer of the checks, who wrote none of it: stricter, since it can fail again, and the load and the limit are the same. In 40 runs the bug showed in 40 of 79 tries, and by the sixth at the latest |
+| `catalog/forgotten_test.go` (13acd107) | `SignedLater` is handed its gap | an engineer of the checks, who wrote none of it: the same 2 s, and the same assertions |
+| the tests of `lab/bench/slowmotion/overlay` (5a4de2b6) and `TestVettingFailsOnlyIfTheBucketKeepsRejectingIt` (148960bd) | They are new | an engineer of the checks, who wrote none of it: only additions. `make slow-motion` builds. The second fails without its fix, and passed 30 runs with it |
 
 Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
 
