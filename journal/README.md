@@ -206,6 +206,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
 | [promises-and-their-tests](promises-and-their-tests.md) | Which test stood behind each promise? |
 | [promises-at-505ead59](promises-at-505ead59.md) | What did the list of promises say before the fixes that followed that release? |
+| [all-promises-at-505ead59](all-promises-at-505ead59.md) | What did the brief, the documents and `--help` promise then, and what does each Q-number mean? |
 | [a-short-manual](a-short-manual.md) | What left the manual, and where did it go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [strict-checks](strict-checks.md) | Which weak checks were made strict, and which are still weak? |
