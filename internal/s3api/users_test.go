@@ -2,7 +2,6 @@ package s3api_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -12,8 +11,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
-
-	"mayfly/internal/base/knownissue"
 )
 
 const adaFields = `"name": "ada", "access_key": "ada", "secret_key": "ada-secret"`
@@ -101,15 +98,44 @@ func TestABrokenUsersFileGrantsNothingAndStillRevokes(t *testing.T) {
 }
 
 func TestAParkedEntryEndsThoughABracketIsMissingToo(t *testing.T) {
-	_, ada := withBucket(t, issuesKeys)
-	ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
-	ada.as("bob").do("GET /", "").is("200")
-	ada.settle(`[{` + adaFields + "}]\n[" + bobEntry)
-	var failure error
-	if ada.as("bob").do("GET /", "").status != http.StatusForbidden {
-		failure = errors.New("the key behind the list still works")
+	_, ada := withBucket(t)
+	spell := strings.NewReplacer("A", `{`+adaFields+`}`, "B", bobEntry).Replace
+	for text, adaGets := range map[string]string{
+		"[A]\nB\n]]": "200", "[A]\n{\"disabled\": [B]": "200", "[A]\nB,\n{\"name\": \"eve\",": "200", "[A]\n// disabled:\n[B": "200",
+		"[A]\n[B": "403", "[B\n[A]": "403", "[B]\nA]": "403", "[[A]]\nB": "403", "\"disabled\": [B]\nA]": "403",
+	} {
+		ada.reload(spell("[A, B]"))
+		ada.as("bob").do("GET /", "").is("200")
+		ada.settle(spell(text))
+		t.Log(text)
+		ada.as("bob").do("GET /", "").is("403 InvalidAccessKeyId")
+		ada.do("GET /", "").is(strings.Replace(adaGets, "403", "403 InvalidAccessKeyId", 1))
 	}
-	knownissue.Expect(t, "bugs/parked-entry-keeps-its-rights.md", failure)
+}
+
+func TestOneBracketTooManyInAUsersFileEndsNoKey(t *testing.T) {
+	_, ada := withBucket(t)
+	for _, between := range []string{"],", ", ["} {
+		ada.reload(`[{` + adaFields + `}, ` + bobEntry + `]`)
+		ada.settle(`[{` + adaFields + `}` + between + bobEntry + `]`)
+		ada.do("GET /", "").is("200")
+		ada.as("bob").do("GET /", "").is("200")
+	}
+}
+
+func TestTextBesideTheListOfAUsersFileEndsNoKey(t *testing.T) {
+	_, ada := withBucket(t)
+	const list = `[{` + adaFields + `}, ` + bobEntry + "]\n"
+	for _, stray := range []string{"[]", "- [ ] rotate keys", "see [OPS-12", "]", `[{"name": "eve", "access_key": "eve", "secret_key": "eve-secret"}]`, list} {
+		for _, text := range []string{stray + "\n" + list, list + stray} {
+			ada.reload(list)
+			ada.settle(text)
+			t.Log(text)
+			ada.do("GET /", "").is("200")
+			ada.as("bob").do("GET /", "").is("200")
+			ada.as("eve").do("GET /", "").is("403 InvalidAccessKeyId")
+		}
+	}
 }
 
 func TestABrokenUsersFileNarrowsRightsAndNeverWidensThem(t *testing.T) {

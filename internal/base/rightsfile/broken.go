@@ -12,7 +12,7 @@ package rightsfile
 //     and what somebody has commented out is meant to be gone.
 //  2. No loose words lie next to it, which a misplaced brace may have cut off from it: {…}, "read_only": true}
 //  3. No text that cannot be read has its id, and so may be another version of it.
-//  4. It has not been put aside: behind the file's list, or into a list of its own.
+//  4. It is still in the file's list, and has not been put aside (lists.go).
 //
 // See journal/bugs/slip-keeps-a-right.md.
 
@@ -25,7 +25,7 @@ import (
 
 // stillGranted returns what a broken text leaves of the entries of a sound one.
 func stillGranted[E Entry[E]](sound []E, text []byte) (left []E) {
-	readable := beyondDoubt[E](text)
+	readable := beyondDoubt(sound, text)
 	for _, entry := range sound {
 		_, id := entry.ID()
 		stands := len(readable[id]) > 0
@@ -42,7 +42,7 @@ func stillGranted[E Entry[E]](sound []E, text []byte) (left []E) {
 }
 
 // beyondDoubt returns such entries by their ids. It leaves out an id if any entry that has it is in doubt.
-func beyondDoubt[E Entry[E]](text []byte) map[string][]E {
+func beyondDoubt[E Entry[E]](sound []E, text []byte) map[string][]E {
 	entries, gaps := findEntries[E](split(text))
 	field, _ := (*new(E)).ID()
 	idField := strconv.Quote(field)
@@ -52,14 +52,17 @@ func beyondDoubt[E Entry[E]](text []byte) map[string][]E {
 	}
 	byID := map[string][]E{}
 	inDoubt := valuesOf(idField, slices.Concat(gaps...))
-	listed := inTheList(gaps)
-	for i, entry := range entries {
-		_, id := entry.ID()
-		byID[id] = append(byID[id], entry)
+	ids := idsOf(entries)
+	listed, known := ids, idsOf(sound)
+	if !hasOneBracketTooMany(gaps) || !keepOrder(ids, known) {
+		listed = inTheList(findLists(idField, ids, gaps), known)
+	}
+	for i, id := range ids {
+		byID[id] = append(byID[id], entries[i])
 		before := untilNextEntry(slices.Backward(gaps[i]), "}")
 		slices.Reverse(before)
 		after := untilNextEntry(slices.All(gaps[i+1]), "{")
-		if areLoose(before) || areLoose(after) || !listed[i] {
+		if areLoose(before) || areLoose(after) || !slices.Contains(listed, id) {
 			inDoubt = append(inDoubt, id)
 		}
 	}
@@ -94,41 +97,10 @@ func findEntries[E Entry[E]](tokens []string) (entries []E, gaps [][]string) {
 	return entries, append(gaps, tokens[gapStart:])
 }
 
-// inTheList reports, for the entry after each gap, whether it is a member of the file's list. That is the one with which
-// the file begins, if the others have names, or else its only one.
-// If the brackets do not pair up, they show nothing against any entry.
-func inTheList(gaps [][]string) (listed []bool) {
-	var open []string
-	var lists int // that lie in no other
-	paired, othersNamed := true, true
-	for _, gap := range gaps {
-		for i, token := range gap {
-			if token == "[" && !slices.Contains(open, "[") && !holdsOnlyWords(gap[i+1:]) {
-				othersNamed = othersNamed && (lists == 0 || i > 0 && nesting(gap[i-1]) == 0)
-				lists++
-			}
-			switch last := len(open) - 1; {
-			case nesting(token) > 0:
-				open = append(open, token)
-			case last >= 0 && (open[last]+token == "[]" || open[last]+token == "{}"):
-				open = open[:last]
-			case nesting(token) < 0:
-				paired = false
-			}
-		}
-		listed = append(listed, lists == 1 && len(open) > 0 && slices.Index(open, "[") == len(open)-1)
+func idsOf[E Entry[E]](entries []E) (ids []string) {
+	for _, entry := range entries {
+		_, id := entry.ID()
+		ids = append(ids, id)
 	}
-	switch {
-	case !paired || len(open) > 0 || lists == 0:
-		return slices.Repeat([]bool{true}, len(gaps))
-	case lists > 1 && (slices.Index(gaps[0], "[") != 0 || holdsOnlyWords(gaps[0][1:]) || !othersNamed):
-		clear(listed)
-	}
-	return listed
-}
-
-// holdsOnlyWords is given what follows an opening bracket. Such brackets are a note's, and no list of entries.
-func holdsOnlyWords(rest []string) bool {
-	end := slices.IndexFunc(rest, func(token string) bool { return nesting(token) != 0 })
-	return end > 0 && rest[end] == "]"
+	return ids
 }

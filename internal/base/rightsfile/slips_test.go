@@ -20,11 +20,14 @@ var ids = []string{"results", "users", "bucket", "access_key"}
 
 // kind is one of the two files.
 type kind struct {
+	idField string
 	// entry makes the fields of an entry, with random rights.
 	entry func(random *rand.Rand, id string) map[string]any
 	// follower returns how a new gateway takes in a text that has settled. That returns the rights, as "id right".
 	follower func(t *testing.T) func(text string) (rights []string, fault error)
 }
+
+var kinds = map[string]kind{"users": {"access_key", userEntry, usersFollower}, "links": {"bucket", linkEntry, linksFollower}}
 
 func some(random *rand.Rand, from []string) []string {
 	from = slices.Clone(from)
@@ -110,16 +113,20 @@ func (k kind) file(random *rand.Rand) (text string, entries map[string]string) {
 		if random.IntN(6) == 0 {
 			continue
 		}
-		fields := k.entry(random, id)
-		var members []string
-		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			value, _ := json.Marshal(fields[name])
-			members = slices.Insert(members, random.IntN(len(members)+1), fmt.Sprintf("%q: %s", name, value))
-		}
-		entries[id] = "{" + strings.Join(members, inEntry) + "}"
+		entries[id] = spellEntry(random, k.entry(random, id), inEntry)
 		list = append(list, entries[id])
 	}
 	return "[" + strings.Join(list, inList) + "]", entries
+}
+
+// spellEntry puts the fields in a random order.
+func spellEntry(random *rand.Rand, fields map[string]any, between string) string {
+	var members []string
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		value, _ := json.Marshal(fields[name])
+		members = slices.Insert(members, random.IntN(len(members)+1), fmt.Sprintf("%q: %s", name, value))
+	}
+	return "{" + strings.Join(members, between) + "}"
 }
 
 // slip cuts a text short, or gives it a comma, a quote or a bracket too many or too few.
@@ -139,7 +146,7 @@ func slip(random *rand.Rand, text string) string {
 }
 
 func TestASlipKeepsNoRightGrantsNoneAndSparesOtherEntries(t *testing.T) {
-	for name, k := range map[string]kind{"users": {userEntry, usersFollower}, "links": {linkEntry, linksFollower}} {
+	for name, k := range kinds {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const seeds = 1000

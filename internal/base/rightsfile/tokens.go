@@ -25,12 +25,16 @@ var (
 )
 
 // split returns a text's strings, bare words and punctuation, without its commas and comments.
+// Of a comment that names the list after it, such as "// disabled:", the colon is kept.
 func split(file []byte) (tokens []string) {
 	text := string(strictjson.UTF8(file))
 	for {
-		text = text[len(meaningless.FindString(text)):]
-		if text == "" {
+		skipped := meaningless.FindString(text)
+		if text = text[len(skipped):]; text == "" {
 			return tokens
+		}
+		if text[0] == '[' && isName(strings.TrimRight(skipped, "*/ \t\r\n")) && (tokens == nil || !isName(tokens[len(tokens)-1])) {
+			tokens = append(tokens, ":")
 		}
 		token := unquoted.FindString(text)
 		if match := quoted.FindStringSubmatch(text); match != nil {
