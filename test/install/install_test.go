@@ -66,7 +66,13 @@ func TestTheMainJobRunsFromEachInstallation(t *testing.T) {
 		git rev-parse HEAD`, "ROOT="+root, "PROJECT="+project)
 	archive := "mayfly-linux-" + runtime.GOARCH
 	shell(t, root+"/clone", string(goInstall), "GOBIN="+root+"/go-install")
-	shell(t, root, "make -C clone dist/$NAME.tar.gz; tar -xzf clone/dist/$NAME.tar.gz; test -s $NAME/mayfly-function.zip; rm -rf clone origin.git", "NAME="+archive)
+	shell(t, root, "make -C clone dist/$NAME.tar.gz; tar -xzf clone/dist/$NAME.tar.gz; test -s $NAME/mayfly-function.zip", "NAME="+archive)
+	// A later clone in another folder must give the same archive.
+	shell(t, root, `
+		git clone -q origin.git other
+		make -C other dist/$NAME.tar.gz
+		cmp clone/dist/$NAME.tar.gz other/dist/$NAME.tar.gz >&2
+		rm -rf clone other origin.git`, "NAME="+archive)
 
 	for _, folder := range []string{"go-install", archive} {
 		t.Run(folder, func(t *testing.T) {
