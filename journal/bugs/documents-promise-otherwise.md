@@ -16,7 +16,7 @@
 **Test.** `TestTheDocumentsPointToWhatExists` finds what dangles, and `TestEachKnownIssueHasItsExpectedFailure` an open bug without its row or its test. But no test can tell whether a sentence is true. **Cost.** None.
 
 **A second reading**, by an engineer of the checks who wrote none of those pages, found that the table of faults still promised only "right or 503" for one lost object of the log. It now has P41's promise.
-The README had mixed two limits in with the open bugs, and left out the others that lose data. It now names them apart. That reader also checked the limits whose arguments nobody had:
+The README had mixed two limits in with the open bugs, and left out the others that lose data. It now names them apart. That reader also went through the limits that [the earlier check](../test-changes.md#dates-and-late-writes) had left out:
 
 | limit | verdict |
 | --- | --- |

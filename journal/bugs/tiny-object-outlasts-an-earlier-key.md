@@ -8,7 +8,7 @@
 
 **Fix.** In a store that uses KMS, a tiny object gets a segment like any other. The guard's refusal no longer counts as one of the object's key.
 
-**What is left.** Tiny objects of earlier releases still go by the present default, since nothing records their key. Disabling a key that the store's own records are under stops its writes, as the guides warn.
+**What is left.** [Tiny objects of earlier releases](earlier-tiny-object-outlasts-its-key.md), and [a key that the store's own records are under](earlier-key-stops-all-writes.md), have their own entries.
 
 **Test.** `TestNoBytesOutlastAnEarlierDefaultKey` in `internal/s3api`, and `TestARefusedKeyOfTheStoresRecordIsNotTakenForAnObjects` in `internal/backing`. Both fail without the fix.
 
