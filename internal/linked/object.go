@@ -45,7 +45,8 @@ type Object struct {
 
 	origin origin
 	under  *declaration // if it is remembered
-	asked  time.Time    // and when the bucket was last asked about it
+	// A remembered answer is renewed from renewAt, and from oldAt a read waits for that. See renew.go.
+	renewAt, oldAt time.Time
 }
 
 // Remembered reports whether the bucket's answer is kept, and so may be old.

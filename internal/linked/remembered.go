@@ -124,7 +124,8 @@ func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaratio
 
 // remember takes a copy, since other readers have the object too.
 func (b *Bucket) remember(found Object, under *declaration) *Object {
-	found.under, found.asked = under, time.Now()
+	found.under = under
+	found.renewAt, found.oldAt = time.Now().Add(refreshGap), time.Now().Add(oldestAnswer)
 	b.remembered.Add(found.Version.Key, &found)
 	return &found
 }

@@ -319,6 +319,26 @@ func TestRememberedHeadersAreAtMostTwoMinutesOld(t *testing.T) {
 	})
 }
 
+func TestARenewalThatFailsMakesNoAnswerYoung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bucket changingBucket
+		b := bucket.start(t)
+		for _, answer := range []string{"200 OK", "503 Slow Down"} {
+			time.Sleep(2 * inUseFor)
+			bucket.answer.Store(answer)
+			if _, err := tagsOf(t, b); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(5 * time.Second) // the renewal gives up
+		bucket.answer.Store("200 OK\r\n" + TagCount + ": 1")
+		time.Sleep(10 * time.Second)
+		if got, err := tagsOf(t, b); got != "1" {
+			t.Errorf("10 s after the bucket's return, a read gets an answer that is two hours old: %q, %v", got, err)
+		}
+	})
+}
+
 func TestAnOutageRevivesNoObjectThatTheBucketHasDenied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var bucket changingBucket

@@ -20,6 +20,8 @@ const (
 	refreshGap   = time.Minute
 	oldestAnswer = 2 * refreshGap
 	renewalWait  = time.Second
+	// A renewal that has failed is tried again after retryGap. No read waits for that, unless the try is overdue too.
+	retryGap = 5 * time.Second
 	// inUseFor is how long data stays in memory by default. An idle store then sends the bucket nothing.
 	inUseFor = time.Hour
 )
@@ -30,12 +32,11 @@ func (b *Bucket) recent(ctx context.Context, key string, under *declaration) *Ob
 	if !ok || known.under.ID != under.ID {
 		return nil
 	}
-	age := time.Since(known.asked)
-	if age < refreshGap {
+	if time.Now().Before(known.renewAt) {
 		return known
 	}
 	renewed := b.renew(ctx, known)
-	if age < oldestAnswer || b.Troubled() {
+	if time.Now().Before(known.oldAt) || b.Troubled() {
 		return known
 	}
 	select {
@@ -54,7 +55,7 @@ func (b *Bucket) keepRenewing(ctx context.Context) {
 		_ = inParallel(ctx, len(keys), func(ctx context.Context, i int) error { // none fails
 			read, _ := b.lastRead.Peek(keys[i])
 			known, ok := b.remembered.Peek(keys[i])
-			if ok && time.Since(read) < inUseFor && time.Since(known.asked) >= refreshGap && !b.Troubled() && ctx.Err() == nil {
+			if ok && time.Since(read) < inUseFor && !time.Now().Before(known.renewAt) && !b.Troubled() && ctx.Err() == nil {
 				<-b.renew(ctx, known)
 			}
 			return nil
@@ -75,8 +76,18 @@ func (b *Bucket) renew(ctx context.Context, known *Object) <-chan singleflight.R
 			return (*Object)(nil), nil
 		}
 		if now, _ := b.remembered.Peek(key); now == known {
-			b.remember(*known, known.under)
+			b.remembered.Add(key, known.afterFailedRenewal())
 		}
 		return known, nil
 	})
+}
+
+// afterFailedRenewal takes a copy, since other readers have the object too.
+func (o *Object) afterFailedRenewal() *Object {
+	kept := *o
+	kept.renewAt = time.Now().Add(retryGap)
+	if overdue := kept.renewAt.Add(retryGap); overdue.After(kept.oldAt) {
+		kept.oldAt = overdue
+	}
+	return &kept
 }
