@@ -62,6 +62,20 @@ func TestALinkedACLHasTheBucketsGrantsAndTheCallers(t *testing.T) {
 	c.as("ada-reads").do("GET /refs/k?acl", "").says("Permission: READ WRITE READ_ACP")
 }
 
+// s3cmd does this after each copy.
+func TestACopyTakesTheACLOfItsLinkedSource(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/k", "x", "X-Amz-Grant-Read: id=bob", "X-Amz-Grant-Full-Control: id=ada").is("200")
+	for _, key := range []string{"ada", "ada-reads"} {
+		c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("200")
+		c.do("PUT /bkt/k?acl", c.as(key).do("GET /refs/k?acl", "").is("200").body).is("200")
+		c.do("GET /bkt/k?acl", "").says("ID: ada ada")
+		c.do("GET /bkt/k", "").holds("x")
+		c.as("bob").do("GET /bkt/k", "").is("403 AccessDenied") // the linked bucket's bob is somebody else
+	}
+}
+
 func TestALinkedBucketsRefusalToSendBytesKeepsItsCode(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

@@ -350,6 +350,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A version that was dated exactly at midnight expired a day before its header said](midnight-expires-a-day-early.md)
 - [Nodes of different versions worked together, and the older ones ignored what they did not know](mixed-versions.md)
 - [A model of the write gate fails by chance](model-forbids-the-gates-overdraft.md)
+- [`s3cmd cp`, `mv` and `sync` out of a linked bucket reported a failure](s3cmd-copy-from-a-link-fails.md)
 - [A test of linked writes failed by chance](stand-in-judges-a-links-dates.md)
 - [A modest writer gets SlowDown beside a flood](modest-writer-refused-beside-a-flood.md)
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)

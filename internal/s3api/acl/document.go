@@ -3,6 +3,7 @@ package acl
 import (
 	"encoding/xml"
 	"slices"
+	"strings"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -52,19 +53,26 @@ func (l List) Document(owner string) Document {
 	return d
 }
 
-// Parse reads the list in a document. Ownership cannot be given away.
+// hidden reports whether an account is one of a linked bucket's, which a link shows as stars (linked.WithoutAccounts).
+func (g grantee) hidden() bool { return g.ID != "" && strings.Trim(g.ID, "*") == "" }
+
+// Parse reads the list in a document. Ownership cannot be given away. Hidden accounts are left out,
+// since they name nobody here, and s3cmd gives each copy the ACL of its source.
 func Parse(text []byte, owner string) (List, error) {
 	var d Document
 	if strictxml.Unmarshal(text, &d) != nil || len(d.List.Grants) > maxGrants {
 		return nil, s3err.GetAPIError(s3err.ErrMalformedACL)
 	}
-	if d.Owner.ID != "" && d.Owner.ID != owner {
+	if d.Owner.ID != "" && d.Owner.ID != owner && !d.Owner.hidden() {
 		return nil, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	l := List{}
 	for _, asked := range d.List.Grants {
 		if !slices.Contains([]Permission{Read, Write, ReadACP, WriteACP, FullControl}, asked.Permission) {
 			return nil, s3err.GetAPIError(s3err.ErrMalformedACL)
+		}
+		if asked.Grantee.hidden() {
+			continue
 		}
 		kind, name := "id", asked.Grantee.ID
 		if asked.Grantee.URI != "" {
