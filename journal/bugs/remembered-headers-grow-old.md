@@ -25,4 +25,7 @@ It costs those HEADs during that hour, and one HEAD's time for the first read af
 
 Its tester found that a gateway still told others an answer of any age, so one that was throttled served a denied object. It now renews that first, for up to 0.3 s (`TestAGatewayRenewsAnOldAnswerBeforeItTellsAnother`).
 
+A renewal that failed also counted as a new answer. So after a SlowDown, one that was hours old was served for up to two more minutes, though the bucket answered again.
+It is now tried again after 5 s, and a read waits for it after 10 (`TestARenewalThatFailsMakesNoAnswerYoung` fails without that). While the bucket throttles, a key in use then costs a renewal every 5 to 10 s, and no longer every minute.
+
 **Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.
