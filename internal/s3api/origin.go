@@ -24,25 +24,15 @@ import (
 
 // trackLag reports whether the request's date is off only as its client's clock is.
 func (c *call) trackLag(signed int64, arrived time.Time) bool {
-	lag := c.lag().After(signed, arrived.Unix())
-	c.keepLag(lag)
-	return lag.IsClockSkew(signed)
-}
-
-// lag is that of the client's connection, to this gateway or to its agent.
-func (c *call) lag() clientconn.Lag {
+	known := c.conn.Lag()
 	if kept := c.header(protocol.LagHeader); kept != "" {
-		return clientconn.ParseLag(cmp.Or(c.w.Header().Get(protocol.LagHeader), kept))
+		known = new(clientconn.ParseLag(kept))
 	}
-	return *c.conn.Lag()
-}
-
-func (c *call) keepLag(lag clientconn.Lag) {
+	*known = known.After(signed, arrived.Unix())
 	if c.header(protocol.LagHeader) != "" {
-		c.set(protocol.LagHeader, lag.String())
-	} else {
-		*c.conn.Lag() = lag
+		c.set(protocol.LagHeader, known.String())
 	}
+	return known.IsClockSkew(signed)
 }
 
 // trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
@@ -111,9 +101,6 @@ func (c *call) signedAt() int64 {
 func (c *call) holdIfSuperseded(err error) {
 	if !errors.Is(err, object.ErrSuperseded) {
 		return
-	}
-	if signed := c.signedAt(); signed > 0 {
-		c.keepLag(c.lag().AfterRefusal(signed))
 	}
 	gone := c.checkWaiting()
 	if gone == nil {

@@ -6,13 +6,11 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/users"
 )
@@ -133,35 +131,6 @@ func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
 		}
 	}
 	c.do("GET /bkt/k", "").holds("behind")
-}
-
-func TestAClockThatIsUnderTwoSecondsBehindProvesItself(t *testing.T) {
-	t.Parallel()
-	for _, kept := range []string{"", "0"} { // by the gateway, and by an agent
-		synctest.Test(t, func(t *testing.T) {
-			s := newSite(t)
-			right, slow := s.gatewayInMemory(), s.gatewayInMemory()
-			right.do("PUT /bkt", "").is("200")
-			refusals := 0
-			for range 30 {
-				time.Sleep(370 * time.Millisecond)
-				right.do("PUT /bkt/k", "right").is("200")
-				r := slow.signedAt(time.Now().Add(-1500*time.Millisecond), "PUT /bkt/k", "slow")
-				r.Header.Set(protocol.LagHeader, kept)
-				response, err := slow.http.Do(r)
-				must(t, err)
-				got := read(t, "a slow clock's PUT", response)
-				kept = got.header.Get(protocol.LagHeader)
-				if got.status != http.StatusOK {
-					got.is("503 ServiceUnavailable")
-					refusals++
-				}
-			}
-			if refusals != 1 {
-				t.Errorf("it was refused %d times", refusals)
-			}
-		})
-	}
 }
 
 // A proxy's pool may give one connection to two writes that it has held for equally long.

@@ -18,6 +18,6 @@ An agent takes a write that no gateway has answered for one on time. The three c
 
 **Test.** `TestLateWritesAreNotTakenForAClocksAfterPrompterOnes` in `internal/s3api`, whose four late cases fail without the fix, as does `TestAWriteThatNoGatewayAnsweredCountsAsOnTime` in `internal/agent`.
 
-**Cost.** It falls only on keys that another machine writes with the same access key. A clock that is between 1 and 2 s behind no longer proved itself ([mended later](slightly-slow-clock-is-refused.md)), and its write could get 503 if the other wrote in that very second.
+**Cost.** It falls only on keys that another machine writes with the same access key. A clock that is between 1 and 2 s behind no longer proves itself, and its write can get 503 if the other wrote in that very second.
 In that state a clock 1.97 s behind, beside five writes of the key a second, got 503 for 80 of 118 PUTs, against 8 of 299. Retries got through.
 A clock that is further behind needs 22 s and not 2 to prove itself again, on a connection where one of its writes was held up for 3 s, or got the agent's own 503.

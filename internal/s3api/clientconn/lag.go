@@ -1,7 +1,6 @@
 package clientconn
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -24,28 +23,13 @@ const (
 // connection, always just as far behind. So once the lag has been steady for ProvingTime, the connection's writes count
 // as on time.
 //
-// A clock that is 1 to 2 s behind never looks steady, since whole seconds make its writes on time and late in turn.
-// So does a short queue before a client whose clock is right. Such a connection is therefore believed only after one
-// of its writes has been refused (AfterRefusal). See journal/bugs/slightly-slow-clock-is-refused.md.
-//
 // An agent's connections are shared, so it keeps the lag of each of its clients itself (protocol.LagHeader).
 type Lag struct {
 	seconds int64
 	since   int64 // the date of the first of those writes
 	doubt   int64 // doubtSeconds once a write has been on time, or the lag has risen
 	least   int64 // the smallest lag so far, since a growing queue raises it in small steps
-	slight  slightRun
 }
-
-// slightRun is a connection's latest writes, if each was 1 to 3 s late. Otherwise it is zero.
-// Only those that are 2 s late can be the clock's doing. One that is 3 s late was also delayed, and is never believed.
-type slightRun struct {
-	seconds int64 // the lag of the last
-	from    int64 // the date of the first, and doubtSeconds more if other writes came before it
-	refused int64 // the date of the first that was 2 s late and refused, if any was
-}
-
-func (r slightRun) mayBeClocks() bool { return r.seconds == catalog.ClearlyLater }
 
 // After returns the lag after one more write. One that is dated ahead of its arrival is on time too.
 func (l Lag) After(signed, arrived int64) Lag {
@@ -62,49 +46,21 @@ func (l Lag) After(signed, arrived int64) Lag {
 		next.seconds = l.seconds
 		next.since = l.since
 	}
-	next.slight = l.slightAfter(signed, arrived)
 	return next
-}
-
-func (l Lag) slightAfter(signed, arrived int64) slightRun {
-	run := l.slight
-	run.seconds = arrived - signed
-	switch {
-	case run.seconds < catalog.ClearlyLater-1 || run.seconds > catalog.ClearlyLater+1:
-		return slightRun{}
-	case l == Lag{}:
-		run.from = signed
-	case l.slight == slightRun{}:
-		run.from = signed + doubtSeconds
-	}
-	return run
-}
-
-// AfterRefusal returns the lag once its latest write, of that date, has been refused as late.
-func (l Lag) AfterRefusal(signed int64) Lag {
-	if l.slight.mayBeClocks() {
-		l.slight.refused = cmp.Or(l.slight.refused, signed)
-	}
-	return l
 }
 
 func (l Lag) isBehind() bool { return l.seconds >= catalog.ClearlyLater }
 
 // IsClockSkew reports whether the lag has been steady for so long that it is put down to the client's clock.
 func (l Lag) IsClockSkew(signed int64) bool {
-	provedBy := signed - int64(ProvingTime/time.Second)
-	steady := l.isBehind() && l.since+l.doubt <= provedBy
-	slight := l.slight.mayBeClocks() && l.slight.refused != 0 && max(l.slight.from, l.slight.refused) <= provedBy
-	return steady || slight
+	return l.isBehind() && signed >= l.since+l.doubt+int64(ProvingTime/time.Second)
 }
 
 // String is the form in which an agent keeps a lag.
-func (l Lag) String() string {
-	return fmt.Sprint(l.seconds, l.since, l.doubt, l.least, l.slight.seconds, l.slight.from, l.slight.refused)
-}
+func (l Lag) String() string { return fmt.Sprint(l.seconds, " ", l.since, " ", l.doubt, " ", l.least) }
 
-// ParseLag is the inverse of String. Any other text is as good as none.
+// ParseLag is the inverse of String.
 func ParseLag(text string) (l Lag) {
-	_, _ = fmt.Sscan(text, &l.seconds, &l.since, &l.doubt, &l.least, &l.slight.seconds, &l.slight.from, &l.slight.refused)
+	_, _ = fmt.Sscan(text, &l.seconds, &l.since, &l.doubt, &l.least) // anything else is as good as none
 	return l
 }
