@@ -6,31 +6,67 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/stripe"
 )
 
-// The key is written every 100 ms until stopAt, and its ETag tells when.
+const busyPeriod = 100 * time.Millisecond
+
+// linkToBusyKey has a key that is written each busyPeriod until stopAt, unless that is zero. Its ETag tells when.
+func linkToBusyKey(t *testing.T, stopAt *time.Time) *Bucket {
+	return linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+		defer conn.Close()
+		if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
+			return
+		}
+		now := time.Now().UTC()
+		written := now.Truncate(busyPeriod)
+		if !stopAt.IsZero() && written.After(*stopAt) {
+			written = stopAt.UTC()
+		}
+		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %d\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
+			now.Format(http.TimeFormat), written.Format(http.TimeFormat), written.UnixMilli())
+	}), nil)
+}
+
+func TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions(t *testing.T) {
+	var first, overlapping, later http.Header
+	synctest.Test(t, func(t *testing.T) {
+		b := linkToBusyKey(t, new(time.Time))
+		read := func() http.Header {
+			answer, err := b.AskDated(t.Context(), Request{Method: http.MethodGet, Key: "k"})
+			if err != nil {
+				t.Error(err)
+				return nil
+			}
+			answer.Body.Close()
+			return answer.Header
+		}
+		var readers sync.WaitGroup
+		readers.Go(func() { first, later = read(), read() })
+		time.Sleep(3 * busyPeriod)
+		overlapping = read()
+		readers.Wait()
+	})
+	if !dateOf(later).After(dateOf(first)) {
+		t.Fatalf("a read that began after the first had ended was told %v, and the first %v", dateOf(later), dateOf(first))
+	}
+	var failure error
+	if dateOf(first).Equal(dateOf(overlapping)) && first.Get("ETag") != overlapping.Get("ETag") {
+		failure = fmt.Errorf("both versions are dated %v", dateOf(first))
+	}
+	knownissue.Expect(t, "bugs/overlapping-linked-reads-share-a-date.md", failure)
+}
+
 func TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const period = 100 * time.Millisecond
 		var stopAt time.Time
-		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-			defer conn.Close()
-			if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
-				return
-			}
-			now := time.Now().UTC()
-			written := now.Truncate(period)
-			if !stopAt.IsZero() && written.After(stopAt) {
-				written = stopAt.UTC()
-			}
-			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %d\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
-				now.Format(http.TimeFormat), written.Format(http.TimeFormat), written.UnixMilli())
-		}), nil)
+		b := linkToBusyKey(t, &stopAt)
 		read := func(version time.Time) {
 			start := time.Now()
 			answer, err := b.AskDated(t.Context(), Request{Method: http.MethodGet, Key: "k"})
@@ -44,7 +80,7 @@ func TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas(t *testing.T)
 		}
 		read(time.Now()) // by then the key has a later date
 		time.Sleep(time.Second)
-		stopAt = time.Now().Add(3 * period)
+		stopAt = time.Now().Add(3 * busyPeriod)
 		read(stopAt)
 	})
 }

@@ -309,6 +309,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A condition that could not be read deleted or replaced a linked object](linked-unreadable-condition.md)
 - [An upload's id reached files outside a linked bucket](linked-upload-id-is-a-path.md)
 - [`If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts](linked-upload-is-dated-by-its-start.md)
+- [Overlapping reads of a busy linked key can be told one date for two versions](overlapping-linked-reads-share-a-date.md)
 - [A linked read mixed two versions of one second, or stayed stale](linked-versions-of-one-second.md)
 - [A linked change behind a holder that has just been cut off can stall for over 3 s](linked-wait-adds-to-an-election.md)
 - [A change of a locked linked key stalled for a little over 3 s across an election](linked-wait-and-election-add-up.md)

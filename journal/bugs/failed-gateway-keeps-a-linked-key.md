@@ -17,7 +17,10 @@ That covers a gateway that dies or stops during an election, and one that has lo
 | Have the next change look whether the bucket holds the result | A repeat or a direct writer may have put the same bytes there, while the first request is still on its way. |
 | Leave word in the store's bucket | Not tried. It needs a new kind of object, its collection, and a GET by each change that is about to be refused. |
 
-No option covers a gateway that has lost the store's bucket too. To the others, a run in which its PUT was answered then looks like one in which a direct writer has put the same bytes there, and the PUT is still on its way. In the second the key must stay locked. Nobody else has checked that argument yet.
+No option covers a gateway that has lost the store's bucket too. To the others, a run in which its PUT was answered then looks like one in which a direct writer has put the same bytes there, and the PUT is still on its way. In the second the key must stay locked.
+
+**Checked** by a developer who wrote none of this, by reading. The argument holds only for a later change that could make the first one's condition true again, such as a delete after a creation, and behind a change of tags, which has none.
+Any other could pass a lock whose condition the key no longer meets. That needs each try's condition in its lock, and a look at it by every later change. It is not built, since a mistake there would lose a write to save a wait.
 
 **Cost.** One call to each gateway, and one read of the locks by each, after a slow release.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Mayfly adds a condition to [keep a failed Complete from undoing a later write](linked-late-write.md). S3 reports conflicts only for conditional requests.
 
-**Why no fix seems possible.** Nobody else has checked this argument yet. The Complete is sent with a condition or without.
+**Why no fix seems possible.** The Complete is sent with a condition or without.
 
 1. Without one, a late Complete could replace an acknowledged direct write. And S3's guide to uploads in parts warns that after a delete of the key, such a Complete may report success though its object never appears.
    Mayfly would then acknowledge a write that no read returns, or have to fail it after all.
@@ -14,6 +14,10 @@
    Mayfly would have to store every part a second time, and then send up to 5 TB within the Complete. It never sees a part that was sent to the bucket directly, and the new upload can meet a conflict in its turn.
 
 Completing under another key and copying would leave objects of Mayfly's own in the bucket. The lab's bucket ends the upload at a conflict, so sending the Complete again fails there too.
+
+**Checked** by a developer who wrote none of this, by reading. The Go SDK's reference says of both conditions that after a 409 the upload must be begun anew, and each part sent again. The first choice would fix a refusal by allowing a loss.
+One more way was considered: to answer 200, as if the Complete had come just before the write that it met. That is wrong if this write had a condition, which the bucket does not say, and the parts may never have been judged.
+The argument holds. The guide has promised no more than this since 505ead59.
 
 **Cost.** None.
 

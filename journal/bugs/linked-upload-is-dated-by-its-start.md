@@ -15,7 +15,7 @@ A conditional GetObjectAttributes no longer takes equal dates for one such versi
 | Record which version each date was told for | A commit to the log for each first read or listing of an object, kept for good. It misses dates from the bucket itself. |
 | Tell another date than the bucket's | Gateways would have to agree on it, which is the same record. |
 
-Reads and listings still tell the bucket's dates, so two versions can be told with one. That also happens if both of one second's versions were seen and a later one has replaced them. No condition passes in either case.
+Reads and listings still tell the bucket's dates, so two versions can be told with one. That [also happens](overlapping-linked-reads-share-a-date.md) if both of one second's versions were seen and a later one has replaced them. No condition passes in either case.
 
 **Why that cannot be fixed.** The bucket itself gives both versions the date d, and Mayfly told d for the first before the second existed. For the second it can do one of three things:
 
@@ -33,6 +33,9 @@ It costs each upload one more trip before it begins, and up to 1 s if its key ha
 
 The lock would add only Mayfly's writes that overlap, and was rejected by reasoning. Uploads of one key would need a second each, so the fifth of five at once would stall for over the promised 3 s, and the seventeenth be refused.
 A gateway that died in that second would lock the key for 45 s.
+
+CreateMultipartUpload could instead wait for its own second to end, look at the key, and begin anew if that has a version of this second. That needs no lock, and covers a direct PUT too. It was rejected by reasoning as well.
+Every upload would wait up to 1.2 s more, and one of a key that is written each second would never begin. Two uploads that begin in one second, and any that is begun directly, would still share their dates.
 
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 

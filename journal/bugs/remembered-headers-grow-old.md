@@ -17,6 +17,9 @@ That costs up to one HEAD a minute for each key and gateway. `TestWhatIsRemember
 | Leave the four headers out | Their absence says "no tags" and "STANDARD", which is wrong for every read of such an object, and not only after a change. |
 | Wait for the renewal | Most reads of a large set of references would wait for a HEAD, and a minute's lag would stay. |
 
+The first was later built: each read waited up to 1 s for a renewal. The test below then passed. But in the lab a warm GET of 1 MiB took 60 ms in place of 7.7 (medians of 50), and each of the first four in an outage took 1 s.
+`TestAnImmutablePrefixIsLookedUpOnceAndNeverChanged` failed, as the guide's "needs no HEAD" would. And the bug stays: a warm read must be answered in an outage, and the object may be tagged during one.
+
 **Checked** by a tester of links, who wrote none of this. No fix is possible while a warm read needs no HEAD. But the headers' age had no bound: the first read after a week got those of a week ago.
 
 **The bound** (`linked/renew.go`). A timer renews each answer once a minute, for an hour after its last read. A read of an answer that is over two minutes old waits up to 1 s for its renewal, unless the bucket is known to be away.
