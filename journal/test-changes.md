@@ -2182,3 +2182,9 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 | a crowd's 199 commits; an entry with a slip of its own; a paused store's export; doubt for a nameless log's write | **Still weaker.** Each old demand can be met only by a guess or a lost write |
 | a refused condition dates no version after its write | **Still weaker**: it is an expected failure, now for a slow write too. The product does not meet it |
 | three planted bugs run beside each other | **Still weaker**, with a sound store beside them as their control |
+
+## One way to know an agent's call
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain` | Its call now has the signed header that a real agent sends. Without that it is [a client's request](bugs/gateway-under-its-domain-shuts-agents-out.md), and must reach the bucket | not checked |

@@ -39,11 +39,7 @@ type AgentConfig struct {
 }
 
 func (c *call) isAgentCall() bool {
-	if c.config.Agents.Status == nil || !strings.HasPrefix(c.r.URL.Path, protocol.Prefix) {
-		return false
-	}
-	// An agent calls a gateway by its advertised name, which may look like a bucket's virtual host.
-	return c.hostBucket == "" || c.agentName() != "" && hostName(c.r.Host) == hostName(c.config.Agents.Status().Address)
+	return c.config.Agents.Status != nil && c.hostBucket == "" && strings.HasPrefix(c.r.URL.Path, protocol.Prefix)
 }
 
 // signedAsAgentCall lets agents reach a gateway whose own name lies under a domain. Whoever passes on

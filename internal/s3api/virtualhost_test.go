@@ -34,6 +34,7 @@ func TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain(t *testing.T) {
 	_, c := withBucket(t, servesAgents, func(c *s3api.Config) {
 		c.Agents.Status = func() protocol.Status { return protocol.Status{Address: own} }
 	})
-	c.do("GET "+protocol.StatusPath, "", "Host: "+own, protocol.AgentHeader+": one").is("200")
+	c.do("GET "+protocol.StatusPath, "", "Host: "+own, protocol.AgentHeader+": one", protocol.OwnCallHeader+": 1").is("200")
+	c.do("GET "+protocol.StatusPath, "", "Host: "+own, protocol.AgentHeader+": one").is("404 NoSuchKey") // as an agent passes it on
 	c.do("GET "+protocol.StatusPath, "", "Host: "+own).is("404 NoSuchKey")
 }

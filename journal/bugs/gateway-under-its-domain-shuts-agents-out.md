@@ -8,6 +8,8 @@
 
 **Fix.** Those calls carry a signed header that says what they are. To exempt the name would send the requests of a real bucket `gw1` to another. To refuse the flags would stop clusters that work without agents.
 
+It was mended twice at first. The second fix went by the advertised name and the agent's name, which an agent also adds to its clients' requests. So it took a key under `_mayfly/` in a real bucket `gw1` for an agent's call, and is gone.
+
 **Cost.** None. Agents of 505ead59 still fail so. One that gets its key from STS still needs a `--gateway` that names no bucket, such as the domain itself.
 
-**Test.** `TestAnAgentReachesAGatewayWhoseNameLiesUnderItsDomain` in `internal/s3api` fails without the fix.
+**Test.** `TestAnAgentReachesAGatewayWhoseNameLiesUnderItsDomain` in `internal/s3api` fails without the fix, and `TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain` with the second.

@@ -10,5 +10,4 @@
 
 **Test.** `TestAGatewayWhoseNameLiesUnderItsDomainIssuesKeys` in `internal/s3api` fails without the fix.
 
-**The same mistake elsewhere.** A tester of agents found that none could use a gateway whose `--s3-advertise` lies under its domain. An agent's own call to that name is now known by its header and path (`TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain`).
-To refuse the two flags would stop gateways that work today, without agents.
+**The same mistake elsewhere.** A tester of agents found that none could use a gateway whose `--s3-advertise` lies under its domain. That has [its own entry](gateway-under-its-domain-shuts-agents-out.md).
