@@ -19,3 +19,9 @@ To refuse all of them with any earlier key would [lock sound objects away](tiny-
 **Checked** by a tester of the S3 interface, who wrote none of this. What is stored allows no fix for keys that were replaced before the upgrade. Only the operator could say which key it was.
 
 **A limit.** An engineer of the commit log, who did not write this, checked the argument, and it now stands in [the limits](../../docs/limits.md). Once the log is truncated, nothing in the bucket need be under that key, and only the bucket can tell a key's state.
+
+**Checked again** against 505ead59's code, by a developer of the S3 interface who wrote none of this. The argument holds:
+
+- That release gave a segment to every tiny object whose writer asked for encryption, and those go by their own key. The others have no record of a key, and its note says only "in use".
+- Take two stores with one tiny PUT, made just before a change of the default in one and just after it in the other. Once both logs are truncated they hold the same, but one must refuse and one must serve.
+- To note the keys of the log at the upgrade would help only until that truncation, which is also when the last of the object's bytes leave the old key.
