@@ -95,9 +95,5 @@ type viaUplink struct {
 }
 
 func (b viaUplink) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	size := 0
-	for _, piece := range body {
-		size += len(piece)
-	}
-	return b.uplink.Upload(ctx, size, func() error { return b.Bucket.Put(ctx, key, required, body...) })
+	return b.uplink.Upload(ctx, int(totalSize(body)), func() error { return b.Bucket.Put(ctx, key, required, body...) })
 }

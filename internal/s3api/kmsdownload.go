@@ -22,19 +22,16 @@ const keyCheckEvery = 5 * time.Second
 // never holds those up.
 func (c *call) watchKey(check func() error) (stop func()) {
 	var over atomic.Bool
-	timer := time.AfterFunc(keyCheckEvery, func() {
-		for !errors.Is(check(), object.ErrKeyRefused) {
-			if !sleep.For(c.ctx, keyCheckEvery) {
-				return
-			}
-		}
-		if !over.Swap(true) {
+	stopChecks := sleep.Every(c.ctx, keyCheckEvery, func() bool {
+		refused := errors.Is(check(), object.ErrKeyRefused)
+		if refused && !over.Swap(true) {
 			c.config.Logger.Warn("a download was ended because its KMS key is refused", "request", c.served.RequestID)
 			_ = c.conn.Socket().Close() // the body's next write reports it
 		}
+		return !refused
 	})
 	return func() {
-		timer.Stop()
+		stopChecks()
 		over.Store(true)
 	}
 }

@@ -3,6 +3,7 @@ package sleep
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,4 +17,19 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Every calls step after each period, until that returns false, ctx ends or stop is called. Stop does not wait for a step.
+// Nothing runs before the first period is over, so it is cheap around calls that are mostly quicker.
+func Every(ctx context.Context, period time.Duration, step func() (again bool)) (stop func()) {
+	var stopped atomic.Bool
+	timer := time.AfterFunc(period, func() {
+		for again := ctx.Err() == nil; again && !stopped.Load(); {
+			again = step() && For(ctx, period)
+		}
+	})
+	return func() {
+		timer.Stop()
+		stopped.Store(true)
+	}
 }

@@ -61,13 +61,13 @@ func (r *failureDetector) guard(ctx context.Context, address string, silenceLimi
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(suspectAfter, func() {
-		for r.suspect(address); !r.silent(address, silenceLimit) && sleep.For(ctx, suspectAfter); {
-			r.suspect(address)
+	defer sleep.Every(ctx, suspectAfter, func() bool {
+		r.suspect(address)
+		if r.silent(address, silenceLimit) {
+			cancel()
 		}
-		cancel()
-	})
-	defer watchdog.Stop()
+		return true
+	})()
 	err := call(ctx)
 	if errors.Is(err, rpc.ErrUnreachable) && ctx.Err() == nil {
 		r.suspect(address)
