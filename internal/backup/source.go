@@ -156,12 +156,3 @@ func (r *run) checkOutside(ctx context.Context, store *rebuild.View) error {
 	}
 	return err
 }
-
-// reportCancelled names the writes that only the tables of a running store of 505ead59 may have. Its upgrade saves them, for the next backup.
-func (r *run) reportCancelled(ctx context.Context, store *rebuild.View) error {
-	cancelled, err := store.Cancelled(ctx)
-	for _, in := range cancelled {
-		r.Logger.Error("an earlier release has cancelled a write that it may have acknowledged, and the backup lacks it: back up again after the upgrade", "bucket", in.Bucket, "key", in.Key)
-	}
-	return err
-}

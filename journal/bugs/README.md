@@ -159,6 +159,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway whose writes to the bucket vanished stayed ready](gateway-whose-writes-vanish.md)
 - [Gateways with different `--max-instances` were no problem to `status`](gateways-disagree-in-silence.md)
 - [Gateways that are upgraded first do not save a write that 505ead59 has cancelled](gateways-first-miss-a-cancelled-write.md)
+- [A backup exited with 0 though it knew that it might lack a write which 505ead59 had cancelled](backup-hides-a-cancelled-write.md)
 - [A full catalog that had been emptied refused writes for five more minutes](given-up-scan-keeps-a-catalog-full.md)
 - [With a bucket that took over 2 s a request, no gateway became ready](guard-gives-up-on-a-slow-bucket.md)
 - [A guest who was taken out of an object's ACL could still read it with a ticket](guest-keeps-a-ticket.md)

@@ -45,7 +45,7 @@ That was too little: on a quiet store of the real 505ead59, 30 clients hung up a
 The entry shows the first, and the bucket's date of the entry the second. So any other is cleared. A copy of the bucket has later dates, which errs towards doubt. The entry alone cannot tell: the watchdog's empty command looks like a withdrawal.
 At first the intent's age was counted from its version's date alone. A bucket whose clock is steadily off does no harm there, against my guess, since versions are dated by that clock. But a key whose date is ahead, after a leap, made a stale intent look young, and its write was dropped in silence.
 Its entry's date now counts too (`TestAStaleIntentThatIsDatedAheadDoesNotPassForWithdrawn`, which fails without that). Both mislead only if the key is dated ahead and the intent's own entry was held up for 2 s as well.
-An export names such a key and exits with 1, and a backup names it. Candidates are counted, and may take an account over its quota: to drop one for that would lose the write.
+An export names such a key and exits with 1, and [so does a backup](backup-hides-a-cancelled-write.md). Candidates are counted, and may take an account over its quota: to drop one for that would lose the write.
 A recount never lowers the number of objects, since that would hide lost records from the collector. It runs in each term until level 1, because an old member may lead in between. A marker in the catalog was the other option, and would miss that.
 A tester of this fix, who did not write it, broke the first version in four ways, all since mended. The recount was logged before the checkpoint, so a rebuild in between kept the counts without their records.
 A candidate went to the next owner of a deleted bucket's name, and a refused PUT was kept although its bytes had been released. And only the first entry after the checkpoint was looked at, which missed an upgrade that had once been taken back.
