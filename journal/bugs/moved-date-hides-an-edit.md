@@ -34,6 +34,8 @@ That is a wrong answer after one plain overwrite, and `TestAVersionThatReplacedN
 
 **Why there is no other way.** Take three clients. One holds the version from before T, and quotes its own time, T − 1. One holds the first version of T, and one the second, and each quotes the date that it was shown.
 Unless a read or a write waits for T to end, all three exist. A condition carries only a whole second. Each version must be able to pass for its own holder, since no later write is known beforehand, and must fail for the holders of earlier ones.
-So the first needs a date after T − 1, and the second one after that, which is after its write. Not checked by anybody else yet.
+So the first needs a date after T − 1, and the second one after that, which is after its write.
+
+**Checked** by a developer of the log, who did not write this argument, by reading. It holds while no request may wait for a second to end.
 
 **Test.** `TestARefusedConditionDatesNoVersionAfterItsWrite` in `internal/store` is expected to fail. The test of trips fails with the hold.

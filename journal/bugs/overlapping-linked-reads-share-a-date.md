@@ -15,7 +15,9 @@ Only a client that joins ranges which it asked for at once, by their dates and n
 | Tell the version an earlier date, as a copy's answer does | That date may have been told for a version before it. There are more versions than seconds. |
 | Have the gateways agree on one version for each second | Not built. Each read would have to consult that record, and the loser cannot get the winner's bytes, since the bucket has replaced them. So it must try the next second, and can lose again. |
 
-So while a read must end 1.2 s after it found its version, and tell the bucket's own date, two of them can share one. Nobody else has checked that argument yet.
+So while a read must end 1.2 s after it found its version, and tell the bucket's own date, two of them can share one.
+
+**Checked** by a developer of the log, who did not write this argument, by reading. It holds. A tester of the promises found the same case on real programs, in 4 of 4 runs, as with 505ead59, and in none of 4 without the third write.
 
 **Cost.** None.
 

@@ -16,6 +16,8 @@ writes by 1, 2, 1, 2, 2, 1 and 2 s. Without the fix all four that are 2 s late c
 
 **Why no fix is possible.** Take a client whose clock is 1.5 s behind, and one with a right clock behind a queue of 1.5 s, which gives up after 1 s. Their gateway gets the same bytes at the same times, and both sockets stay open.
 The first began its write after its rival's had ended, and must succeed. The second had given its write up before the rival's began, and must be refused. A numbered repeat does not tell them apart, since the queue delays that just as much.
-To acknowledge the write and drop it would lose the first one's. Nobody else has checked that argument yet.
+To acknowledge the write and drop it would lose the first one's.
+
+**Checked** by a developer of the log, who did not write this argument, by reading. It holds for any one write. Which of the two is harmed is a choice, and a refusal loses nothing.
 
 **Test.** `TestAClockThatIsUnderTwoSecondsBehindProvesItself` in `internal/s3api/clientconn` is expected to fail.
