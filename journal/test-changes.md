@@ -2166,6 +2166,7 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 | `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | an engineer of the checks, who wrote none of it: stricter, since it can fail again, and the load and the limit are the same. In 40 runs the bug showed in 40 of 79 tries, and by the sixth at the latest |
 | `catalog/forgotten_test.go` (13acd107) | `SignedLater` is handed its gap | an engineer of the checks, who wrote none of it: the same 2 s, and the same assertions |
 | the tests of `lab/bench/slowmotion/overlay` (5a4de2b6) and `TestVettingFailsOnlyIfTheBucketKeepsRejectingIt` (148960bd) | They are new | an engineer of the checks, who wrote none of it: only additions. `make slow-motion` builds. The second fails without its fix, and passed 30 runs with it |
+| the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | not checked |
 
 Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
 

@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"bytes"
 	"flag"
 	"os"
 	"os/exec"
@@ -357,11 +358,11 @@ func TestTheAgentTestsCatch(t *testing.T) {
 
 func expect(t *testing.T, pattern string, output []byte, err error) {
 	t.Helper()
-	caught := regexp.MustCompile(pattern).Find(output)
+	caught := regexp.MustCompile(pattern).FindAll(output, -1)
 	if err == nil || caught == nil {
 		t.Fatalf("not caught:\n%s", output)
 	}
-	t.Logf("%s", caught)
+	t.Logf("%s", bytes.Join(caught, []byte("\n")))
 }
 
 func run(program string, args ...string) ([]byte, error) {

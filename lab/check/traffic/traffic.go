@@ -208,8 +208,10 @@ func (t *Traffic) prepare(ctx context.Context) error {
 	if _, err := c.s3.CreateBucket(watched, &s3.CreateBucketInput{Bucket: &t.bucket}); err != nil {
 		return err
 	}
+	// A write that fails here is judged as any other. To end the run for it would hide what else is wrong.
+	deadline := time.Now().Add(hangUpAfter)
 	for i, size := range hotSizes() {
-		op := c.put(ctx, history.Op{Key: hotKey(i)}, size)
+		op := persist(ctx, deadline, func() history.Op { return c.put(ctx, history.Op{Key: hotKey(i)}, size) })
 		if op.Outcome != history.Done {
 			return fmt.Errorf("before any fault: %v", op)
 		}
