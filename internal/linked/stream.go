@@ -30,13 +30,17 @@ func (b *Bucket) ReadAtOnce(ctx context.Context, found *Object, first, length in
 	return b.resuming(ctx, found.origin, answer.Body, first, length), nil
 }
 
-// OpenPresent is Lookup and ReadAtOnce in one GET, between which no write can come.
-// It returns nothing if the bucket refuses, gives no size, or is not known to send each version under its own headers.
-func (b *Bucket) OpenPresent(ctx context.Context, key string) (*Object, io.ReadCloser, error) {
+// OpenPresent is Lookup and ReadAtOnce in one GET, between which no write can come. A length of 0 means the whole object.
+// With any other, the Object has no checksum, since S3 sends none with a range.
+// It returns nothing if the bucket refuses, gives no size or other bytes, or is not known to send each version under its own headers.
+func (b *Bucket) OpenPresent(ctx context.Context, key string, first, length int64) (*Object, io.ReadCloser, error) {
 	if !b.onS3 {
 		return nil, nil, nil
 	}
 	r := Request{Method: http.MethodGet, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}}
+	if length > 0 {
+		r.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", first, first+length-1)}}
+	}
 	answer, err := b.Ask(ctx, r)
 	if statusOf(err) != 0 {
 		return nil, nil, nil
@@ -47,7 +51,10 @@ func (b *Bucket) OpenPresent(ctx context.Context, key string) (*Object, io.ReadC
 	if answer.ContentLength < 0 { // as from a proxy
 		return nil, nil, answer.Body.Close()
 	}
-	found, _, err := b.Adopt(ctx, key, answer)
+	found, begins, err := b.Adopt(ctx, key, answer)
+	if length > 0 && (begins != first || answer.ContentLength != length || found.Version.Size < first+length) {
+		return nil, nil, answer.Body.Close()
+	}
 	return found, answer.Body, err
 }
 

@@ -82,6 +82,53 @@ func TestACopyOfALinkedSourceIsNotStarvedByDirectWrites(t *testing.T) {
 	}
 }
 
+func TestACopyOfALinkedRangeIsNotStarvedByDirectWrites(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var writes atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/refs/k" {
+			c.direct.do("PUT /refs/k", fmt.Sprintf("<%04d>", writes.Add(1))).is("200")
+		}
+		return false
+	})
+	for _, to := range []string{"/bkt/copy", "/refs/copy"} {
+		p := c.beginCopy(to)
+		p.copyRange(1, "/refs/k", 1, 6).is("400 InvalidRange")
+		p.copyRange(1, "/refs/k", 1, 4).is("200")
+		text := fmt.Sprintf("%04d", writes.Load())
+		p.complete(text).is("200")
+		c.do("GET "+to, "").holds(text)
+
+		p = c.beginCopy(to)
+		p.copyRange(1, "/refs/k", 0, 5).is("200")
+		p.complete(fmt.Sprintf("<%04d", writes.Load())).is("412 ConditionalRequestConflict") // it cuts its source short
+	}
+}
+
+func TestACopyThatHasLostItsSourceTakesNoOtherRangeThanItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, sent := range []string{"", "bytes=0-1", "bytes=1-3"} {
+		c := newLinkRig(t)
+		c.direct.do("PUT /refs/k", "old!").is("200")
+		var replaced atomic.Bool
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("Range") != "" && !replaced.Swap(true) {
+				c.direct.do("PUT /refs/k", "new!").is("200")
+			}
+			if r.Header.Get("Range") == "" || r.Header.Get("If-Match") != "" {
+				return false
+			}
+			r.Header.Set("Range", sent)
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader("new!"))
+			return true
+		})
+		p := c.beginCopy("/bkt/copy")
+		p.copyRange(1, "/refs/k", 1, 2).is("200")
+		p.complete("ew").is("200")
+	}
+}
+
 func TestACopyThatHasLostItsSourceOutlastsAGETWithoutALength(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -248,14 +249,18 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	return reading, nil
 }
 
-// lookUpLinked also opens the bytes for a whole copy to another key that has lost its source before, and so cannot lose it again.
+// lookUpLinked also opens the bytes for a copy to another key that has lost its source before, and so cannot lose it again.
 // They are closed with the request, at the latest.
 func (c *call) lookUpLinked(link *linked.Bucket, key string, copiesTags bool) (found *linked.Object, opened io.ReadCloser, err error) {
 	if c.isCopy() && (link.Bucket != c.bucketName || key != c.key) {
 		c.linkedLooks++
 	}
-	if c.linkedLooks > 1 && c.header(copySourceHeader+"-Range") == "" {
-		if found, opened, err = link.OpenPresent(c.ctx, key); found != nil || err != nil {
+	if c.linkedLooks > 1 {
+		var wanted span
+		if asked := c.header(copySourceHeader + "-Range"); asked != "" {
+			wanted, _ = parseCopyRange(asked, math.MaxInt64) // readSourceRange refuses a bad one
+		}
+		if found, opened, err = link.OpenPresent(c.ctx, key, wanted.offset, wanted.length); found != nil || err != nil {
 			return found, opened, err
 		}
 	}

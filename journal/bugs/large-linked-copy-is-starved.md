@@ -1,6 +1,6 @@
 # A linked copy can lose its source time after time
 
-**State:** fixed for a whole copy to another key, and beside Mayfly's own writes for a copy onto itself that takes under 12 s. Otherwise open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
+**State:** fixed for a copy to another key that takes over no tags, and beside Mayfly's own writes for a copy onto itself that takes under 12 s. Otherwise open. **Found by:** reading, while [smaller ones](slow-gateway-fails-a-linked-copy.md) were mended.
 
 **How it shows.** It gets 503, and has changed nothing. Beside two writers, each of three copies of 40 MiB onto itself did so at 505ead59.
 
@@ -11,7 +11,9 @@ A copy onto itself needs its key to stay as it is from its read to its write, or
 
 **A copy to another key** lost its source between its HEAD and its GET. After one loss it now takes headers and bytes from one GET (`OpenPresent`), which the bucket finishes whatever happens to the key.
 Its tester found that a proxy's GET without a length then gave 500. Such a copy takes the usual way (`TestACopyThatHasLostItsSourceOutlastsAGETWithoutALength`).
-A range has no checksum, and a GET no tags. So a copy of a range, or with tags, still needs its source to last for three requests.
+A range was at first left out, since its GET has no checksum. But a part needs none of its source's, and [parts are matched by ETag](../../docs/guide/s3-compatibility.md#copies-in-parts). An answer with other bytes than were asked for is dropped.
+In the lab, beside three direct writers, 20 of 20 copies of a range got 503 before, and none now. `TestACopyOfALinkedRangeIsNotStarvedByDirectWrites` fails without that, and `TestACopyThatHasLostItsSourceTakesNoOtherRangeThanItsOwn` guards it.
+A GET has no tags, and the answer with the tags does not name its ETag. So a copy with tags still needs its source to last for three requests.
 
 **Cost.** After two such losses, the key's other writers wait for the copy: 12 s for 1 GiB at 90 MB/s. At first nothing bounded that on a slower link, and they got SlowDown after 15 s.
 A tester of the fix showed it with 48 MiB at 3 MB/s, where at 505ead59 the copy failed instead.
