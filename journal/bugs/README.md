@@ -572,6 +572,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An agent's writes hung on a gateway that was paused while it drained](write-hangs-on-a-paused-draining-gateway.md)
 - [A write that was under way entered the log of a restored bucket, and its key had neither version](write-in-flight-enters-a-restored-bucket.md)
 - [A key that may only write learnt whether it had guessed an object's bytes](write-only-key-reads-etags.md)
+- [A write through an agent stalled for over 3 s when its gateway was cut off](write-stays-at-a-cut-gateway.md)
 - [A write that gave way was told a date for which the other version was "not modified"](write-that-gives-way-is-told-a-wrong-date.md)
 - [A write through an agent waited over 5 s at a gateway that had lost the bucket](write-waits-at-a-gateway-without-the-bucket.md)
 - [A body that was cut short or changed on its way to the bucket was stored, and acknowledged](writes-without-checksums.md)

@@ -213,6 +213,28 @@ func TestAWriteOnAGatewayThatIsPausedWhileItDrainsIsAbandoned(t *testing.T) {
 	}
 }
 
+func TestAWriteLeavesAGatewayThatSaysTwiceThatItIsOutOfTouch(t *testing.T) {
+	table := tableOf("a", "b")
+	for answers, want := range []bool{false, true} {
+		pass(table, 1, func() { table.Answered("a", protocol.Status{}) })
+		if got := table.View().Leaves("a"); got != want {
+			t.Errorf("after %d such answers, whether a write leaves is %v", answers+1, got)
+		}
+	}
+}
+
+func TestAWriteStaysWithAGatewayThatOnlyAnswersLastAfterAnElection(t *testing.T) {
+	table := tableOf("a", "b")
+	table.Tick()
+	table.Answered("a", protocol.Status{})
+	table.Answered("b", protocol.Status{})
+	table.Tick()
+	table.Answered("b", fit())
+	if table.View().Leaves("a") {
+		t.Error("the write left")
+	}
+}
+
 func TestAGatewayThatAcknowledgesWritesKeepsThemThoughItsProbesAreLate(t *testing.T) {
 	for name, answer := range map[string]func(*Table){
 		"late":         func(*Table) {},

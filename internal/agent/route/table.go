@@ -86,6 +86,7 @@ type record struct {
 	rested  int            // ticks since its last probe, in which another gateway answered
 	doubted int            // ticks for which it has not been ready
 	alone   int            // the latest of those, in which another was
+	idle    int            // ticks since it last acknowledged a write
 	// These count down from its last return.
 	mayRelapse, probation int
 	answers
@@ -100,6 +101,7 @@ type answers struct {
 	// That is no excuse for one that had fallen silent before: it was paused while it drained.
 	closed bool
 	status protocol.Status
+	adrift bool // its last two answers both said that it is out of touch
 
 	silent   int // ticks since it should have answered
 	troubled int // ticks since it should have been in touch
@@ -174,7 +176,7 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 	}
 	status.Gateways = nil
 	status.Roles = nil
-	r.answers = answers{known: true, troubled: troubled, status: status}
+	r.answers = answers{known: true, troubled: troubled, status: status, adrift: !status.InTouch && !r.status.InTouch}
 	r.rested = 0
 	t.heard = true
 	return probe
@@ -195,6 +197,7 @@ func (t *Table) Acknowledged(address string) {
 	if r := t.gateways[address]; r != nil {
 		r.silent = 0
 		r.troubled = 0
+		r.idle = 0
 	}
 }
 
@@ -274,6 +277,7 @@ func (r *record) age(anyAnswered bool) {
 		r.doubted = 0
 	}
 	r.stale++
+	r.idle++
 	r.mayRelapse, r.probation = max(0, r.mayRelapse-1), max(0, r.probation-1)
 }
 
@@ -283,6 +287,12 @@ func (r *record) compare(anyServes bool) {
 	if !anyServes {
 		r.alone = 0
 	}
+}
+
+// faltering goes by the gateway's own word too. It says that it is out of touch only after more than a tick, so one
+// more tick makes up the time that a silent gateway is given.
+func (r *record) faltering() bool {
+	return max(r.silent, r.troubled) >= falteringTicks || r.adrift && r.idle >= falteringTicks
 }
 
 // failing goes by the gateway's own word too, since its ticks begin only a second after it was cut off.
@@ -329,7 +339,7 @@ func (t *Table) View() (view View) {
 			}
 			view = append(view, Gateway{
 				Address: address, Health: health, Foreign: t.foreign(r), role: r.role, slow: r.status.Slow,
-				faltering: max(r.silent, r.troubled) >= falteringTicks && !finishing,
+				faltering: r.faltering() && !finishing,
 				failing:   r.failing() && !finishing, lost: lost && !finishing,
 			})
 		}
