@@ -8,18 +8,28 @@ import "time"
 // bucket's own, and is no reason to keep the window narrow. It does no I/O and reads no clock.
 type lateness struct {
 	usual time.Duration // the mean wait for an answer, of late
-	own   time.Duration // the same for requests that were sent into the narrowest window
+	own   time.Duration // the same for requests that were sent into the narrowest window, but quicker to rise
 }
 
 // latenessSamples is about how many answers each mean spans. It is under fewestGets, so that one round moves it far.
 const latenessSamples = 8
 
-func (l *lateness) note(waited time.Duration, amongFew bool) {
+// note takes in one answer. It reports whether that shows a wait to be the bucket's own which would have passed for a queue.
+//
+// A late bucket answers the narrowest window only a few times a second, while reads wait in line. So own rises at
+// once. It then lies above most of a bucket's waits if those vary, and a few long ones in a row pass for no queue.
+func (l *lateness) note(waited time.Duration, amongFew bool) (misjudged bool) {
 	l.usual += (waited - l.usual) / latenessSamples
-	if amongFew {
+	switch {
+	case !amongFew:
+	case waited > l.own:
+		misjudged = l.queued(waited) >= longWait
+		l.own = max(l.own+(waited-l.own)/2, min(waited, l.usual))
+	default:
 		l.own += (waited - l.own) / latenessSamples
 	}
 	l.own = min(l.own, 2*l.usual) // the bucket has become quicker
+	return misjudged
 }
 
 // queued returns how much of a wait for an answer was a queue. One long wait among short ones was none. It counts for

@@ -233,11 +233,14 @@ func (w *window) leaveServed(p *place, promptly bool) {
 }
 
 // noteAnswer records how long an answer's head took, and returns how much of that shows a queue.
-func (w *window) noteAnswer(p *place, waited time.Duration) time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.lateness.note(waited, p.amongFew)
-	return w.lateness.queued(waited)
+func (w *window) noteAnswer(p *place, waited time.Duration) (queued time.Duration) {
+	w.update(func() {
+		if w.lateness.note(waited, p.amongFew) && time.Since(w.throttled) > narrowFor {
+			w.narrowed = time.Time{} // it was narrowed in vain, and opens at once
+		}
+		queued = w.lateness.queued(waited)
+	})
+	return queued
 }
 
 func (w *window) ownLateness() time.Duration {

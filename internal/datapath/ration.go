@@ -45,7 +45,7 @@ const (
 	// linkedRefusal is how long a read takes to fail if its linked bucket is gone. A reader that gave back its memory
 	// sooner would have to start that wait again, so it does so only if memory is scarce.
 	linkedRefusal = 10 * time.Second
-	// Rations are sized so that a turn takes turnLength. At any moment, one stream in turnsPerRound has a turn.
+	// Rations are sized so that a turn takes turnLength. One stream in turnsPerRound has a turn: see turnsAtOnce.
 	turnLength             = 2 * time.Second
 	turnsPerRound          = 4
 	fewestTurns, mostTurns = 8, 256
@@ -157,11 +157,8 @@ func (l *bucketLine) enter(ctx context.Context, wanted extent, due time.Time) (*
 func (l *bucketLine) serve() {
 	for l.waiting.Len() > 0 {
 		t := l.waiting.Peek()
-		ration := t.cutTo(l.ration)
-		turns := min(max(fewestTurns, (l.running+l.waiting.Len())/turnsPerRound), mostTurns)
-		if l.stuck > 0 && !l.bucketIsSlow() {
-			turns = mostTurns // only a try tells which of those in line are stuck too
-		}
+		turns := l.turnsAtOnce()
+		ration := t.cutTo(l.rationAmong(turns))
 		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(ration.span().Size()) > l.memory.limit.Load() {
 			return
 		}
@@ -175,6 +172,26 @@ func (l *bucketLine) serve() {
 		t.watch = time.AfterFunc(turnLength, func() { l.review(t) })
 		close(t.decided)
 	}
+}
+
+// turnsAtOnce is how many turns may run, beside those that are stuck. At a late bucket each lasts longer, but only by
+// waiting, which takes nothing from the others. So that many more run, and a round is no longer than at a prompt one.
+func (l *bucketLine) turnsAtOnce() int {
+	turns := min(max(fewestTurns, (l.running+l.waiting.Len())/turnsPerRound), mostTurns)
+	if l.stuck > 0 && !l.bucketIsSlow() {
+		turns = mostTurns // only a try tells which of those in line are stuck too
+	}
+	return turns + int(time.Duration(turns)*l.lateness()/turnLength)
+}
+
+// rationAmong is the ration, cut so that the memory has room for so many turns if the bucket is late. A turn is then
+// long whatever its size, so fewer and larger ones would make the round too long.
+func (l *bucketLine) rationAmong(turns int) int64 {
+	if l.lateness() < quickTurn {
+		return l.ration
+	}
+	share := l.memory.limit.Load() / int64(min(turns, l.running+l.waiting.Len()))
+	return min(l.ration, max(leastRation, share))
 }
 
 // review runs when a turn is overdue. If the bucket is quick otherwise, it has stalled on just these segments. The turn

@@ -1,0 +1,103 @@
+package datapath_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath"
+	"mayfly/internal/stripe"
+)
+
+const (
+	stallLimit    = 4 * time.Second  // of the bucket's client
+	agentPatience = 25 * time.Second // for the next bytes of a download
+)
+
+// unevenBucket answers each GET after a time from least to most, however many it is sent.
+type unevenBucket struct {
+	backing.Bucket
+	least, most time.Duration
+	asked       *atomic.Int64
+}
+
+func (b unevenBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	wait := b.least + (b.most-b.least)*time.Duration(b.asked.Add(1)*37%101)/100
+	if !sleep.For(ctx, min(wait, stallLimit)) {
+		return nil, ctx.Err()
+	}
+	if wait > stallLimit {
+		return nil, backing.ErrStalled
+	}
+	return b.Bucket.GetRange(ctx, key, offset, length)
+}
+
+// readByACrowd has so many clients each read a cold object from a late bucket. It fails if a read does, or outlasts an
+// agent's patience.
+func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64) (failure error) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newBucketRig(t, 1e10, func(cfg *datapath.Config) {
+			bucket.Bucket, bucket.asked = cfg.Bucket, new(atomic.Int64)
+			inTurn := backing.WithTurns(bucket)
+			cfg.Bucket, cfg.Lateness = backing.WithRetry(inTurn), inTurn.Lateness
+			cfg.Shape, cfg.MemoryLimit = stripe.Shape{Data: 10, Rows: 64}, 2<<30
+		})
+		blobs := make([]stripe.Blob, readers)
+		for i := range blobs {
+			blobs[i] = r.NewBlob(stripe.NewContentID(), size)
+			r.must(r.Write(t.Context(), blobs[i], datapath.Writer{}, bytes.NewReader(r.data)))
+		}
+		var all errgroup.Group
+		for _, blob := range blobs {
+			all.Go(func() error { return r.readSteadily(blob) })
+		}
+		failure = all.Wait()
+	})
+	return failure
+}
+
+func (r *rig) readSteadily(blob stripe.Blob) error {
+	heard := time.Now()
+	s, err := r.Open(r.Context(), []stripe.Blob{blob}, 0, blob.Size, datapath.Intent{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	for buffer := make([]byte, stripe.MaxCell); err == nil; heard = time.Now() {
+		_, err = s.Read(buffer)
+		if waited := time.Since(heard); waited >= agentPatience {
+			return fmt.Errorf("a read waited %v for its next bytes", waited)
+		}
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+func TestACrowdOutlastsABucketThatIsSecondsLate(t *testing.T) {
+	for bucket, readers := range map[unevenBucket]int{
+		{least: 2050 * time.Millisecond, most: 4050 * time.Millisecond}: 200,
+		{least: 1050 * time.Millisecond, most: 2050 * time.Millisecond}: 400,
+		{least: 3500 * time.Millisecond, most: 3500 * time.Millisecond}: 400,
+	} {
+		if err := readByACrowd(t, bucket, readers, 200_000); err != nil {
+			t.Errorf("%v to %v late: %v", bucket.least, bucket.most, err)
+		}
+	}
+}
+
+func TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate(t *testing.T) {
+	bucket := unevenBucket{least: 3500 * time.Millisecond, most: 3500 * time.Millisecond}
+	knownissue.Allow(t, "bugs/late-bucket-refuses-cold-reads.md", readByACrowd(t, bucket, 4000, 20_000)) // more cores have a wider window
+}
