@@ -2189,3 +2189,9 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 | test | change | checked |
 | --- | --- | --- |
 | `TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain` | Its call now has the signed header that a real agent sends. Without that it is [a client's request](bugs/gateway-under-its-domain-shuts-agents-out.md), and must reach the bucket | not checked |
+
+## A linked Complete's notes go together
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork` | Its last story holds back the removal of the Complete's note by its name. It took the first removal, which was that one until [both were sent at once](bugs/linked-complete-waits-for-each-note.md) | not checked |

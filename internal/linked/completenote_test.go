@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,7 +43,7 @@ func TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork(t *testing.T) {
 			replace := b.set.config.ReplaceNote
 			var deliver func() error
 			b.set.config.ReplaceNote = func(ctx context.Context, name, old, text string) error {
-				if text != "" || deliver != nil {
+				if name != b.completeNote("k") || text != "" || deliver != nil {
 					return replace(ctx, name, old, text)
 				}
 				deliver = func() error { return replace(ctx, name, old, text) }
@@ -140,6 +141,34 @@ func TestAnObjectIsRememberedLongAfterACompleteHasFailedToReplaceIt(t *testing.T
 		}
 		if !b.remembered.Contains("k") {
 			t.Error("a day later, each read of the key still needs the bucket")
+		}
+	})
+}
+
+func TestACompleteWaitsForTheLogOnceBeforeItIsSentAndOnceAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 300 * time.Millisecond
+		const made = "<CompleteMultipartUploadResult><ETag>new-1</ETag></CompleteMultipartUploadResult>"
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				_, _ = io.Copy(io.Discard, r.Body)
+				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nETag: old\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(made), made)
+			}
+		}), nil)
+		keepNotes(b)
+		replace := b.set.config.ReplaceNote
+		var commits atomic.Int64
+		b.set.config.ReplaceNote = func(ctx context.Context, name, old, text string) error {
+			commits.Add(1)
+			time.Sleep(trip)
+			return replace(ctx, name, old, text)
+		}
+		began := time.Now()
+		r := Request{Method: http.MethodPost, Key: "k", Query: url.Values{"uploadId": {"upload"}}, Header: http.Header{}}
+		_, err := b.Change(t.Context(), r, bodyOf(strings.NewReader("parts"), 5), patientClient())
+		if took := time.Since(began); err != nil || commits.Load() != 4 || took >= 3*trip {
+			t.Errorf("its %d commits took %v: %v", commits.Load(), took, err)
 		}
 	})
 }

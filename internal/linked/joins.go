@@ -82,11 +82,8 @@ func (c *change) editJoins(ctx context.Context, edit func([]join) ([]join, error
 	return err
 }
 
-// noteJoin comes under the key's lock, before a change is sent with those conditions.
+// noteJoin puts a Complete with those conditions on the key's list.
 func (c *change) noteJoin(ctx context.Context, conditions http.Header) error {
-	if !c.request.completes() {
-		return nil
-	}
 	own := join{Key: c.request.Key, Upload: c.request.Query.Get("uploadId"), Match: strings.Join(conditions.Values("If-Match"), ","), Try: rand.Text()}
 	return c.editJoins(ctx, func(joins []join) ([]join, error) {
 		isEarlierTry := func(j join) bool { return j.Key == own.Key && j.Upload == own.Upload && j.Match == own.Match }
@@ -104,7 +101,7 @@ func (c *change) noteJoin(ctx context.Context, conditions http.Header) error {
 
 // forgetJoins takes a Complete whose outcome is known off the list. If it has succeeded, no earlier try of it can.
 func (c *change) forgetJoins(ctx context.Context, outcome error) {
-	if !c.request.completes() || c.inDoubt || outcome != nil && c.joins == nil {
+	if outcome != nil && c.joins == nil {
 		return
 	}
 	c.dropJoins(ctx, func(j join) bool {

@@ -36,6 +36,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/object"
 )
 
@@ -122,8 +124,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	})
 	defer c.unlock()
 	answer, err := c.run(sending)
-	c.forgetComplete(sending, err)
-	c.forgetJoins(sending, err)
+	c.forgetNotes(sending, err)
 	if err == nil || statusOf(err) != 0 { // the client will take either for the outcome of its call
 		if err := cmp.Or(recorded.wait(sending), b.CheckPlace()); err != nil {
 			return nil, err
@@ -309,10 +310,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		if err != nil {
 			return "", err
 		}
-		if err := c.noteJoin(ctx, r.Header); err != nil {
-			return "", err
-		}
-		return trailer, c.noteComplete(ctx, r.Header)
+		return trailer, c.leaveNotes(ctx, r.Header)
 	})
 	x := c.newChange(ctx, c.mustStop)
 	c.latest.Store(x)
@@ -330,6 +328,29 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 		}
 	}
 	return answer, err
+}
+
+// leaveNotes comes under the key's lock, before a change is sent with those conditions. A Complete has two notes.
+// They share one trip to the log, since each try needs them anew, and all that wait for the key wait for that too.
+func (c *change) leaveNotes(ctx context.Context, conditions http.Header) error {
+	if !c.request.completes() {
+		return nil
+	}
+	var notes errgroup.Group
+	notes.Go(func() error { return c.noteJoin(ctx, conditions) })
+	notes.Go(func() error { return c.noteComplete(ctx, conditions) })
+	return notes.Wait()
+}
+
+// forgetNotes removes a Complete's notes, if its outcome is known.
+func (c *change) forgetNotes(ctx context.Context, outcome error) {
+	if !c.request.completes() || c.inDoubt {
+		return
+	}
+	var notes sync.WaitGroup
+	notes.Go(func() { c.forgetJoins(ctx, outcome) })
+	notes.Go(func() { c.forgetComplete(ctx, outcome) })
+	notes.Wait()
 }
 
 // deleteAbsent sends nothing, since no condition could keep it from a later version. The key must have been seen absent under the lock.

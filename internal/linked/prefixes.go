@@ -174,9 +174,9 @@ func mayBeReplaced(note, etag string) bool {
 	return note != "" && (!strings.HasPrefix(note, noteStart) || strings.Contains(note, etag))
 }
 
-// noteComplete comes under the key's lock, before a Complete is sent with those conditions.
+// noteComplete notes which version a Complete with those conditions may replace.
 func (c *change) noteComplete(ctx context.Context, conditions http.Header) error {
-	if !c.request.completes() || conditions.Get("If-None-Match") == object.Any {
+	if conditions.Get("If-None-Match") == object.Any {
 		return nil
 	}
 	name := c.completeNote(c.request.Key)
@@ -202,7 +202,7 @@ func (c *change) noteComplete(ctx context.Context, conditions http.Header) error
 // forgetComplete removes the note of a Complete whose outcome is known. One that has failed puts the earlier note back.
 // One that has succeeded need not, since it has broken the condition of any earlier Complete.
 func (c *change) forgetComplete(ctx context.Context, outcome error) {
-	if c.note == "" || c.inDoubt {
+	if c.note == "" {
 		return
 	}
 	var left string

@@ -226,6 +226,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway served a linked object that a long Complete had replaced under a new immutable prefix](linked-complete-outlasts-the-handover.md)
 - [A linked Complete that outlasted its lock revived a deleted key](linked-complete-revives-a-key.md)
 - [On versitygw, a linked Complete was acknowledged although it had made no object](linked-complete-that-made-nothing.md)
+- [A linked Complete that lost races to direct writers stalled for over 3 s](linked-complete-waits-for-each-note.md)
 - [On versitygw, some linked keys could never be written again](linked-condition-never-holds.md)
 - [On versitygw, a deleted version met a client's conditions, and a copy onto itself revived it](linked-conditions-over-a-marker.md)
 - [A copy to or from a linked bucket lost its source's checksum](linked-copy-drops-checksum.md)
