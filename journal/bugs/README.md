@@ -406,6 +406,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A bucket that was put back while a checkpoint was being written lost its restored log](put-back-during-a-checkpoint.md)
 - [Tokens with a quoted expiry were refused](quoted-expiry-is-refused.md)
 - [Among many writers of one key, copies and taggings got 503](racing-writers-are-refused.md)
+- [At the bucket's rate limit, `status` said that sound members cannot use the bucket](rate-limit-passes-for-a-lost-bucket.md)
 - [At the bucket's rate limit the commit log starves](rate-limit-starves-the-log.md)
 - [At the bucket's rate limit, reads of the log left a third of the stored writes unconfirmed](confirmations-starve-writes-at-the-rate-limit.md)
 - [A thousand leftover challenges hid the store's id](challenges-hide-the-epochs.md)

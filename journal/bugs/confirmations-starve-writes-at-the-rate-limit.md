@@ -32,4 +32,4 @@ Reading an intent's entry as soon as it is staged would share that read too. It 
 
 **Cost.** For a second after such a refusal, a write takes up to 200 ms longer.
 
-**Also seen.** In most of these runs, the witnessed one of 505ead59 among them, `status` now and then said that members cannot use the bucket. That was not traced.
+**Also seen.** In most of these runs, the witnessed one of 505ead59 among them, `status` now and then said that members cannot use the bucket. [That had another cause](rate-limit-passes-for-a-lost-bucket.md).

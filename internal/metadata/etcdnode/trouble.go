@@ -7,10 +7,14 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/history"
 )
+
+// throttledPause leaves a look about ten tries.
+const throttledPause = 150 * time.Millisecond
 
 // watchBucket looks at the bucket every watchEvery, whether this member leads or not. It answers
 // challenges, ends the process if its epoch has been replaced, and says when it cannot use the bucket.
@@ -37,7 +41,12 @@ func (l *incarnation) watchBucket(ctx context.Context, s *server) {
 
 func (l *incarnation) lookAtBucket(ctx context.Context, etcd clientv3.KV) error {
 	bucket := l.member.cfg.Bucket
-	if err := l.defend(ctx, etcd); err != nil || !bucket.InDoubt() {
+	err := l.defend(ctx, etcd)
+	// A bucket at its rate limit refuses some requests of every node. Only a member that gets none through is in trouble.
+	for began := time.Now(); errors.Is(err, backing.ErrThrottled) && time.Since(began) < watchEvery && sleep.For(ctx, throttledPause); {
+		err = l.defend(ctx, etcd)
+	}
+	if err != nil || !bucket.InDoubt() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, history.RequestLimit)
