@@ -2195,3 +2195,9 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 | test | change | checked |
 | --- | --- | --- |
 | `TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork` | Its last story holds back the removal of the Complete's note by its name. It took the first removal, which was that one until [both were sent at once](bugs/linked-complete-waits-for-each-note.md) | not checked |
+
+## A leader that had no note yet
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket` | It also waits for the leader's note before it stops the bucket. On busy cores it had failed in 8 of 27 runs. In the 14 that were watched, it failed just in the three whose leader had none: the two others had been enough for the first entry. A real leader writes each entry to the bucket, and so can review that. With the wait, 24 of 24 passed | not checked |

@@ -27,9 +27,9 @@ func TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket(t *testing.T) {
 	}
 	c.await("an entry is acknowledged", acknowledged)
 	var note *lineage.Note
-	c.await("the member has a note", func() bool {
+	c.await("the member and the leader have notes", func() bool {
 		note = c.status(joiner).Note
-		return note != nil
+		return note != nil && c.status(leader).Note != nil // the two others may have been enough for that entry
 	})
 	c.kill(joiner)
 	notebook := lineage.NewNotebook(c.nodes[joiner].Dir)
