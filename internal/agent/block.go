@@ -15,11 +15,15 @@ import (
 
 	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
 // quietLimit is how long a gateway may send nothing before its health is looked at.
 const quietLimit = 100 * time.Millisecond
+
+// lastSourceGrace is how long the only gateway with a block's bytes may be silent. It leaves time to look for them in memory within 3 s.
+const lastSourceGrace = time.Second
 
 var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", object.ErrChanged)
 
@@ -55,6 +59,7 @@ type block struct {
 	// up as soon as a few gateways have refused, where it would otherwise keep trying.
 	impatient bool
 	secured   string // its protocol.SecuredHeader, if any
+	mayVanish bool   // its plan has said that it is of a linked object which can be replaced
 
 	next, end int64   // the offsets in the body of the bytes that are still to come
 	source    *answer // nil when it has to be replaced
@@ -120,8 +125,7 @@ func (b *block) Open() error { return b.findSource(!b.impatient, nil) }
 // extra is added to each request.
 func (b *block) findSource(insist bool, extra http.Header) error {
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
-	secured := b.secured
-	resume := func(ctx context.Context, address string, spill bool) (*answer, error) {
+	resume := func(ctx context.Context, address string, spill bool, secured string) (*answer, error) {
 		r := b.signer.own(ctx, b.holder, http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
@@ -145,17 +149,18 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 	var err error
 	if quiet := b.source; quiet != nil {
 		b.source = nil // the search closes it, unless it wins
-		s := b.newSearch(b.ctx, plan)
-		s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) { return await(ctx, quiet) })
-		found, err = s.run(func(ctx context.Context, address string) (*answer, error) {
-			rival, err := resume(ctx, address, false)
+		found, err = b.race(plan, quiet, func(ctx context.Context, address, secured string) (*answer, error) {
+			rival, err := resume(ctx, address, false, secured)
 			if err != nil || !rival.holds(length) {
 				return rival, err
 			}
 			return await(ctx, rival)
 		})
 	} else {
-		found, err = b.askHome(b.ctx, plan, resume)
+		secured := b.secured
+		found, err = b.askHome(b.ctx, plan, func(ctx context.Context, address string, spill bool) (*answer, error) {
+			return resume(ctx, address, spill, secured)
+		})
 	}
 	if err != nil {
 		return err
@@ -170,6 +175,50 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 	}
 	b.source = found
 	b.trace.request = found.Header.Get("X-Amz-Request-Id")
+	return nil
+}
+
+// race returns a quiet source once it has sent more, or else the first rival that does.
+//
+// Unless the agent itself has secured the download, that source may be the last one with the bytes of a replaced linked
+// object. So while it lasts, a rival wins only by securing all the rest, and its word that they are gone ends nothing.
+func (b *block) race(plan route.Search, quiet *answer, ask func(ctx context.Context, address, secured string) (*answer, error)) (*answer, error) {
+	secured, demanded := b.secured, b.secured
+	if b.mayVanish && secured == "" {
+		demanded = protocol.ByGateway
+	}
+	var broken atomic.Bool
+	s := b.newSearch(b.ctx, plan)
+	s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) {
+		source, err := await(ctx, quiet)
+		broken.Store(err != nil)
+		return source, err
+	})
+	return s.run(func(ctx context.Context, address string) (*answer, error) {
+		if secured != protocol.ByAgent && !broken.Load() {
+			rival, err := ask(ctx, address, demanded)
+			if err != nil || !rival.gone() {
+				return rival, err
+			}
+			rival.close()
+			if err := b.awaitLoss(ctx, quiet.address, &broken); err != nil {
+				return nil, err
+			}
+		}
+		return ask(ctx, address, secured)
+	})
+}
+
+// awaitLoss returns nil once a source is broken, or its gateway has been silent for lastSourceGrace.
+func (b *block) awaitLoss(ctx context.Context, address string, broken *atomic.Bool) error {
+	for silence := time.Duration(0); silence < lastSourceGrace && !broken.Load(); silence += lookAgain {
+		if !sleep.For(ctx, lookAgain) {
+			return ctx.Err()
+		}
+		if b.monitor.awaitedHealth(address) != route.Silent {
+			silence = 0
+		}
+	}
 	return nil
 }
 

@@ -175,7 +175,7 @@ func takeTicket(header http.Header) string {
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
 	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, holder: d.holder, key: key, slack: d.slack, next: from, end: to}
 	if d.place.MayVanish {
-		b.secured = protocol.ByAgent
+		b.secured, b.mayVanish = protocol.ByAgent, true
 	}
 	return b
 }

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/protocol"
+	"mayfly/internal/agent/route"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -22,10 +25,15 @@ import (
 
 // linkedKey is the one key of the linked bucket refs. Memory has only its present version.
 type linkedKey struct {
-	data atomic.Pointer[pattern]
-	gets atomic.Int64 // that the bucket has had
+	bucket *httptest.Server // all gateways link the same
+	data   atomic.Pointer[pattern]
+	gets   atomic.Int64 // that the bucket has had
 	// onOpen, if set, sees the offset of each read from memory first.
 	onOpen atomic.Pointer[func(offset int64)]
+	// lateAt, if set, is the offset before which the bucket's GETs stall for longer than an agent waits to ask elsewhere.
+	lateAt atomic.Int64
+	// remains, if set, is all that memory has of its version once that is replaced, even for reads that have begun.
+	remains atomic.Pointer[pattern]
 }
 
 func (k *linkedKey) put(size int64) *pattern {
@@ -48,13 +56,54 @@ func (k *linkedKey) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		k.gets.Add(1)
 	}
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data.block[:16]))
-	http.ServeContent(w, r, "k.bin", time.Unix(1e9, 0), io.NewSectionReader(data, 0, data.to))
+	http.ServeContent(w, r, "k.bin", time.Unix(1e9, 0), io.NewSectionReader(lateBucket{data, k.lateAt.Load()}, 0, data.to))
+}
+
+type lateBucket struct {
+	*pattern
+	lateAt int64
+}
+
+func (b lateBucket) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < b.lateAt && b.lateAt <= offset+int64(len(buffer)) {
+		time.Sleep(route.HedgeReadyAfter + time.Second)
+	}
+	return b.pattern.ReadAt(buffer, offset)
+}
+
+// fading is a read from memory under linkedKey.remains.
+type fading struct {
+	*pattern
+	key  *linkedKey
+	size int64
+}
+
+func (f fading) isLost() bool {
+	remains := f.key.remains.Load()
+	return f.key.data.Load().to != f.size && (f.from < remains.from || f.from >= remains.to)
+}
+
+func (f fading) WriteTo(w io.Writer) (sent int64, err error) {
+	for err == nil && f.from < f.to {
+		if f.isLost() {
+			return sent, object.ErrChanged
+		}
+		var n int64
+		n, err = io.CopyN(w, f.pattern, min(100_000, f.to-f.from))
+		sent += n
+	}
+	return sent, err
 }
 
 // open tells versions apart by their sizes.
 func (k *linkedKey) open(blob stripe.Blob, offset, length int64) (store.Stream, error) {
 	if see := k.onOpen.Load(); see != nil {
 		(*see)(offset)
+	}
+	if remains := k.remains.Load(); remains != nil {
+		if f := (fading{remains.cut(offset, offset+length), k, blob.Size}); !f.isLost() {
+			return f, nil
+		}
 	}
 	data := k.data.Load()
 	if blob.Size != data.to {
@@ -64,10 +113,13 @@ func (k *linkedKey) open(blob stripe.Blob, offset, length int64) (store.Stream, 
 }
 
 func (s *site) link(inside *store.Store) *linked.Set {
-	bucket := httptest.NewServer(&s.tier.linked)
-	s.t.Cleanup(bucket.Close)
+	key := &s.tier.linked
+	if key.bucket == nil {
+		key.bucket = httptest.NewServer(key)
+		s.t.Cleanup(key.bucket.Close)
+	}
 	links, err := linked.New(s.t.Context(), linked.Config{
-		Links:  []linked.Link{{Bucket: "refs", Endpoint: bucket.URL, AccessKey: "link", SecretKey: "secret", Users: []string{"ada"}, IsS3: true}},
+		Links:  []linked.Link{{Bucket: "refs", Endpoint: key.bucket.URL, AccessKey: "link", SecretKey: "secret", Users: []string{"ada"}, IsS3: true}},
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Spool: &spool.Disk{Dir: s.t.TempDir(), Limit: 1 << 30}, Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 		Note: inside.LinkedSource, SetNote: inside.SetLinkedSource, ReplaceNote: inside.ReplaceNote,
@@ -118,6 +170,52 @@ func TestADownloadInBlocksOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T)
 			s.expect(response, 206, data.cut(7, c.size-2))
 		})
 	}
+}
+
+func TestADownloadKeepsTheLateGatewayThatAloneHasItsReplacedVersion(t *testing.T) {
+	t.Parallel()
+	const size, lateAt, handOverTime = 60 << 20, 50 << 20, blocks.Life + time.Second
+	for name, c := range map[string]struct {
+		before   time.Duration // for which the client takes nothing
+		from, to int64         // what memory still has
+	}{
+		"with a spare":                       {},
+		"handed over":                        {before: handOverTime},
+		"handed over, and a little is there": {before: handOverTime, from: lateAt - 2<<20, to: lateAt + 2<<20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, options{gateways: 2, linked: true, memory: 128 << 20})
+			key := &s.tier.linked
+			data := key.put(size)
+			key.lateAt.Store(lateAt)
+			key.remains.Store(data.cut(c.from, c.to))
+			response := s.open("GET /refs/k")
+			time.Sleep(c.before)
+			key.put(2 << 20)
+			s.expect(response, 200, data)
+		})
+	}
+}
+
+func TestAReplacedVersionComesFromMemoryIfItsGatewayFallsSilent(t *testing.T) {
+	s := newSite(t, options{gateways: 2, linked: true, memory: 128 << 20})
+	key := &s.tier.linked
+	data := key.put(60 << 20)
+	key.remains.Store(data)
+	var holder atomic.Pointer[gateway]
+	for _, g := range s.gateways {
+		g.relayed.Store(func(request []byte) {
+			if bytes.Contains(request, []byte(protocol.SecuredHeader+": "+protocol.ByGateway)) {
+				holder.CompareAndSwap(nil, g)
+			}
+		})
+	}
+	response := s.open("GET /refs/k")
+	s.eventually("the download is handed over", func() bool { return holder.Load() != nil })
+	time.Sleep(time.Second)
+	key.put(2 << 20)
+	holder.Load().pause()
+	s.expect(response, 200, data)
 }
 
 func TestADownloadWhoseLastBlockIsGoneAtOnceGetsTheNewVersion(t *testing.T) {
