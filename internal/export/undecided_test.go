@@ -17,6 +17,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )
@@ -99,17 +100,40 @@ func TestAStoreThatIsPausedAsAWholeIsNotTakenForStopped(t *testing.T) {
 	must(t, exportAmidAWrite(t, true))
 }
 
+// keepAGatewayRunning gives the signs of one that has lost the catalog.
+func (r *rig) keepAGatewayRunning() {
+	for sleep.For(r.t.Context(), 2*time.Second) {
+		r.source.Put(r.t.Context(), "gateways/a-b=cut-off", backing.AnyEncryption)
+	}
+}
+
+func TestAnExportPassesOverNoEntryThatHasOnlyItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		r.put("k", 1)
+		last, _ := r.put("k", 2)
+		r.stopLog()
+		head, err := r.Catalog.Head(t.Context())
+		must(t, err)
+		marks := slices.DeleteFunc(r.source.Keys(), func(key string) bool { return !strings.HasPrefix(key, history.MarkPrefix) })
+		must(t, r.source.Delete(t.Context(), append(marks, history.Numbered(history.LogPrefix, head.Number))...))
+		r.export("")
+		r.expectFiles(map[string][]byte{"k": last})
+
+		go r.keepAGatewayRunning()
+		r.wantedEnd = rebuild.ErrUndecidedEntry
+		r.export("")
+		r.expectFiles(map[string][]byte{"k": last})
+	})
+}
+
 func TestAWriteThatARunningStoreMayYetCancelIsLeftOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startRig(t)
 		decided, _ := r.put("decided", 1)
 		r.put("undecided", 70_000)
 		r.stopLog()
-		go func() {
-			for sleep.For(t.Context(), 2*time.Second) {
-				r.source.Put(t.Context(), "gateways/a-b=cut-off", backing.AnyEncryption)
-			}
-		}()
+		go r.keepAGatewayRunning()
 		began := time.Now()
 		if r.export("decided"); time.Since(began) > time.Second {
 			t.Errorf("the export of another key took %v", time.Since(began))

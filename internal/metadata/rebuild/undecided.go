@@ -14,6 +14,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 	firstPause = 50 * time.Millisecond
 	lastPause  = time.Second
 )
+
+// ErrUndecidedEntry says that a view would lack an entry whose writes may have been acknowledged.
+var ErrUndecidedEntry = errors.New("the store's log stands still at an entry that has only its copy: start the members, or stop every node, and try again")
 
 // Guess is what a view has decided in the log's place.
 type Guess struct {
@@ -122,6 +126,9 @@ func (v *View) guessFates(ctx context.Context, stopped bool) (Fates, error) {
 	}
 	if v.lastEntry != snapshot.Head.Number {
 		return nil, v.startOver(ctx)
+	}
+	if v.atLoneCopy {
+		return nil, ErrUndecidedEntry
 	}
 	for _, in := range writes {
 		// From level 1 on, nobody is told of a version before it is claimed. So the key still has the one before, whatever comes next.

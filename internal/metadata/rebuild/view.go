@@ -49,7 +49,7 @@ func OpenViewOf(ctx context.Context, bucket backing.Bucket, wanted catalog.Range
 	}
 	v.wanted = wanted
 	if err := v.Advance(ctx); err != nil {
-		return nil, errors.Join(err, v.Close())
+		return nil, cmp.Or(err, v.Close())
 	}
 	return v, nil
 }
