@@ -58,4 +58,4 @@ The case of the 403 passed at first, because a simulated member never noticed th
 `TestARebuildFromANamelessLogServesNoVersionThatAWriteMayHaveReplaced` in `internal/metadata/commitlog` has the keys in doubt.
 
 **Cost.** 15 bytes an entry, and one tombstone in the tables. A judge whose predecessor's entry lands just before its own now loses that number, which costs about three trips.
-If a quiet store of 505ead59 is stopped for its upgrade, a key can be in doubt whose last write failed while the log was slow, or before the bucket was copied, or was a copy that lost a race for its source.
+If a quiet store of 505ead59 is stopped for its upgrade, a key can be in doubt whose last write failed while the log was slow, or before the bucket was copied, or was [a copy that lost a race for its source](refused-copy-is-doubted-at-an-upgrade.md).

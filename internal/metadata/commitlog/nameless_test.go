@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/backup"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -457,6 +458,23 @@ func TestAStaleIntentThatIsDatedAheadDoesNotPassForWithdrawn(t *testing.T) {
 			t.Error("the key is not in doubt")
 		}
 	})
+}
+
+func TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		s := newOldStore(t)
+		s.commit(s.put("copy", 7000))
+		s.cancel(s.copyOfSource(), false, func(e *catalog.Entry) { e.Buckets = []object.BucketRef{s.ref} })
+		s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
+		refusal, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{s.plain(s.copyOfSource())})
+		must(t, err)
+		s.log(refusal)
+		if s.sizeOf(rebuilt(t, s.bucket), "copy") != 7000 {
+			failure = errors.New("the target of a refused copy is in doubt")
+		}
+	})
+	knownissue.Expect(t, "bugs/refused-copy-is-doubted-at-an-upgrade.md", failure)
 }
 
 func TestAStaleOrMetIntentDoesNotPassForWithdrawn(t *testing.T) {
