@@ -25,11 +25,12 @@ func (e Entry) SegmentOf(b stripe.Blob) (index int, _ stripe.Segment, ok bool) {
 	return 0, stripe.Segment{}, false
 }
 
-// GetSegment returns a segment's bytes only if they are sound.
+// GetSegment returns a segment's bytes only if they are sound. It reads spoilt ones twice, since they may have been changed on the way.
 func GetSegment(ctx context.Context, b Bucket, s stripe.Stripe, segment stripe.Segment) ([]byte, error) {
-	data, err := b.Get(ctx, segment.Key)
-	if err == nil && !s.VerifySegment(segment, data) {
-		return nil, ErrSpoilt
+	for range 2 {
+		if data, err := b.Get(ctx, segment.Key); err != nil || s.VerifySegment(segment, data) {
+			return data, err
+		}
 	}
-	return data, err
+	return nil, ErrSpoilt
 }

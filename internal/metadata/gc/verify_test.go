@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -82,6 +83,29 @@ func TestAuditTakesNoPassingFailureForDamage(t *testing.T) {
 		return backingtest.None
 	})
 	if read, err := AuditBytes(t.Context(), r.Catalog, r.Backing, time.Now()); err != nil || read.DamagedCount > 0 || read.Unread != nil {
+		t.Errorf("%+v, %v", read, err)
+	}
+}
+
+// garblingOnce changes one bit of the first download of a key.
+type garblingOnce struct {
+	backing.Bucket
+	key  string
+	done atomic.Bool
+}
+
+func (g *garblingOnce) Get(ctx context.Context, key string) ([]byte, error) {
+	data, err := g.Bucket.Get(ctx, key)
+	if err == nil && key == g.key && !g.done.Swap(true) {
+		data = append([]byte{data[0] ^ 1}, data[1:]...)
+	}
+	return data, err
+}
+
+func TestAuditTakesNoGarbledDownloadForDamage(t *testing.T) {
+	r := newRig(t)
+	way := &garblingOnce{Bucket: r.Backing, key: r.put("sound", nil).Blobs[0].SegmentKeys()[0]}
+	if read, err := AuditBytes(t.Context(), r.Catalog, way, time.Now()); err != nil || read.DamagedCount > 0 || !way.done.Load() {
 		t.Errorf("%+v, %v", read, err)
 	}
 }
