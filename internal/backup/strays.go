@@ -4,6 +4,9 @@ package backup
 // to depend on another key, so that run's manifest and marks still land, and may have higher numbers than the new
 // backup's. They are strays. The run takes them back, and in case it is killed first, every reader knows them too:
 // a run stores its draft before that look, so a stray has lost its draft, and its record.
+//
+// A later backup that is being synced into a copy of an earlier one has no draft yet either, and must not be passed over.
+// In the order of the keys, its note under history.AppliedPrefix comes alone, and its record comes before all else.
 
 import (
 	"bytes"
@@ -15,6 +18,7 @@ import (
 	"mayfly/internal/metadata/checkpoint"
 	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/object"
 )
 
 // strays returns the keys that hide a finished backup. While a target has several runs' records it
@@ -29,7 +33,7 @@ func strays(ctx context.Context, bucket backing.Bucket) (keys []string, _ error)
 		return nil, err
 	}
 	var finished uint64
-	undrafted := map[string]uint64{}
+	undrafted, published := map[string]uint64{}, map[uint64]bool{}
 	for _, prefix := range []string{history.ManifestPrefix, history.AppliedPrefix, history.MarkPrefix} {
 		err := backing.Walk(ctx, bucket, prefix, "", func(e backing.Entry) error {
 			number, ok := history.NumberIn(e.Key, prefix)
@@ -38,6 +42,7 @@ func strays(ctx context.Context, bucket backing.Bucket) (keys []string, _ error)
 			}
 			if ok && !slices.Contains(drafts, number) {
 				undrafted[e.Key] = number
+				published[number] = published[number] || prefix != history.AppliedPrefix
 			} else if ok && prefix == history.MarkPrefix {
 				finished = max(finished, number)
 			}
@@ -48,18 +53,30 @@ func strays(ctx context.Context, bucket backing.Bucket) (keys []string, _ error)
 		}
 	}
 	for key, number := range undrafted {
-		if finished > 0 && number > finished {
+		if finished > 0 && number > finished && published[number] {
 			keys = append(keys, key)
 		}
 	}
 	if len(keys) == 0 {
 		return nil, nil
 	}
+	if ours, err := mayBeOfRun(ctx, bucket, finished, runs[0]); !ours {
+		return nil, err
+	}
 	// A store's marks have no drafts either. It makes none before it has noted its start, so this look comes last.
 	if _, isStore, err := backing.First(ctx, bucket, history.StartPrefix); isStore || err != nil {
 		return nil, err
 	}
 	return keys, nil
+}
+
+// mayBeOfRun reports whether a run's record allows its checkpoint that number. One that cannot be read allows none.
+func mayBeOfRun(ctx context.Context, bucket backing.Bucket, number, run uint64) (bool, error) {
+	record, err := readRun(ctx, bucket, run)
+	if errors.Is(err, ErrRefused) || errors.Is(err, object.ErrKeyRefused) || errors.Is(err, backing.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && number >= record.Reached+run, err
 }
 
 func discardStrays(ctx context.Context, bucket backing.Bucket) error {

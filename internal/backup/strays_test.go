@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,30 @@ func TestALateManifestHidesNoBackupInATargetThatWasEmptied(t *testing.T) {
 				s.backUp(to)
 				expectOneOf(t, to, s.written)
 			})
+		})
+	}
+}
+
+func TestALaterBackupThatIsHalfSyncedOverAnEarlierOneIsNoStray(t *testing.T) {
+	for _, deletes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, s, to := t.Context(), newSite(t, "a", "b"), backingtest.New()
+			s.backUp(to)
+			kept := copyOf(t, to)
+			s.put("a")
+			s.checkpoint()
+			s.backUp(to)
+			for _, key := range slices.Compact(slices.Sorted(slices.Values(append(kept.Keys(), to.Keys()...)))) {
+				if data, err := to.Get(ctx, key); err == nil {
+					must(t, kept.Put(ctx, key, backing.AnyEncryption, data))
+				} else if deletes {
+					must(t, kept.Delete(ctx, key))
+				}
+				if found, err := strays(ctx, kept); err != nil || found != nil {
+					t.Errorf("once the sync has passed %s, %q pass for strays (%v)", key, found, err)
+				}
+			}
+			expectOneOf(t, kept, s.written)
 		})
 	}
 }

@@ -74,7 +74,10 @@ func (r *run) claim(ctx context.Context) (target, error) {
 	if last == 0 {
 		err = checkEmpty(ctx, bucket)
 	} else {
-		earlier, err = readRun(ctx, bucket, last, of)
+		earlier, err = readRun(ctx, bucket, last)
+	}
+	if last > 0 && err == nil && !earlier.Of.Is(of) {
+		err = fmt.Errorf("%w: it is a backup of %v, and not of %v", ErrRefused, earlier.Of, of)
 	}
 	if errors.Is(err, object.ErrKeyRefused) {
 		err = r.knowByTrace(ctx, err)
@@ -120,8 +123,7 @@ func checkEmpty(ctx context.Context, bucket backing.Bucket) error {
 	return err
 }
 
-// readRun fails unless the run was of that store.
-func readRun(ctx context.Context, bucket backing.Bucket, run uint64, of identity.Store) (record runRecord, _ error) {
+func readRun(ctx context.Context, bucket backing.Bucket, run uint64) (record runRecord, _ error) {
 	key := history.Numbered(identity.BackupPrefix, run)
 	data, err := bucket.Get(ctx, key)
 	if err != nil {
@@ -129,9 +131,6 @@ func readRun(ctx context.Context, bucket backing.Bucket, run uint64, of identity
 	}
 	if err := json.Unmarshal(data, &record); err != nil {
 		return record, fmt.Errorf("%w: %s", ErrRefused, checkpoint.Unreadable(key, err))
-	}
-	if !record.Of.Is(of) {
-		return record, fmt.Errorf("%w: it is a backup of %v, and not of %v", ErrRefused, record.Of, of)
 	}
 	return record, nil
 }
