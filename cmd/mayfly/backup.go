@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"mayfly/internal/backing"
@@ -115,11 +116,15 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 
 func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backing.Bucket, logger *slog.Logger) (backup.Result, error) {
 	uplink := backing.NewUplink()
+	checkCopies := sync.OnceValue(func() error { return backing.CheckCopies(ctx, target) })
 	cfg := backup.Config{
 		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(uplink.Around(target)), TargetName: c.targetName(),
 		Progress: &backup.Progress{}, Logger: logger, TrustTarget: c.TrustTarget,
 		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
+			if err := checkCopies(); err != nil {
+				return err
+			}
 			return backing.CopySegment(ctx, s.bare, target, key, sum)
 		},
 		ReplaceSegment: func(ctx context.Context, key string, data []byte) error {

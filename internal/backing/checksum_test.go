@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mayfly/internal/backing"
 )
@@ -114,6 +115,37 @@ func TestAServerMayRefuseToCopyInAnyWords(t *testing.T) {
 			bucket := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
 			if err := backing.CopySegment(t.Context(), bucket, bucket, "00/segment", 0); errors.Is(err, backing.ErrRejected) != refuses {
 				t.Errorf("%d gives %v", status, err)
+			}
+		})
+	}
+}
+
+func TestACopiedSegmentReplacesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket, began := serve(t, (&plainServer{}).ServeHTTP), time.Now()
+		if err := bucket.Put(t.Context(), "00/segment", backing.AnyEncryption, []byte("sound")); err != nil {
+			t.Fatal(err)
+		}
+		err := backing.RetryLong(t.Context(), func() error { return backing.CopySegment(t.Context(), bucket, bucket, "00/segment", 0) })
+		if !errors.Is(err, backing.ErrExists) || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAServerMustShowThatItsCopiesReplaceNothing(t *testing.T) {
+	for ignores, want := range map[bool]error{false: nil, true: backing.ErrRejected} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := &plainServer{}, &plainServer{}
+			bucket := backing.Spread(serve(t, first.ServeHTTP), serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if ignores && r.Header.Get("X-Amz-Copy-Source") != "" {
+					io.WriteString(w, "<CopyObjectResult/>")
+					return
+				}
+				second.ServeHTTP(w, r)
+			}))
+			if err := backing.CheckCopies(t.Context(), bucket); !errors.Is(err, want) {
+				t.Errorf("a server ignores the condition: %v; verdict %v", ignores, err)
 			}
 		})
 	}

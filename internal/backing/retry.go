@@ -71,7 +71,8 @@ func (r longRetrying) Head(ctx context.Context, key string, required object.Encr
 // RetryLong treats a request that is safe to repeat as WithLongRetry would. It returns the last
 // try's error, since its callers act on a refusal, and the fate of earlier tries does not matter to them.
 func RetryLong(ctx context.Context, request func() error) (last error) {
-	_ = retry(ctx, longRetryPeriod, mayPass, func() error {
+	worthRepeating := func(err error) bool { return mayPass(err) && !errors.Is(err, ErrExists) }
+	_ = retry(ctx, longRetryPeriod, worthRepeating, func() error {
 		last = request()
 		return last
 	})

@@ -55,7 +55,7 @@ type Config struct {
 	TargetName     string
 	// Prepare fails if the target, which is known to be a backup by then, is unfit to become a store.
 	Prepare func(context.Context) error
-	// CopyOnServer is backing.CopySegment for the two buckets.
+	// CopyOnServer is backing.CopySegment for the two buckets, after backing.CheckCopies.
 	CopyOnServer func(ctx context.Context, key string, sum uint32) error
 	// ReplaceSegment is backing.ReplaceSegment for the target.
 	ReplaceSegment func(ctx context.Context, key string, data []byte) error

@@ -160,6 +160,27 @@ func TestACopyThatItsServerDoesNotVouchForIsReadBack(t *testing.T) {
 	}
 }
 
+func TestACopyThatFindsItsKeyTakenIsReadBack(t *testing.T) {
+	for _, garbled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, to := newSite(t, "a"), backingtest.New()
+			cfg := s.config(to)
+			cfg.CopyOnServer = func(ctx context.Context, key string, _ uint32) error {
+				data, err := s.bucket.Get(ctx, key)
+				if garbled {
+					data[0]++
+				}
+				return errors.Join(err, to.Put(ctx, key, backing.AnyEncryption, data), backing.ErrExists)
+			}
+			result, err := Run(t.Context(), cfg)
+			if err != nil || result.Copied != 1 {
+				t.Errorf("it has copied %d segments: %v", result.Copied, err)
+			}
+			expectOneOf(t, to, s.written)
+		})
+	}
+}
+
 func TestABackupOpensWithoutAnyOneObjectButASegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()

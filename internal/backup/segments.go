@@ -253,7 +253,7 @@ func (r *run) supply(ctx context.Context, l lack) error {
 			return nil
 		}
 		switch err := r.verify(ctx, l.stripe, l.Segment); {
-		case errors.Is(err, backing.ErrSpoilt), errors.Is(err, object.ErrKeyRefused): // a new copy gets the target's present key
+		case needsMending(err):
 			send = r.mendSegment
 		case errors.Is(err, backing.ErrRejected) && !r.TrustTarget:
 			return fmt.Errorf("read the target, which --trust-target spares: %w", err)
@@ -269,13 +269,15 @@ func (r *run) supply(ctx context.Context, l lack) error {
 	return err
 }
 
-// verify reads a segment of the target, and once more if it seems spoilt, since it may have been changed on the way.
+// verify reads a segment of the target.
 func (r *run) verify(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	_, err := backing.GetSegment(ctx, r.target, s, segment)
-	if errors.Is(err, backing.ErrSpoilt) {
-		_, err = backing.GetSegment(ctx, r.target, s, segment)
-	}
 	return err
+}
+
+// needsMending is given what verify has returned. A new copy gets the target's present KMS key.
+func needsMending(err error) bool {
+	return errors.Is(err, backing.ErrSpoilt) || errors.Is(err, object.ErrKeyRefused)
 }
 
 // mendSegment never deletes the spoilt one. That may be all that is left, and a late delete would take the sound one.
@@ -293,8 +295,8 @@ func (r *run) mendSegment(ctx context.Context, s stripe.Stripe, segment stripe.S
 func (r *run) copySegment(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
 	if !r.viaClient.Load() {
 		switch err := backing.RetryLong(ctx, func() error { return r.CopyOnServer(ctx, segment.Key, s.SegmentSum(segment)) }); {
-		case errors.Is(err, backing.ErrCopyUnverified):
-			if err = r.verify(ctx, s, segment); errors.Is(err, backing.ErrSpoilt) {
+		case errors.Is(err, backing.ErrCopyUnverified), errors.Is(err, backing.ErrExists):
+			if err = r.verify(ctx, s, segment); needsMending(err) {
 				return r.mendSegment(ctx, s, segment)
 			}
 			if !errors.Is(err, backing.ErrNotFound) {

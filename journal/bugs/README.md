@@ -21,6 +21,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A guest's download ended if another guest lost the object just before it was replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
+- [A backup that had been overtaken copied spoilt segments over the finished one's](overtaken-backup-spoils-the-next.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
@@ -146,6 +147,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [fsck passed a bucket that no rebuild would accept](fsck-ignores-a-mark-beyond-the-log.md)
 - [fsck passed an object whose segment was cut short, or had changed bytes](fsck-passes-spoilt-segments.md)
 - [`fsck --read` called sound objects spoilt during an outage](fsck-takes-failed-reads-for-damage.md)
+- [`fsck --read` called a sound object spoilt after one garbled download](fsck-believes-one-download.md)
 - [In a full catalog, an object's grant could not be revoked](full-catalog-keeps-a-grant.md)
 - [A full catalog refused every linked Complete](full-catalog-refuses-a-linked-complete.md)
 - [On overloaded cores, requests can fail with no node at fault](full-cores-fail-requests.md)
@@ -198,6 +200,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A dead leader's late entry cancelled an acknowledged write](late-entry-cancels-an-acknowledged-write.md)
 - [A late entry stayed undecided in an idle store, so backups failed and an export guessed](late-entry-stays-undecided.md)
 - [A paused backup's manifest hid the next backup in an emptied target](late-manifest-hides-a-backup.md)
+- [A backup that was half synced over an earlier one was served as that one](half-synced-backup-passes-for-strays.md)
 - [A write that a proxy had held undid a delete, if the delay had grown in small steps](late-write-behind-a-growing-queue.md)
 - [A write that was as late as a clock was slow got a stale 304](late-write-beside-a-slow-clock.md)
 - [A write that a direct client gave up undid a later one](late-write-of-a-direct-client.md)
