@@ -111,3 +111,35 @@ For the losses of power, the run on quiet cores tested that guess, and bore it o
 ## At level 1
 
 The checker now [raises its store's level](bugs/checker-never-leaves-the-first-hour.md) at the start.
+
+## All four at once, and then one at a time
+
+**The soak failed in all four clusters** at aeda2dc2, in 12 minutes on 32 cores. Its 2,533,641 operations had no loss and no wrong answer.
+Compilers ran beside it at nice 19, the load average was 200 to 250, and about 5 % of the time was stolen. Its logs are lost.
+
+| cluster | seed | violations |
+| --- | --- | --- |
+| `direct` | 24836980 | 712, with stalls of up to 7.5 s. A slow bucket's share was 65 %, against the promised 70 |
+| `witnessed` | 880665936 | 36 stalls of about 3.1 s |
+| `linked` | 963622183 | 451, of which 15 were failed writes |
+| `crowd` | 861560681 | 7: two stalls, and five SlowDowns through an agent |
+
+Each then ran alone, with its seed, load and number of cores. Other work kept to the machine's other cores, except where the table says so.
+
+| cluster | code | minutes | operations | result |
+| --- | --- | --- | --- | --- |
+| `direct` | aeda2dc2 | one tour | 530,546 | **failed:** 4 stalls of up to 3.19 s, since [agents left a cut gateway too late](bugs/write-stays-at-a-cut-gateway.md) |
+| `direct` | about 29a87ac9 | 12 | 1,284,623 | passed, with 2.47 s at most under one node's fault, and 75 % of a slow bucket. A first start was stopped after half a minute, to give it the full length |
+| `witnessed`, with only faults of members and gateways | aeda2dc2 | 2 | 296,208 | passed, with 2.13 s |
+| `witnessed`, with compilers on its cores for a part | about 29a87ac9 | one tour | 486,115 | passed, with 2.72 s |
+| `linked` | b86698da, and the agents' fix | one tour | 223,982 | **failed:** [two Completes took 3.1 and 4.0 s](bugs/linked-complete-waits-for-each-note.md), and [three downloads broke off](bugs/agent-leaves-the-last-source.md) |
+| `crowd` | the same | 4 | 39,827 | passed, with 1.71 s |
+
+**The cores are full.** Between outages, `direct` and `witnessed` keep theirs 95 to 99 % busy. In `direct` the gateways take 3.7 of the ten, the members 1.9, the checker 1.5, the object server 1.0, the agents 0.8, and instances and their scheduler the rest.
+A gateway's profile has no peak: system calls take 17 %, and the growth of stacks 7 to 10 %. So whatever else runs on those cores goes straight into the requests' times.
+
+**Nice 19 does not keep other work out.** Where `kernel.sched_autogroup_enabled` is 1, as here, it counts only among the processes of one terminal or script. Beside `witnessed`, `go vet` at nice 19 took 2.3 to 3.7 cores, and a PUT's median rose from 0.5 to over 1 s. A gateway was restarting then too.
+That is the likely cause of most of the violations above, which would make them [the open bug of full cores](bugs/full-cores-stall-requests.md). Without the logs it cannot be shown, and the failed writes and SlowDowns did not come again.
+
+**A wrong guess:** contention on one key, since the first examples were all PUTs of `race/` keys. Those are simply most of the PUTs. In `direct` their median was 0.43 s and their 99th percentile 1.07 s, against 0.42 and 1.09 s for keys that one client has to itself.
+The second trip does count: a PUT with segments took 0.43 s there, and a tiny one 0.16 s. That much less of the 3 s is left for a fault, and a repeat pays it again. 505ead59 was not run beside it.
