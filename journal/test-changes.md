@@ -2122,6 +2122,8 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | a tester of clients, who wrote none of it: right, and its purpose is kept, though not over HTTP. No case is exactly 3 s late |
 | the rig of the linked tests in `internal/s3api` | Its stand-in for S3 [no longer refuses late writes by their dates](bugs/stand-in-judges-a-links-dates.md). No test has changed | an engineer of the checks, who wrote none of it: the rig was wrong, since S3 has no such rule, and this is stricter. With the link's condition taken out, `TestAChangeThatOutlastsItsLockFindsTheKeyChanged` fails for all four keys |
 | the rig of `internal/agent` | Its gateways link one bucket, where each had its own address for it, and so refused the others' tickets. No test's demands have changed | Right, by the soak's developer, who did not write it. Real gateways share the address, and the new faults are off unless a test sets them |
+| `TestALockedKeyFailsNoOtherOfItsBatch`, `TestABatchLeavesOutEveryKeyThatIsStuck`, `TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit` | They want 503 SlowDown, where they wanted 200 with that code for some keys, [which clients took for success](bugs/linked-batch-hides-a-slowdown.md). The first two still want the other keys deleted | not checked |
+| the rig of `internal/agent` | Its gateways link one bucket, where each had its own address for it, and so refused the others' tickets. No test's demands have changed | not checked |
 | `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | a tester of clients, who wrote none of it: right, and stricter. It does not itself show that writes use `Steady` |
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | a tester of clients, who wrote none of it: the old one was outdated by the new rule. No case is left for a prompt request of the Go SDK that is 2 s early |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | a tester of clients, who wrote none of it: right: the old 200 acknowledged a write under an unchecked key |

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/object"
@@ -30,12 +31,12 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	changes := make([]*change, len(deletions)) // nil if it is refused here
 	var names []string
 	began := time.Now()
-	shared := new(limit)
+	shared, lastWasAbsent := new(limit), new(atomic.Bool)
 	for i, d := range deletions {
 		r := Request{Method: http.MethodDelete, Key: d.Key, Header: DeleteHeader(d.If)}
 		outcomes[i] = b.admitChange(ctx, r)
 		if outcomes[i] == nil {
-			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks, limit: shared}
+			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks, limit: shared, lastWasAbsent: lastWasAbsent}
 			names = append(names, b.Names(r)...)
 		} else if statusOf(outcomes[i]) == 0 {
 			return nil, outcomes[i]
@@ -90,6 +91,24 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		return nil
 	})
 	return outcomes, cmp.Or(err, b.CheckPlace())
+}
+
+// headInBatch is head for a key of a batch. That takes two trips for an absent key, as many as its delete did, so the repeat
+// of a batch that ran out of time would get no further. After one absent key the next is therefore probed first.
+func (c *change) headInBatch(ctx context.Context, r Request) (*http.Response, error) {
+	if c.lastWasAbsent.Load() {
+		probe := ProbeOf(r.Key)
+		probe.forChange = true
+		answer, err := c.ask(ctx, probe)
+		if err == nil {
+			answer.Body.Close()
+		} else if errors.Is(err, object.ErrNoSuchKey) || statusOf(err) == 0 {
+			return nil, err
+		}
+	}
+	answer, err := c.head(ctx, r)
+	c.lastWasAbsent.Store(statusOf(err) == http.StatusNotFound)
+	return answer, err
 }
 
 // enterBatch waits until so many more keys may be locked. A small batch costs no more than single deletes would, and does not wait.

@@ -73,6 +73,9 @@ type change struct {
 	inDoubt bool // a request may yet take effect
 	tooOld  bool // a try's signature had ended
 
+	// lastWasAbsent is shared by the deletes of a batch, and nil for any other change.
+	lastWasAbsent *atomic.Bool
+
 	// note is a Complete's, once it has been made in place of earlierNote. See prefixes.go.
 	note, earlierNote string
 	// joins are those that stand for this Complete alone. See joins.go.

@@ -31,6 +31,9 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 	if isDelete || match != "" { // then a 404 is the answer, so it must be the key's and not the bucket's
 		head = c.head
 	}
+	if c.lastWasAbsent != nil {
+		head = c.headInBatch
+	}
 	answer, err := head(ctx, Request{Method: http.MethodHead, Key: c.request.Key, forChange: true})
 	switch {
 	case statusOf(err) == http.StatusNotFound && (isDelete || match == ""):

@@ -149,6 +149,9 @@ func (c *call) deleteObjects() error {
 		outcome := deleteOutcome{Key: quotable(o.Key), VersionID: quotable(o.VersionID)}
 		if failures[i] != nil {
 			why := c.translate(failures[i]).BaseError()
+			if why.HTTPStatusCode == http.StatusServiceUnavailable { // s3fs and s3cmd read no key's error, but repeat a 503
+				return failures[i]
+			}
 			outcome.Code = why.Code
 			outcome.Message = why.Description
 			out.Error = append(out.Error, outcome)

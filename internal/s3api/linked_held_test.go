@@ -53,7 +53,7 @@ func TestABatchLeavesOutEveryKeyThatIsStuck(t *testing.T) {
 	}
 	c.do("PUT /refs/c", "old").is("200")
 	c.do("POST /refs?delete", "<Delete><Object><Key>a</Key></Object><Object><Key>b</Key></Object><Object><Key>c</Key></Object></Delete>").
-		is("200").says("Code: SlowDown SlowDown")
+		is("503 SlowDown")
 	c.do("HEAD /refs/c", "").is("404")
 }
 

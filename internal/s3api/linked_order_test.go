@@ -330,7 +330,7 @@ func TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit(t *testing.T) {
 		}
 		return true
 	})
-	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", linked.ParallelKeys+1)+"</Delete>").is("200").says("Code: SlowDown")
+	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", linked.ParallelKeys+1)+"</Delete>").is("503 SlowDown")
 }
 
 // A proxy keeps the first attempt's connection alive, and passes it on late.

@@ -4,6 +4,7 @@ package s3api_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/linked"
 )
 
 func TestALinkedDeleteWhoseSizeOrDateDiffersGets412(t *testing.T) {
@@ -30,8 +32,38 @@ func TestALockedKeyFailsNoOtherOfItsBatch(t *testing.T) {
 	c.do("PUT /refs/other", "x").is("200")
 	c.holdBack("PUT")
 	c.do("PUT /refs/k", "x").is("503 ServiceUnavailable")
-	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object><Object><Key>other</Key></Object></Delete>").is("200").says("Key: other k", "Code: SlowDown")
+	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object><Object><Key>other</Key></Object></Delete>").is("503 SlowDown")
 	c.direct.do("HEAD /refs/other", "").is("404")
+}
+
+// A batch that ran out of time is repeated whole, and must then get further.
+func TestARepeatedBatchTakesOneTripForMostKeysThatAreGone(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	const gone = 10 * linked.ParallelKeys
+	var batch strings.Builder
+	for i := range gone {
+		fmt.Fprintf(&batch, "<Object><Key>gone/%d</Key></Object>", i)
+	}
+	left := map[string]string{"left": "x", "empty": ""}
+	for key, body := range left {
+		c.direct.do("PUT /refs/"+key, body).is("200")
+		fmt.Fprintf(&batch, "<Object><Key>%s</Key></Object>", key)
+	}
+	var trips atomic.Int64
+	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/refs/gone/") {
+			trips.Add(1)
+		}
+		return false
+	})
+	c.do("POST /refs?delete", "<Delete>"+batch.String()+"</Delete>").is("200").says("Code: ")
+	if trips.Load() >= gone*3/2 {
+		t.Errorf("%d absent keys took %d requests", gone, trips.Load())
+	}
+	for key := range left {
+		c.direct.do("HEAD /refs/"+key, "").is("404")
+	}
 }
 
 // putAndLose sends 65 MiB, which a rival's PUT overtakes.

@@ -288,6 +288,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
 - [An agent left the only gateway that had the rest of a replaced linked object](agent-leaves-the-last-source.md)
+- [s3fs and s3cmd reported a linked batch as deleted, though keys were left](linked-batch-hides-a-slowdown.md)
 - [A failed linked UploadPart replaced its acknowledged repeat, under KMS](linked-part-changes-its-etag.md)
 - [On versitygw with a slow disk, a large copy into a linked bucket could never finish](linked-part-copy-lists-all-parts.md)
 - [A linked read that was passed on did not outlive its gateway, or its connection to the bucket](linked-passed-on-read.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The batch takes one lock for all its keys.
 
-**Fix.** The lock says which names are stuck. Those get SlowDown, each by itself, and the rest are locked again.
+**Fix.** The lock says which names are stuck. Those get SlowDown, each by itself, and the rest are locked again. The whole batch [now gets that SlowDown](linked-batch-hides-a-slowdown.md), once the rest are deleted.
 
 **Test.** `TestALockedKeyFailsNoOtherOfItsBatch` in `internal/s3api` fails without the fix.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing bounded the batch's time.
 
-**Fix.** After 15 s the keys that have not been begun are reported as SlowDown, each by itself.
+**Fix.** After 15 s the keys that have not been begun are reported as SlowDown, each by itself. The whole batch [now gets it](linked-batch-hides-a-slowdown.md).
 
 **Test.** `TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit` in `internal/s3api`, which fails without the fix.
 
