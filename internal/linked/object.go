@@ -52,6 +52,9 @@ type Object struct {
 // Remembered reports whether the bucket's answer is kept, and so may be old.
 func (o *Object) Remembered() bool { return o.under != nil }
 
+// WrittenWhole reports whether the object's ETag shows that it was not uploaded in parts.
+func (o *Object) WrittenWhole() bool { return o.Version.ETag != "" && !madeOfParts(o.Version.ETag) }
+
 // Lookup returns what a key held at some moment during the call. Under an immutable prefix it
 // may return what the key held earlier, but never that it was absent.
 func (b *Bucket) Lookup(ctx context.Context, key string) (*Object, error) {

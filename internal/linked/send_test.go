@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/object"
@@ -67,6 +68,33 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 3500 * time.Millisecond
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			if r.URL.Query().Has("prefix") {
+				time.Sleep(delay)
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+		}), nil)
+		if err := b.askXML(t.Context(), ProbeOf(""), new(struct{})); err != nil {
+			t.Fatal(err)
+		}
+		_, _, failure = b.listKeys(t.Context(), object.Query{Prefix: "slow/", Limit: 1}, b.Ask)
+		time.Sleep(delay) // for the bucket to finish
+	})
+	if failure != nil && !errors.Is(failure, object.ErrUnavailable) {
+		t.Fatal(failure)
+	}
+	knownissue.Expect(t, "bugs/late-linked-answer-is-never-awaited.md", failure)
 }
 
 // S3 gives up on a body of which nothing comes for 20 s, and sends only a space now and then while it joins parts.

@@ -302,6 +302,41 @@ func TestALinkOpensThoughItsListingsFail(t *testing.T) {
 	c.do("GET /refs/k", "").holds("x")
 }
 
+// readPartInOutage reads part 1 of fixed/k, and then again while the bucket fails.
+func readPartInOutage(c *linkRig, method string) answer {
+	c.do("GET /refs/fixed/k?partNumber=1", "").is("206").holds("bytes")
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/refs/fixed/k" && r.Header.Get("If-Match") != "" { // the rig has no memory, and takes its bytes so
+			return false
+		}
+		refuse(w, http.StatusInternalServerError, "InternalError")
+		return true
+	})
+	return c.do(method+" /refs/fixed/k?partNumber=1", "")
+}
+
+func TestTheOnlyPartOfAnImmutableObjectIsReadInAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
+	readPartInOutage(c, "GET").is("206").holds("bytes").has("Content-Range: bytes 0-4/5", "x-amz-mp-parts-count: ")
+	c.do("HEAD /refs/fixed/k?partNumber=1", "").is("206").has("Content-Length: 5")
+}
+
+func TestAPartOfAnImmutableUploadIsReadInAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	p := c.direct.beginCopy("/refs/fixed/k")
+	c.direct.do("PUT "+p.upload+"&partNumber=1", "bytes").is("200")
+	p.complete("bytes").is("200")
+	var failure error
+	if got := readPartInOutage(c, "HEAD"); got.status != http.StatusPartialContent {
+		got.is("503")
+		failure = fmt.Errorf("it got %d", got.status)
+	}
+	knownissue.Expect(t, "bugs/linked-part-is-not-read-from-memory.md", failure)
+}
+
 func TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)

@@ -31,8 +31,14 @@ func (c *call) readLinked(r route) error {
 	if !syntax.ParseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
 		c.r.Header.Del("Range")
 	}
-	if c.query.Has("partNumber") { // only the bucket knows where the parts begin
-		return c.passObject(r)
+	if c.query.Has("partNumber") {
+		whole, err := c.asksForOnlyPart()
+		if err != nil {
+			return err
+		}
+		if !whole { // only the bucket knows where the parts begin
+			return c.passObject(r)
+		}
 	}
 	before := c.w.Header().Clone()
 	err := r.serve(c)
@@ -46,6 +52,18 @@ func (c *call) readLinked(r route) error {
 		}
 	}
 	return c.passObject(r)
+}
+
+// asksForOnlyPart reports whether a partNumber means all of an immutable object. It fails only if the bucket gives no answer.
+func (c *call) asksForOnlyPart() (bool, error) {
+	if c.query.Get("partNumber") != "1" || !c.link.Immutable(c.key) {
+		return false, nil
+	}
+	found, err := c.link.Lookup(c.ctx, c.key)
+	if errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrBusy) {
+		return false, err
+	}
+	return err == nil && found.Remembered() && found.WrittenWhole(), nil
 }
 
 // passObject passes on a GET or a HEAD of an object. Its conditions are judged here, as for any other read.
