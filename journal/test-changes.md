@@ -2195,7 +2195,7 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork` | Its last story holds back the removal of the Complete's note by its name. It took the first removal, which was that one until [both were sent at once](bugs/linked-complete-waits-for-each-note.md) | not checked |
+| `TestNoOtherCompleteTakesAwayTheNoteOfOneThatMayBeAtWork` | Its last story holds back the removal of the Complete's note by its name. It took the first removal, which was that one until [both were sent at once](bugs/linked-complete-waits-for-each-note.md) | the developer of links, who wrote none of it, by reading: as strict. It holds back the same removal as before, and its demands are unchanged |
 
 ## A leader that had no note yet
 

@@ -1,6 +1,6 @@
 # Overlapping reads of a busy linked key can be told one date for two versions
 
-**State:** open. Each read has the right bytes, and the date that the bucket gave them. **Found by:** reading, while [the case of an upload in parts](linked-upload-is-dated-by-its-start.md) was mended.
+**State:** open. Each read has the right bytes, and the date that the bucket gave them. **Found by:** reading, while [the case of an upload in parts](linked-upload-is-dated-by-its-start.md) was mended. A tester of the promises, who did not write the code, then showed it on real programs in 4 of 4 runs, also at 505ead59.
 
 **How it shows.** A key is written twice in one second, and again in the next. Two reads begin in the first second, and each finds another version. Both are told that second's date, as at the bucket itself.
 
