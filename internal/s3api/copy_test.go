@@ -34,6 +34,20 @@ func TestACopyHasTheRedirectOfItsRequest(t *testing.T) {
 	})
 }
 
+func TestARefusedWriteNamesItsCondition(t *testing.T) {
+	forEachWay(t, func(t *testing.T, c client, source, target string) {
+		c.do("PUT "+source, "x").is("200")
+		c.do("PUT "+target, "x").is("200")
+		for condition, value := range map[string]string{"If-None-Match": "*", "If-Match": etagOf("other")} {
+			header, named := condition+": "+value, "Condition: "+condition
+			c.do("PUT "+target, "y", header).is("412 PreconditionFailed").says(named)
+			c.do("PUT "+target, "", header, "X-Amz-Copy-Source: "+source).is("412 PreconditionFailed").says(named)
+		}
+		c.do("PUT "+target+"-new", "", "If-None-Match: *", "X-Amz-Copy-Source: "+source, "X-Amz-Copy-Source-If-Match: "+etagOf("other")).
+			is("412 PreconditionFailed").says("Condition: ")
+	})
+}
+
 func TestAGuestsCopyIsJudgedAnewIfItsSourceIsReplacedMeanwhile(t *testing.T) {
 	t.Parallel()
 	for grant, want := range map[string]string{"X-Amz-Grant-Read: id=bob": "200", "X-Amz-Acl: private": denied} {

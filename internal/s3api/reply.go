@@ -124,7 +124,7 @@ const smallRemainder = 256 << 10
 
 // fail answers with S3's form of err.
 func (c *call) fail(err error) {
-	answer := c.asConflictIfUnconditional(c.translate(err))
+	answer := c.explainPrecondition(c.translate(err), err)
 	if c.speaksSTS {
 		answer = asSTSError(answer)
 	}
