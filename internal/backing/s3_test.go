@@ -18,6 +18,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/sleep"
 )
 
 const stall, socketBuffer = time.Second, 1 << 20
@@ -160,6 +161,21 @@ func TestHungUploadsEndSoonThoughNoOtherUploadFollows(t *testing.T) {
 		if took := time.Since(start); err != nil || took > 2*stall {
 			t.Errorf("%v after %v", err, took)
 		}
+	})
+}
+
+func TestAReadThatIsLaterThanTheStallLimitSucceedsWhenItIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet && sleep.For(r.Context(), stall*7/4) {
+				w.Write([]byte("x"))
+			}
+		})
+		body, err := backing.WithRetry(bucket).GetRange(t.Context(), "key", 0, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body.Close()
 	})
 }
 

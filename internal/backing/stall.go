@@ -13,6 +13,8 @@ const (
 	slowUploadLimit = 7
 	// unluckiest is how many times slower than another an upload may be, byte for byte.
 	unluckiest = 4
+	// maxLateObjects bounds the objects whose reads are remembered to have stalled.
+	maxLateObjects = 1024
 )
 
 // stallDetector tells a slow server from a dead one, and both from one request that hangs.
@@ -29,12 +31,15 @@ type stallDetector struct {
 	lastQuick   bool   // whether the last large upload was quick
 	quick       flight // the last large upload that was quick
 	quickTook   time.Duration
+	late        map[string]time.Duration // for each object, the longest wait at which a read was given up
 }
 
 // flight is one request that awaits its answer.
 type flight struct {
 	size            int64 // of its body
 	began, progress time.Time
+	object          string        // of a ranged read
+	patience        time.Duration // its limit while the bucket answers others, if an earlier read of the object stalled
 }
 
 func (f *flight) large() bool { return f.size >= largeUpload }
@@ -52,6 +57,24 @@ func (p *stallDetector) begin(now time.Time, size int64) *flight {
 	return f
 }
 
+// reads says that a request is for a range of an object.
+//
+// A read that hangs is best sent again, but one that is only late would then never end. So each read of an
+// object gets twice the time after which one was given up, as long as the bucket shows life.
+func (p *stallDetector) reads(f *flight, object string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f.object = object
+	f.patience = 2 * p.late[object]
+}
+
+func (p *stallDetector) noteLate(object string, waited time.Duration) {
+	if p.late == nil || len(p.late) >= maxLateObjects && p.late[object] == 0 {
+		p.late = map[string]time.Duration{}
+	}
+	p.late[object] = max(p.late[object], waited)
+}
+
 // sent notes that the socket took more of the body.
 func (p *stallDetector) sent(now time.Time, f *flight) {
 	p.mu.Lock()
@@ -65,6 +88,9 @@ func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	if answered {
 		p.heard = now
 		p.silentSince = time.Time{}
+		if now.Sub(f.began) < p.stall/4 {
+			delete(p.late, f.object)
+		}
 	}
 	if !f.large() {
 		return
@@ -87,10 +113,13 @@ func (p *stallDetector) judge(now time.Time, f *flight) (probe bool, err error) 
 	switch {
 	case f.size > 0 && silent && idle > p.stall/2: // the silence may be old news: allow for a probe
 		return false, ErrUnreachable
-	case idle >= p.stall && !p.mayJustBeSlow(f, idle), idle >= slowUploadLimit*p.stall:
+	case idle >= p.stall && !p.mayJustBeSlow(f, idle) && (silent || idle >= f.patience), idle >= slowUploadLimit*p.stall:
+		if f.object != "" {
+			p.noteLate(f.object, idle)
+		}
 		return false, ErrStalled
 	}
-	probe = f.size > 0 && min(age, now.Sub(p.heard), now.Sub(p.probed)) >= p.stall/4
+	probe = (f.size > 0 || f.patience > 0) && min(age, now.Sub(p.heard), now.Sub(p.probed)) >= p.stall/4
 	if probe {
 		p.probed = now
 	}

@@ -22,3 +22,43 @@ func TestSmallerUploadsExposeALargeOneThatHangs(t *testing.T) {
 		}
 	}
 }
+
+// readLate makes one read that would be answered after a delay. It returns when that ended, and how.
+func readLate(p *stallDetector, start time.Time, object string, delay time.Duration, answersProbes bool) (time.Duration, error) {
+	f := p.begin(start, 0)
+	p.reads(f, object)
+	for waited := p.stall / 8; waited < delay; waited += p.stall / 8 {
+		now := start.Add(waited)
+		probe, err := p.judge(now, f)
+		if err != nil {
+			p.end(now, f, false)
+			return waited, err
+		}
+		if probe {
+			p.end(now, p.begin(now, 0), answersProbes)
+		}
+	}
+	p.end(start.Add(delay), f, true)
+	return delay, nil
+}
+
+func TestEachReadOfALateObjectGetsMoreTimeWhileTheBucketShowsLife(t *testing.T) {
+	const s = time.Second
+	p, now := &stallDetector{stall: 4 * s}, time.Now()
+	for i, read := range []struct {
+		object      string
+		delay, ends time.Duration
+		alive       bool
+	}{
+		{"a", 9 * s, 4 * s, true}, {"a", 9 * s, 8 * s, true}, {"a", 9 * s, 9 * s, true}, {"a", 9 * s, 9 * s, true},
+		{"b", 9 * s, 4 * s, true},
+		{"a", time.Hour, 16 * s, true}, {"a", time.Hour, 28 * s, true},
+		{"a", s / 10, s / 10, true}, {"a", 9 * s, 4 * s, false}, {"a", 9 * s, 4 * s, false}, {"a", 9 * s, 4 * s, false},
+	} {
+		took, err := readLate(p, now, read.object, read.delay, read.alive)
+		if took != read.ends || (err == nil) != (read.delay == read.ends) {
+			t.Errorf("read %d ended after %v with %v, and not after %v", i, took, err, read.ends)
+		}
+		now = now.Add(took)
+	}
+}

@@ -68,6 +68,9 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 		cancel(cause)
 	}
 	f := t.stalls.begin(time.Now(), request.ContentLength)
+	if request.Header.Get("Range") != "" {
+		t.stalls.reads(f, request.URL.Path)
+	}
 	// The check may take a round trip of its own. Once it has passed, the request has its full time.
 	passed := func() { t.stalls.sent(time.Now(), f) }
 	traced := withCharging(ctx)

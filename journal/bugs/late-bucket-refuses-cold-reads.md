@@ -20,7 +20,7 @@ Giving a late bucket more turns at once did not shorten it (112 s). [Both were t
 
 **Tests.** `TestABucketThatIsOnlyLateServesManyReaders` in `internal/backing`, and `TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests` in `internal/datapath`. Both fail without the fix.
 
-**Cost.** One more lock for each ranged GET. A queue that other gateways keep at the bucket passes for its own lateness, so together they let it grow closer to the stall limit. A bucket that answers nothing within 4 s still counts as unreachable.
+**Cost.** One more lock for each ranged GET. A queue that other gateways keep at the bucket passes for its own lateness, so together they let it grow closer to the stall limit. A bucket that answers nothing within 4 s still counts as unreachable, but [one whose GETs alone are that late](late-get-is-never-awaited.md) does not.
 
 ## At 2 to 4 s
 
