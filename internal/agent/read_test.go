@@ -96,6 +96,25 @@ func TestAReadOutlivesItsGatewayAndItsKey(t *testing.T) {
 	}
 }
 
+// The fault above may come when its victim has sent its blocks whole. This one comes within the first.
+func TestAReadGoesOnInTheMiddleOfABlock(t *testing.T) {
+	s := newSite(t, options{gateways: 2})
+	data := s.putLong("/bkt/k", 12<<20)
+	var killed atomic.Bool
+	for _, g := range s.gateways {
+		var passed atomic.Int64
+		g.relayed.Store(func(data []byte) {
+			if passed.Add(int64(len(data))) > 2<<20 && !killed.Swap(true) {
+				g.kill()
+			}
+		})
+	}
+	s.expect(s.open("GET /bkt/k"), 200, data)
+	if !killed.Load() {
+		t.Error("no gateway was killed")
+	}
+}
+
 // openAndFindSender begins a long download, and returns the gateway that has sent the most of it.
 func (s *site) openAndFindSender(request, header string) (response *http.Response, sender *gateway) {
 	passed := map[*gateway]*atomic.Int64{}

@@ -327,7 +327,7 @@ func TestTheAgentTestsCatch(t *testing.T) {
 		tests string
 	}{
 		{"a block that resumes a byte early", resumingEarly(),
-			"OutlivesItsGateway/killed,_in_blocks"},
+			"GoesOnInTheMiddleOfABlock"},
 		{"a step to one piece that goes back to the start of a frame", bug{"internal/agent/download.go",
 			"d.sent, d.length)", "d.sent-d.sent%largeBuffer, d.length-d.sent%largeBuffer)"},
 			"AStalledClient"},
