@@ -2122,8 +2122,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 | `TestDatesRefuseNothingElse` | It demanded that a write which is a minute late replace one that was signed a second after it, which is [a bug](bugs/late-write-without-a-sign.md). Both now have one date. `TestTheLaterAWriteIsTheLessItsDateNeedDiffer` keeps the old demand for a write that is 2 s late | a tester of clients, who wrote none of it: right, and its purpose is kept, though not over HTTP. No case is exactly 3 s late |
 | the rig of the linked tests in `internal/s3api` | Its stand-in for S3 [no longer refuses late writes by their dates](bugs/stand-in-judges-a-links-dates.md). No test has changed | an engineer of the checks, who wrote none of it: the rig was wrong, since S3 has no such rule, and this is stricter. With the link's condition taken out, `TestAChangeThatOutlastsItsLockFindsTheKeyChanged` fails for all four keys |
 | the rig of `internal/agent` | Its gateways link one bucket, where each had its own address for it, and so refused the others' tickets. No test's demands have changed | Right, by the soak's developer, who did not write it. Real gateways share the address, and the new faults are off unless a test sets them |
-| `TestALockedKeyFailsNoOtherOfItsBatch`, `TestABatchLeavesOutEveryKeyThatIsStuck`, `TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit` | They want 503 SlowDown, where they wanted 200 with that code for some keys, [which clients took for success](bugs/linked-batch-hides-a-slowdown.md). The first two still want the other keys deleted | not checked |
-| the rig of `internal/agent` | Its gateways link one bucket, where each had its own address for it, and so refused the others' tickets. No test's demands have changed | not checked |
+| `TestALockedKeyFailsNoOtherOfItsBatch`, `TestABatchLeavesOutEveryKeyThatIsStuck`, `TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit` | They want 503 SlowDown, where they wanted 200 with that code for some keys, [which clients took for success](bugs/linked-batch-hides-a-slowdown.md). The first two still want the other keys deleted | an engineer of the checks, who wrote none of it, by reading: the old answer was the bug, and each new one is as exact. The second test no longer shows that both stuck keys are reported, since the answer names none |
 | `TestAShortLeapOfTheBucketsClockDatesNothing` | It asks `Steady`, which now dates writes, and no longer `Now`. It also tries leaps back, repeated ones and lasting ones | a tester of clients, who wrote none of it: right, and stricter. It does not itself show that writes use `Steady` |
 | `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused` | The Go SDK's request, which is a minute late, is 1 s early and no longer 2, for the same reason as in `TestDatesRefuseNothingElse`. It still fails without that SDK's slack | a tester of clients, who wrote none of it: the old one was outdated by the new rule. No case is left for a prompt request of the Go SDK that is 2 s early |
 | `TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused` | A copy and a Complete now get 503, and no longer 200, if the bucket [does not say whether their key works](bugs/write-passes-an-unanswered-key-check.md). Reads still get 200 | a tester of clients, who wrote none of it: right: the old 200 acknowledged a write under an unchecked key |
@@ -2168,6 +2167,7 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 | `catalog/forgotten_test.go` (13acd107) | `SignedLater` is handed its gap | an engineer of the checks, who wrote none of it: the same 2 s, and the same assertions |
 | the tests of `lab/bench/slowmotion/overlay` (5a4de2b6) and `TestVettingFailsOnlyIfTheBucketKeepsRejectingIt` (148960bd) | They are new | an engineer of the checks, who wrote none of it: only additions. `make slow-motion` builds. The second fails without its fix, and passed 30 runs with it |
 | the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | not checked |
+| the planted block that resumes a byte early, in the agent's tests | [It escaped once](checks-that-can-fail.md#at-level-1). The new `TestAReadGoesOnInTheMiddleOfABlock` must now catch it. The bug is the same, and the earlier test stays | not checked |
 
 Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
 
@@ -2189,7 +2189,7 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain` | Its call now has the signed header that a real agent sends. Without that it is [a client's request](bugs/gateway-under-its-domain-shuts-agents-out.md), and must reach the bucket | not checked |
+| `TestAnAgentReachesAGatewayThatIsAdvertisedUnderItsDomain` | Its call now has the signed header that a real agent sends. Without that it is [a client's request](bugs/gateway-under-its-domain-shuts-agents-out.md), and must reach the bucket | an engineer of the checks, who wrote none of it, by reading: the old call was not one that an agent makes, and it demanded the bug. This is stricter, by one refusal |
 
 ## A linked Complete's notes go together
 
@@ -2201,4 +2201,4 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket` | It also waits for the leader's note before it stops the bucket. On busy cores it had failed in 8 of 27 runs. In the 14 that were watched, it failed just in the three whose leader had none: the two others had been enough for the first entry. A real leader writes each entry to the bucket, and so can review that. With the wait, 24 of 24 passed | not checked |
+| `TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket` | It also waits for the leader's note before it stops the bucket. On busy cores it had failed in 8 of 27 runs. In the 14 that were watched, it failed just in the three whose leader had none: the two others had been enough for the first entry. A real leader writes each entry to the bucket, and so can review that. With the wait, 24 of 24 passed | an engineer of the checks, who wrote none of it, by reading: right, and as strict. The test takes the bucket from all members, though its subject is one that lacks it, and a leader without it acknowledges nothing. The faults and the 3 s are the same |
