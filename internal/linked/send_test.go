@@ -97,6 +97,35 @@ func TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers(t *testing.T)
 	knownissue.Expect(t, "bugs/late-linked-answer-is-never-awaited.md", failure)
 }
 
+func TestALinkSignsTheNoBreakSpaceThatItSends(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) { // so that both requests have one date
+		signatures := make(chan string, 2)
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			r, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil {
+				return
+			}
+			if r.Header.Get("X-Amz-Meta-Name") != "" {
+				signatures <- r.Header.Get("Authorization")
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
+		}), nil)
+		for _, value := range []string{"x", "x\u00a0"} {
+			answer, err := b.Ask(t.Context(), Request{Method: http.MethodGet, Key: "k", Header: http.Header{"X-Amz-Meta-Name": {value}}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			answer.Body.Close()
+		}
+		if plain, spaced := <-signatures, <-signatures; plain == spaced {
+			failure = errors.New("the signature is that of the value without its space")
+		}
+	})
+	knownissue.Expect(t, "bugs/link-does-not-sign-a-no-break-space.md", failure)
+}
+
 // S3 gives up on a body of which nothing comes for 20 s, and sends only a space now and then while it joins parts.
 func TestASlowClientAndASlowCompleteAreWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

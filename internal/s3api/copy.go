@@ -89,6 +89,9 @@ func (c *call) copySource() (source, error) {
 			err = s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
 		}
 	}
+	if link := c.links.Find(name); err == nil && link != nil {
+		return from, c.checkLinkedOwner(link, expectedSourceOwner)
+	}
 	if err == nil && !c.expected(from.bucket, expectedSourceOwner) {
 		err = apierr.AccessDenied()
 	}

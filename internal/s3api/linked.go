@@ -68,8 +68,11 @@ func (c *call) serveLinked(r route) error {
 	if r.name == "CreateBucket" && !c.link.Admits(c.user.Name, false) {
 		return object.ErrBucketExists
 	}
-	if !c.link.Admits(c.user.Name, r.changes()) || !c.expected(c.bucket, expectedOwner) {
+	if !c.link.Admits(c.user.Name, r.changes()) {
 		return apierr.AccessDenied()
+	}
+	if err := c.checkLinkedOwner(c.link, expectedOwner); err != nil {
+		return err
 	}
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
@@ -88,6 +91,18 @@ func (c *call) serveLinked(r route) error {
 		}
 	}
 	return r.inLinked(c, r)
+}
+
+// checkLinkedOwner is expected for a linked bucket. It tells nothing to a caller who may not read that.
+func (c *call) checkLinkedOwner(link *linked.Bucket, header string) error {
+	want := c.header(header)
+	if want == "" {
+		return nil
+	}
+	if !link.Admits(c.user.Name, false) {
+		return apierr.AccessDenied()
+	}
+	return link.CheckOwner(c.ctx, want)
 }
 
 // alike is the route's inLinked for an operation whose handler serves both kinds of bucket.

@@ -62,6 +62,28 @@ func TestALinkedACLHasTheBucketsGrantsAndTheCallers(t *testing.T) {
 	c.as("ada-reads").do("GET /refs/k?acl", "").says("Permission: READ WRITE READ_ACP")
 }
 
+func TestALinkedBucketJudgesWhoIsExpectedToOwnIt(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	c.direct.do("PUT /refs/fixed/k", "x").is("200")
+	for _, try := range []struct{ owner, want, made string }{{"bob", "403 AccessDenied", "404"}, {"ada", "200", "200"}} {
+		c.do("GET /refs/fixed/k", "").is("200")
+		c.do("GET /refs/fixed/k", "", "X-Amz-Expected-Bucket-Owner: "+try.owner).is(try.want)
+		c.do("PUT /refs/k", "x", "X-Amz-Expected-Bucket-Owner: "+try.owner).is(try.want)
+		c.direct.do("HEAD /refs/k", "").is(try.made)
+		c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/fixed/k", "X-Amz-Source-Expected-Bucket-Owner: "+try.owner).is(try.want)
+		c.do("HEAD /bkt/k", "").is(try.made)
+	}
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool { // as a server that ignores the header
+		probes := r.Header.Get("X-Amz-Expected-Bucket-Owner") != ""
+		if probes {
+			refuse(w, http.StatusNotFound, "NoSuchKey")
+		}
+		return probes
+	})
+	c.do("GET /refs/fixed/k", "", "X-Amz-Expected-Bucket-Owner: bob").is("403 AccessDenied")
+}
+
 // s3cmd does this after each copy.
 func TestACopyTakesTheACLOfItsLinkedSource(t *testing.T) {
 	t.Parallel()

@@ -289,6 +289,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
 - [An agent left the only gateway that had the rest of a replaced linked object](agent-leaves-the-last-source.md)
 - [s3fs and s3cmd reported a linked batch as deleted, though keys were left](linked-batch-hides-a-slowdown.md)
+- [A linked bucket refused every `x-amz-expected-bucket-owner`](link-refuses-any-expected-owner.md)
+- [Metadata that ends in a no-break space can get 503 in a linked bucket](link-does-not-sign-a-no-break-space.md)
 - [A read by `partNumber` under an immutable prefix needs its bucket](linked-part-is-not-read-from-memory.md)
 - [A linked read whose answer takes over 3 s to begin gets 503 at every try](late-linked-answer-is-never-awaited.md)
 - [A failed linked UploadPart replaced its acknowledged repeat, under KMS](linked-part-changes-its-etag.md)
