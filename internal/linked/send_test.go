@@ -110,7 +110,7 @@ func TestALinkSignsTheNoBreakSpaceThatItSends(t *testing.T) {
 			if r.Header.Get("X-Amz-Meta-Name") != "" {
 				signatures <- r.Header.Get("Authorization")
 			}
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
 		}), nil)
 		for _, value := range []string{"x", "x\u00a0"} {
 			answer, err := b.Ask(t.Context(), Request{Method: http.MethodGet, Key: "k", Header: http.Header{"X-Amz-Meta-Name": {value}}})
@@ -124,6 +124,35 @@ func TestALinkSignsTheNoBreakSpaceThatItSends(t *testing.T) {
 		}
 	})
 	knownissue.Expect(t, "bugs/link-does-not-sign-a-no-break-space.md", failure)
+}
+
+// Its earlier tries have deleted all its keys.
+func TestTheRepeatOfAFullBatchSucceedsAtASlowBucket(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 550 * time.Millisecond
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				time.Sleep(trip)
+				_, _ = io.WriteString(conn, "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>")
+			}
+		}), nil)
+		deletions := make([]object.Deletion, object.MaxPage)
+		for i := range deletions {
+			deletions[i].Key = fmt.Sprint(i)
+		}
+		outcomes, err := b.DeleteMany(t.Context(), deletions, patientClient(), time.Now().Add(15*time.Second))
+		if err != nil || outcomes[0] != nil {
+			t.Fatal(err, outcomes[:min(1, len(outcomes))])
+		}
+		failure = outcomes[len(outcomes)-1]
+		time.Sleep(time.Minute) // for the bucket to finish
+	})
+	if failure != nil && !errors.Is(failure, object.ErrBusy) {
+		t.Fatal(failure)
+	}
+	knownissue.Expect(t, "bugs/linked-batch-hides-a-slowdown.md", failure)
 }
 
 // S3 gives up on a body of which nothing comes for 20 s, and sends only a space now and then while it joins parts.

@@ -1,6 +1,6 @@
 # s3fs and s3cmd reported a linked batch as deleted, though keys were left
 
-**State:** fixed. **Found by:** a tester of clients, who did not write the code. 505ead59 has it too.
+**State:** the wrong answer is fixed. That a full batch fails at a very slow bucket is open. **Found by:** a tester of clients, who did not write the code. 505ead59 has it too.
 
 **How it showed.** After one 500 to a PUT, which the SDK repeated, `fs.rm` and `s3cmd del -r` succeeded and left that key. A zarr array that was made anew then read a chunk of the old one.
 With no failure, but 200 ms more on each of the bucket's answers, `fs.rm` left 190 of 1,000 keys.
@@ -17,3 +17,4 @@ To keep a slow batch alive with spaces was rejected: a later failure would have 
 If a trip takes over about 0.45 s, a batch of 1,000 never succeeds, and its client must list again or send smaller ones. A key that follows an absent one, and is there, takes one trip more.
 
 **Tests.** In `internal/s3api`, `TestALockedKeyFailsNoOtherOfItsBatch`, `TestABatchLeavesOutEveryKeyThatIsStuck`, `TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit` and `TestARepeatedBatchTakesOneTripForMostKeysThatAreGone` fail without the fix.
+`TestTheRepeatOfAFullBatchSucceedsAtASlowBucket` in `internal/linked` is expected to fail. More keys at once would mend it, but each takes a place in the gateway's memory. That was not tried.
