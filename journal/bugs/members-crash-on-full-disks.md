@@ -15,6 +15,10 @@ Memory bounds this: after 128 MiB of batches, which are deletes by then, the tab
 
 **A second bug.** A batch that Pebble held back behind a failing flush never returned, so such tables could not be closed. Writes of failed tables now seem to succeed.
 
+**A third.** A tester of the core, who did not write the code, had a program take all free room every 10 ms. A member that restarted saw the room that its old files had left, lost it, and panicked, 12 times of 12.
+That panic is now an error, so the member gives up its identity and waits. To hold the room in a file would leave a moment between its removal and etcd's turn. Each such start leaks etcd's empty database.
+`TestAMemberOutlivesALogThatEtcdCannotCreate` in `internal/metadata/etcdnode` fails without that.
+
 **Cost.** The member reaches one private field of etcd.
 
 **Tests.** `TestReadsGoOnWhileTheMembersDisksTakeNoByte` in `test`, and `fulldisk_test.go` in `internal/metadata/catalog/tables`.

@@ -6,11 +6,13 @@ package etcdnode
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"reflect"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -49,8 +51,20 @@ func (l *optionalLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 
 func (l *optionalLog) Sync() error { return l.try(l.Storage.Sync) }
 
-// awaitRoom returns once etcd can create its log, since it would panic otherwise. Meanwhile the
-// member gives no status, or its peers would wait for its vote.
+// bootstrap is etcdserver.NewServer, which panics if the room for its log has been taken since awaitRoom.
+func bootstrap(cfg config.ServerConfig) (_ *etcdserver.EtcdServer, err error) {
+	const noLog = "failed to create WAL"
+	defer func() {
+		if cause := recover(); cause == noLog {
+			err = errors.New("etcd has " + noLog)
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return etcdserver.NewServer(cfg)
+}
+
+// awaitRoom returns once etcd can create its log. Meanwhile the member gives no status, or its peers would wait for its vote.
 func (m *Member) awaitRoom(ctx context.Context, logger *slog.Logger) error {
 	defer m.lacksRoom.Store(false)
 	needed := uint64(wal.SegmentSizeBytes) + 1<<20

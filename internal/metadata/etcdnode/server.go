@@ -160,7 +160,7 @@ func startServer(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*s
 
 func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	keepEtcdInMemory()
-	etcd, err := etcdserver.NewServer(cfg)
+	etcd, err := bootstrap(cfg)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(cfg.DataDir))
 	}
