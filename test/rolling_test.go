@@ -121,6 +121,33 @@ func (u *upgrade) rollMembers(program string) {
 	}
 }
 
+func awaitLevel(t *testing.T, e endpoint, want int) {
+	t.Helper()
+	labtest.Eventually(t, patience, func() error {
+		if err := e.put(t.Context(), "last", nil); err != nil {
+			return err
+		}
+		if level, err := levelOf(t.Context(), e, "last"); level != fmt.Sprint(want) {
+			return fmt.Errorf("the level is %q, want %d: %v", level, want, err)
+		}
+		return nil
+	})
+}
+
+// holdGarbage replaces an object under a backup's hold. Its bytes could be an uncounted copy's, so level 0 must last until they are looked at.
+func (u *upgrade) holdGarbage(e endpoint) (release func()) {
+	ctx, backing, name, key := u.t.Context(), u.client(9200), "mayfly", "holds/0-TEST"
+	_, err := backing.PutObject(ctx, &s3.PutObjectInput{Bucket: &name, Key: &key})
+	must(u.t, err)
+	for range 2 {
+		labtest.Eventually(u.t, patience, func() error { return e.put(ctx, "held", make([]byte, 100_000)) })
+	}
+	return func() {
+		_, err := backing.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &name, Key: &key})
+		must(u.t, err)
+	}
+}
+
 func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 	t.Parallel()
 	later := buildLater(t)
@@ -159,16 +186,12 @@ func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 	}
 
 	u.rollMembers(later)
+	release := u.holdGarbage(ways[0])
 	u.gateway(1, later)
-	labtest.Eventually(t, patience, func() error {
-		if err := ways[0].put(t.Context(), "last", nil); err != nil {
-			return err
-		}
-		if level, err := levelOf(t.Context(), ways[0], "last"); level != fmt.Sprint(catalog.Level+1) {
-			return fmt.Errorf("the level is still %q: %v", level, err)
-		}
-		return nil
-	})
+	time.Sleep(5 * time.Second)
+	awaitLevel(t, ways[0], 0)
+	release()
+	awaitLevel(t, ways[0], catalog.Level+1)
 	u.gateway(1, "mayfly")
 	u.stop(2380)
 	member := u.command("mayfly", memberArguments(0))

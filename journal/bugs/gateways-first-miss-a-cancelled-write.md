@@ -14,4 +14,8 @@ Searching all the time would read every entry of a new store's first hour, and w
 So at level 0 the collector looks for versions that name what it is about to delete (`gc/uncounted.go`). That costs a scan of the catalog for each round of collection, until the level rises, an hour after an upgrade or a new store's start.
 `TestACopyThatIsNotCountedYetOutlivesItsSource` fails without it.
 
+**A release that outlasted level 0** was no longer looked at, as a tester of the core saw by reading. A backup that runs through the whole hour holds it so. The leader now raises the level only once all that was released in the first half of the hour is collected.
+So a long backup or download, or a collector that is stuck, delays level 1. To scan after each backup would cost every store for good. `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` holds such garbage, and fails without the fix.
+The loss itself was not shown on real programs.
+
 **Test.** `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`.

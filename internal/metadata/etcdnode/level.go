@@ -29,14 +29,18 @@ func (l *incarnation) watchLevel(ctx context.Context, s *server, appender *Appen
 	var counting sync.WaitGroup
 	defer counting.Wait()
 	counting.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.keepRecounting(ctx, s, appender) }) })
+	var counted catalog.Position // by when the first recount has long been made
 	for readySince := time.Now(); sleep.For(ctx, levelEvery); {
 		head, err := records.Head(ctx)
+		if err == nil && (counted.Number == 0 || time.Since(readySince) < levelSettles/2) {
+			counted = head.Position
+		}
 		switch {
 		case errors.Is(err, catalog.ErrLaterLevel):
 			l.member.fail(err)
 		case err != nil, head.Level == catalog.Level, !s.leads(), !l.member.allKnowOurLevel(ctx, client):
-			readySince = time.Now()
-		case time.Since(readySince) >= levelSettles:
+			readySince, counted = time.Now(), catalog.Position{}
+		case time.Since(readySince) >= levelSettles && (head.Level > 0 || isCollectedUpTo(ctx, records, counted)):
 			err := l.checkSaved(ctx, head)
 			if err == nil {
 				err = l.recount(ctx, s, appender) // for the last time
@@ -51,6 +55,13 @@ func (l *incarnation) watchLevel(ctx context.Context, s *server, appender *Appen
 			readySince = time.Now()
 		}
 	}
+}
+
+// isCollectedUpTo reports whether nothing that was released by a position still waits for the collector.
+// Before the recount, those may be the bytes of a copy, which the collector spares only at level 0 (gc/uncounted.go).
+func isCollectedUpTo(ctx context.Context, records *catalog.Catalog, at catalog.Position) bool {
+	oldest, err := records.Released(ctx, 0, 1)
+	return err == nil && (len(oldest) == 0 || oldest[0].ID > at.NextRelease()+1) // the last op's own may have either id
 }
 
 // allKnowOurLevel needs the word of every member. A gateway that is away is not waited for: it will refuse to serve.
