@@ -2166,8 +2166,8 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 | `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | an engineer of the checks, who wrote none of it: stricter, since it can fail again, and the load and the limit are the same. In 40 runs the bug showed in 40 of 79 tries, and by the sixth at the latest |
 | `catalog/forgotten_test.go` (13acd107) | `SignedLater` is handed its gap | an engineer of the checks, who wrote none of it: the same 2 s, and the same assertions |
 | the tests of `lab/bench/slowmotion/overlay` (5a4de2b6) and `TestVettingFailsOnlyIfTheBucketKeepsRejectingIt` (148960bd) | They are new | an engineer of the checks, who wrote none of it: only additions. `make slow-motion` builds. The second fails without its fix, and passed 30 runs with it |
-| the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | not checked |
-| the planted block that resumes a byte early, in the agent's tests | [It escaped once](checks-that-can-fail.md#at-level-1). The new `TestAReadGoesOnInTheMiddleOfABlock` must now catch it. The bug is the same, and the earlier test stays | not checked |
+| the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | a developer of the S3 interface, who wrote none of it: as strict, by reading. Each try is recorded, and a failed write outside a fault breaks the rule that writes succeed |
+| the planted block that resumes a byte early, in the agent's tests | [It escaped once](checks-that-can-fail.md#at-level-1). The new `TestAReadGoesOnInTheMiddleOfABlock` must now catch it. The bug is the same, and the earlier test stays | a developer of the S3 interface, who wrote none of it: as strict, since the bug is unchanged. It was caught in 5 of 5 runs, and the new test passed 10 without it |
 
 Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
 
