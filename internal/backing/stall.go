@@ -31,7 +31,7 @@ type stallDetector struct {
 	lastQuick   bool   // whether the last large upload was quick
 	quick       flight // the last large upload that was quick
 	quickTook   time.Duration
-	late        map[string]time.Duration // for each object, the longest wait at which a read was given up
+	late        map[string]bool // the objects of which a read has stalled, and none has been answered in time since
 }
 
 // flight is one request that awaits its answer.
@@ -59,20 +59,23 @@ func (p *stallDetector) begin(now time.Time, size int64) *flight {
 
 // reads says that a request is for a range of an object.
 //
-// A read that hangs is best sent again, but one that is only late would then never end. So each read of an
-// object gets twice the time after which one was given up, as long as the bucket shows life.
+// A read that hangs is best sent again, but one that is only late would then never end. So once one has stalled,
+// the reads of that object get twice the time, as long as the bucket shows life. With more, a few hangs in a row
+// would use up the time that a client's read has for all its tries.
 func (p *stallDetector) reads(f *flight, object string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f.object = object
-	f.patience = 2 * p.late[object]
+	if p.late[object] {
+		f.patience = 2 * p.stall
+	}
 }
 
-func (p *stallDetector) noteLate(object string, waited time.Duration) {
-	if p.late == nil || len(p.late) >= maxLateObjects && p.late[object] == 0 {
-		p.late = map[string]time.Duration{}
+func (p *stallDetector) noteLate(object string) {
+	if p.late == nil || len(p.late) >= maxLateObjects && !p.late[object] {
+		p.late = map[string]bool{}
 	}
-	p.late[object] = max(p.late[object], waited)
+	p.late[object] = true
 }
 
 // sent notes that the socket took more of the body.
@@ -88,7 +91,7 @@ func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	if answered {
 		p.heard = now
 		p.silentSince = time.Time{}
-		if now.Sub(f.began) < p.stall/4 {
+		if now.Sub(f.began) < p.stall {
 			delete(p.late, f.object)
 		}
 	}
@@ -115,7 +118,7 @@ func (p *stallDetector) judge(now time.Time, f *flight) (probe bool, err error) 
 		return false, ErrUnreachable
 	case idle >= p.stall && !p.mayJustBeSlow(f, idle) && (silent || idle >= f.patience), idle >= slowUploadLimit*p.stall:
 		if f.object != "" {
-			p.noteLate(f.object, idle)
+			p.noteLate(f.object)
 		}
 		return false, ErrStalled
 	}

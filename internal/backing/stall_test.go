@@ -42,7 +42,7 @@ func readLate(p *stallDetector, start time.Time, object string, delay time.Durat
 	return delay, nil
 }
 
-func TestEachReadOfALateObjectGetsMoreTimeWhileTheBucketShowsLife(t *testing.T) {
+func TestAReadOfALateObjectGetsTwiceTheTimeWhileTheBucketShowsLife(t *testing.T) {
 	const s = time.Second
 	p, now := &stallDetector{stall: 4 * s}, time.Now()
 	for i, read := range []struct {
@@ -50,10 +50,11 @@ func TestEachReadOfALateObjectGetsMoreTimeWhileTheBucketShowsLife(t *testing.T) 
 		delay, ends time.Duration
 		alive       bool
 	}{
-		{"a", 9 * s, 4 * s, true}, {"a", 9 * s, 8 * s, true}, {"a", 9 * s, 9 * s, true}, {"a", 9 * s, 9 * s, true},
-		{"b", 9 * s, 4 * s, true},
-		{"a", time.Hour, 16 * s, true}, {"a", time.Hour, 28 * s, true},
-		{"a", s / 10, s / 10, true}, {"a", 9 * s, 4 * s, false}, {"a", 9 * s, 4 * s, false}, {"a", 9 * s, 4 * s, false},
+		{"a", 7 * s, 4 * s, true}, {"a", 7 * s, 7 * s, true}, {"a", 7 * s, 7 * s, true},
+		{"b", 7 * s, 4 * s, true},
+		{"a", time.Hour, 8 * s, true}, {"a", time.Hour, 8 * s, true}, // hangs do not add up
+		{"a", 3 * s, 3 * s, true}, {"a", time.Hour, 4 * s, true}, // and any answer in time ends the patience
+		{"a", 3 * s, 3 * s, true}, {"a", 7 * s, 4 * s, false}, {"a", 7 * s, 4 * s, false}, {"a", 7 * s, 4 * s, false},
 	} {
 		took, err := readLate(p, now, read.object, read.delay, read.alive)
 		if took != read.ends || (err == nil) != (read.delay == read.ends) {

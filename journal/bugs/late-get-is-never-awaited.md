@@ -1,23 +1,24 @@
 # No cold read succeeded if the bucket's GETs were over 4 s late
 
-**State:** fixed for up to about 12 s. **Found by:** a tester of the promises, who did not write the code.
+**State:** fixed for up to 8 s. **Found by:** a tester of the promises, who did not write the code.
 
 **How it showed.** A proxy delayed each GET of a segment by 5 s, and passed all else at once. One read of 10 kB got 503 after 18 s, however often it was repeated.
 
 **Cause.** Each try was given up after the same 4 s, a second before its answer.
 
-**Fix.** The stall detector remembers after how long a ranged read of an object was given up. The next gets twice that, up to 28 s, as long as the bucket answers a probe, as a slow upload does. A quick answer ends that.
+**Fix.** The stall detector remembers the objects of which a ranged read was given up. Their reads get 8 s, as long as the bucket answers a probe. An answer within 4 s ends that.
 
 | option | why not |
 | --- | --- |
 | A longer limit for every read | One that hangs would hold its client for that long. |
 | 28 s at the second try | Two hangs in a row would fail a read that a third try serves. |
+| Double it at each stall, until an answer comes within 1 s | Built first, and it served 9 s. A tester of the fix made GETs 1.2 s late and hung 15 % of them. The limit then only grew, and one read in 244 failed that had passed before. |
 | One limit for the whole bucket | Quick answers about other objects would keep resetting it. |
 
-**On the real programs,** in one run: 10 kB took 11 s at 5 s late and 24 s at 9 s, and 1 MiB took 70 s at 7 s. At 14 s the read got SlowDown, since three tries take [a read's 28 s](reads-beyond-a-very-slow-bucket.md).
+**On the real programs,** 10 kB took 11 s at 5 s late, and 13 s at 7 s. With those hangs, 310 of 310 reads passed, and the slowest took 21 s, against 16 s before the fix.
 
-**What is left.** That limit, and the 7.5 s in which a copy must open its source. A repeat at the same gateway begins with the longer time. Crowds of such reads were not tried.
+**What is left.** GETs that are later still get [SlowDown or 503](reads-beyond-a-very-slow-bucket.md). So does a copy, for the 7.5 s in which it must open its source. A repeat at the same gateway begins with the longer time. Crowds of such reads were not tried.
 
-**Tests.** `TestAReadThatIsLaterThanTheStallLimitSucceedsWhenItIsRepeated` in `internal/backing` fails without the fix. `TestEachReadOfALateObjectGetsMoreTimeWhileTheBucketShowsLife` also holds that an outage shows as soon as before.
+**Tests.** `TestAReadThatIsLaterThanTheStallLimitSucceedsWhenItIsRepeated` in `internal/backing` fails without the fix. `TestAReadOfALateObjectGetsTwiceTheTimeWhileTheBucketShowsLife` also holds that an outage shows as soon as before.
 
 **Cost.** A second hang of one object lasts 8 s, unless a hedge ends it. Up to one probe a second while such a read waits.
