@@ -20,3 +20,7 @@ A tester of the fix saw 3.9 s behind a proxy that answered 503, and 8.2 s when o
 
 **A slip in the fix.** Only an answer of the bucket ended the warning. So if all gateways then lost the bucket, agents went on avoiding this one. `TestAGatewayWithoutTheBucketStandsAsideUnlessNoneHasIt` failed for that in CI.
 The verdict that none has the bucket now ends it too (`TestAgentsComeBackOnceNoGatewayHasTheBucket`).
+
+**Still too late under load.** In the soak's `linked` cluster, with seed 963622183 and its six cores full, five writes through agents took 3.04 to 3.27 s. They were up to 0.85 s old at the cut, and the agents heard of it 1.7 s later.
+The gateway looked for silence only every 0.3 s, and asked the others only after its own probe, so it needed up to 1.2 s. It now looks four times as often, and asks them when its probe is half over. The evidence is the same, and comes up to 0.37 s sooner.
+`TestAgentsAreToldWithin900MillisecondsOfTheLastAnswer` fails without that. The cost is a probe by the others whenever a silent gateway's own takes over 0.15 s, where it was 0.3 s. The margin under that load stays thin.

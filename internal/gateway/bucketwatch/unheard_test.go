@@ -9,6 +9,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/sleep"
 )
 
 // silentReads also leaves every read unanswered.
@@ -64,4 +65,24 @@ func TestAgentsComeBackOnceNoGatewayHasTheBucket(t *testing.T) {
 			t.Errorf("unheard was %v, and is %v with the loss %+v", warned, w.Unheard(), w.Loss())
 		}
 	})
+}
+
+// The 3 s must also hold the write's time before the cut, the agent's next probe, and the whole write again.
+func TestAgentsAreToldWithin900MillisecondsOfTheLastAnswer(t *testing.T) {
+	const peersProbe = 300 * time.Millisecond // three trips to the bucket
+	for phase := time.Duration(0); phase < backing.LateAfter; phase += 10 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			watched := backing.WithWatching(silentReads{slowSegments{backingtest.New()}})
+			w := newWatch(nil, true)
+			w.Bucket, w.Evidence = watched, watched.Evidence
+			w.OthersCan = func(ctx context.Context, _ ProbeRequest) bool { return sleep.For(ctx, peersProbe) }
+			go w.Listen(t.Context())
+			time.Sleep(phase)
+			go watched.Get(t.Context(), "key")
+			time.Sleep(900 * time.Millisecond)
+			if !w.Unheard() {
+				t.Errorf("agents are not told yet of a cut at %v", phase)
+			}
+		})
+	}
 }
