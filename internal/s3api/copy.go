@@ -224,38 +224,11 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
-			if c.lostSources >= sharingTries && c.isOwnKey(reading) && v.ETag == seen.ETag && c.countsAsOverwritten(from, seen, now) {
-				v.Modified = seen.Modified // by which every later version counts as modified
-				return v, nil
-			}
 			c.lostSources++
 			err = object.ErrChanged
 		}
 	}
 	return v, err
-}
-
-// countsAsOverwritten reports whether a copy onto itself, which would have kept the ETag of the version that it has seen,
-// may count as made just before the first write that changed that ETag. Nothing then needs to be stored:
-//
-//  1. Until that write the key had the same bytes, so the copy's answer is true of them. It has no conditions, and its
-//     right does not depend on an ACL or on tags.
-//  2. That write took nothing from the version that it replaced, and its conditions are on the ETag. Only a delete or an
-//     expiry goes by the date, and only an upload in parts requires that its key be untouched.
-//
-// See journal/bugs/busy-key-starves-its-own-copy.md.
-func (c *call) countsAsOverwritten(from source, seen, now object.Version) bool {
-	if now.ETag == "" || now.ETag == seen.ETag || len(now.Parts) > 0 ||
-		!c.isUnconditional(from.condition) || !c.controls(from.bucket) || !c.mayCopyTags(from) {
-		return false
-	}
-	never, err := c.store.NeverDeleted(c.ctx, c.bucketName, c.key)
-	return err == nil && never
-}
-
-// isUnconditional is given the condition on a copy's source.
-func (c *call) isUnconditional(onSource object.Condition) bool {
-	return reflect.ValueOf(onSource).IsZero() && reflect.ValueOf(c.writeCondition()).IsZero()
 }
 
 // share copies without moving bytes. A copy that has lost its source once, and has no conditions, takes whichever version
@@ -264,12 +237,13 @@ func (c *call) share(seen object.Version, order object.Copy) (object.Version, er
 	if err := c.checkSharedKMS(seen); err != nil {
 		return object.Version{}, err
 	}
-	anyLikeIt := c.lostSources == 1 && c.isUnconditional(order.FromIf)
+	when := c.writeCondition()
+	anyLikeIt := c.lostSources == 1 && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
 	order.FromIf = object.Condition{Stamp: seen.Stamp}
 	if anyLikeIt {
 		order.FromIf = object.Like(&seen)
 	}
-	v, err := c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
+	v, err := c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, when, order)
 	if anyLikeIt && errors.Is(err, object.ErrPreconditionFailed) {
 		c.lostSources++
 		err = object.ErrChanged

@@ -1,8 +1,6 @@
 package s3api_test
 
 import (
-	"crypto/sha1"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -117,58 +115,6 @@ func TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead(t *testing.T) {
 		return backingtest.None
 	})
 	c.as("bob").do("PUT /bobs/copy", "", "X-Amz-Copy-Source: bkt/k").is(denied)
-}
-
-// copyBesideChanges has "bkt/k" copied onto itself with a new checksum, and calls change just before each commit.
-func copyBesideChanges(t *testing.T, change func(c client, turn int64), headers ...string) (client, answer) {
-	s, c := withBucket(t)
-	c.do("PUT /bkt/k", "first").is("200")
-	var turns atomic.Int64
-	busy := s.gateway(func(config *s3api.Config) {
-		config.AllowWrite = func() error {
-			change(c, turns.Add(1))
-			return nil
-		}
-	})
-	headers = append(headers, "X-Amz-Copy-Source: bkt/k", "X-Amz-Checksum-Algorithm: SHA1")
-	return c, busy.do("PUT /bkt/k", "", headers...)
-}
-
-func TestACopyOntoItselfCountsAsMadeBeforeWritesOfOtherBytes(t *testing.T) {
-	t.Parallel()
-	var written []string
-	c, got := copyBesideChanges(t, func(c client, turn int64) {
-		written = append(written, fmt.Sprint("version ", turn))
-		c.do("PUT /bkt/k", written[len(written)-1]).is("200")
-	})
-	source := written[len(written)-2]
-	sum := sha1.Sum([]byte(source))
-	got.is("200").says("ETag: "+etagOf(source), "ChecksumSHA1: "+base64.StdEncoding.EncodeToString(sum[:]))
-	c.do("GET /bkt/k", "").holds(written[len(written)-1])
-}
-
-func TestACopyOntoItselfIsNotTakenForMadeIfThatCouldShow(t *testing.T) {
-	t.Parallel()
-	overwrite := func(c client, turn int64) { c.do("PUT /bkt/k", fmt.Sprint(turn)).is("200") }
-	for name, story := range map[string]struct {
-		change  func(c client, turn int64)
-		headers []string
-	}{
-		"the bytes stay": {change: func(c client, turn int64) {
-			c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Metadata-Directive: REPLACE", fmt.Sprint("X-Amz-Meta-Turn: ", turn)).is("200")
-		}},
-		"a delete may have gone by the date": {change: func(c client, turn int64) {
-			c.do("DELETE /bkt/k", "").is("204")
-			overwrite(c, turn)
-		}},
-		"its condition is on a date": {overwrite, []string{"X-Amz-Copy-Source-If-Unmodified-Since: Fri, 01 Jan 2100 00:00:00 GMT"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			_, got := copyBesideChanges(t, story.change, story.headers...)
-			got.is("503 ServiceUnavailable")
-		})
-	}
 }
 
 func TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey(t *testing.T) {

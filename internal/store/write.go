@@ -41,7 +41,6 @@ type Body struct {
 }
 
 // Put writes an object, if c holds of the key when the write is committed.
-// If the commit is refused, it still returns the digest of the body.
 func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a object.Attributes, c object.Condition, body Body) (object.Version, error) {
 	if v, made := w.MadeEarlier(key); made {
 		return v, body.discard()

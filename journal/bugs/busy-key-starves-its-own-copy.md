@@ -1,6 +1,6 @@
 # A copy onto itself that names a checksum can get 503 beside other writes
 
-**State:** fixed for copies that share bytes. Partly fixed for one onto itself that must compute a checksum or encrypt. **Found by:** a tester of [an earlier fix](copy-of-a-busy-source-is-refused.md), who did not write it.
+**State:** fixed for copies that share bytes. Open for one onto itself that must compute a checksum or encrypt. **Found by:** a tester of [an earlier fix](copy-of-a-busy-source-is-refused.md), who did not write it.
 
 **How it shows.** Its key is replaced during each of its few tries. Nothing is lost, and SDKs repeat it.
 
@@ -8,23 +8,14 @@
 
 **Fix.** After one loss, a copy without conditions lets the log take any version that has the same ACL and kind of checksum (`object.Like`). That needs no level: it is spelt as an ETag, which an earlier leader finds unequal, and the copy then goes on as before.
 
-A copy that moves its bytes, and has lost three times, counts as made just before the first write that changed the key's ETag, and stores nothing (`countsAsOverwritten`).
-A tester had proposed the write that replaced its very source. That needs a record of which write it was, since it may be another copy onto itself, which keeps the old metadata and would show the loss.
-A write that changes the ETag keeps nothing, and the present version proves that there was one.
+**What is left.** A copy onto itself that moves its bytes needs its key to stay for that long. A tester proposes to count it as made just before a plain write that replaced its very source, and to store nothing. That needs a record of which write that was, and is not built. A copy with conditions also goes the old way.
+Two ways to do without that record were weighed, and are wrong. The key's present version does not show whether others lay between, of which a reader would have seen the copy's metadata.
+Nor does the log, whose entries hold records and not commands: another copy onto itself looks like a plain PUT there, though it keeps the old metadata, and so would lose an acknowledged change.
 
-**What is left.** The copy goes the old way wherever its place in the order could show:
+A third way was built, and undone. After three losses the copy counted as made just before the first write that changed the ETag, if the key had never been deleted and had no parts. With the real programs and three writers, 15 of 15 copies then passed, where none had.
+But a tester of the fix, who did not write it, had that first write be an upload in parts onto itself, and hid it behind another copy. That upload must get 412 after any change of its key, so no order fits, and acknowledged metadata was lost in 5 of 10 runs.
+The present version cannot show that there was no such upload. That too needs a record, and a 503 is the lesser bug.
 
-| case | why |
-| --- | --- |
-| Each write keeps the bytes | It may have kept the old metadata too. To commit over any version with the same ETag and attributes needs a new condition in an intent, which a leader of 505ead59 would judge otherwise. Not built. |
-| The object was uploaded in parts | The copy changes its ETag, on which the next write may have had a condition. |
-| The key was ever deleted | A delete or an expiry may have gone by the date that the copy would have changed. |
-| It has conditions, or is a guest's | They would have to be judged on a version that nobody saw. |
+**Tests.** `TestACopyOntoItselfOutlastsOtherWritesOfItsKey` in `internal/s3api` fails without the fix, and `TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead` holds the other side. `TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey` is expected to fail.
 
-Only holding the other writers back would end all of these, and the log has no such lock.
-
-**Tests.** `TestACopyOntoItselfOutlastsOtherWritesOfItsKey` in `internal/s3api` fails without the fix, and `TestAGuestsCopyTakesNoLaterSourceThatItMayNotRead` holds the other side. `TestACopyOntoItselfCountsAsMadeBeforeWritesOfOtherBytes` and `TestACopyOntoItselfIsNotTakenForMadeIfThatCouldShow` are the same pair for a copy that moves bytes. `TestACopyOntoItselfWithANewChecksumOutlastsOtherWritesOfItsKey` is expected to fail.
-
-With the real programs and three writers, 15 of 15 such copies got 503 before, and none after.
-
-**Cost.** A copy that counts as overwritten is told its source's date.
+**Cost.** None.
