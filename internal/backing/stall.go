@@ -27,9 +27,10 @@ type stallDetector struct {
 	heard       time.Time // the last answer to anything
 	silentSince time.Time // the first request since then; zero if none
 	probed      time.Time
-	uploads     int    // large ones under way
-	lastQuick   bool   // whether the last large upload was quick
-	quick       flight // the last large upload that was quick
+	readInTime  time.Time // the last answer to a ranged read within the stall limit
+	uploads     int       // large ones under way
+	lastQuick   bool      // whether the last large upload was quick
+	quick       flight    // the last large upload that was quick
 	quickTook   time.Duration
 	late        map[string]bool // the objects of which a read has stalled, and none has been answered in time since
 }
@@ -91,7 +92,8 @@ func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	if answered {
 		p.heard = now
 		p.silentSince = time.Time{}
-		if now.Sub(f.began) < p.stall {
+		if f.object != "" && now.Sub(f.began) < p.stall {
+			p.readInTime = now
 			delete(p.late, f.object)
 		}
 	}
@@ -113,10 +115,11 @@ func (p *stallDetector) judge(now time.Time, f *flight) (probe bool, err error) 
 	age := now.Sub(f.began)
 	idle := now.Sub(f.progress)
 	silent := !p.silentSince.IsZero() && now.Sub(p.silentSince) >= p.stall*5/4
+	mayBeLate := idle < f.patience && !silent && !p.readInTime.After(f.began) // if others are in time, this one hangs
 	switch {
 	case f.size > 0 && silent && idle > p.stall/2: // the silence may be old news: allow for a probe
 		return false, ErrUnreachable
-	case idle >= p.stall && !p.mayJustBeSlow(f, idle) && (silent || idle >= f.patience), idle >= slowUploadLimit*p.stall:
+	case idle >= p.stall && !p.mayJustBeSlow(f, idle) && !mayBeLate, idle >= slowUploadLimit*p.stall:
 		if f.object != "" {
 			p.noteLate(f.object)
 		}

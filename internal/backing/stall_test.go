@@ -63,3 +63,16 @@ func TestAReadOfALateObjectGetsTwiceTheTimeWhileTheBucketShowsLife(t *testing.T)
 		now = now.Add(took)
 	}
 }
+
+func TestAReadGetsNoMoreTimeWhileOthersAreAnsweredInTime(t *testing.T) {
+	p, now := &stallDetector{stall: 4 * time.Second}, time.Now()
+	took, _ := readLate(p, now, "a", time.Hour, true)
+	again := p.begin(now.Add(took), 0)
+	p.reads(again, "a")
+	if _, err := readLate(p, again.began, "b", time.Second, true); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := p.judge(again.began.Add(p.stall), again); !errors.Is(err, ErrStalled) {
+		t.Errorf("got %v", err)
+	}
+}
