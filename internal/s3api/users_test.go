@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
+
+	"mayfly/internal/base/knownissue"
 )
 
 const adaFields = `"name": "ada", "access_key": "ada", "secret_key": "ada-secret"`
@@ -121,6 +124,18 @@ func TestOneBracketTooManyInAUsersFileEndsNoKey(t *testing.T) {
 		ada.do("GET /", "").is("200")
 		ada.as("bob").do("GET /", "").is("200")
 	}
+}
+
+func TestAHeadingAndAnEmptyListEndNoKey(t *testing.T) {
+	_, ada := withBucket(t)
+	const list = `[{` + adaFields + `}]`
+	ada.reload(list)
+	ada.settle("// Our users:\n" + list + "\n[]")
+	var failure error
+	if ada.do("GET /", "").status != http.StatusOK {
+		failure = errors.New("an untouched key is refused")
+	}
+	knownissue.Expect(t, "bugs/heading-passes-for-a-lists-name.md", failure)
 }
 
 func TestTextBesideTheListOfAUsersFileEndsNoKey(t *testing.T) {

@@ -596,6 +596,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An entry that was moved out of the list kept its rights](parked-entry-keeps-its-rights.md)
 - [s3fs's exclusive create raised EINVAL, and not FileExistsError](refused-write-names-no-condition.md)
 - [No cold read succeeded if the bucket's GETs were over 4 s late](late-get-is-never-awaited.md)
+- [A heading that ends in a colon, and a stray `[]`, end all keys](heading-passes-for-a-lists-name.md)
 - [A clock that was 1 to 2 s behind was refused again and again](slightly-slow-clock-is-refused.md)
 - [Two errors put secret keys into logs and `status`](errors-quote-secrets.md)
 - [`usage` billed storage twice for a gateway's pause, and not at all for an outage](usage-bills-a-pause-twice.md)
