@@ -115,6 +115,9 @@ func (r *run) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer d.close()
+	if err := r.target.discardNotesBeyond(ctx, d.manifest); err != nil {
+		return Result{}, err
+	}
 	if err := r.target.publish(ctx, d.manifest); err != nil {
 		return Result{}, err
 	}

@@ -181,6 +181,27 @@ func TestACopyThatFindsItsKeyTakenIsReadBack(t *testing.T) {
 	}
 }
 
+func TestATrustedTargetIsNotReadForACopyThatFindsItsKeyTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		cfg := s.config(to)
+		cfg.TrustTarget = true
+		cfg.HasSum = func(context.Context, string, uint32) bool { return true }
+		cfg.CopyOnServer = func(ctx context.Context, key string, _ uint32) error {
+			data, err := s.bucket.Get(ctx, key)
+			to.SetHook(func(c backingtest.Call) backingtest.Fault {
+				if c.Op == "get" && c.Key == key {
+					t.Errorf("%s is read", key)
+				}
+				return backingtest.None
+			})
+			return errors.Join(err, to.Put(ctx, key, backing.AnyEncryption, data), backing.ErrExists)
+		}
+		_, err := Run(t.Context(), cfg)
+		must(t, err)
+	})
+}
+
 func TestABackupOpensWithoutAnyOneObjectButASegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()

@@ -249,9 +249,6 @@ func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 func (r *run) supply(ctx context.Context, l lack) error {
 	send := r.copySegment
 	if l.listed {
-		if r.TrustTarget && r.HasSum(ctx, l.Key, l.stripe.SegmentSum(l.Segment)) {
-			return nil
-		}
 		switch err := r.verify(ctx, l.stripe, l.Segment); {
 		case needsMending(err):
 			send = r.mendSegment
@@ -269,8 +266,11 @@ func (r *run) supply(ctx context.Context, l lack) error {
 	return err
 }
 
-// verify reads a segment of the target.
+// verify reads a segment of the target, unless its server's word will do.
 func (r *run) verify(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
+	if r.TrustTarget && r.HasSum(ctx, segment.Key, s.SegmentSum(segment)) {
+		return nil
+	}
 	_, err := backing.GetSegment(ctx, r.target, s, segment)
 	return err
 }

@@ -93,6 +93,16 @@ func discardStrays(ctx context.Context, bucket backing.Bucket) error {
 	return bucket.Delete(ctx, keys...)
 }
 
+// discardNotesBeyond deletes the notes that would keep a run's backup from opening. While no later run has begun, they are strays.
+func (t target) discardNotesBeyond(ctx context.Context, m checkpoint.Manifest) error {
+	own := history.Numbered(history.AppliedPrefix, m.Position.Number)
+	notes, err := keysUnder(ctx, t, history.AppliedPrefix, func(key string) bool { return key > own })
+	if err != nil {
+		return err
+	}
+	return t.discard(ctx, notes)
+}
+
 // WithoutStrays returns a bucket whose listings leave the strays out, for a reader who may not delete them.
 func WithoutStrays(ctx context.Context, bucket backing.Bucket) (backing.Bucket, error) {
 	keys, err := strays(ctx, bucket)

@@ -76,6 +76,16 @@ func TestALaterBackupThatIsHalfSyncedOverAnEarlierOneIsNoStray(t *testing.T) {
 	}
 }
 
+func TestTheNextBackupOpensThoughALateNoteHasLandedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t, "a"), backingtest.New()
+		s.backUp(to)
+		must(t, to.Put(t.Context(), history.Numbered(history.AppliedPrefix, 100), backing.AnyEncryption))
+		s.backUp(to)
+		expectOneOf(t, to, s.written)
+	})
+}
+
 func TestAStrayMarkHidesNoBackupBesideAnUnfinishedRun(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {

@@ -11,4 +11,5 @@ With both records nothing was ever a stray. If the sync has deleted the earlier 
 
 **Test.** `TestALaterBackupThatIsHalfSyncedOverAnEarlierOneIsNoStray` in `internal/backup` looks after each key of a sync, and fails without either half of the fix.
 
-**Cost.** One GET, in a target that has strays. A late run of which only the note has landed leaves a target that is refused until the note is deleted.
+**Cost.** One GET, in a target that has strays. A late run of which only the note has landed leaves a target that is refused until the next backup, or until the note is deleted.
+A tester of this fix, who did not write it, found that the next backup exited with 0 and was refused too. A run now deletes the notes beyond its own before it publishes (`TestTheNextBackupOpensThoughALateNoteHasLandedAlone`).

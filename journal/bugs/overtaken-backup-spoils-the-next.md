@@ -9,6 +9,8 @@
 **Fix.** The copy has `If-None-Match: *`, and a key that turns out to be taken is read back. So only bytes that have been checked ever replace a segment.
 Some servers ignore that condition on a copy. Each but S3 is asked to copy one probe over another first, and unless it refuses, the bytes go through the client.
 
+A tester of this fix, who did not write it, lost one copy's answer at a target that could not be read, and the run failed in spite of `--trust-target`. The server's checksum now counts there too (`TestATrustedTargetIsNotReadForACopyThatFindsItsKeyTaken`).
+
 A look for a later run before each copy was the other option. It does not stop a request that is held up.
 
 **Tests.** `TestACopiedSegmentReplacesNothing` and `TestAServerMustShowThatItsCopiesReplaceNothing` in `internal/backing`, and `TestACopyThatFindsItsKeyTakenIsReadBack` in `internal/backup`.
