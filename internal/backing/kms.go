@@ -56,6 +56,16 @@ func TryRead(ctx context.Context, b Bucket, keys ...string) error {
 	return errors.Join(errs...)
 }
 
+// GetUnlessForgone is Get for a record that the store can do without. It returns no bytes if the record's KMS key
+// is refused while the bucket's default works, since such a key may never be enabled again.
+func GetUnlessForgone(ctx context.Context, b Bucket, key string) ([]byte, error) {
+	data, err := b.Get(ctx, key)
+	if errors.Is(err, object.ErrKeyRefused) {
+		return nil, TryRead(ctx, b)
+	}
+	return data, err
+}
+
 // KMSKeyOf is TryRead for one object, and returns the id of its key, if it has one.
 func KMSKeyOf(ctx context.Context, b Bucket, key string) (string, error) {
 	stored, err := encryptionIn(ctx, func(ctx context.Context) error { return readFirstByte(ctx, b, key) })

@@ -210,6 +210,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A leader that was refused only `log/` stopped all writes, and kept leading](leader-refused-only-the-log.md)
 - [A leader that reached the log but not the segments went on leading, and writes got 503](leader-without-the-segments.md)
 - [The download of a deleted key broke off if its gateways restarted while its agent was paused](lease-lost-in-a-pause.md)
+- [A record of leases or pins under a disabled KMS key stopped collection, or the saving of pins](disabled-key-stops-collection.md)
 - [A probe that is left in the bucket fails all later ones](leftover-probe-fails-all-others.md)
 - [A restored store that was restarted early reported "sweep stopped"](leftovers-stop-the-sweep-after-a-restart.md)
 - [A lifecycle rule with a misplaced filter expired the whole bucket](lifecycle-filter-ignored.md)

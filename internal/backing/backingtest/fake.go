@@ -43,6 +43,7 @@ const (
 	LoseReply       // the call takes effect; ErrInjected
 	Throttle        // nothing happens; backing.ErrThrottled
 	Hang            // nothing happens until the context ends
+	RefuseKey       // nothing happens; object.ErrKeyRefused
 )
 
 // Fake is a backing.Bucket in memory.
@@ -139,6 +140,8 @@ func (f *Fake) call(ctx context.Context, op, key string, perform func() error) e
 		return ErrInjected
 	case Throttle:
 		return backing.ErrThrottled
+	case RefuseKey:
+		return errors.Join(backing.ErrRejected, object.ErrKeyRefused)
 	case Hang:
 		<-ctx.Done()
 		return ctx.Err()

@@ -37,7 +37,7 @@ func readPinCopy(ctx context.Context, bucket backing.Bucket, shard int) ([]pool.
 	if err != nil || len(copies) == 0 {
 		return nil, err
 	}
-	record, err := bucket.Get(ctx, copies[len(copies)-1].Key)
+	record, err := backing.GetUnlessForgone(ctx, bucket, copies[len(copies)-1].Key)
 	return decodePins(record, time.Now()), err
 }
 

@@ -1,8 +1,11 @@
 package directory_test
 
 import (
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -41,6 +44,32 @@ func TestTheNextOwnerReplacesACopyOfThePinsThatIsBehind(t *testing.T) {
 	c.settle(b)
 	c.bucket.SetHook(nil)
 	c.eventually("the bucket has no pins", func() bool { return !c.bucketHasPins() })
+}
+
+func TestACopyOfThePinsUnderADisabledKeyIsReplaced(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	_, err := c.etcd.Delete(t.Context(), "shards/pins/", clientv3.WithPrefix())
+	c.must(err)
+	c.awaitSaved(a, b)
+	refused := c.bucket.Keys()
+	var written atomic.Bool
+	c.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if !strings.HasPrefix(call.Key, "pins/") {
+			return backingtest.None
+		}
+		if call.Op == "put" {
+			written.Store(true)
+		}
+		if call.Op == "get" && slices.Contains(refused, call.Key) {
+			return backingtest.RefuseKey
+		}
+		return backingtest.None
+	})
+	a.crash()
+	c.readFromMemory(b)
+	c.settle(b)
+	c.must(b.Pin(t.Context(), c.blob.Stripe(0), time.Hour))
+	c.eventually("a new copy is written", written.Load)
 }
 
 func TestACopyOfThePinsIsReadOnceItCanBeAndRevivesNoneThatWasEnded(t *testing.T) {

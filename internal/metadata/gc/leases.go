@@ -82,7 +82,7 @@ func (c *Collector) inherit(ctx context.Context, count *contentsInUse, silent []
 		if stray || boot == c.cfg.Self.Boot || count.answered[boot] || slices.Contains(silent, boot) {
 			return nil
 		}
-		saved, err := c.cfg.Bucket.Get(ctx, e.Key)
+		saved, err := backing.GetUnlessForgone(ctx, c.cfg.Bucket, e.Key)
 		if err != nil && !errors.Is(err, backing.ErrNotFound) {
 			return err
 		}

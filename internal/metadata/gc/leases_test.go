@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/store"
@@ -49,6 +50,30 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 	if slices.Contains(r.Backing.Keys(), leasePrefix+"THIRD") {
 		t.Error("a record of no leases is left")
 	}
+}
+
+func TestLeasesUnderADisabledKeyStopNoCollection(t *testing.T) {
+	r := newRig(t)
+	r.put("k", nil)
+	r.delete("k")
+	r.must(r.Backing.Put(t.Context(), leasePrefix+"ENDED", backing.AnyEncryption, []byte("leases")))
+	refuse := func(prefixes ...string) {
+		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "get" && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }) {
+				return backingtest.RefuseKey
+			}
+			return backingtest.None
+		})
+	}
+	r.settle()
+	refuse(leasePrefix, "probe/")
+	if r.collector.collect(t.Context()) == nil {
+		t.Error("the leases are given up while the default key is refused too")
+	}
+	r.expectSegments(1)
+	refuse(leasePrefix)
+	r.collect()
+	r.expectSegments(0)
 }
 
 func TestALeaseThatWasNeverSavedOutlastsItsGateway(t *testing.T) {
