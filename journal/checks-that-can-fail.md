@@ -118,6 +118,7 @@ The checker now [raises its store's level](bugs/checker-never-leaves-the-first-h
 | d6ba6753 | stopped after 3 | **acknowledging before the bucket has the data escaped** |
 | 06f9151a | 19 | **51 of 52: the block that resumes a byte early escaped the agent's test.** The checker caught it |
 | dcc1a112 | 19 | all 52 were caught, but **the store without a bug failed too**, with 11 stalls of up to 4.08 s. `go vet` ran on its cores just then |
+| a02a82bf | 19 | passed, with both of the mends below. Nothing else ran on its cores beside the store without a bug, which bears that guess out |
 
 **The early acknowledgement.** One of the run's first PUTs got 503, which that bug causes if the leader looks for a segment before it has arrived. The checker ended there, without the audit that finds the loss.
 It now repeats those writes, and still counts each failure.
@@ -126,7 +127,7 @@ It now repeats those writes, and still counts each failure.
 `TestAReadGoesOnInTheMiddleOfABlock` kills one after 2 MiB. It failed 100 runs of 100 with the bug, and passed 100 without.
 
 **A wrong guess:** that the linked read in a new version was caught by luck, since it twice had one violation. The checker reports a rule once for each episode, and only the first report was printed. All are now.
-In the two runs that printed them, each bug had three violations or more, but for the bucket's tags, which are one key.
+In the three runs that printed them, each bug had three violations or more, but for the bucket's tags, which are one key.
 
 ## All four at once, and then one at a time
 

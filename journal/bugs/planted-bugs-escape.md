@@ -1,6 +1,6 @@
 # Planted bugs escaped the checker
 
-**State:** fixed, in the checks. **Found by:** `make planted`, which caught 46 of 49 at 505ead59.
+**State:** each escape that was seen is fixed, in the checks. [Three runs in a row](../checks-that-can-fail.md#at-level-1) have not passed. **Found by:** `make planted`, which caught 46 of 49 at 505ead59.
 
 **How it showed.** A rebuild that cancels acknowledged intents and a stale catalog read escaped, and a wrong expiry did so two times in three.
 
