@@ -152,6 +152,7 @@ Each then ran alone, with its seed, load and number of cores. Other work kept to
 | `linked` | b86698da, and the agents' fix | one tour | 223,982 | **failed:** [two Completes took 3.1 and 4.0 s](bugs/linked-complete-waits-for-each-note.md), and [three downloads broke off](bugs/agent-leaves-the-last-source.md) |
 | `crowd` | the same | 4 | 39,827 | passed, with 1.71 s |
 | `linked` | deffbb52 | 12 | 507,776 | **failed:** 5 stalls of up to 3.27 s, since [a gateway without the bucket told agents too late](bugs/write-waits-at-a-gateway-without-the-bucket.md). A full `witnessed` was stopped after a minute, to mend that |
+| `linked`, with only that fault, four times | with that mend, and deffbb52 as a control | 3 each | 155,271 and 152,719 | Both passed, with 2.78 and 2.38 s. So these do not show that the mend is enough |
 
 **The cores are full.** Between outages, `direct` and `witnessed` keep theirs 95 to 99 % busy. In `direct` the gateways take 3.7 of the ten, the members 1.9, the checker 1.5, the object server 1.0, the agents 0.8, and instances and their scheduler the rest.
 A gateway's profile has no peak: system calls take 17 %, and the growth of stacks 7 to 10 %. So whatever else runs on those cores goes straight into the requests' times.

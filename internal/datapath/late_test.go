@@ -28,16 +28,21 @@ const (
 type unevenBucket struct {
 	backing.Bucket
 	least, most time.Duration
+	throttled   int64 // in a hundred, which are refused just as late
 	asked       *atomic.Int64
 }
 
 func (b unevenBucket) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	wait := b.least + (b.most-b.least)*time.Duration(b.asked.Add(1)*37%101)/100
+	draw := b.asked.Add(1) * 37 % 101
+	wait := b.least + (b.most-b.least)*time.Duration(draw)/100
 	if !sleep.For(ctx, min(wait, stallLimit)) {
 		return nil, ctx.Err()
 	}
 	if wait > stallLimit {
 		return nil, backing.ErrStalled
+	}
+	if draw < b.throttled {
+		return nil, backing.ErrThrottled
 	}
 	return b.Bucket.GetRange(ctx, key, offset, length)
 }
@@ -100,4 +105,9 @@ func TestACrowdOutlastsABucketThatIsSecondsLate(t *testing.T) {
 func TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate(t *testing.T) {
 	bucket := unevenBucket{least: 3500 * time.Millisecond, most: 3500 * time.Millisecond}
 	knownissue.Allow(t, "bugs/late-bucket-refuses-cold-reads.md", readByACrowd(t, bucket, 4000, 20_000)) // more cores have a wider window
+}
+
+func TestACrowdOutlastsABucketThatIsLateAndThrottles(t *testing.T) {
+	bucket := unevenBucket{least: 2 * time.Second, most: 2 * time.Second, throttled: 30}
+	knownissue.Expect(t, "bugs/late-and-throttling-bucket-fails-reads.md", readByACrowd(t, bucket, 200, 300_000))
 }

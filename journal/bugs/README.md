@@ -192,6 +192,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [If the log's last entry was lost before it had a mark, an acknowledged delete reappeared](last-entry-lost-without-a-mark.md)
 - [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
 - [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
+- [At a bucket that is 2 s late and refuses 30 % of GETs, a crowd of cold reads fails](late-and-throttling-bucket-fails-reads.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)

@@ -23,4 +23,4 @@ The verdict that none has the bucket now ends it too (`TestAgentsComeBackOnceNoG
 
 **Still too late under load.** In the soak's `linked` cluster, with seed 963622183 and its six cores full, five writes through agents took 3.04 to 3.27 s. They were up to 0.85 s old at the cut, and the agents heard of it 1.7 s later.
 The gateway looked for silence only every 0.3 s, and asked the others only after its own probe, so it needed up to 1.2 s. It now looks four times as often, and asks them when its probe is half over. The evidence is the same, and comes up to 0.37 s sooner.
-`TestAgentsAreToldWithin900MillisecondsOfTheLastAnswer` fails without that. The cost is a probe by the others whenever a silent gateway's own takes over 0.15 s, where it was 0.3 s. The margin under that load stays thin.
+`TestAgentsAreToldWithin900MillisecondsOfTheLastAnswer` fails without that. The cost is a probe by the others whenever a silent gateway's own takes over 0.15 s, where it was 0.3 s. The margin under that load stays thin: four such cuts then stalled writes for up to 2.78 s, and four without the change for up to 2.38 s. The whole run was not repeated.
