@@ -129,6 +129,8 @@ It now repeats those writes, and still counts each failure.
 **A wrong guess:** that the linked read in a new version was caught by luck, since it twice had one violation. The checker reports a rule once for each episode, and only the first report was printed. All are now.
 In the three runs that printed them, each bug had three violations or more, but for the bucket's tags, which are one key.
 
+**Losses of power** at 31e7497b, by [the command above](#the-soak-and-losses-of-power), on eight cores of their own, passed: each of those faults once, and 60,562 operations. The longest stall under another node's fault was 1.74 s.
+
 ## All four at once, and then one at a time
 
 **The soak failed in all four clusters** at aeda2dc2, in 12 minutes on 32 cores. Its 2,533,641 operations had no loss and no wrong answer.

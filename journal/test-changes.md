@@ -2203,3 +2203,9 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 | --- | --- | --- |
 | `TestWritesGoOnBesideAMemberWithAnEarlierNoteAndNoBucket` | It also waits for the leader's note before it stops the bucket. On busy cores it had failed in 8 of 27 runs. In the 14 that were watched, it failed just in the three whose leader had none: the two others had been enough for the first entry. A real leader writes each entry to the bucket, and so can review that. With the wait, 24 of 24 passed | an engineer of the checks, who wrote none of it, by reading: right, and as strict. The test takes the bucket from all members, though its subject is one that lacks it, and a leader without it acknowledges nothing. The faults and the 3 s are the same |
 | `TestAReadOfALateObjectGetsTwiceTheTimeWhileTheBucketShowsLife` | It had demanded that the limit double up to 28 s, [which failed reads](bugs/late-get-is-never-awaited.md). It now demands 8 s and no more, so a GET that is 9 s late is no longer served | a tester of the data path, who wrote none of it: stricter on hangs, and weaker only at 9 s, which the known issues say |
+
+## Late reads, and the rise of the level
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` | The level must stay at 0 while early garbage is held, and then rise | an engineer of the checks, who wrote none of it, by reading: stricter |
