@@ -77,3 +77,32 @@ The same near the end of the fixes, with an agent and a link too. Here a figure 
 
 Bold rows are slower in every run. A linked upload in parts takes about 0.15 s more; its start now [looks at its key](bugs/linked-upload-is-dated-by-its-start.md). KMS was not timed.
 On three busy cores a small PUT took about 6 ms of processor time in all processes, against 3.3, in one run each. That was not traced.
+
+The same after the last change to the product. Here a figure is of 40 calls for the small objects, and a batch is one call that deletes 40 keys.
+
+| | 505ead59 | beecf9ca |
+| --- | --- | --- |
+| PUT of 1 kB | 76.4, 76.9, 76.0 | **82.5, 80.9, 81.9** |
+| PUT of 100 kB | 84.8, 83.3, 83.9 | **162.8, 162.2, 163.1** |
+| copy | 81.2, 83.6, 80.8 | **155.9, 154.9, 159.7** |
+| 64 MiB in parts | 1,265, 1,101, 1,140 | 1,218, 1,324, 1,210 |
+| GET of 100 kB | 5.0, 3.0, 4.7 | 2.9, 5.0, 4.1 |
+| GET of 64 MiB | 73.4, 56.4, 54.1 | 60.2, 65.8, 55.8 |
+| batch | 77.2, 79.5, 94.1 | 85.8, 86.9, 81.3 |
+| backup | 5,093, 4,870, 4,926 | **5,752, 5,623, 5,584** |
+| agent: PUT of 1 kB | 78.0, 78.6, 80.6 | 77.9, 84.1, 82.2 |
+| agent: PUT of 100 kB | 86.6, 82.7, 83.3 | **167.5, 163.7, 165.0** |
+| agent: copy | 81.1, 80.8, 84.2 | **162.0, 146.8, 156.8** |
+| agent: 64 MiB in parts | 1,210, 1,019, 1,181 | 1,137, 1,261, 1,290 |
+| agent: GET of 100 kB | 5.1, 3.4, 4.7 | 4.1, 3.4, 3.9 |
+| agent: GET of 64 MiB | 280.6, 60.3, 62.8 | 69.0, 69.4, 66.6 |
+| agent: batch | 89.7, 71.8, 91.9 | 79.8, 83.2, 83.1 |
+| link: PUT of 1 kB | 129.5, 123.6, 130.2 | 126.2, 134.9, 129.2 |
+| link: PUT of 100 kB | 130.4, 126.3, 122.9 | 126.7, 126.5, 123.5 |
+| link: copy | 1,010, 1,001, 997 | 1,000, 1,003, 999 |
+| link: 64 MiB in parts | 1,234, 1,233, 1,160 | **1,278, 1,357, 1,324** |
+| link: GET of 100 kB | 123.0, 125.0, 118.5 | 117.0, 124.7, 123.1 |
+| link: GET of 64 MiB | 279.2, 222.8, 230.8 | 228.3, 219.1, 229.9 |
+| link: batch | 336.3, 309.6, 329.3 | 347.6, 307.2, 327.4 |
+
+A backup now takes about 0.7 s longer than in 505ead59, where it had taken 0.2 s. The probe of its copies is the likely cause, but was not timed by itself.

@@ -2,9 +2,13 @@ package agent_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"mayfly/internal/base/knownissue"
 )
 
 // These count bytes, and the table rightly fetches again what has waited for too long. So the clock stands still.
@@ -119,4 +123,27 @@ func TestWhatWasReadAheadOfAnOldVersionIsNotServed(t *testing.T) {
 		}
 		s.expect(s.open("GET /bkt/k", fmt.Sprintf("Range: bytes=%d-%d", from, from+step-1)), 206, data.cut(from, from+step))
 	}
+}
+
+func TestSlowTasksOnOneMachineShareTheirDownload(t *testing.T) {
+	const size, step = 40 << 20, 1 << 20
+	s := newSite(t, options{gateways: 1})
+	s.putLong("/bkt/k", size)
+	responses := []*http.Response{s.open("GET /bkt/k"), s.open("GET /bkt/k")}
+	for range size / step {
+		time.Sleep(100 * time.Millisecond)
+		for _, response := range responses {
+			if _, err := io.CopyN(io.Discard, response.Body, step); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, response := range responses {
+		response.Body.Close()
+	}
+	var failure error
+	if got := s.tier.opened.Load(); got > size*3/2 {
+		failure = fmt.Errorf("two readers of %d bytes, in step at 10 MB/s, fetched %d", size, got)
+	}
+	knownissue.Allow(t, "bugs/slow-readers-share-nothing.md", failure) // the kernel's buffers decide when they count as slow
 }

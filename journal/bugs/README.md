@@ -194,6 +194,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
 - [At a bucket that is 2 s late and refuses 30 % of GETs, a crowd of cold reads fails](late-and-throttling-bucket-fails-reads.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
+- [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)
 - [boto3 and the AWS CLI crashed on the late error of a long copy, and did not try again](late-copy-error-is-not-retried.md)

@@ -16,6 +16,6 @@ So at level 0 the collector looks for versions that name what it is about to del
 
 **A release that outlasted level 0** was no longer looked at, as a tester of the core saw by reading. A backup that runs through the whole hour holds it so. The leader now raises the level only once all that was released in the first half of the hour is collected.
 So a long backup or download, or a collector that is stuck, delays level 1. To scan after each backup would cost every store for good. `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` holds such garbage, and fails without the fix.
-The loss itself was not shown on real programs.
+The loss itself was not shown on real programs. By a tester's reading it remains if the first recount is also held up for over half an hour.
 
 **Test.** `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`.

@@ -10,6 +10,7 @@
 Some servers ignore that condition on a copy. Each but S3 is asked to copy one probe over another first, and unless it refuses, the bytes go through the client.
 
 A tester of this fix, who did not write it, lost one copy's answer at a target that could not be read, and the run failed in spite of `--trust-target`. The server's checksum now counts there too (`TestATrustedTargetIsNotReadForACopyThatFindsItsKeyTaken`).
+Where a HEAD tells none, as at the lab's server, that run still fails, and says so. A repeat finds the key listed, and needs the same read.
 
 A look for a later run before each copy was the other option. It does not stop a request that is held up.
 

@@ -7,7 +7,7 @@ While that lasted, the gateways and the other members believed it too.
 
 **Cause.** Each member lists the epochs every 2 s, and took any failure of that for its own, a SlowDown included. Busy cores, the first guess, had no part in it.
 
-**Fix.** After a SlowDown the member asks again, for up to 2 s. In the same run nothing was logged then.
+**Fix.** After a SlowDown the member asks again, for up to 2 s. The same run logged nothing with the first fix, below. With this one, a tester who did not write it had 30 to 70 % of the members' GETs refused, and no member raised the alarm.
 
 **Options.** The first fix took any SlowDown for an answer, as the members' trials do. But a member that gets nothing through must still say so, or [an export could take its store for stopped](../../internal/metadata/gc/standstill.go).
 

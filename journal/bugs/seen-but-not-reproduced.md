@@ -16,6 +16,14 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | The checker found 334 stalls and 503s. | a tester's run with links, at load averages of 72 to 166 on 32 cores | They were not traced. [Full cores](full-cores-fail-requests.md) are a guess. |
 | Two linked Completes took 3.7 and 5.5 s with no fault. | [a run with losses of power](../checks-that-can-fail.md#the-soak-and-losses-of-power), seed 7301 | The cores were 98 % busy, and direct writers replaced their keys meanwhile. The soak has since shown [four stalls of that shape](linked-wait-adds-to-an-election.md), and none with the same seed on more cores. |
 | A request stalled for 4.36 s with no fault, in a run that passed. | `mayfly check --linked --retries --only=linked-lost_replies`, seed 931071585, at a load average of 198 | It was not traced. |
+| The store did not serve within 60 s of a fault, three times, and was mostly away for 90 s amid 10,000 parts. | a tester's fuzzer, on four full cores | The same seed did not repeat it. Full cores are a guess. |
+| 35 writes failed beside one 500 of the bucket. | the same tester, on those cores | Three repeats had no failure. |
+| Recoveries took up to 59 s, with stalls and 503s. | the recorder, on cores that were 98 % busy | A lighter run, at 73 %, broke no promise. |
+| Two rebuilds did not end in 60 s, and one member exited. | a proxy that gave 403 to a tenth of the members' requests | The member's test of the bucket had failed five times in a row. The rebuilds were not traced. |
+| Writes stopped for over 30 s, and for 12 s in a repeat. | a proxy that gave SlowDown to the leader alone | aeda2dc2 took 13 s. It was not traced. |
+| 60 linked requests stalled for over 3 s. | `mayfly check --linked`, seed 873768320, on three cores | aeda2dc2 had 30 there. Neither was traced. |
+| 4 of 768 cold reads failed. | a proxy that hung 30 % of GETs | aeda2dc2 failed 1 of 408. Several hangs in a row would explain it. |
+| One `fsck` did not end in 120 s. | steady writes, with reads of the log 2 s late, on a busy machine | It was not traced. |
 
 ## Two reproductions that failed among twelve at a time
 
