@@ -214,5 +214,6 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [checks-that-can-fail](checks-that-can-fail.md) | Why did planted bugs escape, and how did the restored checks fare? |
 | [promises-at-fc438469](promises-at-fc438469.md) | Which promises held for a tester with a checker of its own, which broke, and which were not judged? |
 | [promises-at-57380a8b](promises-at-57380a8b.md) | And which held once every version was claimed? |
+| [promises-at-beecf9ca](promises-at-beecf9ca.md) | And which after the last fix, with most of those that nobody had judged? |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |

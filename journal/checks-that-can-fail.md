@@ -164,3 +164,16 @@ That is the likely cause of most of the violations above, which would make them 
 
 **A wrong guess:** contention on one key, since the first examples were all PUTs of `race/` keys. Those are simply most of the PUTs. In `direct` their median was 0.43 s and their 99th percentile 1.07 s, against 0.42 and 1.09 s for keys that one client has to itself.
 The second trip does count: a PUT with segments took 0.43 s there, and a tiny one 0.16 s. That much less of the 3 s is left for a fault, and a repeat pays it again. 505ead59 was not run beside it.
+
+### All four on an idle machine
+
+The whole soak at beecf9ca, for 12 minutes, with nothing else on the 32 cores. Its own load average reached 172. It **failed**, with no loss or wrong answer in 3,148,223 operations.
+
+| cluster | seed | operations | result |
+| --- | --- | --- | --- |
+| `direct` | 240534816 | 1,300,427 | **failed:** 65 % of a slow bucket's bandwidth became objects. No stall was too long |
+| `witnessed` | 715536491 | 1,230,117 | **failed:** 16 stalls of up to 3.22 s. The first was under a gateway's long pause |
+| `linked` | 354789852 | 501,530 | **failed:** 2 stalls. The first, of 3.04 s, was under a gateway's loss of the bucket. So the mend above is not enough. The longest stall in that row of the report was 6.66 s |
+| `crowd` | 423192788 | 116,149 | passed, with 2.03 s |
+
+So 19 violations remain of 1,206, which bears the guess about other work out for most of them, though the fixes between the runs count too. The share of 65 % is the same as beside the compilers, against 75 % alone. None of these was traced.
