@@ -99,7 +99,7 @@ PACKAGES = $(shell echo $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )))
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
 SIMULATION := ./internal/metadata/commitlog/simulation
 # All other packages but those of test/. The slowest come first, so that nobody waits for them at the end.
-SLOWEST := ./internal/s3api ./internal/store ./internal/datapath ./internal/metadata/etcdnode
+SLOWEST := ./internal/s3api ./internal/store ./internal/datapath ./internal/metadata/member
 REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MODELS) $(SIMULATION) ./test/...)")
 
 # Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.

@@ -17,7 +17,7 @@ and so commits went on. But appending is only one of its duties, and a review re
 | send all the leader's requests through the others | Not built. Members would become proxies for the whole bucket, and a broken member would stay hidden. |
 | a leader resigns after some time without the bucket | Not built. In an outage for all, the leadership would spin, and each election stalls the reads from memory. |
 | every member tries the bucket several times a second, and tells the others | Not built. It would save about a third of a second, for requests that never stop, even when the store is idle. |
-| **a leader in doubt has the others try the bucket, then tries it itself, and hands over only if it alone fails** | Chosen. It makes no request while all is well. [The package](../internal/metadata/etcdnode/handover/handover.go) gives the rule. |
+| **a leader in doubt has the others try the bucket, then tries it itself, and hands over only if it alone fails** | Chosen. It makes no request while all is well. [The package](../internal/metadata/member/handover/handover.go) gives the rule. |
 
 The leader's own trial comes second on purpose. If both ran at once, an outage that ended between them would look like the leader's fault.
 

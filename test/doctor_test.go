@@ -25,7 +25,7 @@ import (
 	bucketclient "mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labtest"
 )
@@ -259,7 +259,7 @@ func TestDoctorFindsEachMistakeWithTheBucketAndTheCatalog(t *testing.T) {
 
 // fillCatalogTo asks a member itself how full the catalog is, since the gateway's figure is up to a second old.
 func fillCatalogTo(s site, client endpoint, fullness float64) {
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: []string{s.ip + ":2370"}})
+	etcd, err := memberclient.New(memberclient.Config{Endpoints: []string{s.ip + ":2370"}})
 	must(s.t, err)
 	defer etcd.Close()
 	const margin, batch = 0.05, 64

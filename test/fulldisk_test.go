@@ -23,9 +23,9 @@ import (
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/etcdclient"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
@@ -43,7 +43,7 @@ func TestANearlyFullDiskRefusesWritesUntilDeletesMakeRoom(t *testing.T) {
 		t.Errorf("refused after only %d objects", stored)
 	}
 
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
+	etcd, err := memberclient.New(memberclient.Config{Endpoints: c.Etcd})
 	must(t, err)
 	defer etcd.Close()
 	status, err := etcd.Status(t.Context(), "")
@@ -166,7 +166,7 @@ func keepFull(t *testing.T, disk string) (giveBack func()) {
 
 // makeMembersWrite has etcd take a snapshot, and the tables be flushed for a checkpoint.
 func makeMembersWrite(t *testing.T, c *harness.Cluster) {
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
+	etcd, err := memberclient.New(memberclient.Config{Endpoints: c.Etcd})
 	must(t, err)
 	defer etcd.Close()
 	for range 600 {

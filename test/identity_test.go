@@ -16,8 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/internal/metadata/gc"
-	"mayfly/internal/metadata/rebuild"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/metadata/recovery/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"mayfly/internal/admin/status"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -19,7 +19,7 @@ import (
 // leader returns the name of the member that leads the catalog.
 func leader(t *testing.T, c *harness.Cluster) string {
 	t.Helper()
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
+	etcd, err := memberclient.New(memberclient.Config{Endpoints: c.Etcd})
 	must(t, err)
 	defer etcd.Close()
 	members, err := etcd.MemberList(within(t, patience))

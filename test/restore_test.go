@@ -17,9 +17,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/lineage"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/identity/lineage"
+	"mayfly/internal/metadata/recovery/salvage"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"

@@ -25,7 +25,7 @@ func buildLater(t *testing.T) (program string) {
 	replaced := map[string]string{}
 	for i, edit := range []struct{ file, old, new string }{
 		{"catalog/level.go", "const Level = ", "const Level = 1 + "},
-		{"etcdnode/level.go", "levelSettles = time.Hour", "levelSettles = time.Second"},
+		{"member/level.go", "levelSettles = time.Hour", "levelSettles = time.Second"},
 		{"catalog/ops_object.go", "func (o Put) apply(s *state) error {",
 			`func (o Put) apply(s *state) error { o.Version.Metadata = map[string]string{"level": string(rune('0' + s.head.Level))}`},
 	} {

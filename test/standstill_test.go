@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -74,7 +74,7 @@ func fillSockets(t *testing.T, e endpoint) (written int) {
 // awaitAnswer returns once the member has caught up far enough to answer a lookup.
 func awaitAnswer(t *testing.T, member string) {
 	t.Helper()
-	etcd, err := etcdclient.New(etcdclient.Config{Endpoints: []string{member}})
+	etcd, err := memberclient.New(memberclient.Config{Endpoints: []string{member}})
 	must(t, err)
 	defer etcd.Close()
 	_, err = etcd.Epoch(within(t, patience))

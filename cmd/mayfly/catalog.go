@@ -18,9 +18,9 @@ import (
 	"mayfly/internal/linked/keylock"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/etcdnode"
-	"mayfly/internal/metadata/etcdnode/handover"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member"
+	"mayfly/internal/metadata/member/handover"
 )
 
 type catalogCommand struct {
@@ -77,11 +77,11 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
 	direct := way.Qualify(c.Bucket, logger)
-	var m *etcdnode.Member
+	var m *member.Member
 	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: bucket.ThrottledLately, Logger: logger, Others: commitlog.RemoteOthers{
 		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
 	}})
-	m, err = etcdnode.New(etcdnode.Config{
+	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
 		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
@@ -105,7 +105,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 }
 
 // serve opens the member's ports, and runs it until ctx ends.
-func (c *catalogCommand) serve(ctx context.Context, exit context.CancelCauseFunc, nw *network.Network, m *etcdnode.Member, logger *slog.Logger) error {
+func (c *catalogCommand) serve(ctx context.Context, exit context.CancelCauseFunc, nw *network.Network, m *member.Member, logger *slog.Logger) error {
 	if c.HealthListen != "" {
 		probes, err := network.Listen(c.HealthListen)
 		if err != nil {
@@ -127,7 +127,7 @@ func (c *catalogCommand) serve(ctx context.Context, exit context.CancelCauseFunc
 
 // rebuildAsMember fills records from the bucket, whose log must hold every entry that the members have noted.
 func (c *catalogCommand) rebuildAsMember(
-	ctx context.Context, logger *slog.Logger, m *etcdnode.Member, etcd *clientv3.Client, records catalog.KV, bucket backing.Bucket, epoch uint64,
+	ctx context.Context, logger *slog.Logger, m *member.Member, etcd *clientv3.Client, records catalog.KV, bucket backing.Bucket, epoch uint64,
 ) error {
 	store, err := identity.InCatalog(ctx, etcd)
 	if err != nil {
@@ -141,10 +141,10 @@ func (c *catalogCommand) rebuildAsMember(
 }
 
 // appender connects the commit log's part of this process to the member.
-func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *etcdnode.Appender {
+func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, logger *slog.Logger) *member.Appender {
 	server := rpc.NewServer(c.Network.ClusterSecret)
 	host.Register(server)
-	return &etcdnode.Appender{
+	return &member.Appender{
 		Admit: func(ctx context.Context, store identity.Store) (err error) {
 			if !bucket.Passed() {
 				err = bucket.Vet(ctx, logger)

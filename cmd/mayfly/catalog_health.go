@@ -10,7 +10,7 @@ import (
 
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/metadata/etcdnode"
+	"mayfly/internal/metadata/member"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // serveMemberHealth answers a scheduler's probes, which cannot show the certificate that the peer port asks for.
 // Anybody may ask, so the answers say nothing of the store.
-func serveMemberHealth(ctx context.Context, listener net.Listener, status func() etcdnode.Status, logger *slog.Logger) error {
+func serveMemberHealth(ctx context.Context, listener net.Listener, status func() member.Status, logger *slog.Logger) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

@@ -9,8 +9,8 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/etcdclient"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 const (
@@ -21,14 +21,14 @@ const (
 
 // durableFlags reach the catalog and the bucket without a gateway.
 type durableFlags struct {
-	Etcd    etcdclient.Flags `embed:""`
-	Bucket  backing.Flags    `embed:""`
-	Network network.Config   `embed:""`
+	Etcd    memberclient.Flags `embed:""`
+	Bucket  backing.Flags      `embed:""`
+	Network network.Config     `embed:""`
 }
 
 // durableStore is a catalog, and the bucket that it is known to belong to.
 type durableStore struct {
-	etcd    *etcdclient.Client
+	etcd    *memberclient.Client
 	catalog *catalog.Catalog
 	bucket  backing.Bucket
 	// bare is bucket without its retries.
@@ -67,7 +67,7 @@ func (f durableFlags) withStore(ctx context.Context, use func(durableStore) erro
 	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket, bare: bare, way: way})
 }
 
-func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Bucket, error) {
+func (f durableFlags) open(ctx context.Context) (*memberclient.Client, backing.Bucket, error) {
 	nw, err := network.New(f.Network)
 	if err != nil {
 		return nil, nil, err
@@ -81,7 +81,7 @@ func (f durableFlags) open(ctx context.Context) (*etcdclient.Client, backing.Buc
 }
 
 // catalogOf returns the catalog in etcd, unless it belongs to another bucket.
-func (f durableFlags) catalogOf(ctx context.Context, etcd *etcdclient.Client, bucket backing.Bucket) (*catalog.Catalog, error) {
+func (f durableFlags) catalogOf(ctx context.Context, etcd *memberclient.Client, bucket backing.Bucket) (*catalog.Catalog, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	inCatalog, err := identity.InCatalog(ctx, etcd)

@@ -10,9 +10,9 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/gc"
-	"mayfly/internal/metadata/rebuild"
-	"mayfly/internal/metadata/upkeep"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 type fsckCommand struct {

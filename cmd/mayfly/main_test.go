@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member/etcdtest"
 )
 
 func writeFile(t *testing.T, content string) string {

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/recovery/salvage"
 )
 
 func TestTheOwnerOfAllOwnerlessBucketsGetsNothingThatIsMovedOutOfThem(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/recovery/salvage"
 	"mayfly/internal/stripe"
 )
 

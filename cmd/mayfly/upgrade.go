@@ -13,10 +13,10 @@ import (
 	"mayfly/internal/backup"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/migration"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 func (c *catalogCommand) migrationDir() string { return filepath.Join(c.Dir, "migration") }

@@ -27,7 +27,7 @@ var (
 	// (credentials, a missing bucket, a bad range), so repeating it is useless.
 	ErrRejected = errors.New("backing bucket rejected the request")
 	// ErrPlugged means that a rebuild has cancelled a segment's write, by creating an empty object (a plug) under its
-	// key. It wraps ErrRejected. See metadata/rebuild/intents.go.
+	// key. It wraps ErrRejected. See metadata/recovery/rebuild/intents.go.
 	ErrPlugged = fmt.Errorf("%w: the segment's write has been cancelled", ErrRejected)
 	// ErrPastEnd is the ErrRejected of a range that begins beyond its object's last byte.
 	ErrPastEnd = fmt.Errorf("%w: the object ends before the range", ErrRejected)

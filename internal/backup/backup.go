@@ -28,11 +28,11 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/gc"
-	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 )
 

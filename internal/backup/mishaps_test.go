@@ -17,9 +17,9 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/rebuild"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/metadata/recovery/salvage"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

@@ -15,7 +15,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"

@@ -19,10 +19,10 @@ import (
 	"strings"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 )
 

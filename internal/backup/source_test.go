@@ -10,8 +10,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/recovery/salvage"
 )
 
 // withLostLog backs a store up, and returns a copy of its bucket that has lost the last write.

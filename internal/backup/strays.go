@@ -15,8 +15,8 @@ import (
 	"slices"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 )

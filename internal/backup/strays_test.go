@@ -11,8 +11,8 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/knownissue"
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 // undeleting is the target of a run that is killed before it can take anything back.

@@ -28,9 +28,9 @@ import (
 	"slices"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/gc"
-	"mayfly/internal/metadata/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 )

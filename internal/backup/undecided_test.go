@@ -8,7 +8,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

@@ -22,7 +22,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/object"
 )

@@ -16,8 +16,8 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

@@ -14,10 +14,10 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backup"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/migration"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 )
 

@@ -15,9 +15,9 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/history"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

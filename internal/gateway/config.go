@@ -16,7 +16,7 @@ import (
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/fleet/pool"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/stripe"
 )
 
@@ -103,7 +103,7 @@ type OperatorFlags struct {
 
 // LinkFlags describe the links inside the cluster.
 type LinkFlags struct {
-	etcdclient.Flags
+	memberclient.Flags
 	PeerListen    string `default:"127.0.0.1:9400" help:"Address for calls from other gateways."`
 	PeerAdvertise string `help:"That address as they dial it, if different." placeholder:"ADDRESS"`
 	LinkListen    string `default:"127.0.0.1:9500" help:"Address for function instances."`

@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/metadata/identity"
 )
 
-// defendEvery is less than would-be founders wait for an answer. See etcdnode/epoch.go.
+// defendEvery is less than would-be founders wait for an answer. See member/epoch.go.
 const defendEvery = 2 * time.Second
 
 // keepDefending does what the catalog's members cannot while they are cut off from the bucket, and gateways are not.

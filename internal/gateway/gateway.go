@@ -39,10 +39,10 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/upkeep"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
@@ -89,7 +89,7 @@ type gateway struct {
 	unguarded   backing.Bucket // see commitlog.Config
 	clock       *clock.Clock
 	bucketTurns *backing.InTurn
-	etcd        *etcdclient.Client
+	etcd        *memberclient.Client
 	roster      *membership.Roster
 	peerServer  *rpc.Server
 	peerClient  *rpc.Client

@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/s3api"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/etcdclient"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member/etcdtest"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 func startCatalog(t *testing.T) (address string, store identity.Store) {
@@ -33,7 +33,7 @@ func TestAStartingGatewayOutlivesAWrongAddressThatAnswersFirst(t *testing.T) {
 		want      error
 	}{{[]string{ours, theirs}, nil}, {[]string{theirs}, identity.ErrMismatch}} {
 		var reachable atomic.Bool
-		etcd, err := etcdclient.New(etcdclient.Config{Endpoints: c.addresses, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		etcd, err := memberclient.New(memberclient.Config{Endpoints: c.addresses, Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			if address == ours && !reachable.Load() {
 				return nil, net.ErrClosed
 			}

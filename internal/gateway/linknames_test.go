@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/linked"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/member/etcdtest"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

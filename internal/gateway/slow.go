@@ -14,7 +14,7 @@ import (
 
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 const (
@@ -48,7 +48,7 @@ func (g watchedGateway) Ping(ctx context.Context, choice int) (err error) {
 	if i := choice % (len(peers) + 1); i < len(peers) {
 		_, err = askDelay.Call(ctx, g.peerClient, peers[i].Peer, &struct{}{})
 	} else {
-		_, err = g.etcd.Get(ctx, etcdclient.EpochKey, clientv3.WithSerializable())
+		_, err = g.etcd.Get(ctx, memberclient.EpochKey, clientv3.WithSerializable())
 	}
 	return err
 }

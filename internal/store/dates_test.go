@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

@@ -11,8 +11,8 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

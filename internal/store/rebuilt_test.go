@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"

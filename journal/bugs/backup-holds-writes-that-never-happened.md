@@ -7,7 +7,7 @@ In another case only the copy of a dead leader's entry landed, and late. While t
 
 **Cause.** A view decided as a rebuild does: it made each intent whose bytes were there, and took a lone copy for its entry. A rebuild is right because it stores those verdicts first. A view stores nothing, and the leader decided otherwise.
 
-**Fix.** A view waits until the log has decided what it held at first, and leaves out what was staged later ([`undecided.go`](../../internal/metadata/rebuild/undecided.go)). A new leader that is idle for 2 s logs an empty entry, which decides whatever its predecessor has left on the way.
+**Fix.** A view waits until the log has decided what it held at first, and leaves out what was staged later ([`undecided.go`](../../internal/metadata/recovery/rebuild/undecided.go)). A new leader that is idle for 2 s logs an empty entry, which decides whatever its predecessor has left on the way.
 A backup never guesses: it fails if the log stands still. An export must also work on a stopped store:
 
 | the log stands still, and | the export |

@@ -9,7 +9,7 @@ They refused the copy if its nodes had not been restarted, if it was of a runnin
 **Cause,** by reading. Such a note has no epoch or founders. The copy's first start has the same number as the note's own, and its second catalog opened beyond the noted entry. So both checks of `Parting` in `lineage.go` pass.
 
 **Fix.** One such note cannot tell, since a sound bucket under a stale disk has the same starts. But most members serve each catalog.
-So a bucket is refused if most members have such notes, none has any other, and a catalog that none of them served has replaced their entries by its checkpoint (`Unvouched` in [`lineage.go`](../../internal/metadata/lineage/lineage.go)).
+So a bucket is refused if most members have such notes, none has any other, and a catalog that none of them served has replaced their entries by its checkpoint (`Unvouched` in [`lineage.go`](../../internal/metadata/identity/lineage/lineage.go)).
 
 | option | verdict |
 | --- | --- |

@@ -8,7 +8,7 @@
 
 **Fix.** A member overwrites a second file, `history.latest`, before it acknowledges a batch or shows it to a reader. So the note outlasts any end of the process. The first file is still synced in the background, and now also at the end.
 
-That still left the last half second to a power failure on all members. So the leader now asks all three to sync that file, and acknowledges an entry once two have ([`secure.go`](../../internal/metadata/etcdnode/secure.go)).
+That still left the last half second to a power failure on all members. So the leader now asks all three to sync that file, and acknowledges an entry once two have ([`secure.go`](../../internal/metadata/member/secure.go)).
 Every rebuild takes two members, so one of them remembers. Syncs go to two slots in turn, and a torn one costs nothing.
 
 **Options.** A last note at the end would not cover a kill. A sync on the leader alone would put one slow disk in the way of every write, and the other two could rebuild without it.

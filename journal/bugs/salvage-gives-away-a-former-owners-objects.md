@@ -10,7 +10,7 @@
 
 **Options.** Dropping them would lose data if the entry that deletes their bucket was void.
 
-**A lost table** did the same, since older tables then bring records back ([`revived.go`](../../internal/metadata/salvage/revived.go)).
+**A lost table** did the same, since older tables then bring records back ([`revived.go`](../../internal/metadata/recovery/salvage/revived.go)).
 A version whose stamp is older than its bucket is now moved aside too, and the operator is asked whose it is. The test also showed the reverse: the former owner's bucket came back, over the new owner's objects.
 The accounts show that, since the new owner is still charged for them, and the bucket is then ownerless.
 

@@ -89,10 +89,10 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
 			"s.keep(v.Content)", "s.share(v.Content, 0)"},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
-		{"a new leader that is slow to append", bug{"internal/metadata/etcdnode/appender.go",
+		{"a new leader that is slow to append", bug{"internal/metadata/member/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
 			rivalsRun, validate.RuleStall},
-		{"a leader that keeps the leadership without the bucket", bug{"internal/metadata/etcdnode/handover/handover.go",
+		{"a leader that keeps the leadership without the bucket", bug{"internal/metadata/member/handover/handover.go",
 			"if onlySlow {", "if onlySlow || true {"},
 			rivalsRun, validate.RuleStall},
 		{"a bucket's tags that are acknowledged and not set", bug{"internal/metadata/catalog/ops_bucket.go",
@@ -107,7 +107,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a completed upload that stays open", bug{"internal/metadata/catalog/ops_upload.go",
 			"s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)", ""},
 			"--only=instances-kill --chores --duration=20s", validate.RuleLinearizable},
-		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/rebuild/intents.go",
+		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/recovery/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
 			"--only=wipe-behind-a-write --clients=16 --rate=100", validate.RuleLinearizable},
 		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
@@ -136,7 +136,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"return v.SharesSecond()", "return false"},
 			"--clocks", validate.RuleLinearizable},
 		// It also claims to have reached every entry, or gateways that have seen the lost one would refuse it.
-		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/rebuild/recover.go",
+		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/recovery/rebuild/recover.go",
 			"if loss != nil {", `if loss != nil && ended {
 				applied, err := r.catalog.Apply(ctx, head, entries)
 				if err != nil { return err }
@@ -297,7 +297,7 @@ func TestTheScriptsCatch(t *testing.T) {
 		{"an entry without its judge's name", "./internal/metadata/commitlog/simulation", "TestLateSeeds", "violation",
 			[]bug{{"internal/metadata/catalog/judge.go", "s.put(judgeKeys+j.name, nil)", ""}}},
 		{"a backup that decides open intents by itself", "./internal/backup", "TestABackupHasNoWriteThatTheLogGoesOnToCancel", "the backup has",
-			[]bug{{"internal/metadata/rebuild/undecided.go", "	mark := v.lastEntry\n", `if head, err := v.Head(ctx); err == nil {
+			[]bug{{"internal/metadata/recovery/rebuild/undecided.go", "	mark := v.lastEntry\n", `if head, err := v.Head(ctx); err == nil {
 					return FindFates(ctx, v.Catalog, head, v.bucket)
 				}
 				mark := v.lastEntry

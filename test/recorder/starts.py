@@ -19,7 +19,7 @@ from writes import History, unsure
 
 def later_build(c):
     """This source with the next level, which it raises after 8 s and not after an hour."""
-    edits = {"catalog": (r"const Level = \d+", r"\g<0> + 1"), "etcdnode": ("levelSettles = time.Hour", "levelSettles = 8 * time.Second")}
+    edits = {"catalog": (r"const Level = \d+", r"\g<0> + 1"), "member": ("levelSettles = time.Hour", "levelSettles = 8 * time.Second")}
     folder = os.path.abspath(c.dir + "/copies")
     overlay = {}
     os.makedirs(folder, exist_ok=True)

@@ -20,8 +20,8 @@ import (
 	"mayfly/internal/datapath"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/gc"
-	"mayfly/internal/metadata/upkeep"
 	"mayfly/internal/s3api"
 )
 

@@ -11,7 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/cluster/membership"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/member/etcdtest"
 )
 
 // join returns the roster, and a function that makes the gateway leave.

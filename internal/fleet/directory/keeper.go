@@ -26,7 +26,7 @@ import (
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/wire"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/stripe"
 )
 
@@ -56,7 +56,7 @@ type Restorer interface {
 // Config is what a keeper needs. The caller runs the roster and the server.
 type Config struct {
 	Fleet  pool.Fleet
-	Etcd   *etcdclient.Client
+	Etcd   *memberclient.Client
 	Roster *membership.Roster
 	Server *rpc.Server
 	Client *rpc.Client

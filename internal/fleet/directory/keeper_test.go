@@ -25,8 +25,8 @@ import (
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link/linktest"
 	"mayfly/internal/fleet/pool"
-	"mayfly/internal/metadata/etcdclient"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/member/etcdtest"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/stripe"
 )
 
@@ -35,7 +35,7 @@ const secret = "the secret of this test"
 // cluster is real gateways, short of their S3 side, on one real catalog member.
 type cluster struct {
 	*testing.T
-	etcd     *etcdclient.Client
+	etcd     *memberclient.Client
 	platform *linktest.Platform
 	bucket   *backingtest.Fake
 	blob     stripe.Blob

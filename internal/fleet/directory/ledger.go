@@ -13,7 +13,7 @@ import (
 
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/pool"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 // The keys of one shard end in its number.
@@ -30,7 +30,7 @@ var errClaimLost = errors.New("the shard's claim has changed")
 
 // shardRecords is the keepers' records in the catalog. Every write is conditional on the
 // shard's claim. Only the pins are in the bucket too: the rest is rebuilt by running.
-type shardRecords struct{ etcd *etcdclient.Client }
+type shardRecords struct{ etcd *memberclient.Client }
 
 type claimRecord struct {
 	Owner   string `json:"owner"`
@@ -42,7 +42,7 @@ func (l shardRecords) read(ctx context.Context) (r ownership.Reading, recovering
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	reply, err := l.etcd.Txn(ctx).Then(
-		clientv3.OpGet(etcdclient.EpochKey), clientv3.OpGet(claimPrefix, clientv3.WithPrefix()), countRecovering(),
+		clientv3.OpGet(memberclient.EpochKey), clientv3.OpGet(claimPrefix, clientv3.WithPrefix()), countRecovering(),
 	).Commit()
 	if err != nil {
 		return r, 0, err
@@ -70,7 +70,7 @@ func (l shardRecords) take(ctx context.Context, shard int, expect ownership.Clai
 	defer cancel()
 	record, _ := json.Marshal(self)
 	reply, err := l.etcd.Txn(ctx).If(claimIs(shard, expect)...).Then(
-		clientv3.OpGet(etcdclient.EpochKey),
+		clientv3.OpGet(memberclient.EpochKey),
 		clientv3.OpGet(key(handoffPrefix, shard)),
 		clientv3.OpPut(key(claimPrefix, shard), string(record)),
 		clientv3.OpDelete(key(recoveringPrefix, shard)),
@@ -130,7 +130,7 @@ func key(prefix string, shard int) string { return prefix + strconv.Itoa(shard) 
 func claimIs(shard int, c ownership.Claim) []clientv3.Cmp {
 	same := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key(claimPrefix, shard)), "=", int64(c.Term))}
 	if c.Epoch != 0 {
-		same = append(same, clientv3.Compare(clientv3.Value(etcdclient.EpochKey), "=", strconv.FormatUint(c.Epoch, 10)))
+		same = append(same, clientv3.Compare(clientv3.Value(memberclient.EpochKey), "=", strconv.FormatUint(c.Epoch, 10)))
 	}
 	return same
 }

@@ -30,7 +30,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 )
 
@@ -133,7 +133,7 @@ func (h *Hold) release(inDoubt []string, limit time.Duration) {
 		}
 	}
 	if h.strayJoins.Load() > 0 {
-		deletes = append(deletes, clientv3.OpPut(etcdclient.LockGate, ""))
+		deletes = append(deletes, clientv3.OpPut(memberclient.LockGate, ""))
 	}
 	if h.TellOthers != nil && entries != nil {
 		defer time.AfterFunc(resendGap, func() { h.TellOthers(entries) }).Stop()
@@ -154,7 +154,7 @@ func (h *Hold) release(inDoubt []string, limit time.Duration) {
 
 func line(name string) string {
 	sum := sha256.Sum256([]byte(name))
-	return etcdclient.LockPrefix + hex.EncodeToString(sum[:16]) + "/"
+	return memberclient.LockPrefix + hex.EncodeToString(sum[:16]) + "/"
 }
 
 func (h *Hold) entry(name string) string { return line(name) + h.id }
@@ -189,11 +189,11 @@ func (h *Hold) write(ctx context.Context, only clientv3.Cmp) (written bool, err 
 func (h *Hold) join(ctx, held context.Context) error {
 	h.renewed.Store(new(time.Now()))
 	return insist(ctx, callTimeout, func(ctx context.Context) error {
-		now, err := h.etcd.Get(ctx, etcdclient.LockGate)
+		now, err := h.etcd.Get(ctx, memberclient.LockGate)
 		if err != nil {
 			return err
 		}
-		open := clientv3.Compare(clientv3.ModRevision(etcdclient.LockGate), "<", now.Header.Revision+1)
+		open := clientv3.Compare(clientv3.ModRevision(memberclient.LockGate), "<", now.Header.Revision+1)
 		written, err := resend(ctx, func() (bool, error) {
 			h.strayJoins.Add(1)
 			if held.Err() != nil { // Release may have missed the count
@@ -301,7 +301,7 @@ func countChanges(entries []*mvccpb.KeyValue) int {
 
 // ahead returns the entries that this change must wait for.
 func (h *Hold) ahead(ctx context.Context, after []string, limit time.Duration) (entries []*mvccpb.KeyValue, err error) {
-	reads := []clientv3.Op{clientv3.OpGet(etcdclient.RebuiltPrefix, clientv3.WithPrefix())}
+	reads := []clientv3.Op{clientv3.OpGet(memberclient.RebuiltPrefix, clientv3.WithPrefix())}
 	names := slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return slices.Contains(h.forgone, name) })
 	for _, name := range slices.Concat(names, after) {
 		reads = append(reads, clientv3.OpGet(line(name), clientv3.WithPrefix()))

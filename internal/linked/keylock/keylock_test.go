@@ -18,8 +18,8 @@ import (
 
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/metadata/etcdclient"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/member/etcdtest"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 )
 
@@ -194,7 +194,7 @@ func TestOnlyAHoldThatIsNotRenewedLapsesAndThenForGood(t *testing.T) {
 func TestARebuiltCatalogRefusesEveryNameUntilAllLocksWouldHaveLapsed(t *testing.T) {
 	t.Parallel()
 	etcd := etcdtest.Start(t)
-	if _, err := etcd.Put(t.Context(), etcdclient.RebuiltPrefix+"2", ""); err != nil {
+	if _, err := etcd.Put(t.Context(), memberclient.RebuiltPrefix+"2", ""); err != nil {
 		t.Fatal(err)
 	}
 	mustBeRefused(t, etcd, "", "k")

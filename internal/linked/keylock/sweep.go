@@ -9,7 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"mayfly/internal/base/sleep"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 // Sweep removes the entries that have lapsed, until ctx ends. Every gateway and every member of the catalog
@@ -70,7 +70,7 @@ type sweeper struct {
 }
 
 func (s *sweeper) pass(ctx context.Context) error {
-	found, err := s.etcd.Get(ctx, etcdclient.LockPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	found, err := s.etcd.Get(ctx, memberclient.LockPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
 		return err
 	}

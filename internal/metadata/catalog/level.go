@@ -5,7 +5,7 @@ package catalog
 // A change to what an op means needs nothing: whichever build leads judges by its own rules, and all
 // others apply the outcome. But a new op, a new layout of a record or a new format of the tables
 // would meet nodes that cannot read it. So a build that brings one raises Level, and uses it only where the
-// head's Level has got as far. The leader raises that once every node runs such a build (etcdnode/level.go).
+// head's Level has got as far. The leader raises that once every node runs such a build (member/level.go).
 // It never goes back, and a node of a lower level refuses the store from then on.
 //
 // No level may change the layout of an entry, a head or a manifest, since those carry the level.

@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/continuity"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

@@ -30,7 +30,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/continuity"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 )
 

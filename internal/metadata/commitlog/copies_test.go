@@ -14,9 +14,9 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
+	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/rebuild"
-	"mayfly/internal/metadata/upkeep"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

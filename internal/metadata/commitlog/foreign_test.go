@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/recovery/salvage"
 	"mayfly/internal/store/storetest"
 )
 

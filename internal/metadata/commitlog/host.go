@@ -21,7 +21,7 @@ import (
 // object bytes each of them queues for a core. So the appender runs where no client is
 // served: in the member that leads the catalog. Raft has already chosen exactly one such
 // member, and replaces it when it fails, so the log needs no failure detector of its own.
-// A leader that has lost only the bucket hands the leadership on (package etcdnode/handover).
+// A leader that has lost only the bucket hands the leadership on (package member/handover).
 //
 // A member is in one of two states. While it leads, it runs an appender. Otherwise it
 // passes what gateways send to the member that it takes for the leader.

@@ -8,7 +8,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 )
 
 // See journal/lost-history.md.

@@ -8,7 +8,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 func TestARebuildMustReachEveryNotedEntry(t *testing.T) { synctest.Test(t, reachEveryNotedEntry) }

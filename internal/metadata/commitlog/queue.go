@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 // This file puts the calls between processes on real connections. An Offer travels as a header
@@ -61,7 +61,7 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 
 // RemoteMembers implements Members over the connections that lookups use.
 type RemoteMembers struct {
-	Client *etcdclient.Client
+	Client *memberclient.Client
 	// Vetted reports whether this gateway's own bucket has passed its checks. Until then it changes nothing.
 	Vetted func() bool
 }

@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/store/storetest"
 )
 

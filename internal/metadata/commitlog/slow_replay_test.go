@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/store/storetest"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/salvage"
+	"mayfly/internal/metadata/recovery/salvage"
 )
 
 func TestTheKeysOfABarrierDoNotHideATruncationFromSalvage(t *testing.T) {

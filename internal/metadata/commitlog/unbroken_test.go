@@ -15,8 +15,8 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/rebuild"
-	"mayfly/internal/metadata/upkeep"
+	"mayfly/internal/metadata/commitlog/upkeep"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
 )

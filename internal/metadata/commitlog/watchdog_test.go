@@ -9,7 +9,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/metadata/upkeep"
+	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/store/storetest"
 )
 

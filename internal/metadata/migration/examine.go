@@ -10,9 +10,9 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 // The epoch record cannot tell whether a store has been migrated, since it is raised first. So the history itself is asked.

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/migration/oldcatalog"
-	"mayfly/internal/metadata/rebuild"
+	"mayfly/internal/metadata/recovery/rebuild"
 )
 
 // This file reads a bucket as the rebuild of format 6 did, and refuses what that refused.

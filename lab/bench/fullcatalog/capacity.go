@@ -13,7 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/object"
 	"mayfly/lab/cluster/labapi"
 )
@@ -38,7 +38,7 @@ func (s *site) measureMembers(ctx context.Context) error {
 	})
 	var readers [readingGateways]*catalog.Catalog
 	for i := range readers {
-		members, err := etcdclient.New(etcdclient.Config{Endpoints: s.lab.Etcd})
+		members, err := memberclient.New(memberclient.Config{Endpoints: s.lab.Etcd})
 		if err != nil {
 			return err
 		}
@@ -119,9 +119,9 @@ func (s *site) timeRejoining(ctx context.Context, role string) error {
 
 const leader, follower = "leader", "follower"
 
-func (s *site) memberThatIs(ctx context.Context, role string) (name string, _ *etcdclient.Client, _ error) {
+func (s *site) memberThatIs(ctx context.Context, role string) (name string, _ *memberclient.Client, _ error) {
 	for i, endpoint := range s.lab.Etcd {
-		member, err := etcdclient.New(etcdclient.Config{Endpoints: []string{endpoint}})
+		member, err := memberclient.New(memberclient.Config{Endpoints: []string{endpoint}})
 		if err != nil {
 			return "", nil, err
 		}

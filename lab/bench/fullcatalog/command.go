@@ -22,7 +22,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/internal/stripe"
 	"mayfly/lab/cluster/harness"
 	"mayfly/lab/cluster/labapi"
@@ -142,7 +142,7 @@ func (c Command) loadRunning(ctx context.Context) error {
 type site struct {
 	Command
 	lab     *harness.Cluster // nil if someone else runs the cluster
-	etcd    *etcdclient.Client
+	etcd    *memberclient.Client
 	kv      catalog.KV
 	catalog *catalog.Catalog
 	bucket  backing.Bucket
@@ -158,7 +158,7 @@ func (s *site) open(ctx context.Context, dir string) (err error) {
 }
 
 func (s *site) connect(ctx context.Context, c labapi.Cluster) (err error) {
-	if s.etcd, err = etcdclient.New(etcdclient.Config{Endpoints: c.Etcd}); err != nil {
+	if s.etcd, err = memberclient.New(memberclient.Config{Endpoints: c.Etcd}); err != nil {
 		return err
 	}
 	s.began = time.Now()

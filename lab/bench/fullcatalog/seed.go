@@ -18,7 +18,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/lab/check/history"
 )
 
@@ -50,7 +50,7 @@ func (in *Injector) Days(ctx context.Context, days int, day time.Duration) error
 // tombstones looks into the catalog, since no client can see them.
 func (in *Injector) tombstones(ctx context.Context) (map[catalog.Attempt]bool, error) {
 	found := map[catalog.Attempt]bool{}
-	err := in.withCatalog(ctx, func(ctx context.Context, _ *etcdclient.Client, records *catalog.Catalog) error {
+	err := in.withCatalog(ctx, func(ctx context.Context, _ *memberclient.Client, records *catalog.Catalog) error {
 		snapshot, err := records.Snapshot(ctx)
 		if err != nil {
 			return err

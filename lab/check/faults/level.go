@@ -8,13 +8,13 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 // SkipFirstHour gives a new store the level at which a real one spends its life. It sends the leader the
 // command that the leader would commit by itself after an hour, which no run lasts.
 func (in *Injector) SkipFirstHour(ctx context.Context) error {
-	return in.withCatalog(ctx, func(ctx context.Context, members *etcdclient.Client, records *catalog.Catalog) error {
+	return in.withCatalog(ctx, func(ctx context.Context, members *memberclient.Client, records *catalog.Catalog) error {
 		head, err := records.Head(ctx)
 		if err != nil {
 			return err
@@ -31,7 +31,7 @@ func (in *Injector) SkipFirstHour(ctx context.Context) error {
 
 // CheckRisen fails unless the store has the level that SkipFirstHour gave it.
 func (in *Injector) CheckRisen(ctx context.Context) error {
-	return in.withCatalog(ctx, func(ctx context.Context, _ *etcdclient.Client, records *catalog.Catalog) error {
+	return in.withCatalog(ctx, func(ctx context.Context, _ *memberclient.Client, records *catalog.Catalog) error {
 		head, err := records.Head(ctx)
 		if err == nil && head.Level != catalog.Level {
 			err = fmt.Errorf("the store's level is %d, and not %d", head.Level, catalog.Level)
@@ -41,10 +41,10 @@ func (in *Injector) CheckRisen(ctx context.Context) error {
 }
 
 // withCatalog calls the members as a gateway would.
-func (in *Injector) withCatalog(ctx context.Context, use func(context.Context, *etcdclient.Client, *catalog.Catalog) error) error {
+func (in *Injector) withCatalog(ctx context.Context, use func(context.Context, *memberclient.Client, *catalog.Catalog) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	members, err := etcdclient.New(etcdclient.Config{Endpoints: in.Cluster.Etcd, TLS: in.MemberTLS})
+	members, err := memberclient.New(memberclient.Config{Endpoints: in.Cluster.Etcd, TLS: in.MemberTLS})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/etcdclient"
+	"mayfly/internal/metadata/member/memberclient"
 )
 
 // LoseRecords is `mayfly-lab lose-records`. It plays a bug that takes records from a catalog, and leaves the log alone.
@@ -18,7 +18,7 @@ type LoseRecords struct {
 
 // Run prints how many records it has deleted. It fails if a commit comes between.
 func (c LoseRecords) Run(ctx context.Context) error {
-	members, err := etcdclient.New(etcdclient.Config{Endpoints: c.Etcd})
+	members, err := memberclient.New(memberclient.Config{Endpoints: c.Etcd})
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ const (
 	retryPause   = 25 * time.Millisecond
 )
 
-// Members takes a request to Serve on a member that works. etcdclient.Client is one.
+// Members takes a request to Serve on a member that works. memberclient.Client is one.
 type Members interface {
 	// Records asks the member in use.
 	Records(ctx context.Context, request []byte) ([]byte, error)

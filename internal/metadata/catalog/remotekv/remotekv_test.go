@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/catalog/remotekv"
-	"mayfly/internal/metadata/etcdnode/etcdtest"
+	"mayfly/internal/metadata/member/etcdtest"
 )
 
 // realMember returns the KV of one, as a gateway reaches it.

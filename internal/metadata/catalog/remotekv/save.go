@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // Progress is a member's answer to a checkpoint.Request. Both fields are empty while the work goes on.

@@ -15,8 +15,8 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
-	"mayfly/internal/metadata/history"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
 )
 
 // checkpointKey is that of a batch's first write if the batch names a checkpoint. The value is its folder.

@@ -16,7 +16,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // A built table is an eighth as large as all before it, within these bounds. So one that is lost takes only a share of a small store.

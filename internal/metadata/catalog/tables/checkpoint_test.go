@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 const builtRecords = 3000

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // onDiskThatFills returns tables whose files of one kind take no byte while full is set.

@@ -9,7 +9,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // silent answers no read.

@@ -21,7 +21,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // parallelUploads is how many tables are in memory, on their way to the bucket.

@@ -18,7 +18,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 const (

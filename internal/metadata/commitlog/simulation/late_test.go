@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	stored "mayfly/internal/metadata/history"
+	stored "mayfly/internal/metadata/commitlog/history"
 )
 
 // ending is how a judge loses its place.

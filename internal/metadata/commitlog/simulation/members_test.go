@@ -10,12 +10,12 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
-	"mayfly/internal/metadata/etcdnode/handover"
+	"mayfly/internal/metadata/member/handover"
 )
 
 // The catalog's members run the product's commitlog.Host and handover.Watch. Raft, and the gateways' choice
 // of a member, are modelled by their timing alone. The figures are those of
-// internal/metadata/etcdnode and internal/metadata/etcdclient.
+// internal/metadata/member and internal/metadata/member/memberclient.
 const (
 	members = 3
 	// simulatedStore is the tag of a catalog that was told to expect none.

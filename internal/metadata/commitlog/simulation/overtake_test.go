@@ -9,7 +9,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/metadata/catalog"
-	stored "mayfly/internal/metadata/history"
+	stored "mayfly/internal/metadata/commitlog/history"
 )
 
 // A gateway of the old epoch finishes a checkpoint and truncates the log just

@@ -18,20 +18,20 @@ var plantedBugs = []plantedBug{
 	{"acknowledge on winning a number", "../appender.go",
 		"settle(f.requests, applied.Results)",
 		"settle(f.requests, func() map[catalog.CommandID]catalog.Result { for _, r := range f.requests { if _, ok := applied.Results[r.ID]; !ok { applied.Results[r.ID] = catalog.Result{Copied: &catalog.Copied{}} } }; return applied.Results }())"},
-	{"take another's entry for one's own", "../../history/entries.go",
+	{"take another's entry for one's own", "../history/entries.go",
 		"bytes.Equal(found, data)", "bytes.Equal(found, found)"},
-	{"take a try that failed for one that won", "../../history/entries.go",
+	{"take a try that failed for one that won", "../history/entries.go",
 		"return creation{holdsData: true}, err", "return creation{holdsData: true}, nil"},
 	{"send a commit again under a new id", "../deliver.go",
 		"if !sleep.For(ctx, pause) {", "offer.Commands = append([]catalog.Command(nil), offer.Commands...); for i := range offer.Commands { offer.Commands[i].ID.Nonce[9]++; offer.Commands[i].First = offer.Commands[i].ID }; if !sleep.For(ctx, pause) {"},
-	{"apply an entry that has no copy", "../../history/entries.go",
+	{"apply an entry that has no copy", "../history/entries.go",
 		"case !p.Copy.exists:", "case !p.Copy.exists && p.Number > 0: return nil; case false:"},
 	{"refuse a write of unknown fate", "../log.go",
 		`confirmed: %w", object.ErrUnavailable`, `confirmed: %w", object.ErrPreconditionFailed`},
 	// The check for lost entries would stop this bug too, so that is left out as well.
-	{"replay without looking at the checkpoint again", "../../rebuild/recover.go",
+	{"replay without looking at the checkpoint again", "../../recovery/rebuild/recover.go",
 		"covered || err != nil {", "func() bool { loss = nil; return covered && false }() || err != nil {"},
-	{"truncate one entry too many", "../../upkeep/truncate.go",
+	{"truncate one entry too many", "../upkeep/truncate.go",
 		"history.Numbered(history.LogPrefix, at.Number+1)", "history.Numbered(history.LogPrefix, at.Number+2)"},
 	{"judge a repeated command again", "../../catalog/judge.go",
 		"earlier != nil {", "earlier != nil && false {"},
@@ -57,13 +57,13 @@ var plantedIntentBugs = []plantedBug{
 		in.dropped, in.writes = nil, append(in.writes, sorted(s.writes)...)
 		return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}`},
 	{"judge without changing the head", "../../catalog/intents.go", "own.Takeovers++", ""},
-	{"cancel without a plug", "../../rebuild/intents.go", "plug: true}", "plug: false}"},
-	{"serve before the verdicts", "../../rebuild/recover.go", "if ended && !r.trial {", "if false {"},
+	{"cancel without a plug", "../../recovery/rebuild/intents.go", "plug: true}", "plug: false}"},
+	{"serve before the verdicts", "../../recovery/rebuild/recover.go", "if ended && !r.trial {", "if false {"},
 	{"let a write give way to an intent", "../../catalog/intents.go",
 		"recent{began: h.Fence.Began}", "recent{began: h.Fence.Began, replaced: h.Fence.Began}"},
 	{"settle only one's own resolutions", "../../catalog/intents.go",
 		"return j, j.inherit(ctx)", "err := j.inherit(ctx); for _, in := range j.intents.all { in.State = Open }; return j, err"},
-	{"leave no receipt of a verdict", "../../rebuild/intents.go",
+	{"leave no receipt of a verdict", "../../recovery/rebuild/intents.go",
 		"in.State = catalog.Resolved", "in.State, in.First = catalog.Resolved, catalog.CommandID{}"},
 	{"keep an intent whose source has changed", "../../catalog/intents.go", "range t.readers[key] {", `range t.readers[key+"?"] {`},
 }
@@ -83,7 +83,7 @@ var plantedUploadBugs = []plantedBug{
 		"whole.Digest, bad = body.Finish()", "whole.Digest, _ = body.Finish()"},
 	{"commit a part again after a resolution of unknown fate", "../../catalog/intents.go",
 		"s.conclude(in.First, in.result)", ""},
-	{"settle a part that is not in the bucket", "../../rebuild/intents.go",
+	{"settle a part that is not in the bucket", "../../recovery/rebuild/intents.go",
 		"return len(lacking) == 0, err", "return len(lacking) >= 0, err"},
 	{"keep an intent that another command meets", "../../catalog/judge.go",
 		"s.cancelIntentsMetBy(h.scope)", ""},
@@ -96,9 +96,9 @@ var plantedUploadBugs = []plantedBug{
 }
 
 var plantedCheckpointBugs = []plantedBug{
-	{"publish a checkpoint whose base has been replaced", "../../upkeep/truncate.go",
+	{"publish a checkpoint whose base has been replaced", "../upkeep/truncate.go",
 		"overtaken && base.Exists() {", "overtaken && false {"},
-	{"delete a table that a newer draft names", "../../checkpoint/collect.go",
+	{"delete a table that a newer draft names", "../checkpoint/collect.go",
 		"append(folders, m.Folder)", "append(folders[:0], m.Folder)"},
 }
 

@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/tables"
-	"mayfly/internal/metadata/checkpoint"
+	"mayfly/internal/metadata/commitlog/checkpoint"
 )
 
 // Member is a catalog.KV. A write to one member reaches all its peers.

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package etcdnode
-
-// keepEtcdInMemory needs Linux's files in memory. Elsewhere etcd's database stays on the disk.
-func keepEtcdInMemory() {}

@@ -1,0 +1,202 @@
+// Package lineage says whether a bucket's history extends one that somebody has seen.
+//
+// A bucket that was emptied, put back to an earlier state, or replaced by a copy that has gone its own way, looks whole.
+// Only somebody who saw the other state can tell. So each member keeps a Note of the last entry that it saw applied
+// (notebook.go), and no catalog opens unless, for each note,
+//
+//   - the bucket holds the note's store,
+//   - its log reaches the note's entry with the note's hash, which the rebuild finds out as it replays, and
+//   - where a checkpoint has replaced that entry, no other catalog has gone on from an earlier one (Note.Parting).
+//
+// A note never makes anything count as saved. It only refuses, and only for what was once in the bucket. So a
+// disk that is old, empty or damaged can cost an alarm, but cannot raise a false one. Only a majority of old disks
+// from 505ead59 can (Unvouched).
+//
+// The operator gives a history up with a restore or a salvage, each of which is good for one use (restores.go).
+// See journal/members-note.md.
+package lineage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/tables"
+	"mayfly/internal/metadata/commitlog/checkpoint"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/identity"
+)
+
+// Note says that a store's log was applied up to an entry.
+type Note struct {
+	Member  string          `json:"member"`
+	Store   string          `json:"store"`
+	Number  uint64          `json:"entry"`
+	Hash    catalog.Hash    `json:"hash"`
+	Opening catalog.Opening `json:"opening"` // of the catalog that showed it
+	// Epoch and Founders are that catalog's too. The notes of earlier releases lack them.
+	Epoch    uint64 `json:"epoch,omitempty"`
+	Founders string `json:"founders,omitempty"`
+	// Time is when the member saw the entry, in Unix milliseconds. It too is lacking in those.
+	Time int64 `json:"time,omitempty"`
+	// Restores are known to have been recorded by then, in whichever bucket.
+	Restores []identity.Restore `json:"restores,omitempty"`
+	// Later is of a catalog that the member has served while it could not compare this note with the bucket. Both count.
+	Later *Note `json:"later,omitempty"`
+}
+
+// Has reports whether the note, which may be nil, remembers an entry of the catalog with that opening.
+func (n *Note) Has(o catalog.Opening, number uint64) bool {
+	return n != nil && (n.Opening == o && n.Number >= number || n.Later.Has(o, number))
+}
+
+// Each returns the note, unless it is nil, and its later one, as notes of one catalog each.
+func (n *Note) Each() []Note {
+	if n == nil {
+		return nil
+	}
+	alone := *n
+	alone.Later = nil
+	return append(n.Later.Each(), alone)
+}
+
+// LackedBy reports whether the catalog with that opening was built without the noted entry.
+func (n Note) LackedBy(o catalog.Opening) bool {
+	return o.Lacks(catalog.Sighting{Opening: n.Opening, Number: n.Number})
+}
+
+// Parting says what shows that the bucket's history has left the note's before the noted entry, or returns "".
+// opened is the newest epoch that may have gone on in the bucket.
+//
+// A copy of a bucket goes its own way only under a catalog of its own. If it was made before the note's epoch, it has
+// another record of that epoch, or none. If it was made during it, a later epoch began there before the noted entry.
+// Truncation deletes neither of these traces.
+func (n Note) Parting(ctx context.Context, bucket backing.Bucket, opened uint64) (string, error) {
+	var founders string
+	var starts []history.Start
+	var requests errgroup.Group
+	if n.Founders != "" {
+		requests.Go(func() (err error) {
+			founders, err = identity.FoundersOf(ctx, bucket, n.Epoch)
+			return err
+		})
+	}
+	requests.Go(func() (err error) {
+		starts, err = history.ListStarts(ctx, bucket)
+		return err
+	})
+	if err := requests.Wait(); err != nil {
+		return "", err
+	}
+	unnamed := attribute(starts, n.Epoch, opened)
+	var saver catalog.Head
+	if unnamed > n.Epoch {
+		var err error
+		if saver, err = n.saverBeyond(ctx, bucket); err != nil {
+			return "", err
+		}
+	}
+	const goneOn = "another catalog has gone on there from entry %d"
+	var trace string
+	switch early := slices.IndexFunc(starts, n.cutShortBy); {
+	case saver.Ready && saver.Opening == n.Opening:
+		return "", nil
+	case opened < n.Epoch, founders != "" && founders != n.Founders:
+		trace = fmt.Sprintf("it never had the member's catalog of epoch %d", n.Epoch)
+	case saver.Ready && n.LackedBy(saver.Opening):
+		trace = fmt.Sprintf(goneOn, saver.Opening.Number)
+	case early >= 0:
+		trace = fmt.Sprintf(goneOn, starts[early].Number-1)
+	default:
+		return "", nil
+	}
+	// The traces stay if the operator has since copied the right log over the wrong one.
+	if held, err := n.entryHeldBy(ctx, bucket); held || err != nil {
+		return "", err
+	}
+	return trace, nil
+}
+
+// Unvouched is like Parting, for the notes of all members together.
+//
+// A note of 505ead59 does not name its catalog in terms that the bucket keeps. So once a later catalog's checkpoint has
+// replaced its entry, a copy that has gone its own way looks like the right bucket under an old disk. But most members
+// serve each catalog. If most have such notes, and none has another, these are not the members that went on in this bucket.
+func Unvouched(ctx context.Context, bucket backing.Bucket, notes []Note, majority int) (string, error) {
+	if len(notes) < majority || slices.ContainsFunc(notes, func(n Note) bool { return n.Epoch > 0 }) {
+		return "", nil
+	}
+	for _, n := range notes {
+		if saver, err := n.saverBeyond(ctx, bucket); err != nil || !saver.Ready || saver.Opening == n.Opening {
+			return "", err
+		}
+	}
+	return "its checkpoint is of a catalog that none of the members has served", nil
+}
+
+// attribute gives an epoch to the starts that an earlier release has left, which name none, and returns it. That is the last one
+// after the noted epoch that no start names. If there is none, they are a deposed leader's, and get the noted one, which means nothing.
+func attribute(starts []history.Start, noted, opened uint64) (unnamed uint64) {
+	numbers, epochs := map[uint64]bool{}, map[uint64]bool{}
+	for _, s := range starts {
+		numbers[s.Number] = numbers[s.Number] || s.Epoch > 0
+		epochs[s.Epoch] = true
+	}
+	for unnamed = opened; unnamed > noted && epochs[unnamed]; {
+		unnamed--
+	}
+	for i, s := range starts {
+		if !numbers[s.Number] {
+			starts[i].Epoch = unnamed
+		}
+	}
+	return unnamed
+}
+
+// saverBeyond returns the head of the catalog whose checkpoint has replaced the noted entry, if that can be read.
+// It shows even a catalog of an earlier release that began just where the note's did, and so has left no start.
+func (n Note) saverBeyond(ctx context.Context, bucket backing.Bucket) (head catalog.Head, _ error) {
+	m, err := history.NewestCheckpoint(ctx, bucket)
+	if err == nil && m.Position.Number > n.Number {
+		head, err = tables.SaverOf(ctx, bucket, m)
+	}
+	if errors.Is(err, checkpoint.ErrIncomplete) { // which the rebuild reports
+		return catalog.Head{}, nil
+	}
+	return head, err
+}
+
+// cutShortBy reports whether a later catalog than the note's has found the log without the noted entry.
+func (n Note) cutShortBy(s history.Start) bool {
+	if s.Number > n.Number {
+		return false
+	}
+	if n.Epoch == 0 {
+		return s.Number > n.Opening.Number+1
+	}
+	return s.Number > n.Opening.Number && s.Epoch > n.Epoch
+}
+
+// entryHeldBy reports whether the log or the newest checkpoint still shows the noted hash. That is the hash of the
+// last entry that was not void, so it may lie a few numbers back.
+func (n Note) entryHeldBy(ctx context.Context, bucket backing.Bucket) (bool, error) {
+	m, err := history.NewestCheckpoint(ctx, bucket)
+	for number := n.Number; err == nil && number > m.Position.Number && n.Number-number <= history.MaxDepth; number-- {
+		var e *catalog.Entry
+		if e, err = history.FetchOne(ctx, bucket, number, n.Number); e == nil {
+			break
+		}
+		if e.Hash == n.Hash {
+			return true, nil
+		}
+	}
+	if errors.Is(err, checkpoint.ErrIncomplete) { // which the rebuild reports
+		return false, nil
+	}
+	return m.Position.Number == n.Number && m.Position.Hash == n.Hash, err
+}

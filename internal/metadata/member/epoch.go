@@ -1,0 +1,185 @@
+package member
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member/memberclient"
+)
+
+// Two catalogs on one bucket would each serve what the other has deleted. The difficulty
+// is that a second catalog looks just like the first one with all its disks wiped, and
+// that one must rebuild with nobody's help. Three things keep a second catalog out:
+//
+//  1. Founders must have the names, peer addresses and cluster secret of the last epoch record.
+//     A process that listens on a member's address shows that the member's last process
+//     has ended. Any other founders need the operator's word.
+//  2. Addresses can repeat in another network, and an operator can be mistaken. So founders
+//     that were not in the last epoch first leave a challenge in the bucket, and wait. A live
+//     catalog's members and gateways delete every challenge that they see, and then the founders exit.
+//  3. A catalog that was paused or cut off misses the challenge. When it comes back it finds
+//     that a later epoch has been opened, and exits. Until then it can commit nothing (history/takeover.go).
+//
+// For example, staging is started with production's bucket. If its members have other
+// addresses, they exit at once (1). If it is an exact copy in a network of its own, it writes
+// a challenge, production deletes that within 2 s, and staging exits after 3 s (2).
+//
+// Only the first is independent of time. See journal/store-identity.md, which also explains the two periods.
+const (
+	watchEvery    = 2 * time.Second
+	challengeWait = 3 * time.Second
+)
+
+// errSecondCatalog ends the process.
+var errSecondCatalog = errors.New("one bucket cannot have two catalogs")
+
+// EpochRecord opens an epoch.
+type EpochRecord = identity.EpochRecord
+
+// invites reports whether s is a founder that has yet to take its place. A
+// process never founds an epoch at or below one that it has been in.
+func invites(c *EpochRecord, s Status) bool {
+	return c != nil && c.Founders[s.Name] == s.Boot && c.Epoch > s.Highest
+}
+
+// draft describes this member's catalog, in an epoch record that has no founders yet.
+func (cfg Config) draft() EpochRecord {
+	c := EpochRecord{Members: slices.Sorted(maps.Keys(cfg.Members))}
+	for _, name := range c.Members {
+		c.Addresses = append(c.Addresses, cfg.Members[name])
+	}
+	hash := hmac.New(sha256.New, []byte(cfg.Secret))
+	hash.Write([]byte("mayfly charter v1"))
+	c.SecretHash = hex.EncodeToString(hash.Sum(nil)[:8])
+	return c
+}
+
+// setup sums up the draft. Members with different ones never share an epoch: the one at a new address would
+// not remove the voter that it replaces, the others would not poll it, and no epoch record would have it.
+func (cfg Config) setup() string {
+	c := cfg.draft()
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Members, c.Addresses, c.SecretHash))
+	return hex.EncodeToString(sum[:8])
+}
+
+// mayFollow returns errSecondCatalog unless next is the catalog that wrote last,
+// or the operator has promised (takeOver) that that one is gone.
+func mayFollow(last, next EpochRecord, takeOver bool) error {
+	var difference string
+	switch {
+	case last.Epoch == 0, takeOver:
+		return nil
+	case len(last.Members) == 0 && len(next.Members) > 0:
+		difference = "an outside etcd, which this version no longer uses"
+	case last.Format == 0:
+		difference = "members of the first release, which neither recorded their addresses nor answer a challenge"
+	case !slices.Equal(last.Members, next.Members), !slices.Equal(last.Addresses, next.Addresses):
+		difference = fmt.Sprintf("the members %q at %q, and this one has %q at %q", last.Members, last.Addresses, next.Members, next.Addresses)
+	case last.SecretHash != next.SecretHash:
+		difference = "another cluster secret than this one"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: the last catalog of store %s had %s: if it is stopped for good, pass --old-catalog-stopped",
+		errSecondCatalog, last.Store, difference)
+}
+
+// outsiders reports whether none of the founders has been in the last epoch that served.
+// If they are a majority of that epoch's own members, it cannot be alive.
+func outsiders(epochs identity.Epochs, founders []Status) bool {
+	served := epochs.Opened
+	if served == 0 {
+		served = epochs.Last.Epoch
+	}
+	return !slices.ContainsFunc(founders, func(s Status) bool { return s.Highest >= served })
+}
+
+var errCalledOff = errors.New("no new epoch is needed any more")
+
+// challenge returns errSecondCatalog if a live catalog answers in time. It gives
+// up, with errCalledOff, as soon as needed returns false.
+func challenge(ctx context.Context, bucket backing.Bucket, needed func() bool) error {
+	key, err := identity.Challenge(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	defer bucket.Delete(ctx, key) // or else the next catalog does
+	for began := time.Now(); time.Since(began) < challengeWait && sleep.For(ctx, pollEvery); {
+		if !needed() {
+			return errCalledOff
+		}
+	}
+	epochs, err := identity.ListEpochs(ctx, bucket)
+	if err != nil || slices.Contains(epochs.Challenges, key) {
+		return err
+	}
+	return fmt.Errorf("%w: the catalog of epoch %d is alive, and has answered through the bucket", errSecondCatalog, epochs.Opened)
+}
+
+// defend answers any challenges. It returns errSecondCatalog if this epoch has been
+// replaced. Any other error is the bucket's.
+func (l *incarnation) defend(ctx context.Context, etcd clientv3.KV) error {
+	bucket := l.member.bucket()
+	epochs, err := identity.ListEpochs(ctx, bucket)
+	if err != nil || epochs.Opened <= l.epoch && len(epochs.Challenges) == 0 {
+		return err
+	}
+	// This linearizable read proves that the epoch was still alive after the listing.
+	// If our own members had opened the later epoch, it could not succeed.
+	reading, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	store, err := identity.InCatalog(reading, etcd)
+	if err != nil || store.ID == "" {
+		return nil
+	}
+	if epochs.Opened > l.epoch {
+		return fmt.Errorf("%w: another catalog has opened epoch %d in %v, and this one is still in epoch %d", errSecondCatalog, epochs.Opened, store, l.epoch)
+	}
+	return bucket.Delete(ctx, epochs.Challenges...)
+}
+
+// open records in the bucket that the epoch has a leader, and in its etcd which store it serves.
+func (l *incarnation) open(ctx context.Context, etcd clientv3.KV) error {
+	cfg := l.member.cfg
+	bound, err := identity.InCatalog(ctx, etcd)
+	if err != nil || bound.ID != "" {
+		return err
+	}
+	if err := l.standInForLocks(ctx, etcd); err != nil {
+		return err
+	}
+	if err := identity.NoteServers(ctx, cfg.Bucket, len(backing.Servers(cfg.Servers))); err != nil {
+		return err
+	}
+	record, err := identity.MarkOpened(ctx, cfg.Bucket, l.epoch)
+	if err != nil {
+		return err
+	}
+	store := cfg.Store
+	store.ID = record.Store
+	return identity.Bind(ctx, etcd, store)
+}
+
+// standInForLocks holds back the changes of linked keys if an earlier catalog has served, whose locks are lost.
+// It comes before this epoch is marked as opened, which would hide that.
+func (l *incarnation) standInForLocks(ctx context.Context, etcd clientv3.KV) error {
+	epochs, err := identity.ListEpochs(ctx, l.member.cfg.Bucket)
+	if err != nil || epochs.Opened == 0 || epochs.Opened == l.epoch {
+		return err
+	}
+	_, err = etcd.Put(ctx, memberclient.RebuiltPrefix+strconv.FormatUint(l.epoch, 10), "")
+	return err
+}

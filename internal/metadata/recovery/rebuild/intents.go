@@ -1,0 +1,143 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/stripe"
+)
+
+// This file decides the staged writes that the log leaves open. Their protocol is told in catalog/intents.go.
+
+const (
+	parallelLooks = 64
+	headsPerLook  = 32
+)
+
+// Fates has the state in which each intent ends. One that stays open is cancelled.
+type Fates map[catalog.CommandID]catalog.IntentState
+
+// FindFates says what a rebuild would make of a catalog's intents. It changes neither the catalog nor the bucket.
+func FindFates(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucket backing.Bucket) (Fates, error) {
+	fates := Fates{}
+	_, _, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+		err := verdicts{bucket: bucket, logger: slog.New(slog.DiscardHandler)}.decideAll(ctx, intents)
+		for _, in := range intents {
+			fates[in.ID] = in.State
+		}
+		return err
+	})
+	return fates, err
+}
+
+// SettleIntents ends the intents of a catalog that has replayed the log, and that nobody else
+// uses. It returns the new head. That lies beyond the log, so no entry may follow.
+func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, fates Fates) (catalog.Head, error) {
+	for {
+		entry, data, err := c.EndIntents(ctx, head, func(intents []*catalog.Intent) error {
+			for _, in := range intents {
+				in.State = fates[in.ID]
+			}
+			return nil
+		})
+		if err != nil || data == nil {
+			return head, err
+		}
+		applied, err := c.Apply(ctx, head, []catalog.Entry{entry})
+		if err != nil {
+			return head, err
+		}
+		head = applied.Head
+	}
+}
+
+// logVerdicts reports whether the catalog, which has come to the log's end, has intents. If so, the log now goes on.
+//
+// The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
+// has taken the key of that number's copy (history/takeover.go), and mends it when it reads the entry back.
+func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
+	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
+	if err == nil && data == nil {
+		_, data, err = r.keepAside(ctx, head, cancellations)
+	}
+	if err != nil || data == nil {
+		return false, err
+	}
+	return true, history.Create(ctx, r.bucket, history.Numbered(history.LogPrefix, head.Number+1), data, history.MaxHedgeDelay)
+}
+
+// verdicts decides, from the bucket alone, which intents take effect.
+type verdicts struct {
+	bucket backing.Bucket
+	logger *slog.Logger
+	// plug makes a cancellation final. The catalog that is being replaced may still run, and needs no trip to the bucket to
+	// resolve an intent. So a segment that has not arrived must never arrive, and an empty object takes its key.
+	plug bool
+}
+
+func (v verdicts) entry(ctx context.Context, c *catalog.Catalog, head catalog.Head) (catalog.Entry, []byte, error) {
+	return c.EndIntents(ctx, head, func(intents []*catalog.Intent) error { return v.decideAll(ctx, intents) })
+}
+
+func (v verdicts) decideAll(ctx context.Context, intents []*catalog.Intent) error {
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(parallelLooks)
+	for _, in := range intents {
+		looks.Go(func() error { return v.decide(ctx, in) })
+	}
+	return looks.Wait()
+}
+
+func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
+	whole, err := v.isWhole(ctx, in)
+	if err == nil && !whole && in.State == catalog.Open && in.Fresh && v.plug {
+		if err = plug(ctx, v.bucket, in.Blobs[0]); err == nil {
+			whole, err = v.isWhole(ctx, in) // every missing segment may have beaten its plug
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case whole:
+	case in.State == catalog.Open:
+		v.logger.Warn("a write that was under way is cancelled, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
+		return nil
+	case in.State == catalog.Claimed: // either the bucket has lost them, or they went to a copy of it
+		v.logger.Error("the bucket lacks bytes of a write that may have been acknowledged, so its key is put in doubt", "bucket", in.Bucket, "key", in.Key)
+		in.State = catalog.Doubtful
+		return nil
+	default:
+		v.logger.Error("an acknowledged write is kept, but cannot be read, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
+	}
+	in.State = catalog.Resolved
+	return nil
+}
+
+func (v verdicts) isWhole(ctx context.Context, in *catalog.Intent) (bool, error) {
+	lacking, err := backing.LackingEncrypted(ctx, v.bucket, in.Blobs, in.Encryption, headsPerLook)
+	return len(lacking) == 0, err
+}
+
+// plug creates an empty object in the place of each segment that is missing.
+func plug(ctx context.Context, bucket backing.Bucket, blob stripe.Blob) error {
+	plugs, ctx := errgroup.WithContext(ctx)
+	plugs.SetLimit(headsPerLook)
+	for _, key := range blob.SegmentKeys() {
+		plugs.Go(func() error {
+			_, err := history.Insist(ctx, history.MaxHedgeDelay, func(ctx context.Context) (any, error) {
+				if err := bucket.Create(ctx, key); !errors.Is(err, backing.ErrExists) {
+					return nil, err
+				}
+				return nil, nil
+			})
+			return err
+		})
+	}
+	return plugs.Wait()
+}

@@ -1,0 +1,111 @@
+package rebuild
+
+// This file keeps and reports the writes that a log of level 0 may have cancelled after they were acknowledged.
+// See catalog/nameless.go.
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/commitlog/history"
+)
+
+// cancellationsBetween reads again what an interrupted rebuild has applied.
+func (r recovery) cancellationsBetween(ctx context.Context, at catalog.Position, applied uint64) (*catalog.Cancellations, error) {
+	found := catalog.NewCancellations()
+	if r.trial { // whose rounds share what they find, until one begins at a checkpoint
+		if at.Number == applied {
+			*r.cancellations = *found
+		}
+		return r.cancellations, nil
+	}
+	if at.Level > 0 {
+		return found, nil
+	}
+	for entries, err := range history.ReadApplied(ctx, r.bucket, at.Number+1, applied) {
+		if err == nil {
+			err = found.Note(at, entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(entries, func(e catalog.Entry) bool { return e.Nameless() }) {
+			break // or on a slow bucket, a rebuild from this release's log would lose its progress
+		}
+		for _, e := range entries {
+			at = at.After(e)
+		}
+	}
+	return found, nil
+}
+
+func dropWithdrawn(ctx context.Context, bucket backing.Bucket, found *catalog.Cancellations) error {
+	return found.DropWithdrawn(func(entry uint64) (time.Time, error) {
+		stored, _, err := backing.Find(ctx, bucket, history.Numbered(history.LogPrefix, entry))
+		return stored.Modified, err
+	})
+}
+
+// keepAside returns the bytes of the entry that deals with the next such write, if there is one.
+func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) (catalog.KeptAside, []byte, error) {
+	if err := dropWithdrawn(ctx, r.bucket, found); err != nil {
+		return catalog.KeptAside{}, nil, err
+	}
+	kept, data, err := found.KeepAside(ctx, r.catalog, head, verdicts{bucket: r.bucket}.isWhole)
+	if data != nil {
+		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key",
+			"bucket", kept.Bucket, "key", kept.Key, "in_doubt", kept.InDoubt)
+	}
+	return kept, data, err
+}
+
+// KeepAside does to the view what a rebuild would do about such writes, and returns how many keys that puts in doubt.
+func (v *View) KeepAside(ctx context.Context, logger *slog.Logger) (inDoubt int, _ error) {
+	r := recovery{catalog: v.Catalog, bucket: v.bucket, logger: logger}
+	for {
+		head, err := v.Head(ctx)
+		if err != nil {
+			return 0, err
+		}
+		kept, data, err := r.keepAside(ctx, head, v.cancellations)
+		if err != nil || data == nil {
+			return inDoubt, err
+		}
+		entry, err := catalog.DecodeEntry(data)
+		if err != nil {
+			return 0, err
+		}
+		v.private = true
+		entries := []catalog.Entry{entry}
+		if err := v.cancellations.Note(head.Position, entries); err != nil {
+			return 0, err
+		}
+		if _, err := v.Apply(ctx, head, entries); err != nil {
+			return 0, err
+		}
+		if kept.InDoubt {
+			inDoubt++
+		}
+	}
+}
+
+// Cancelled returns the writes for which a rebuild would change or doubt what the view shows.
+func (v *View) Cancelled(ctx context.Context) (cancelled []catalog.Intent, _ error) {
+	if err := dropWithdrawn(ctx, v.bucket, v.cancellations); err != nil {
+		return nil, err
+	}
+	for _, in := range v.cancellations.Found() {
+		whole, err := verdicts{bucket: v.bucket}.isWhole(ctx, &in)
+		if err != nil {
+			return nil, err
+		}
+		if (whole || !in.Fresh) && slices.ContainsFunc(in.Written(), v.wanted.Contains) {
+			cancelled = append(cancelled, in)
+		}
+	}
+	return cancelled, nil
+}
