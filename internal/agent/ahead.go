@@ -17,9 +17,9 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/ranges"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"mayfly/internal/agent/blocks"
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestReadAheadThatHasReachedItsEndNarrowsNoWindow(t *testing.T) {

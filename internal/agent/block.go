@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 )
 
 // quietLimit is how long a gateway may send nothing before its health is looked at.

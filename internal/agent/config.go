@@ -11,9 +11,9 @@ import (
 	"os"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/protocol"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"mayfly/internal/agent/blocks"
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/protocol"
 	"mayfly/internal/spare"
 )
 

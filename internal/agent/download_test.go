@@ -9,7 +9,7 @@ import (
 	"unsafe"
 	"weak"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestAnAnswersHeaderDoesNotKeepItsTicketInMemory(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 // The stranger takes the address at once, so the agent still believes that a ready gateway is there.

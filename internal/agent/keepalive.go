@@ -11,8 +11,8 @@ import (
 	"io"
 	"net/http"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/protocol"
 )
 
 // begunAnswer is the http.ResponseWriter of a client that has been sent a 200 already. It collects the real answer.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 )
 
 var endedKey = aws.Credentials{AccessKeyID: "key", SecretAccessKey: "secret", SessionToken: object.TokenPrefix + "token"}

@@ -15,8 +15,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/protocol"
 )
 
 // request is what the agent sends to a gateway, but for a body that it streams.

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/machine"
+	"mayfly/internal/protocol"
 )
 
 // probeLimit ends a probe, so that the next one tries a new connection. The gateway

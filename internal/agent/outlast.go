@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"mayfly/internal/agent/blocks"
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/protocol"
 	"mayfly/internal/spare"
 )
 

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"mayfly/internal/agent/blocks"
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )

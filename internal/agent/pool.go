@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/bulktls"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/protocol"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestADownloadGoesOnWithTheTicketThatItHadProlonged(t *testing.T) {

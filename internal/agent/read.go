@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/protocol"
 )
 
 var errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")

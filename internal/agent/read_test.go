@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 const (

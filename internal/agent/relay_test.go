@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
 )
 

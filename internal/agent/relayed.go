@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
 )
 

@@ -22,11 +22,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/agent"
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/s3api/users"

@@ -20,10 +20,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 )
 
 const (

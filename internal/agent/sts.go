@@ -18,11 +18,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 )
 
 var errTokenInTheClear = errors.New("a web identity's token is not sent there over plain HTTP: give --gateway an https address")

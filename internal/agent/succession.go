@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/protocol"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/stripe"
 )

@@ -12,8 +12,8 @@ import (
 	"net/http"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/protocol"
 )
 
 // askLimit is how long a client's TCP may take to answer. A gateway waits no longer for the agent.

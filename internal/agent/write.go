@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/protocol"
 )
 
 const (

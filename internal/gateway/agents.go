@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/fleet/ownership"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/stripe"

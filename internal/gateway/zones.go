@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/machine"
 	"mayfly/internal/fleet/pool"
+	"mayfly/internal/protocol"
 )
 
 // Fleet returns as much of the fleet's settings as decides its functions' names.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"

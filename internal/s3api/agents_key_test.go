@@ -6,7 +6,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestAnAgentsWriteOutlastsItsKeyOnlyIfThatAgentHasRenewedIt(t *testing.T) {

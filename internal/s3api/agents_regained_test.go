@@ -3,7 +3,7 @@ package s3api_test
 import (
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestAGuestWhoGotAnObjectBackKeepsItsTicketAfterADelete(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/ticket"

@@ -13,12 +13,12 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"

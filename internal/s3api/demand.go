@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/store"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )

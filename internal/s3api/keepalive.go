@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 // keepAlive covers a long copy, in which the client has nothing to send or to

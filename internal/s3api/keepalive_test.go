@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/kmscheck"
 )

@@ -13,11 +13,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/ticket"
 )
 

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestAPausedAgentHoldsUpNoOtherClientOfALinkedKey(t *testing.T) {

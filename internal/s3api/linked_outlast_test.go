@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
 )

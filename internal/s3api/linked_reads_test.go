@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/ticket"
 )

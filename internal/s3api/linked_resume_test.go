@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/knownissue"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
 

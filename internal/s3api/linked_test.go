@@ -23,9 +23,9 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"

@@ -16,9 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/s3api/ticket"

@@ -14,10 +14,10 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/store"
 )

@@ -7,10 +7,10 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
 )

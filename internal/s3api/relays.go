@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"strconv"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/policy"
 )

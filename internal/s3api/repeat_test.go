@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/protocol"
 )
 
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.

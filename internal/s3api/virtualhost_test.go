@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
 

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 )
 

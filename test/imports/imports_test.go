@@ -77,6 +77,10 @@ func TestTheAgentDoesNotImportAGatewaysPackages(t *testing.T) {
 		"mayfly/internal/datapath", "mayfly/internal/linked", "mayfly/internal/s3api", "mayfly/internal/metadata")
 }
 
+func TestAGatewayDoesNotImportTheAgentsPackages(t *testing.T) {
+	refuse(t, []string{"mayfly/internal/gateway"}, "mayfly/internal/agent")
+}
+
 func TestTheProductDoesNotImportTheLab(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/...", "mayfly/internal/..."}, "mayfly/lab")
 }

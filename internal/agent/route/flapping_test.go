@@ -3,7 +3,7 @@ package route
 import (
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func TestAGatewayWhoseLinkComesAndGoesIsAvoided(t *testing.T) {

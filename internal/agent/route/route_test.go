@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 func fit(gateways ...string) protocol.Status {

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 // Tick is how often gateways are asked for their status. See journal/agent.md.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 	"mayfly/internal/stripe"
 )
 

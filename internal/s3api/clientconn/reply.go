@@ -4,7 +4,7 @@ import (
 	"io"
 	"sync/atomic"
 
-	"mayfly/internal/agent/protocol"
+	"mayfly/internal/protocol"
 )
 
 // replyCatcher takes an agent's replies out of what a connection receives. net/http goes on

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/agent/protocol"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
 )
