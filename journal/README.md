@@ -4,9 +4,12 @@ Why Mayfly is as it is: one entry for each decision, with the options tried, the
 were written as the work went, and a figure belongs to the commit and the machine on which it was taken. For how things
 stand now, read [the architecture](../docs/architecture.md) and [the results](../docs/results.md).
 
+An entry's first line says whether its decision still holds: `Stands`, `Replaced by …` or `Record`. This page lists the decisions that
+stand, and then [those that were replaced](#decisions-that-were-replaced). [Runs and reviews](runs/README.md) and [bugs](bugs/README.md) have indexes of their own.
+
 ## Twenty decisions that matter
 
-Read these in order, and the rest when you need them. [Bugs](bugs/README.md) have an index of their own.
+Read these in order, and the rest when you need them.
 
 1. [The one number](job-and-target.md) is the p99 of a read just after a write, against the bare bucket.
 2. [The benchmark gives reads ages](ages-crowds-and-writes.md), or any small cache would win it.
@@ -35,20 +38,10 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | --- | --- |
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
-| [baseline](baseline.md) | How fast was the first version that worked? |
-| [first-round-results](first-round-results.md) | How fast was the first round's store on smooth traffic? |
-| [failures-measured](failures-measured.md) | What did its clients see in a storm, beside zombies, and with a slow bucket? |
-| [second-round-results](second-round-results.md) | How fast was the second round's store on pipeline traffic, over loopback? |
-| [third-round-results](third-round-results.md) | What did the fixes for correctness cost, and how fast were whole pipelines before them? |
-| [baseline-results](baseline-results.md) | What did `45033b0` measure, and the first runs of the whole peak? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [ages-crowds-and-writes](ages-crowds-and-writes.md) | How does the benchmark keep a small cache from winning it, and time crowds, writes and neighbours? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |
-| [the-full-peak](the-full-peak.md) | What happens at the whole peak, on separate machines? |
-| [final-figures](final-figures.md) | What did writes, neighbours and the catalog measure at the end? |
-| [the-peak-in-one-zone](the-peak-in-one-zone.md) | What does the whole peak do with no cache, when no machine shares its cores? |
-| [the-peak-in-three-zones](the-peak-in-three-zones.md) | And in three zones, one of which is lost? |
 | [benchmark-method](benchmark-method.md) | How does the benchmark avoid flattering the store? |
 
 ## Moving bytes
@@ -78,31 +71,24 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | entry | the question |
 | --- | --- |
 | [metadata-and-commits](metadata-and-commits.md) | Where does metadata live, and how does a write commit? |
-| [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? |
-| [what-a-write-waits-for](what-a-write-waits-for.md) | What else does an upload wait for, and why did writes stall for a second? |
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
-| [whole-pipelines](whole-pipelines.md) | How do whole pipelines compare with other stores, and why do uploads still miss their goal? |
 | [request-fees](request-fees.md) | Which requests make the bucket's bill, and which can go? |
 | [write-stalls](write-stalls.md) | Why did writes stall for a second with no fault? |
 | [abandoned-writes](abandoned-writes.md) | How is a write that its client gave up kept from undoing a later one? |
 | [appender](appender.md) | Who appends to the log, and what does a full gateway then cost? |
 | [log-hedge](log-hedge.md) | When is a slow PUT of the log sent again? |
 | [leader-without-the-bucket](leader-without-the-bucket.md) | What happens when the catalog's leader alone loses the bucket? |
-| [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? |
-| [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? |
 | [catalog-members](catalog-members.md) | Why does a catalog member never reuse its disk? |
 | [no-outside-etcd](no-outside-etcd.md) | Why can the catalog no longer be an etcd of your own? |
 | [store-identity](store-identity.md) | What stops a node with the wrong bucket, or a second catalog? |
 | [lost-history](lost-history.md) | What if the bucket loses an entry of the log, or part of a checkpoint? |
 | [members-note](members-note.md) | How do members know a bucket that was emptied or put back? |
 | [salvage](salvage.md) | What may be served after an entry is lost? |
-| [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? |
 | [catalog-on-pebble](catalog-on-pebble.md) | How does the catalog hold more objects than etcd can? |
 | [checkpoints-of-tables](checkpoints-of-tables.md) | How does a catalog of any size answer within seconds of losing every disk? |
-| [catalog-at-size](catalog-at-size.md) | What do lookups, listings and a lost member cost at 20 and 100 million objects? |
 | [quotas](quotas.md) | Who counts what a bucket or a user stores, and refuses more? |
 | [sweeps-by-the-minute](sweeps-by-the-minute.md) | How does upkeep cost what was written, and not what is stored? |
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
@@ -110,7 +96,6 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
 | [usage](usage.md) | Who has spent what, when one call serves many users? |
 | [backup-and-export](backup-and-export.md) | How is a busy store copied whole, and left without a cluster? |
-| [reading-for-losses](reading-for-losses.md) | Where can the newest code lose data, and where can it not? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
 
@@ -123,11 +108,7 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [shares-of-memory](shares-of-memory.md) | Whose data leaves a full fleet? |
 | [misses](misses.md) | Which bytes keep their memory when it is short, and how are the others read quickly? |
 | [recovery-source](recovery-source.md) | Are lost chunks rebuilt from the bucket or from parity? |
-| [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |
 | [busy-links](busy-links.md) | What goes wrong when a gateway's own link is full? |
-| [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? |
-| [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
-| [the-bill](the-bill.md) | What would Larkspur pay in all, why are the targets missed, and what should an autoscaler watch? |
 | [the-tail-at-the-peak](the-tail-at-the-peak.md) | Which reads are the slowest at the peak, and why? |
 | [function-budget](function-budget.md) | How is the bill for instances capped? |
 | [fewer-invocations](fewer-invocations.md) | How does a day written in parts fit Lambda's rate limit? |
@@ -146,7 +127,6 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [agents-link](agents-link.md) | How do many senders share one machine's link without losing packets? |
 | [linked-plans](linked-plans.md) | How does a linked object that can be replaced come in blocks? |
 | [relays](relays.md) | How does a crowd avoid the gateways' links, when no agent is trusted? |
-| [writer-as-source](writer-as-source.md) | Should a new file be read from the machine that wrote it? |
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
@@ -159,7 +139,6 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [audit-and-encryption](audit-and-encryption.md) | What can an auditor be told, truthfully? |
 | [their-account](their-account.md) | How does a team put Mayfly into its own AWS account, and what can be held without one? |
 | [kubernetes-and-nextflow](kubernetes-and-nextflow.md) | How does a pod, or a task on AWS Batch, reach the agent on its machine? |
-| [newcomer-trial](newcomer-trial.md) | Can somebody who wrote none of it set it up from the documents alone? |
 | [health](health.md) | How does an operator learn what the store hides from its clients? |
 | [encryption-cost](encryption-cost.md) | What does TLS cost a read, and how much of that can be saved? |
 | [internal-tls](internal-tls.md) | How are links encrypted with no certificate authority to run? |
@@ -181,39 +160,23 @@ Read these in order, and the rest when you need them. [Bugs](bugs/README.md) hav
 | [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
 | [other-zones-copies](other-zones-copies.md) | Must every zone put every new byte into its instances? |
 | [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
-| [scaling-measurements](scaling-measurements.md) | What did the early runs on many machines, and with 5,000 instances, measure? |
-| [soak](soak.md) | What did long runs under faults find? |
-| [final-check](final-check.md) | Do the promises hold after the last fix? |
-| [second-round-check](second-round-check.md) | Do the promises still hold after the second round's changes? |
-| [third-round-check](third-round-check.md) | Do they hold after the third round's? |
-| [fourth-round-check](fourth-round-check.md) | Do they hold for linked buckets and expiring keys, and after the fourth round? |
-| [fourth-round-soak](fourth-round-soak.md) | Do they hold for 12 million operations, and on ten machines that lose power and are cut off? |
-| [fifth-round-check](fifth-round-check.md) | Do they hold on the final design, after its last change? |
-| [power-losses](power-losses.md) | Do the promises hold when machines lose power, and links fail one way? |
-| [promise-checks](promise-checks.md) | Which promises of the numbered list do real clients see broken, at which commit? |
-| [four-failed-runs](four-failed-runs.md) | Why did four runs of that check fail, and what mended them? |
-| [review](review.md) | What did reading the code find that the tests had missed? |
-| [third-review](third-review.md) | What was wrong with the fixes for abandoned writes, salvage, the leader and strangers? |
-| [fourth-review](fourth-review.md) | What was wrong with blocks and turns? |
-| [fifth-review](fifth-review.md) | What was wrong with expiring keys, the access log, encryption and linked buckets? |
-| [sixth-review](sixth-review.md) | What was wrong with the fixes for correctness? |
-| [seventh-review](seventh-review.md) | What was wrong with format 4, the confirmation of writes, and the fixes that followed? |
-| [eighth-review](eighth-review.md) | What was wrong with 20a6b0f, with format 5, and with the fixes that followed? |
-| [ninth-review](ninth-review.md) | What was wrong with 32b5cf1, with format 6, and with the last fixes? |
-| [a-new-users-day](a-new-users-day.md) | What did the guides and bad input show of the new commands? |
 | [constants](constants.md) | Which constants were measured, and what bounds the others? |
 | [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
 | [layout](layout.md) | Where did each package and each word of the earlier entries go? |
-| [promises-and-their-tests](promises-and-their-tests.md) | Which test stood behind each promise? |
-| [promises-at-505ead59](promises-at-505ead59.md) | What did the list of promises say before the fixes that followed that release? |
-| [all-promises-at-505ead59](all-promises-at-505ead59.md) | What did the brief, the documents and `--help` promise then, and what does each Q-number mean? |
 | [a-short-manual](a-short-manual.md) | What left the manual, and where did it go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [strict-checks](strict-checks.md) | Which weak checks were made strict, and which are still weak? |
 | [exact-simulation](exact-simulation.md) | How does one seed of the simulation come to give one trace? |
-| [checks-that-can-fail](checks-that-can-fail.md) | Why did planted bugs escape, and how did the restored checks fare? |
-| [promises-at-fc438469](promises-at-fc438469.md) | Which promises held for a tester with a checker of its own, which broke, and which were not judged? |
-| [promises-at-57380a8b](promises-at-57380a8b.md) | And which held once every version was claimed? |
-| [promises-at-beecf9ca](promises-at-beecf9ca.md) | And which after the last fix, with most of those that nobody had judged? |
-| [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [test-changes](test-changes.md) | Which tests were changed, and was that right? |
+
+## Decisions that were replaced
+
+| entry | the question | replaced by |
+| --- | --- | --- |
+| [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? | [staged-writes](staged-writes.md) |
+| [what-a-write-waits-for](what-a-write-waits-for.md) | What else does an upload wait for, and why did writes stall for a second? | [staged-writes](staged-writes.md) |
+| [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? | [appender](appender.md) |
+| [checkpoints](checkpoints.md) | How does the log stay short, and a rebuild quick? | [checkpoints-of-tables](checkpoints-of-tables.md) |
+| [full-catalog](full-catalog.md) | Do ten million objects fit in etcd? | [catalog-on-pebble](catalog-on-pebble.md) |
+| [full-cores](full-cores.md) | Why did a commit take seconds when a gateway's cores were full? | [small-calls-first](small-calls-first.md) |
+| [writer-as-source](writer-as-source.md) | Should a new file be read from the machine that wrote it? | [young-generation](young-generation.md) |

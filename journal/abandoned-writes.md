@@ -1,3 +1,5 @@
+Stands
+
 # A write that was given up must not undo a later one
 
 ## The problem
@@ -54,7 +56,7 @@ one key from all gateways, and they failed. These are their figures, on the fake
 What is left is one more read of the catalog for each commit. The question adds a round trip to the agent, which the simulation lacks and which was not timed.
 
 **That Thomas's rule could settle a tie.** While the log stands still, a write that is given up and the one sent after it read the same position. If the first
-reached the log first, the later one was acknowledged and dropped. [A review](third-review.md) paused the bucket for 8 s: a PUT got 503, a DELETE then got 204, and the key existed.
+reached the log first, the later one was acknowledged and dropped. [A review](runs/third-review.md) paused the bucket for 8 s: a PUT got 503, a DELETE then got 204, and the key existed.
 The log cannot tell which of two such writes is the later, so the loser must ask its client, and that takes a second commit. The deletes above find their key absent, and
 still take one. With PUTs of one key in their place, p50 and p99 are 73 and 163 ms at 5 a second, 100 and 178 ms at 50, and 146 and 182 ms at 1,000. None failed.
 

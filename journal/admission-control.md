@@ -1,3 +1,5 @@
+Stands
+
 # Admission control: a slow bucket must still finish objects
 
 **Problem.** The first gate gave each stripe one pass, for memory and bucket alike, under a window that started at
@@ -87,7 +89,7 @@ and the last 46 MB/s. The load differed too, so I cannot say how much of the gai
   misses fall in the first two seconds, and they return when the machine is short of CPU. So I think that they are reads
   racing the bucket against late instances, not stripes that are absent. It needs a run on a quiet machine.
   The full scenario at `6a1536f` and a load of 55 to 147 gave 131 and 282 ms, or 2.15 times, and 1.6 times without its first
-  two seconds ([failures.md](failures-measured.md)).
+  two seconds ([failures.md](runs/failures-measured.md)).
   With refusals as they are now, two runs at loads of 75 to 110 gave ratios of 4.6 and 8.5. The slowest reads came when
   the throttle began and when it ended. From 4 s after its start, the median of each 2 s was 35 to 71 ms, against about
   36 in calm. The cause of the two spikes is not known.

@@ -1,3 +1,5 @@
+Stands
+
 # The way in: an agent on each pipeline's machine
 
 ## The problem
@@ -96,7 +98,7 @@ Three runs of each in turn, on an idle machine of 32 cores, at `d94b3ec`. No req
 | `--flow-gbit 5 --agents 4` (25 s) | 30, 31, 30 | 73, 75, 77 | 100, 109, 127 | 1,119, 1,472, 1,111 | 0.46, 0.51, 0.50 |
 | `--tls --https --agents 4` | 31, 34, 33 | 88, 95, 96 | 153, 153, 166 | 1,476, 1,524, 1,664 | 1.4, 1.6, 1.7 |
 
-**Under the cap, the goals are met.** The bare bucket's p99s are 1,193 and 22,304 ([measured earlier](first-round-results.md); its 90 MB/s are far below the cap). The worst runs beat those
+**Under the cap, the goals are met.** The bare bucket's p99s are 1,193 and 22,304 ([measured earlier](runs/first-round-results.md); its 90 MB/s are far below the cap). The worst runs beat those
 by 9.4 and 15.2 times, where 8 and 12 were asked.
 
 **With TLS, the goal of 1.25 times the plain figures is missed** at 100 MB: 1.35 to 1.5 times at the median, and 1.5 to 1.9 at p99. One short run of each on another machine, which was shared, gave medians of 59 plain, 93 with TLS

@@ -1,3 +1,5 @@
+Stands
+
 # Sharing the link of a pipeline's machine
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # One table of blocks in the agent
 
 ## The problem

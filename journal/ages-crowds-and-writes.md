@@ -1,3 +1,5 @@
+Stands
+
 # Ages, crowds and writes: instruments that a small cache cannot win
 
 ## The problem
@@ -41,7 +43,7 @@ remaining first. That gives p99s of about 21, 170 and 300 to 680 ms. It leaves o
 
 ## The baseline
 
-[The results](baseline-results.md#the-baseline-45033b0) have the figures. With `45033b0` checked out in `../start`, on 32 cores, these give them:
+[The results](runs/baseline-results.md#the-baseline-45033b0) have the figures. With `45033b0` checked out in `../start`, on 32 cores, these give them:
 
 | command | real time |
 | --- | --- |

@@ -1,3 +1,5 @@
+Stands
+
 # An appender that serves no clients
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # What can an auditor be told, truthfully?
 
 **The problem.** A genomics team that tried Mayfly had no record of who read what, and no cost for each user. Nextflow sends `x-amz-server-side-encryption` with every upload once

@@ -1,3 +1,5 @@
+Stands
+
 # A backup of a busy store, and a way out
 
 **The problem.** A trial as a new operator found neither. A copy of the bucket beside three writers [opened with holes](bugs/live-copy-opens-with-holes.md).

@@ -1,3 +1,5 @@
+Stands, as amended by [what-earns-its-place](what-earns-its-place.md)
+
 # Before the first byte
 
 All runs are `mayfly bench --against none` on 32 cores. Waits are in ms, as median / p99. Runs of 30 to 55 s have about 400 reads
@@ -33,7 +35,7 @@ sent. So only an object's first stripe gets it, only when it is written, and onl
 | 0 | 32/51, 31/46, 31/49 | 32/50, 32/52, 33/48 | 23.3 to 23.7 | 852 to 859 |
 | **4** | 28/47, 27/47, 27/42 | 29/45, 28/53, 29/47 | 24.5 to 24.8 | 905 to 913 |
 
-Larger objects do not change. In [the simulated day](simulated-day.md) it costs $10 and 0.2 points of the share from memory.
+Larger objects do not change. In [the simulated day](runs/simulated-day.md) it costs $10 and 0.2 points of the share from memory.
 
 ## The lookup: start on a guess (`f191e90`)
 

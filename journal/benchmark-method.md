@@ -1,3 +1,5 @@
+Stands
+
 # How the benchmark measures
 
 The number is the p99 wait for the last byte, held against the same client reading straight from the object store.

@@ -1,3 +1,5 @@
+Stands
+
 # The bucket client: no hidden retries, and no deadlines
 
 **Problem.** The SDK's defaults are wrong for a store in three ways. These were reasoned, not measured.

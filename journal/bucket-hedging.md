@@ -1,3 +1,5 @@
+Stands
+
 # Hedging requests to the bucket
 
 ## The problem

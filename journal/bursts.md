@@ -1,3 +1,5 @@
+Stands
+
 # Bursts: where a slow read's time went
 
 Waits are in ms. Unless a figure says otherwise, the load is a small scatter-and-gather generator that was written for this work
@@ -79,7 +81,7 @@ share would be elsewhere, but that has not been measured at this rate.
 ## Wrong guesses
 
 - That gains on this entry's own generator would carry over to the benchmark's scatter, whose bursts are two to three times as large. They did for the
-  shared file, and [did not for the scatter's tail](second-round-results.md#the-final-commit-on-a-calm-host). That row should have been the judge from the start.
+  shared file, and [did not for the scatter's tail](runs/second-round-results.md#the-final-commit-on-a-calm-host). That row should have been the judge from the start.
 - That the fleet was too narrow. It was narrow only for the first quarter of a second, but what was placed then stayed there.
 - That the cure was one estimate of each source's arrival time. The queues were at the holders, where no gateway can see them, and ordering
   them there was simpler than predicting them. The bucket needs 45 to 100 ms, so asking it seldom shortens a wait of 100.

@@ -1,3 +1,5 @@
+Stands
+
 # When a gateway's own link is the slow part
 
 Two things showed only on separate machines, whose tunnels are slow and use the gateway's cores. All figures here are from
@@ -62,7 +64,7 @@ The first two were fixed, and **it hardly showed, because the third was not.** W
 0.25, 0.30 and 0.34. With the cap, the longest fell from 5.4 to 4.4 s, and that of the few larger writes rose from 2.8 to 4.8.
 
 On slower machines the third cause
-[broke the promised 3 s](scaling-measurements.md#faults-between-machines), with faults and without. There, with none, for a minute each:
+[broke the promised 3 s](runs/scaling-measurements.md#faults-between-machines), with faults and without. There, with none, for a minute each:
 
 | small writes | longest in the rush | p99 after it |
 | --- | --- | --- |

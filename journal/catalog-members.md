@@ -1,3 +1,5 @@
+Stands
+
 # A catalog member never reuses its disk
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # The catalog's records move from etcd to Pebble
 
 ## The problem

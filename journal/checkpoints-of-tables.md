@@ -1,3 +1,5 @@
+Stands
+
 # Checkpoints of tables, and the lazy start
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced by [checkpoints-of-tables](checkpoints-of-tables.md)
+
 # Checkpoints, truncation and the rebuild
 
 ## The problem

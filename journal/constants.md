@@ -1,3 +1,5 @@
+Stands
+
 # Which constants were chosen, and which were only picked
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Control traffic
 
 **The problem.** Each agent polled every gateway twice a second. 5,000 agents and 72 gateways would make 720,000 polls a second.

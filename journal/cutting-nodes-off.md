@@ -1,3 +1,5 @@
+Stands
+
 # Cutting a node off, with and without root
 
 ## The problem

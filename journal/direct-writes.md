@@ -1,3 +1,5 @@
+Stands
+
 # Ask for a witness only where one is needed
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # What encryption costs a read, and who pays
 
 **Problem.** [docs/guide/deploy.md](../docs/guide/deploy.md) turns TLS on, and the benchmarks did not. With `--tls --https`, one stream of

@@ -1,3 +1,5 @@
+Stands
+
 # One seed, one trace
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Expiring keys
 
 **The problem.** A team on Nextflow and AWS Batch had to put one lasting key into every task. A key could be limited to buckets but not to a prefix, and revoking it meant restarting every gateway.
@@ -42,7 +44,7 @@ With `--trust-local` the agent replaced every signature, which would have given 
 
 ## Web identities
 
-`coreos/go-oidc` checks the tokens. It fetches an issuer's keys again for every bad signature, and it keeps a withdrawn key until then. So we pace its fetches, and start afresh after five minutes. [The review](fifth-review.md) gave each a test.
+`coreos/go-oidc` checks the tokens. It fetches an issuer's keys again for every bad signature, and it keeps a withdrawn key until then. So we pace its fetches, and start afresh after five minutes. [The review](runs/fifth-review.md) gave each a test.
 
 ## What was shown, and what was not
 

@@ -1,3 +1,5 @@
+Stands
+
 # Expiring objects after hours
 
 S3's lifecycle rules count days, rounded up to midnight, so an intermediate lived for 24 to 48 hours at least. Nothing here was timed.

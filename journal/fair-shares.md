@@ -1,3 +1,5 @@
+Stands
+
 # Fair shares of a gateway
 
 **The problem.** While one user flooded a gateway, a quiet user's p99 grew 12 to 27 times. Every queue served in order of arrival or of due time.

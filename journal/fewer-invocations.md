@@ -1,9 +1,11 @@
+Stands
+
 # A day inside Lambda's rate limit
 
 ## The problem
 
 A quota of 5,000 allows 50,000 invocations a second. The AWS CLI and boto3 write in parts of 8 MiB. Each part is a stripe
-that woke its own 14 holders, and [the simulated day](simulated-day.md) needed 66,000.
+that woke its own 14 holders, and [the simulated day](runs/simulated-day.md) needed 66,000.
 
 It was worse than that. The model left out invocations that are refused because another gateway has the instance awake,
 and the stand-in counts those against the limit. With them the morning's peak took **140,000** in parts, and 74,000 in PUTs.
@@ -74,7 +76,7 @@ median / p99 of all three runs together.
 **It is not free.** An instance sends 75 MB/s, so half the holders take longer over a part. Larger objects lose 3 to 20 % at
 the median. The p99s here are set by the processor, and differ less than one run from the next; with idle processors the model
 has 100 MB lose 14 ms. At the simulated peak, p99 is a miss either way: 94, 159 and 1,551 ms against 94, 158 and 1,516. Against
-that, an account that passes its limit by far [all but loses its memory tier](failures-measured.md). So narrow is the default, and whoever
+that, an account that passes its limit by far [all but loses its memory tier](runs/failures-measured.md). So narrow is the default, and whoever
 has quota to spare can set `--wide-parts 10000`.
 
 Written in PUTs (`bench peak`, 50 s), refused calls fell from 123 to 136 per GB to 77 to 84. The waits of two pairs of runs

@@ -1,3 +1,5 @@
+Replaced by [catalog-on-pebble](catalog-on-pebble.md)
+
 # Ten million objects in etcd
 
 ## The problem

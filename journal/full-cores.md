@@ -1,3 +1,5 @@
+Replaced by [small-calls-first](small-calls-first.md)
+
 # Why a commit took seconds on a gateway whose cores were full
 
 ## The problem
@@ -43,7 +45,7 @@ These runs are too few to show that the two together beat the line alone. I kept
 a crowd of readers. Holding back long reads gained nothing, and they are the main job.
 
 With the busy loops, a gateway has about half its cores, and **the 3 s are still missed**. So they were
-[under faults on a third set of machines](scaling-measurements.md#faults-between-machines), which could serve only two thirds of the requests: up to 5.0 s.
+[under faults on a third set of machines](runs/scaling-measurements.md#faults-between-machines), which could serve only two thirds of the requests: up to 5.0 s.
 
 | not built | because |
 | --- | --- |

@@ -1,3 +1,5 @@
+Stands
+
 # A budget for instances and their calls
 
 Nothing capped the bill. `--max-instances` caps memory, but the dollars follow the traffic.

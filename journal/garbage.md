@@ -1,3 +1,5 @@
+Stands
+
 # Garbage: ask the gateways, and let the log decide
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # A gateway's resident memory
 
 A gateway that moves 2 GB with its cache off must stay under 512 MB resident. `go test ./test -run TestMainJob -v`

@@ -1,3 +1,5 @@
+Stands
+
 # A gateway that has lost only the bucket
 
 A gateway whose route to the bucket failed stayed ready and logged nothing, so agents kept sending it writes. In a review of 662a557, 8 of 30 PUTs by boto3

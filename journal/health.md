@@ -1,3 +1,5 @@
+Stands
+
 # How does an operator learn what the store hides from its clients?
 
 A read that cannot use memory uses the bucket, and a catalog with one member dead still answers. That is the design, and it also hid the

@@ -1,3 +1,5 @@
+Stands
+
 # A stripe's home is the owner of its shard
 
 **The problem.** Agents chose a block's gateway by the object's path, and a stripe's shard followed from its id. So every gateway talked to every instance.

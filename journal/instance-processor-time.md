@@ -1,3 +1,5 @@
+Stands
+
 # What talking to instances costs the processors
 
 **The goal was 35 % less processor time for each GB in the instances, against 662a557. It is missed: they take 11 to 16 % less.**

@@ -1,3 +1,5 @@
+Stands
+
 # What instances and their calls cost
 
 **The goals are still missed.** With these changes, fewer requests to the bucket and more relaying, a fifth of the peak costs $92 an hour with no cache and $78 with one, against goals of $85 and $70. Each is one run.

@@ -1,3 +1,5 @@
+Stands
+
 # Internal TLS: keys from the cluster secret
 
 **Problem.** Genomic data crosses the network between instances and gateways, and whoever can reach etcd can change any

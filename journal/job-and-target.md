@@ -1,3 +1,5 @@
+Stands
+
 # The job and the target
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # A Helm chart, and settings for Nextflow
 
 **The problem.** The store's likeliest users run Nextflow, on AWS Batch or Kubernetes, and had no page to start from. Neither Nextflow nor a Kubernetes cluster could be run, so the choices below come from reading and from tests on loopback. Nothing was timed.

@@ -1,3 +1,5 @@
+Stands
+
 # What a commit waits for beside its entry
 
 ## The problem

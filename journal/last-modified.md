@@ -1,3 +1,5 @@
+Stands
+
 # Dates that never go back
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Folders and words
 
 A newcomer met over thirty flat folders under `internal/`, and a private vocabulary in which some words had five meanings. The state machine

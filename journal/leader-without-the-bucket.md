@@ -1,3 +1,5 @@
+Stands
+
 # A leader without the bucket
 
 ## The problem
@@ -45,7 +47,7 @@ On the two healthy gateways none of 1,155 writes and 3,486 reads failed, and the
 
 **That run failed all the same.** Nine PUTs stalled for 3.06 to 3.22 s, in the first seconds of traffic, while one gateway was cut from the others and no member had a fault.
 There was no election or handover, and lookups stayed quick, but each commit took up to 1.4 s. The object server syncs every write, and several other clusters were running on the same disk.
-[A review](third-review.md#the-two-runs-that-were-left-failing) confirmed that, and found that each of the nine seems to have needed two commits.
+[A review](runs/third-review.md#the-two-runs-that-were-left-failing) confirmed that, and found that each of the nine seems to have needed two commits.
 
 ## What is still possible
 

@@ -1,3 +1,5 @@
+Stands
+
 # Linked buckets
 
 ## The problem

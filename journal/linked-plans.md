@@ -1,3 +1,5 @@
+Stands
+
 # Plans for linked objects that can change
 
 ## The problem

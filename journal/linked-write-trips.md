@@ -1,3 +1,5 @@
+Stands
+
 # The trips of a linked write
 
 ## The problem

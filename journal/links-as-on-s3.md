@@ -1,3 +1,5 @@
+Stands
+
 # Links that answer as S3 would, and change while gateways run
 
 ## The problem

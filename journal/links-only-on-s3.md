@@ -1,3 +1,5 @@
+Stands
+
 # Only S3 is linked for writing, or for objects that change
 
 ## The problem

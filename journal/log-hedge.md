@@ -1,3 +1,5 @@
+Stands
+
 # Hedging the log's PUT
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands, as amended by [members-note](members-note.md)
+
 # When the bucket loses part of the history
 
 ## The problem

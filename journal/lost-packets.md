@@ -1,3 +1,5 @@
+Stands
+
 # The reads that wait for a lost packet
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Measuring the peak
 
 Every earlier figure was taken over loopback or from the simulated day, and neither limits a gateway's link. With links, the p99 of small

@@ -1,3 +1,5 @@
+Stands
+
 # The members' note of the store's history
 
 **The problem.** Members emptied their directories at each start. If all nodes restarted while the bucket was empty (a disk that was not mounted) or put back,

@@ -1,3 +1,5 @@
+Stands, as amended by [appender](appender.md) and [outcomes-in-the-log](outcomes-in-the-log.md) and [catalog-on-pebble](catalog-on-pebble.md)
+
 # Where metadata lives, and how a write commits
 
 ## The problem

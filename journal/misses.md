@@ -1,8 +1,10 @@
+Stands
+
 # Misses
 
 ## The problem
 
-At Larkspur's [simulated peak](simulated-day.md), 5,000 instances hold about fifteen minutes of writes, and 2.2 % of reads come
+At Larkspur's [simulated peak](runs/simulated-day.md), 5,000 instances hold about fifteen minutes of writes, and 2.2 % of reads come
 later than that. So the slowest 1 % are all misses, and for the AWS CLI p99 was 96, 189 and 2,298 ms for 10 MB, 100 MB and 2 GB.
 The goal was 45, 130 and 1,200 ms with the same fleet.
 
@@ -116,7 +118,7 @@ nothing, because at this size the bucket sent only what readers had missed (85 %
 
 **The model's error.** Its share of small reads that miss is right to about one point. Real medians are 1.2 to 1.3 times its own, real p99s that are
 misses 1.05 to 1.25 times, and the bill 1.2 to 1.3 times. With those factors the peak's 107 and 823 ms become about 133 and 920, so the goal of 130 is
-borderline. The 37 ms is a p99 of hits, where [the model is kinder still](simulated-day.md#the-models-error), so 45 ms is met in simulation only.
+borderline. The 37 ms is a p99 of hits, where [the model is kinder still](runs/simulated-day.md#the-models-error), so 45 ms is met in simulation only.
 
 ### Each way of reading ahead, by itself
 

@@ -1,3 +1,5 @@
+Stands
+
 # The stand-in instance's network card
 
 **Problem.** In the `aws` profile an instance moves 75 MB/s each way over all its sockets, and the lab must count

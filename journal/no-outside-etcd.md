@@ -1,3 +1,5 @@
+Stands
+
 # No outside etcd
 
 ## The problem

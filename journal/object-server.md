@@ -1,3 +1,5 @@
+Stands
+
 # A stand-in for S3 that is slow only on purpose
 
 Every ratio against direct reads rests on the object server. It must never be kinder than S3, and its own cost must

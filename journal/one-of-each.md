@@ -1,3 +1,5 @@
+Stands
+
 # One piece of code for each idea
 
 ## The problem

@@ -1,6 +1,8 @@
+Stands
+
 # What a zone keeps of the others' new bytes
 
-**The goal of $100 an hour is still missed.** The design that was kept saves about $6 of the [whole peak's $130](the-peak-in-three-zones.md). None of the others saved much over $10.
+**The goal of $100 an hour is still missed.** The design that was kept saves about $6 of the [whole peak's $130](runs/the-peak-in-three-zones.md). None of the others saved much over $10.
 
 ## The problem
 
@@ -27,7 +29,7 @@ A *tail* is what lies beyond 192 MiB in its object, which is 31 % of the whole p
 | tails go to instances at their second read | 34.4, 10.4, 11.4 | 56.2 | 87, 483, 400 |
 | the same \* | 34.2, 10.1, 11.7 | 56.0 | 352, 708, 812 |
 
-\* Slow motion still gave these gateways [an eighth of their GETs at a time](the-peak-in-three-zones.md#what-the-slow-reads-waited-for), so their reads from the bucket are too slow.
+\* Slow motion still gave these gateways [an eighth of their GETs at a time](runs/the-peak-in-three-zones.md#what-the-slow-reads-waited-for), so their reads from the bucket are too slow.
 
 These are old files, read one at a time, in ms. The middle figure is the slower of two zones.
 

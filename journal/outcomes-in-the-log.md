@@ -1,3 +1,5 @@
+Stands
+
 # The log holds outcomes
 
 ## The problem

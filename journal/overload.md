@@ -1,3 +1,5 @@
+Stands
+
 # What a full gateway refuses
 
 **The problem.** A gateway took on all that came. At 1.5 times what its link carries, a read of 10 MB took 32 s at the median, and some failed after 8 s in line.
@@ -77,7 +79,7 @@ The slowest small read was 590 and 5,056 ms before. Since then it has been 2,125
 | option, not built | why not |
 | --- | --- |
 | a large transfer that is so late counts as due now | a long stream would never catch up while the line stays half a second long |
-| all of a small download's lateness counts | a crowd of small reads would again [hold up every write](fourth-review.md) |
+| all of a small download's lateness counts | a crowd of small reads would again [hold up every write](runs/fourth-review.md) |
 
 ### Why shedding began late
 

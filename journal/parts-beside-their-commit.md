@@ -1,3 +1,5 @@
+Replaced by [staged-writes](staged-writes.md)
+
 # A part that waits for the bucket once
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # A benchmark that is as hard as real pipelines
 
 **Problem.** The first round's store beat the bare bucket by 2 to 13 times on `bench peak`. On workloads that others wrote, it

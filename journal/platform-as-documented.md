@@ -1,3 +1,5 @@
+Stands
+
 # The platform as AWS documents it
 
 ## The problem

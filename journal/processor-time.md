@@ -1,3 +1,5 @@
+Stands
+
 # Where the data path's processor time goes
 
 **The goal of 4 core-seconds a GB is still missed on the machine that the results come from.**

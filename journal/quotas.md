@@ -1,3 +1,5 @@
+Stands
+
 # Quotas
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # The read path: following the tail
 
 All runs are `mayfly bench peak --against none` on a 32-core virtual machine of their own, three of each, old
@@ -5,7 +7,7 @@ and new in turn. They last 20 to 45 s, so a "p99" here is one of the slowest few
 
 ## The problem
 
-At [the baseline](baseline.md) a 10 MB read took 38 at the median and 111 to 125 at p99. The platform
+At [the baseline](runs/baseline.md) a 10 MB read took 38 at the median and 111 to 125 at p99. The platform
 explains about 42: the tenth of fourteen wake-ups, then a megabyte at 75 MB/s.
 
 **The wrong guess was that the tail came from instances**: stragglers, and queues at their links. It came

@@ -1,3 +1,5 @@
+Stands
+
 # Rebuilding lost chunks: from the bucket, or from parity
 
 ## The problem
@@ -99,12 +101,12 @@ second run's success may only mean that it never fell behind. 1,500 clients in a
 
 In the second run p99 through the storm was 3.8 times calm. Recovery read about 23 GB from the bucket in that
 minute, nearly as much as users read, on a machine with no processor to spare.
-In the third it was 1.8 times, with 21 GB; [failures.md](failures-measured.md) has its picture.
+In the third it was 1.8 times, with 21 GB; [failures.md](runs/failures-measured.md) has its picture.
 
 ## Recovery beside a backlog of writes
 
 When the bucket is slower than the writers, 70 % of its bandwidth must become acknowledged writes. Two runs of the checker had 64 and 66 %, and
-[blamed reads and refills](second-round-check.md#the-failures). That was half wrong. In a repeat of one of them, the gateways' counters showed no miss at all
+[blamed reads and refills](runs/second-round-check.md#the-failures). That was half wrong. In a repeat of one of them, the gateways' counters showed no miss at all
 during the backlog. All 285 MB that the bucket sent went to instances that were rebuilding chunks, and a parity chunk reads its whole stripe.
 
 So while a gateway's uploads queue at the bucket, its shards rebuild only what they can decode from memory (`Pool.YieldBucket`). The rest is durable, and

@@ -1,3 +1,5 @@
+Stands
+
 # Agents relay blocks to each other
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Repeat a write so that it takes effect once
 
 ## The problem

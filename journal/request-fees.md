@@ -1,3 +1,5 @@
+Stands
+
 # The bucket's requests at the peak
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced by [appender](appender.md)
+
 # Two appenders that cannot reach each other
 
 The relay was removed when the appender moved into [the catalog's leader](appender.md).
@@ -43,7 +45,7 @@ With all three cut from each other, the longest is 0.95 s. Two tests whose limit
 have their first limits back, 2 and 3 s.
 
 On separate machines, the one-way cut that took 3.1 s now stalls healthy gateways for 1.8, unless
-[the appender is overloaded](scaling-measurements.md#faults-between-machines).
+[the appender is overloaded](runs/scaling-measurements.md#faults-between-machines).
 
 ## What had to be thought about
 

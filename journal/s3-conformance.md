@@ -1,3 +1,5 @@
+Stands
+
 # Whose S3 to be faithful to
 
 ## The problem

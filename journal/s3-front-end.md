@@ -1,3 +1,5 @@
+Stands
+
 # The S3 front end
 
 ## The problem

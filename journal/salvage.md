@@ -1,3 +1,5 @@
+Stands
+
 # Salvage: what a lost entry may cost
 
 ## Format 7: salvage never guesses

@@ -1,3 +1,5 @@
+Stands
+
 # Why this needs several machines
 
 This entry is arithmetic. The measurements are in [docs/guide/scaling.md](../docs/guide/scaling.md).

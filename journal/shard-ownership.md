@@ -1,3 +1,5 @@
+Stands
+
 # Who owns an instance, and how that changes hands
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Fair shares of the fleet's memory
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands, as amended by [homes](homes.md)
+
 # Sharing a fetch between gateways
 
 Waits are in ms. The load and the runs are those of [bursts](bursts.md).

@@ -1,3 +1,5 @@
+Stands
+
 # Slow clients: their bytes wait on a disk
 
 **Problem.** A gateway has 606 MB for reading and 346 MB for writing, and handed both out a stripe at a time, for as long
@@ -115,7 +117,7 @@ Large writes were 2 to 6 % slower. That commit had halved the blocks in which a 
 
 ## On eight cores
 
-With the crowd and the whole cluster on one machine of 8 cores, [the 3 s were missed](second-round-check.md#the-failures) by up to 7 s:
+With the crowd and the whole cluster on one machine of 8 cores, [the 3 s were missed](runs/second-round-check.md#the-failures) by up to 7 s:
 
     bin/mayfly check --seed 9208 --clients 32 --rate 200 --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
 

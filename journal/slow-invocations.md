@@ -1,3 +1,5 @@
+Stands
+
 # Slow invocations
 
 **The problem.** With invocations that took 800 ms more, the median read of 10 MB took 650 to 820 ms. If they were refused outright it took 92.

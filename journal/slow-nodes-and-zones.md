@@ -1,3 +1,5 @@
+Stands
+
 # Slow nodes and zones in the lab
 
 **The problem.** The lab could kill, pause and cut a node, but not slow one, and it had one zone. So it could not show

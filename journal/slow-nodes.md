@@ -1,3 +1,5 @@
+Stands
+
 # Passing by a slow node
 
 **The problem.** A gateway that ran for a tenth of the time stayed ready and kept its shards, and such a leader kept leading.
@@ -108,6 +110,6 @@ Once such a machine is idle it may look sound. It then returns, and stays away t
 ## What is left
 
 - A member whose disk alone is slow is not judged. Gateways leave it once it is 600 ms behind, as before.
-- A gateway on which all work costs a few times too much for another reason looks overloaded, and [keeps its share](the-peak-in-three-zones.md#what-the-slow-reads-waited-for). So does a smaller machine. Passing those by would flap, since they are quick when idle. Shares by weight would be the cure.
+- A gateway on which all work costs a few times too much for another reason looks overloaded, and [keeps its share](runs/the-peak-in-three-zones.md#what-the-slow-reads-waited-for). So does a smaller machine. Passing those by would flap, since they are quick when idle. Shares by weight would be the cure.
 - A slow member may still be chosen to save a checkpoint.
 - A gateway whose way to the bucket alone is slow, and not lost, is not judged either.

@@ -1,3 +1,5 @@
+Stands
+
 # How a lookup gets past the work that fills the cores
 
 ## The problem
@@ -44,13 +46,13 @@ The variants ran in turn, three times, on a machine of 32 cores that did nothing
 
 **It has a price: two full cores download about a fifth less**, probably because every turn is handed to another thread. A gateway of the usual size fills its link with downloads before it fills half of its 8 cores,
 and a turn that nobody waits for costs one lock. With the higher threshold the bucket's PUTs, which are written 32 KiB at a time, escape the bound. The threshold was then lowered to 16 KiB, which is what an agent copies
-at a time for [a crowd](four-failed-runs.md#a-crowd-on-an-agent-9718). [The results](../docs/results.md) have the final figures.
+at a time for [a crowd](runs/four-failed-runs.md#a-crowd-on-an-agent-9718). [The results](../docs/results.md) have the final figures.
 
 It does not help two gateways that share the same two cores, where the p99 stayed at 190 to 550 ms. The queue is then in the kernel.
 
 ## What a crowd showed
 
-The checker's run with 1,000 slow clients on an agent (seed 9718) had [just been made to pass](four-failed-runs.md#a-crowd-on-an-agent-9718), on 8 cores that carry the whole cluster and the crowd.
+The checker's run with 1,000 slow clients on an agent (seed 9718) had [just been made to pass](runs/four-failed-runs.md#a-crowd-on-an-agent-9718), on 8 cores that carry the whole cluster and the crowd.
 With the turns it **failed**: once with a stall of 3.88 s in `slow-get-stops` alone, on shared cores, and then in the whole run, with 3.50 s in `slow-mixed`. Two things were wrong, and one was not new.
 
 1. **Small requests waited in the line too.** A PUT of 300 kB took a dozen turns, each behind the whole crowd. While uploads gave way, small ones had been spared. Now the first 256 KiB of each request or answer take no turn,
@@ -76,7 +78,7 @@ On the shared machine some writes were also refused, in one run of the first row
 
 **So a crowd on an agent is not mended on 8 cores.** When 1,000 large downloads begin at once, every variant passes the 3 s in most runs, the old one included, and the turns may be half a second worse. The agent, three gateways, the catalog
 and the crowd's own process then all want the same cores, and the gateways' probes of the catalog fail. No process can order a queue that is in the kernel. The promise names crowds on gateways, and
-[the final check](fourth-round-check.md) has both kinds on 32 cores.
+[the final check](runs/fourth-round-check.md) has both kinds on 32 cores.
 
 ## The local cluster
 

@@ -1,3 +1,5 @@
+Stands
+
 # Commit beside the bytes
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # One store, one bucket, one catalog
 
 ## The problem

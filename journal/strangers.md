@@ -1,3 +1,5 @@
+Stands
+
 # Strangers: at a gateway's address, with a ticket, and with no key
 
 A review of the agent at 662a557 reproduced each of these holes on a running cluster.
@@ -79,7 +81,7 @@ change a gateway's health at all. That mechanism is gone: only probes count, and
 
 This was run to see whether the new listener harms slow clients. Its first run never rebuilt the catalog, for the reason that d813326 mends. With that fix it
 kept every promise, but failed the rule that a tenth of the bytes must come from instances: they sent 4.2 GB of 45.4. At 662a557 the same run only just passed, with 4.7
-of 47.0. The gateways' caches serve the rest, and the share [lies on either side of a tenth](third-review.md#the-two-runs-that-were-left-failing) from run to run.
+of 47.0. The gateways' caches serve the rest, and the share [lies on either side of a tenth](runs/third-review.md#the-two-runs-that-were-left-failing) from run to run.
 
 ## The bounds, port by port, at 72d26606
 

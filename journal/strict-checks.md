@@ -1,3 +1,5 @@
+Stands
+
 # Making the checks strict
 
 A review of ced245f listed 24 checks that proved less than they seemed to. This is how each stands. [test-changes.md](test-changes.md) has the changes to existing tests.
@@ -9,11 +11,11 @@ A review of ced245f listed 24 checks that proved less than they seemed to. This 
 | An announced part that is taken for durable was missed | Episode `denied-segments` fails segments on purpose, and the run fails unless such an upload was listed. The planted bug is caught | CI does not run `make planted` |
 | Only PUT and DELETE were given up, by few clients, and no linked key | `--quitters N` gives up every kind of write in both kinds of bucket, and `--late` delivers writes late | The suite has `--retries` and `--late`, but not `--quitters`. The runs below had about 50 quitters, and the planted bug's has 100 |
 | No cut of clients, one-way cut, refusal of one node or loss of power | Episodes `clients-*`, `one-way-*`, `refused-*` and `power-*` | They are played only if picked, and not in the suite. A loss of power keeps what the object server had not synced |
-| The soak had no agents, linked buckets, expiring keys or retries | The clients can run together; [promise-checks.md](promise-checks.md) has such runs | A soak is run by hand |
+| The soak had no agents, linked buckets, expiring keys or retries | The clients can run together; [promise-checks.md](runs/promise-checks.md) has such runs | A soak is run by hand |
 | The suite ran the checker without agents, long episodes, `--retries`, `--transfers`, `--parts`, `--chores`, `--slips`, `--days` or `--idle` | `test/clients_and_episodes_test.go` has seven short runs with all of these | They have one long episode of nine, and agents meet only pauses and kills of gateways and agents |
 | Any write's 503 through an agent was excused, for up to 30 s | It must name the victim, and come within the guide's time (`RuleAgentGivesUp`) | That time is 4 s, or 10 s if the gateway has lost only the bucket |
 | A victim could fail with any status until 20 s after its fault | Only with 503 or a broken connection, and only until it serves (`RuleExcuse`). A member is lost only until it serves | A fault of the bucket still excuses 503 for 20 s after its end |
-| No outage of the bucket outlasted the 30 s of `RuleNoHang` | Episode `cold-outage` lasts 40 s, beside 600 cold readers | Not in the suite. It [passed once](promise-checks.md#the-checkers-own-mistakes) |
+| No outage of the bucket outlasted the 30 s of `RuleNoHang` | Episode `cold-outage` lasts 40 s, beside 600 cold readers | Not in the suite. It [passed once](runs/promise-checks.md#the-checkers-own-mistakes) |
 | `RuleGoodput` failed by chance | [Its window](test-changes.md#the-window-of-a-backlog) holds whole writes, and only the store's own bucket is capped | `backlog` and `wide-overflow` are not in the suite |
 | Clocks were ten minutes wrong at most, and clients asked only If-Modified-Since | Episode `skew-by-days`, beside a lifecycle rule, and the other conditions by date. Both are in the suite | |
 | Nothing counted the blocks that a fault met, and no bug was planted in reading ahead | A run with `--stream` fails unless a gateway's fault met a download half way. Such a bug is planted, and caught | It counts downloads and not blocks. Nothing counts what was read ahead |

@@ -1,3 +1,5 @@
+Stands
+
 # The layout of a stripe, in memory and in the bucket
 
 ## The problem

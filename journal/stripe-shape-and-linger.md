@@ -1,3 +1,5 @@
+Stands, as amended by [instance-processor-time](instance-processor-time.md)
+
 # Stripe shape, chunk size, lingering and the cache
 
 Commit `a1a9bf4`, `mayfly bench --against none --mix 10MB=1,100MB=1 --hot 2GB --duration 20s`, with one gateway

@@ -1,3 +1,5 @@
+Stands
+
 # Sweeps by the minute, and scans in pieces
 
 ## The problem

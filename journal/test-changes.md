@@ -1,3 +1,5 @@
+Record
+
 # Tests that were changed, and whether that was right
 
 When a fault test fails, the system is fixed. A test that is itself wrong may be replaced by one as strict, and someone
@@ -49,7 +51,7 @@ Shares still lean a little towards the modest client.
 
 ## A second review, after ceaee86
 
-By the reader who made [the final check](final-check.md), and none of these changes.
+By the reader who made [the final check](runs/final-check.md), and none of these changes.
 
 | commit | change | verdict |
 | --- | --- | --- |
@@ -76,7 +78,7 @@ By a reviewer who wrote none of these changes.
 | commit | change | verdict |
 | --- | --- | --- |
 | 9b004bc, b859114 | the final check's new episodes and demands; long episodes go first | Stricter. A soak that ends before its round does now leaves out some pairs instead of some long episodes. |
-| 6a1536f | one slow reader takes 160 MiB, not 96 | Stricter. It also widened [a flaw in measuring a backlog](soak.md#where-the-checker-was-wrong-or-blind). |
+| 6a1536f | one slow reader takes 160 MiB, not 96 | Stricter. It also widened [a flaw in measuring a backlog](runs/soak.md#where-the-checker-was-wrong-or-blind). |
 | 73cba63 | a storm's phase starts at the lull's end, not when the injector wakes | Stricter: the slowest reads now count. The faults are the same, and the phase feeds only a printed figure. |
 | a2110a5 | two lines of the pool's recovery transcript | They follow the new dealing of fills: 12 more bucket reads, and fewer instances. Every stripe still ends whole. |
 | 5f34b06 | the timing of garbage shares its deletes with a new test | Stricter: a refused delete now fails it. |
@@ -89,7 +91,7 @@ This review added two tests and a planted bug, and altered none. The planted rea
 reads a run, and so once not at all, since the watch keeps guesses fresh. Planted without the watch, it is caught by
 over 300, in three runs of three.
 
-The window of `backlog` was replaced after it failed, and a second reviewer accepted that: see [soak.md](soak.md).
+The window of `backlog` was replaced after it failed, and a second reviewer accepted that: see [soak.md](runs/soak.md).
 
 ## A fourth review, after ef5fc0c
 
@@ -128,7 +130,7 @@ By a reviewer who wrote none of these changes. Most follow [a search for tests t
 | 4813fad | timed simulations run side by side | As strict: each has its own clock. |
 | 9d547ca | `TestTheStateDependsOnlyOnTheLog` shares its random log | The same draws. |
 | 9cbef1a | `TestEveryStepOfAWrite` names its steps by call, not by arrival | Stricter. The old one could miss a step, and now each must be reached. |
-| 1fe5dec | a fix for [a failed run of the checker](final-check.md) | The store was changed. A test was added, and none altered. |
+| 1fe5dec | a fix for [a failed run of the checker](runs/final-check.md) | The store was changed. A test was added, and none altered. |
 
 The reviewer's `--chores` (3f2ab94) only adds clients, demands and planted bugs. Without the flag, every client has the draws that it had.
 
@@ -380,7 +382,7 @@ every difference in tests and in `lab/check` from 662a557 to a62e085. No existin
 | `FsckReportsALostSegment`, `DamageStopsARebuild`, `storetest`, `AnyStore`, the planted stale read, `linktest`, the context of `StartLog`, the agent's rig | As strict. |
 | the draft of `ARepeatedWriteIsJudgedByWhatItsCallerSaw` | The draft was wrong, and the test now demands the violation that it meant to. |
 | the drafts of the test of salvage | As strict or stricter, judged from their description, since the drafts were not kept. |
-| the drafts of `AnAbandonedWriteUndoesNoLaterOne` and the tests beside it | **Not accepted.** They were changed to demand that a tie be settled in one commit, which was [a defect](third-review.md). See below. |
+| the drafts of `AnAbandonedWriteUndoesNoLaterOne` and the tests beside it | **Not accepted.** They were changed to demand that a tie be settled in one commit, which was [a defect](runs/third-review.md). See below. |
 | not listed: the draft of `pool`'s `RecoveryLeavesABackloggedBucketToWriters` failed twice. It saw 10 reads of the bucket, for which recovery was mended. It also counted the lost stripes before the pool knew of the losses, and got 0. It now takes all the stripes for lost. | As strict as it was meant to be. All 100 stripes are degraded 0.1 s after the kills, so the count is exact. It fails if recovery never yields, never resumes, rebuilds nothing meanwhile, or counts suspect instances. |
 | not listed: `etcdnode`'s tests wrap their bucket in a `Watch`; the simulation's first planted bug follows its line; its gateway 0 is told that it leads; `AStoreFromBeforeStoreIdsOpens` shares two helpers | As strict. |
 
@@ -428,7 +430,7 @@ The reviewer changed these. Somebody who wrote none of the changes read them, an
 
 ## A ninth review, of blocks and turns
 
-The reviewer wrote none of these changes. [The review](fourth-review.md) has the defects, and the runs that failed.
+The reviewer wrote none of these changes. [The review](runs/fourth-review.md) has the defects, and the runs that failed.
 
 | change | verdict |
 | --- | --- |
@@ -473,7 +475,7 @@ under the race detector, and `TestPlantedBugsAreCaught` passed without it. Each 
 ## A planted bug whose fault came too early
 
 The run for "a block that resumes a byte early" now has `--duration=60s`, and so a second kill. Its only kill had come while the long
-object was still being written, so [the bug was missed](third-round-check.md#what-the-checker-could-have-missed). The bug, the rule, the seed and the load are the same.
+object was still being written, so [the bug was missed](runs/third-round-check.md#what-the-checker-could-have-missed). The bug, the rule, the seed and the load are the same.
 
 **Verdict, by somebody who did not write it: as strict.** The test must still see the checker fail by `RuleRightBytes`. The old run could miss a real bug, because its fault met no block.
 
@@ -516,7 +518,7 @@ It now also shows that the result can be read without Mayfly. The object server 
 
 ## The review of linked buckets
 
-- `TestWritesAndListingsPassThroughToALinkedBucket` wanted the key `../up` passed on. [That key is now refused](fifth-review.md#linked-buckets), which a new test demands, and the old test uses `a/../up`. Its rig also names a dialer.
+- `TestWritesAndListingsPassThroughToALinkedBucket` wanted the key `../up` passed on. [That key is now refused](runs/fifth-review.md#linked-buckets), which a new test demands, and the old test uses `a/../up`. Its rig also names a dialer.
 - `TestLinkedBuckets` and `alerts_test.yml` only gained checks.
 - The planted bug "a linked read that goes on in a new version" moved with its function's new parameter.
 
@@ -538,7 +540,7 @@ These are judged in [the tenth review](#a-tenth-review-after-f312874).
 
 - `TestThePromisesHoldWithTheDefaultCache` also has `--expiring-keys` and `--linked`. That adds clients and rules, and takes none away. Its seed, limits and faults are the same.
 - The checker's rules are unchanged for every request that it made before. [Linked requests and refused keys](../docs/design/promises.md#linked-buckets-and-expiring-keys) have rules of their own.
-- The draft of `--linked` failed because [it was wrong about the object server's ETags](fourth-round-check.md#what-the-trials-found). It now sends MD5s, and checks the same ETags.
+- The draft of `--linked` failed because [it was wrong about the object server's ETags](runs/fourth-round-check.md#what-the-trials-found). It now sends MD5s, and checks the same ETags.
 - `RuleLinkedAsks` first gave every linked read 10 s, and failed. The guide then allowed 16 s to a read that is past its HEAD. The rule now gives that much to a GET that began before the
   outage, and 10 s to all other reads. **That is less strict.**
 
@@ -556,7 +558,7 @@ The reviewer wrote none of these changes, and read every commit since f312874 th
 
 | change | verdict |
 | --- | --- |
-| `RuleLinkedAsks` allowed 16 s (ce349de) | **Not accepted, and restored.** A fault test had failed, and its limit was raised together with the promise. The checker's cuts last 11 s, so the new limit could never be broken. With 10 s restored, the rule failed twice in a run of 100 s, and [the store was mended](fifth-review.md#the-core). |
+| `RuleLinkedAsks` allowed 16 s (ce349de) | **Not accepted, and restored.** A fault test had failed, and its limit was raised together with the promise. The checker's cuts last 11 s, so the new limit could never be broken. With 10 s restored, the rule failed twice in a run of 100 s, and [the store was mended](runs/fifth-review.md#the-core). |
 | the draft of the stack's test that expected tags in the template | The draft was wrong, but its check was dropped and not replaced, so **no test held the stack's tag. Restored:** a test reads it from beside the template. |
 | the draft of the stack's test that waited for a lone member's first line of log (08246ee) | The draft was wrong. The wait for process ids shows less at that point, since a member that had crashed would pass it. The test as a whole is as strict, because that member must later signal that it serves. |
 | the two tests of `turns.Background`, and the one of `directory.lag` | It was right to remove them with their code. But **the suite now demands less:** one of them showed that a ready connection is served before bulk work. The new tests show that large transfers take turns and small ones do not. None would fail if a gateway lost its spare threads, or were not given its line. Only `mayfly bench lookups` would show that. |
@@ -581,7 +583,7 @@ the policy in deploy.md, which now has the two rights that `fsck` needs.
 ## A backlog beside a linked bucket
 
 The checker's rule of 70 % now takes what the linked bucket sent off the slow bucket's bandwidth, where it took off only the reads that bypassed Mayfly. A run that failed by the old arithmetic passes by the new.
-[The check's entry](fourth-round-check.md#a-backlog-beside-a-linked-bucket) has the reason, both figures, and what is no longer judged.
+[The check's entry](runs/fourth-round-check.md#a-backlog-beside-a-linked-bucket) has the reason, both figures, and what is no longer judged.
 
 `TestAChangeThatWasGivenUpIsNotDeliveredLaterByTheKernel` hung once a stalled change had the bucket asked with a HEAD, because its bucket reported on the body of every request and the test took one report.
 The bucket still holds up every request, but reports only on the PUT. What is asserted is unchanged.
@@ -606,9 +608,9 @@ The reviewer wrote none of these changes, and read the tenth review's own, and e
 
 **The 70 %.** The flaw is real: the lab puts two buckets under one cap, and a deployment would not. But the change keeps that cap and shrinks the divisor, so it can hardly ever fail a run that the old rule passed.
 For the recorded run, 70 % by the new arithmetic is about 62 % by the old. The linked bucket's acknowledged writes still count for the store, while its reads no longer count against it. And the bound on what is taken off
-includes reads that memory served, so the rule would excuse a store that kept no linked object in memory at all. Reads of the store's own bucket that took a like share [were counted as misses](second-round-check.md#the-failures).
+includes reads that memory served, so the rule would excuse a store that kept no linked object in memory at all. Reads of the store's own bucket that took a like share [were counted as misses](runs/second-round-check.md#the-failures).
 
-A replacement as strict would cap the store's own bucket alone, and count only the writes to it. Until there is one, **seed 10048 counts as failed**, and [the final pass](fourth-round-check.md#the-final-pass)
+A replacement as strict would cap the store's own bucket alone, and count only the writes to it. Until there is one, **seed 10048 counts as failed**, and [the final pass](runs/fourth-round-check.md#the-final-pass)
 judges each backlog beside a linked bucket by the old arithmetic too. Runs without `--linked` are judged as before. The rule was put back after the final pass.
 
 ## A part that is sent again beside a Complete
@@ -886,7 +888,7 @@ and the recorder had counted a fault as undone whose process still ran. With `--
 **A second reader, who wrote none of it, found both right** (223038d, 7778172 and d95df83).
 
 - Line by line, the judge is as strict or stricter on any record that the earlier recorder could make. Its one new excuse, for two or three gateways at once, is for a new episode, for which the lab's table has no row.
-  All ten kinds of `--plant` were caught in [run 40](promise-checks.md#at-322a426-and-while-the-last-fixes-were-landing). In runs 39 and 42 both judges reported nothing, and excused the same number of changes.
+  All ten kinds of `--plant` were caught in [run 40](runs/promise-checks.md#at-322a426-and-while-the-last-fixes-were-landing). In runs 39 and 42 both judges reported nothing, and excused the same number of changes.
 - The drain's change corrects the test. A process that still runs cannot have been restarted, and its 30 s are promised. Seeds, workload and limits are the same, and the wait has a bound that is judged.
 - Some gaps are older than these changes, and remain. An agent's 503 is given 10 s where P23 says about 4, and a linked write 10 s where P55 says 8. A draining gateway may fail any request. A download may break if any grave fault was near, which is true of most that last 40 s.
   A repeated Complete may get NoSuchUpload even if its key was not replaced. Eight of the new records were searched for these cases, and none showed a breach; one such Complete was not followed up.
@@ -1088,7 +1090,7 @@ Clients with expiring keys keep clocks of their own, so a run that has those bes
 
 ## The checker's rules for locks, long copies, wrong clocks, listings and leases
 
-No seed, load or episode was changed, and no time of the table. [The runs](promise-checks.md#the-checkers-own-mistakes) are recorded.
+No seed, load or episode was changed, and no time of the table. [The runs](runs/promise-checks.md#the-checkers-own-mistakes) are recorded.
 
 | rule | why it was wrong | what it is now | test |
 | --- | --- | --- | --- |
@@ -1225,7 +1227,7 @@ A second reader accepts it. One case still fails if the join's note is not read,
 
 ## The recorder missed a call's last attempt
 
-With boto3's default retries, the fifth attempt was not recorded if its connection broke: the SDK's own handler raises that error before the recorder's runs. So [run 68](promise-checks.md#at-32b5cf1-and-while-the-last-fixes-were-landing) blamed a copy's effect on an attempt that had failed 4 s earlier.
+With boto3's default retries, the fifth attempt was not recorded if its connection broke: the SDK's own handler raises that error before the recorder's runs. So [run 68](runs/promise-checks.md#at-32b5cf1-and-while-the-last-fixes-were-landing) blamed a copy's effect on an attempt that had failed 4 s earlier.
 Against a server that closes each connection, five attempts were sent and four recorded. Now all five are, and the counts for 503s and for the standard retries are as before. The judge, the workload and the faults are unchanged.
 
 A second reader accepts it, from the code alone. Each attempt is recorded by just one of the two handlers, and neither decides on a retry. The added attempt was really sent, so the judge excuses only what a client could have caused.
@@ -1948,7 +1950,7 @@ Second reading: rightly deleted with their code. Each asserted only a time or an
 
 ## Four tests had fallen behind the product
 
-[The fifth round's check](fifth-round-check.md) has the runs that failed.
+[The fifth round's check](runs/fifth-round-check.md) has the runs that failed.
 
 - The checker gave a write through an agent 10 s for a 503 from a gateway that had lost only the bucket, but 3 s for a success elsewhere. A success may now also take until 10 s after that fault began, which is P24.
   That is looser than the old rule, for those 10 s. A history does not name a write's first gateway, so it covers all agents' writes in them. Reads, later writes and other faults keep their 3 s, which `TestTheTableAsSeenThroughAnAgent` shows.
@@ -1961,7 +1963,7 @@ Second reading: accepted. The first rule is looser than before, but the old one 
 ## Loosened before 505ead59
 
 A review of 505ead59 listed these changes, each of which came after a failure. An engineer who wrote none of them then judged each.
-The earlier demand is back, unless the earlier test was wrong and its replacement is as strict. [The runs](checks-that-can-fail.md) have their own entry.
+The earlier demand is back, unless the earlier test was wrong and its replacement is as strict. [The runs](runs/checks-that-can-fail.md) have their own entry.
 
 | change | verdict | now |
 | --- | --- | --- |
@@ -2135,7 +2137,7 @@ A tester who did not write that **does not accept it**: nothing replaces the sta
 
 ## Surer catches of the planted bugs
 
-No rule of `make planted` has changed, and only one bug. [The runs](checks-that-can-fail.md) have the reasons.
+No rule of `make planted` has changed, and only one bug. [The runs](runs/checks-that-can-fail.md) have the reasons.
 
 | test | change | checked by |
 | --- | --- | --- |
@@ -2166,8 +2168,8 @@ No rule of `make planted` has changed, and only one bug. [The runs](checks-that-
 | `TestTheWritesUnderWayWhenABucketTurnsVerySlowBecomeObjects` | It is `Expect` again. The bug showed in 150 of 300 runs, so all of 40 tries must now meet the 70 % | an engineer of the checks, who wrote none of it: stricter, since it can fail again, and the load and the limit are the same. In 40 runs the bug showed in 40 of 79 tries, and by the sixth at the latest |
 | `catalog/forgotten_test.go` (13acd107) | `SignedLater` is handed its gap | an engineer of the checks, who wrote none of it: the same 2 s, and the same assertions |
 | the tests of `lab/bench/slowmotion/overlay` (5a4de2b6) and `TestVettingFailsOnlyIfTheBucketKeepsRejectingIt` (148960bd) | They are new | an engineer of the checks, who wrote none of it: only additions. `make slow-motion` builds. The second fails without its fix, and passed 30 runs with it |
-| the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | a developer of the S3 interface, who wrote none of it: as strict, by reading. Each try is recorded, and a failed write outside a fault breaks the rule that writes succeed |
-| the planted block that resumes a byte early, in the agent's tests | [It escaped once](checks-that-can-fail.md#at-level-1). The new `TestAReadGoesOnInTheMiddleOfABlock` must now catch it. The bug is the same, and the earlier test stays | a developer of the S3 interface, who wrote none of it: as strict, since the bug is unchanged. It was caught in 5 of 5 runs, and the new test passed 10 without it |
+| the checker's first writes | One that fails is repeated for 30 s, where it ended the run and so [let a planted bug escape](runs/checks-that-can-fail.md#at-level-1). It is still judged, and still fails the run. `make planted` also prints every report of a bug's rule, and not just the first | a developer of the S3 interface, who wrote none of it: as strict, by reading. Each try is recorded, and a failed write outside a fault breaks the rule that writes succeed |
+| the planted block that resumes a byte early, in the agent's tests | [It escaped once](runs/checks-that-can-fail.md#at-level-1). The new `TestAReadGoesOnInTheMiddleOfABlock` must now catch it. The bug is the same, and the earlier test stays | a developer of the S3 interface, who wrote none of it: as strict, since the bug is unchanged. It was caught in 5 of 5 runs, and the new test passed 10 without it |
 
 Every verdict of "weaker" above was then compared with today's tests. Those that say "restored" or "mended" are left out here.
 

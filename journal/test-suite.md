@@ -1,3 +1,5 @@
+Stands
+
 # The suite, on small and busy machines
 
 `make test` must pass on two cores, and on a machine that has other work. All runs were on one 32-core machine at a load

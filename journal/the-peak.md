@@ -1,3 +1,5 @@
+Stands
+
 # Winning at the peak: spread every download, and order every link
 
 All figures here are in **slow motion**, 8 times, on virtual machines of 8 cores, and each is one run:
@@ -7,7 +9,7 @@ All figures here are in **slow motion**, 8 times, on virtual machines of 8 cores
 That is a sixth of the peak on four gateways, which makes 600 Gbit/s and 192 cores at the whole. Eight cores were too few for it, so for these runs the lab was
 changed by hand to let clients, agents and instances use the gateways' idle time, at a lower priority. The hosts withheld up to a fifth of the processor time,
 which the tables show as *stolen*. It lengthens every tail, so compare only runs that lost about as much. [The results](../docs/results.md) have the figures
-from a quiet machine, and [the whole peak](the-full-peak.md) has its own entry.
+from a quiet machine, and [the whole peak](runs/the-full-peak.md) has its own entry.
 
 Waits are p99 in ms, for one stream, ten ranges and the AWS CLI. The bare bucket has about 720, 150 and 250 for *small* files (10 to 64 MB), and 5,300, 600 and 960 for
 *medium* ones (to 512 MB). A cell rests on about 170 small reads or 40 medium ones.
@@ -105,7 +107,7 @@ packet long cannot. So a connection to a nearby machine now has a bounded receiv
 **The limit was first tried without more memory, lost, and was removed** (`847402d`). The kernel's buffers had been doing half of the reading ahead, and without them one stream slowed to the 51 MB that the agent could hold. The
 product now has 384 KiB, 96 MiB and 85 MB. The last row shows that a smaller window alone may do nearly as well, and one run cannot tell them apart. We chose the row with fewer drops.
 
-**That was not enough at the whole peak.** There a machine takes blocks from a dozen gateways at once, and [18 small reads in 3,150](the-full-peak.md) still met the timeout. A bound for each connection does not bound their sum.
+**That was not enough at the whole peak.** There a machine takes blocks from a dozen gateways at once, and [18 small reads in 3,150](runs/the-full-peak.md) still met the timeout. A bound for each connection does not bound their sum.
 So the agent also takes turns at its own link, with the gateways' scheduler. Since a sender may be only a little ahead, pacing what is read paces what is sent. Four gateways cannot show this, so these runs had
 16 lightly loaded ones and 8 pipeline machines:
 
@@ -117,7 +119,7 @@ So the agent also takes turns at its own link, with the gateways' scheduler. Sin
 At first small downloads took turns too, ahead of the others. On four gateways that made their p99 in one stream longer, at 145 and 164 against 118.
 
 A stripe that is being written has less slack if it is under 8 MiB. With 800 ms for all, the checker's PUTs of under 128 KiB had a median of 1.1 s on a link that it had overloaded.
-A long write also [takes in no more](fourth-review.md#what-was-mended-afterwards) while its earlier stripes wait for the link.
+A long write also [takes in no more](runs/fourth-review.md#what-was-mended-afterwards) while its earlier stripes wait for the link.
 
 ## What it costs
 

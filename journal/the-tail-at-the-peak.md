@@ -1,3 +1,5 @@
+Stands
+
 # Where the tail at the peak comes from
 
 Waits are p99s in ms, for one stream, ten ranges and the CLI. **Every row is one run**, and like runs differ by about 15 %. No operation failed in any.
@@ -205,7 +207,7 @@ The bills scale up the log's PUTs, which stop growing at the whole peak, and so 
 
 ### Crowds
 
-One run of `make crowd` at `fb2cb0c`'s code, slowed 32 times, with up to 4.1 % withheld. The links allow 32 ms, and the goal is 150. No read failed. The bucket's clients retry SlowDown. [The baseline](baseline-results.md#the-baseline-45033b0) was a run of its own.
+One run of `make crowd` at `fb2cb0c`'s code, slowed 32 times, with up to 4.1 % withheld. The links allow 32 ms, and the goal is 150. No read failed. The bucket's clients retry SlowDown. [The baseline](runs/baseline-results.md#the-baseline-45033b0) was a run of its own.
 
 | readers of 100 MB | the bare bucket, p50/p99 | Mayfly | copies sent by instances | by the bucket |
 | --- | --- | --- | --- | --- |

@@ -1,3 +1,5 @@
+Stands
+
 # Into a team's own account
 
 ## The problem

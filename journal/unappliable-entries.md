@@ -1,3 +1,5 @@
+Stands
+
 # Entries that can never be applied
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # Requests that are refused, or not understood
 
 ## A request that is accepted and half ignored

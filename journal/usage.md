@@ -1,3 +1,5 @@
+Stands
+
 # Who has spent what
 
 **The problem.** `mayfly usage` priced each byte at what a byte cost at the peak. On the mixed load below, that came to 8 to 14 % of what the lab's stand-ins had metered.

@@ -1,3 +1,5 @@
+Stands, as amended by [platform-as-documented](platform-as-documented.md)
+
 # Who may wake an instance
 
 The handling of duplicates and of the limit on calls has since changed: see

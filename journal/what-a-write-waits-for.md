@@ -1,3 +1,5 @@
+Replaced by [staged-writes](staged-writes.md)
+
 # What a write waits for
 
 ## The problem
@@ -80,7 +82,7 @@ median and a p99, in ms. The three runs of Mayfly are of `403b404`'s code before
 
 `e720583` took 1.5 times the bucket's median for the CLI, and 1.7 times for htslib ([benchmarks.md](../docs/testing/benchmarks.md)). The runs made about 365 bucket PUTs for each
 GB written, the log's included. In a burst, receiving a part takes 30 ms at the 90th percentile and 70 to 90 at the 99th, probably for want of processors. The slowest uploads
-also wait about 100 ms for instances. [The performance](second-round-results.md) has later runs, which were worse.
+also wait about 100 ms for instances. [The performance](runs/second-round-results.md) has later runs, which were worse.
 
 ## The one-second stalls
 

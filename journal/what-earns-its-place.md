@@ -1,3 +1,5 @@
+Stands, as amended by [small-calls-first](small-calls-first.md)
+
 # Which mechanisms of the read and commit paths earn their place
 
 ## The problem

@@ -1,3 +1,5 @@
+Stands
+
 # The window, against plain LRU
 
 ## The problem
@@ -27,7 +29,7 @@ generations would multiply its size by six for nothing.
 
 ## Measured, in simulation
 
-One day at a fifth of Larkspur's size ([simulated-day.md](simulated-day.md) has the workload and the
+One day at a fifth of Larkspur's size ([simulated-day.md](runs/simulated-day.md) has the workload and the
 model's error). One run each; the days differ by about 2 % in traffic, so differences of a tenth of a point
 mean nothing.
 

@@ -1,3 +1,5 @@
+Stands
+
 # Reads without agents
 
 Three figures in a row are p99s in ms, for one stream, ten ranges and the AWS CLI.

@@ -1,3 +1,5 @@
+Stands, as amended by [small-calls-first](small-calls-first.md)
+
 # What a written byte costs a gateway, and how small calls get past it
 
 ## The problem

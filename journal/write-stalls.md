@@ -1,3 +1,5 @@
+Stands
+
 # Writes that stall with no fault
 
 ## The problem

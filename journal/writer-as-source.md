@@ -1,3 +1,5 @@
+Replaced by [young-generation](young-generation.md)
+
 # The writer's agent as a source
 
 **It was built, lost, and was taken out.** The commit "Try the writer's agent as a block's first source" has it.

@@ -1,3 +1,5 @@
+Stands, as amended by [the-tail-at-the-peak](the-tail-at-the-peak.md)
+
 # The young generation, and batches
 
 **The goals for the p99, the bill and processor time are all still missed.** The bill fell by about $7 an hour without a cache, and by over $20 with one.

@@ -1,3 +1,5 @@
+Stands
+
 # Zones
 
 **The problem.** With one fleet over three zones, two thirds of the bytes cross a border twice, at $0.02 a GB.

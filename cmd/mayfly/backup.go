@@ -55,7 +55,7 @@ type backupCommand struct {
 	AllowWeakerEncryption bool `help:"Accept a target whose default encryption is weaker than that of the store's bucket."`
 	// TrustTarget gains a backup that does not download its target. It is off because only a read shows bytes that have rotted there.
 	// Turn it on where that is dear, and the server checks its own disks. A second backup of 537 MB at 5 MB/s then took 8 s, for 116.
-	// See journal/what-the-fixes-cost.md.
+	// See journal/runs/what-the-fixes-cost.md.
 	TrustTarget bool `help:"Do not read the bytes that earlier backups have left in the target."`
 	outputFlags
 }

@@ -4,7 +4,7 @@ import "sync/atomic"
 
 // crowdOfRequests is the number of requests, of any kind, above which nothing is read ahead. So many keep the link busy
 // anyway, and their connections need the memory. With read-ahead on top, the garbage collector would run without a
-// pause. See journal/four-failed-runs.md.
+// pause. See journal/runs/four-failed-runs.md.
 const crowdOfRequests = 256
 
 // crowd counts what the requests under way hold.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// See journal/bucket-client.md for slowUploadLimit. See journal/soak.md for unluckiest.
+// See journal/bucket-client.md for slowUploadLimit. See journal/runs/soak.md for unluckiest.
 const (
 	// largeUpload is a body that a slow bucket may need longer than the stall limit for.
 	largeUpload = 256 << 10

@@ -184,7 +184,7 @@ func New(cfg Config) *Tier {
 const smallCache = 256 << 20
 
 // ReserveCache takes a large cache's memory from the kernel. Otherwise requests would do that, a page at a
-// time and in their turns at the cores, until the cache was full. See journal/the-peak-in-three-zones.md.
+// time and in their turns at the cores, until the cache was full. See journal/runs/the-peak-in-three-zones.md.
 func (t *Tier) ReserveCache(ctx context.Context) {
 	const usualColumn = pieceRows * stripe.MaxCell
 	if t.cfg.CacheSize > smallCache {

@@ -22,7 +22,7 @@ import (
 const (
 	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
 	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
-	// See journal/four-failed-runs.md.
+	// See journal/runs/four-failed-runs.md.
 	inSockets = 7 << 20
 	// smallStripe is the largest stripe that is too little work to wait for the cores.
 	// See journal/small-calls-first.md.

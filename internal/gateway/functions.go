@@ -18,7 +18,7 @@ import (
 const idleInvokeConnections = 4096
 
 // idleInvokeLifetime is the SDK's own. It outlasts a lull, after which a crowd of
-// reads would otherwise dial a connection for each instance that it wakes. See journal/scaling-out.md.
+// reads would otherwise dial a connection for each instance that it wakes. See journal/runs/scaling-out.md.
 const idleInvokeLifetime = 90 * time.Second
 
 // LambdaClients returns a client for each endpoint, or one for AWS itself. They

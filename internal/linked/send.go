@@ -27,15 +27,15 @@ import (
 
 const (
 	// An object's bytes are given up after readStall without progress, and are asked for again within
-	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. See journal/fifth-review.md.
+	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. See journal/runs/fifth-review.md.
 	readStall   = 3 * time.Second
 	retryPeriod = 3 * time.Second
 	// Other reads wait firstStall for an answer, and laterStall when they are sent again. An agent may ask two
-	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/fifth-review.md.
+	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/runs/fifth-review.md.
 	firstStall = 1500 * time.Millisecond
 	laterStall = 3 * time.Second
 	// A change is sent only once, so it is not given up while the bucket answers a HEAD. That is sent after each
-	// changeStall without progress, and fails in 4.5 s. With slowStall it must fit in 30 s. See journal/fourth-round-check.md.
+	// changeStall without progress, and fails in 4.5 s. With slowStall it must fit in 30 s. See journal/runs/fourth-round-check.md.
 	changeStall = 3500 * time.Millisecond
 	slowStall   = 20 * time.Second
 	// completionStall applies once the answer to a POST has begun. A bucket that is joining

@@ -34,7 +34,7 @@ const (
 	copyTries        = 10
 	// sharingTries of them share the source's bytes. Later ones write those anew, for which the source need not stay.
 	sharingTries = 2
-	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/fifth-review.md.
+	// maxParameters bounds what a stranger's query takes once it is parsed. See journal/runs/fifth-review.md.
 	maxParameters = 256
 )
 

@@ -15,7 +15,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxAbandoned blobs may wait to be reported to the log. See journal/four-failed-runs.md.
+// maxAbandoned blobs may wait to be reported to the log. See journal/runs/four-failed-runs.md.
 const maxAbandoned = 8192
 
 // Body is the bytes of a PUT or a part.

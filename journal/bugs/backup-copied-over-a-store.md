@@ -1,6 +1,6 @@
 # A backup that was copied over a store opened in its place
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A copy of a backup was opened as a store, and took writes. The job that had made the copy ran again, and brought a later backup. The next rebuild opened that, without a word: the writes were gone, and a deleted key was back.
 

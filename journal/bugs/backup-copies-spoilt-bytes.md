@@ -1,6 +1,6 @@
 # A backup took spoilt bytes, and deleted the last sound version
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A key was overwritten, and a byte of its new segment changed in the store's bucket. The next backup had the server copy that, exited with 0, and deleted the version before. The guide admitted that such copies were not verified.
 

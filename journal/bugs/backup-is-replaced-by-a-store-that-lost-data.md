@@ -1,6 +1,6 @@
 # A store that had lost data replaced the backup that still had it
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A bucket was put back to an earlier state, and the store went on. Backups were refused only until its log passed the old number. The next one then replaced the last, and deleted the only bytes of the lost objects. After a salvage that happened at once. A checkpoint that lacked a record was copied too, although the sweep stops at one.
 

@@ -1,6 +1,6 @@
 # A paused backup deleted another store's backup
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A first backup was paused. Its target was emptied, and given to another store. The first run went on, exited with 0, and deleted every segment there, since its own store had none of them.
 

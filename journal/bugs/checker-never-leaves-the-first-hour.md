@@ -16,6 +16,6 @@
 
 This skips the leader's last recount, which finds nothing in a new store. `test/rolling_test.go` has the real rise.
 
-**Test.** That planted bug no longer needs its second edit, which took the collector's guard out. [The runs](../checks-that-can-fail.md#at-level-1) have what else they showed.
+**Test.** That planted bug no longer needs its second edit, which took the collector's guard out. [The runs](../runs/checks-that-can-fail.md#at-level-1) have what else they showed.
 
 **Cost.** One commit at the start of a run.

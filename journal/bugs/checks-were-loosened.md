@@ -8,4 +8,4 @@
 
 **Fix.** [Each demand is back](../test-changes.md#loosened-before-505ead59), unless a second reader found the old test wrong and the new one as strict. One then showed [a bug of agents](write-waits-at-a-gateway-without-the-bucket.md).
 
-**Test.** Those checks, in [the soak and the losses of power](../checks-that-can-fail.md#the-soak-at-its-full-length). **Cost.** None.
+**Test.** Those checks, in [the soak and the losses of power](../runs/checks-that-can-fail.md#the-soak-at-its-full-length). **Cost.** None.

@@ -8,7 +8,7 @@
 | The list of promises and the guides disagreed on linked copies, a key's first roles, a linked key's SlowDown and a lost object of the log. | The stronger promise stands. The product was fixed, or [the gap is an open bug](promises-that-fall-short.md). |
 | They also disagreed on late writes and on clocks. | [The list has gained the design's exceptions](late-write-without-a-sign.md), which is no fix. |
 | Figures were rounded kindly: the budget's tenth, the bill's 5 %, and the gains at the peak. | They are as measured. |
-| The list lacked 39 promises, had lost clauses, and used P137 twice. | P173 to P211 are new, the clauses are back, and the reuse is noted. [The earlier list](../promises-at-505ead59.md) is kept, and so is [the one that it was brought up to](../all-promises-at-505ead59.md). |
+| The list lacked 39 promises, had lost clauses, and used P137 twice. | P173 to P211 are new, the clauses are back, and the reuse is noted. [The earlier list](../runs/promises-at-505ead59.md) is kept, and so is [the one that it was brought up to](../runs/all-promises-at-505ead59.md). |
 | No guide said that [samtools can hide a refused write](samtools-hides-a-refused-write.md), and [rclone failed under the guide's policy](rclone-cannot-write-its-prefix.md). | Those entries have the fixes. |
 
 **Cause.** Each promise stood in several documents, and a change mended only one.

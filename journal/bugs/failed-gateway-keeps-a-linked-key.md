@@ -1,6 +1,6 @@
 # A gateway that fails after a linked change keeps its key locked
 
-**State:** open, for a gateway that has lost all other nodes. **Found by:** [a run with losses of power](../power-losses.md).
+**State:** open, for a gateway that has lost all other nodes. **Found by:** [a run with losses of power](../runs/power-losses.md).
 
 **How it shows.** A PUT is acknowledged, but its gateway cannot free the key. Other changes of that key get SlowDown for up to 60 s. P101 allows that only for a write of unknown fate.
 

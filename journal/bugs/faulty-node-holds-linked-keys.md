@@ -3,7 +3,7 @@
 **State:** fixed. **Found by:** testers.
 
 **How it showed.** While one gateway was cut off from the bucket, changes of one linked key through healthy gateways waited for up to 8.8 s, and then
-got SlowDown. The checker allows 3 s, and [failed seeds 41018 and 10048](../promise-checks.md). Beside a paused agent the recorder saw waits of 10 to 15
+got SlowDown. The checker allows 3 s, and [failed seeds 41018 and 10048](../runs/promise-checks.md). Beside a paused agent the recorder saw waits of 10 to 15
 s. No answer was wrong.
 
 **Cause.** Both came with [the lock on linked keys](linked-late-write.md). A change is refused soon only behind a holder that has stopped

@@ -2,7 +2,7 @@
 
 **State:** open. **Found by:** the checker and two benchmarks. No answer was wrong, and nothing was lost.
 
-**How it showed.** In [seed 10047](../fourth-round-check.md) an agent got no answer to two writes, at a load average of 274. That can now be repeated, with a whole cluster and its clients on three cores of a busy machine.
+**How it showed.** In [seed 10047](../runs/fourth-round-check.md) an agent got no answer to two writes, at a load average of 274. That can now be repeated, with a whole cluster and its clients on three cores of a busy machine.
 One write through an agent got 503 beside a crowd of slow readers, in both of two runs. With 600 clients, 648 of 4,191 writes failed while instances were killed, and no read did. Only the first of those was looked at, and it got the same 503.
 
 These were seen on starved machines too, and have not been repeated, so they are not known to have the same cause:
@@ -10,7 +10,7 @@ These were seen on starved machines too, and have not been repeated, so they are
 - [The storm](../recovery-source.md#the-storm) failed 979 reads at c324624. Two suspected causes were mended.
 - [One run of `overflow`](../misses.md) collapsed, and refused 19 writes. [Readers no longer keep writes from the cores](readers-get-writes-refused.md).
 - In seed 10048 two writes got a 503 other than SlowDown.
-- [A test machine stopped answering](../second-round-check.md) during seeds 9210 and 9516, and its records are lost. Both passed elsewhere.
+- [A test machine stopped answering](../runs/second-round-check.md) during seeds 9210 and 9516, and its records are lost. Both passed elsewhere.
 
 **Cause.** From reading the code: an agent must refuse a paused gateway's write within 4 s, and cannot tell it from a gateway whose answers are that late, or that has lost touch with the catalog, for want of cores.
 It may not send the write again, since the first copy may have been applied.

@@ -1,13 +1,13 @@
 # On full cores, requests stall for longer than the promised 3 s
 
-**State:** open. **Found by:** the checker, in seeds [10021, 10012](../fourth-round-check.md) and [9718](../promise-checks.md), and [on overloaded gateways](../scaling-measurements.md#full-gateways). No answer was wrong.
+**State:** open. **Found by:** the checker, in seeds [10021, 10012](../runs/fourth-round-check.md) and [9718](../runs/promise-checks.md), and [on overloaded gateways](../runs/scaling-measurements.md#full-gateways). No answer was wrong.
 
 **How it showed.** Requests stalled for up to 6.2 s under one fault, and for over 3 s with none. Beside 1,000 slow clients on an agent with 8 cores, others stalled for 3 to 4.8 s.
 With a whole cluster and its clients on three cores of a busy machine, it is up to 13 s.
 
 **Cause.** A gateway takes on more work than its cores can do, and every request then waits its turn. Reads may not be refused, so nothing bounds that wait.
 
-**What was tried.** [The leader appends to the log](../full-cores.md), so that a full gateway delays only its own requests. [Small calls go first](../small-calls-first.md), and [a crowd gets no read-ahead](../four-failed-runs.md#a-crowd-on-an-agent-9718). Each shortened the stalls, and none bounds them.
+**What was tried.** [The leader appends to the log](../full-cores.md), so that a full gateway delays only its own requests. [Small calls go first](../small-calls-first.md), and [a crowd gets no read-ahead](../runs/four-failed-runs.md#a-crowd-on-an-agent-9718). Each shortened the stalls, and none bounds them.
 
 [Shedding](../overload.md) ends it where large transfers fill a gateway's own cores or link. It does not where 600 clients of small objects share three cores with every node, since that queue is in the kernel.
 The test's three runs then had stalls of up to 4.6, 13.0 and 8.2 s.

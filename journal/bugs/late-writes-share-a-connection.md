@@ -1,6 +1,6 @@
 # A write that a proxy had held undid a delete, because another late write had just used its connection
 
-**State:** fixed. **Found by:** the checker, in [seed 103106056](../promise-checks.md#the-soak-and-the-old-cases), for 1 of 4,833 held attempts.
+**State:** fixed. **Found by:** the checker, in [seed 103106056](../runs/promise-checks.md#the-soak-and-the-old-cases), for 1 of 4,833 held attempts.
 
 **How it showed.** A proxy held the PUTs of two clients for about 5 s each, and neither numbered its attempts. It delivered the first, which was refused after 2 s. It delivered the second 10 ms after that answer, and that one revived a deleted key.
 The logs do not name a client's connection to its agent, so that both used one is concluded from those times, and from the test.

@@ -1,6 +1,6 @@
 # A restored store that was restarted early reported "sweep stopped"
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A killed backup had left many segments. The target was opened, took a write, and was restarted before its first sweep, whose brake then held.
 

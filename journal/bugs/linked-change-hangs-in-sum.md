@@ -1,6 +1,6 @@
 # A linked write that waited for its key and then met a hung request got no answer for over 30 s
 
-**State:** fixed. No answer was wrong. **Found by:** the checker, in [seed 923561903](../promise-checks.md#the-checker-with-all-kinds-of-client).
+**State:** fixed. No answer was wrong. **Found by:** the checker, in [seed 923561903](../runs/promise-checks.md#the-checker-with-all-kinds-of-client).
 
 **How it showed.** Half of the bucket's requests hung for a while. One PUT through an agent had no answer after 30 s, among 169,000 linked requests.
 

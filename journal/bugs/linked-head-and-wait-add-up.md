@@ -1,6 +1,6 @@
 # A change of a locked linked key stalled for over 3 s if its HEAD was held up
 
-**State:** fixed. **Found by:** a tester, and perhaps [a soak](../promise-checks.md#the-refused-linked-writes-and-four-old-seeds).
+**State:** fixed. **Found by:** a tester, and perhaps [a soak](../runs/promise-checks.md#the-refused-linked-writes-and-four-old-seeds).
 
 **How it showed.** In the soak three changes got their SlowDown after 3.13 to 3.16 s, just after a gateway's cut had been undone. Those were not traced. But with a locked key, and a server that is stopped for 1.5 s, three PUTs through an agent took 3.08 to 3.15 s.
 

@@ -1,6 +1,6 @@
 # After a majority's cut, changes of linked keys were refused for up to 15 s more
 
-**State:** fixed. **Found by:** the checker, in [seed 243299635](../promise-checks.md).
+**State:** fixed. **Found by:** the checker, in [seed 243299635](../runs/promise-checks.md).
 
 **How it showed.** When every member served again, four changes of locked keys got 503 after 5.8 to 7.8 s, and eight got SlowDown after 3.2 to 4.0 s. The store's own buckets were not affected.
 With `--only majority-cut` the same seed had 25 changes get SlowDown in 150 s, each within 8 s after a cut, for keys that nobody held. One followed a PUT that had been acknowledged.

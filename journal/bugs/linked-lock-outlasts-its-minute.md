@@ -1,6 +1,6 @@
 # A linked key was refused for over 60 s after a write that its client had given up
 
-**State:** fixed. No answer was wrong. **Found by:** the soak, in [seeds 103106056 and 824769742](../promise-checks.md#the-soak-and-the-old-cases).
+**State:** fixed. No answer was wrong. **Found by:** the soak, in [seeds 103106056 and 824769742](../runs/promise-checks.md#the-soak-and-the-old-cases).
 
 **How it showed.** The bucket left half of its requests unanswered for 13 s. Agents gave up on gateways that were failing, and answered their writes with 503. Six keys then got SlowDown for 63 to 67 s.
 On a seventh, each Complete waited 15 s and got SlowDown, for 80 s, until the next fault ended the first. The key was refused for about 45 s more.

@@ -1,9 +1,9 @@
 # A linked read that loses a race with an overwrite can stall for over 3 s
 
-**State:** fixed. No answer was wrong. **Found by:** the checker, in [seed 243299635](../promise-checks.md), for 2 of 285,428 reads.
+**State:** fixed. No answer was wrong. **Found by:** the checker, in [seed 243299635](../runs/promise-checks.md), for 2 of 285,428 reads.
 
 **How it showed.** Two GETs, of objects of 6 and 24 MB that were replaced just as they began, got a later version after 3.3 and 3.5 s. No fault was active, and the cores were full.
-In [recorded run 59](../promise-checks.md) a GET through an agent took 3.1 s in the same way: 1 s on a gateway that was then killed, and 2 s on the next, while the key was being rewritten. The test has no such change of gateways.
+In [recorded run 59](../runs/promise-checks.md) a GET through an agent took 3.1 s in the same way: 1 s on a gateway that was then killed, and 2 s on the next, while the key was being rewritten. The test has no such change of gateways.
 
 **Cause.** Known in part. Such a read first tries the old version through the data path. When that has failed it is passed on, and waits up to 1.2 s for the new version's second to end. The two times add up.
 By the versions that they got, the first try took at least 1.3 s in one case and 2.6 s in the other. Why it took so long is not known.

@@ -1,6 +1,6 @@
 # A change of a locked linked key stalled for a little over 3 s across an election
 
-**State:** fixed. **Found by:** the checker, in [seed 41031](../promise-checks.md#the-checkers-own-mistakes).
+**State:** fixed. **Found by:** the checker, in [seed 41031](../runs/promise-checks.md#the-checkers-own-mistakes).
 
 **How it showed.** Twice in 255,703 operations, on cores that were 90 to 96 % busy. A DELETE of a key that an earlier loss of power had left locked took 3.02 s, and later 3.05 s, each time across an election.
 Its other tries took 1.7 to 2.2 s. The run's third stall [has another cause](linked-wait-adds-to-an-election.md).

@@ -1,6 +1,6 @@
 # Before Linux 6.15, a reader beside a crowd of slow ones can wait 5 s
 
-**State:** open, on kernels before 6.15. **Found by:** the checker, in [seed 9208](../four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
+**State:** open, on kernels before 6.15. **Found by:** the checker, in [seed 9208](../runs/four-failed-runs.md#one-slow-reader-beside-a-crowd-9208). The answer is right.
 
 **How it showed.** Beside 1,000 slow clients, a reader that had paused waited 5.6 s for its next bytes.
 

@@ -21,7 +21,7 @@
 - Beside every direct write, the gateway reads the last entry that it has heard of. If it misses that, it takes the witnessed way. One entry parts a bucket from its copy, so the direct way ends with the first entry after a move.
   A gateway that is led astray can still acknowledge a part, but not its Complete.
 
-**What it costs.** A PUT, Complete or copy of over 4 KiB waits for two trips on S3 too, where it waited for one. Tiny PUTs, deletes, parts and the start of an upload keep one. [The timings](../what-the-fixes-cost.md).
+**What it costs.** A PUT, Complete or copy of over 4 KiB waits for two trips on S3 too, where it waited for one. Tiny PUTs, deletes, parts and the start of an upload keep one. [The timings](../runs/what-the-fixes-cost.md).
 By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gateways, and 100 entries a second.
 
 **Options that were not taken.**

@@ -1,6 +1,6 @@
 # A paused backup deleted bytes that the next one needed
 
-**State:** fixed. **Found by:** [a model's review](../newcomer-trial.md#the-review) of 5d5e0627.
+**State:** fixed. **Found by:** [a model's review](../runs/newcomer-trial.md#the-review) of 5d5e0627.
 
 **How it showed.** A backup ran while an overwrite was staged, and was paused before it deleted the old version from the target. The overwrite failed. The next backup found the old version in the target, and finished. The first then deleted it.
 

@@ -1,6 +1,6 @@
 # A paused export took a version that was replaced before it began
 
-**State:** fixed. **Found by:** [a model's review](../newcomer-trial.md#the-review) of 5d5e0627.
+**State:** fixed. **Found by:** [a model's review](../runs/newcomer-trial.md#the-review) of 5d5e0627.
 
 **How it showed.** A write was acknowledged, and its intent was not settled yet. A view read the log, and was paused. The key was written again, and the intent's bytes were collected. The view then cancelled the intent, and showed the version before. After a witnessed write it put the key in doubt.
 

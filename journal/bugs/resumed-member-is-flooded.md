@@ -1,6 +1,6 @@
 # A member that had been paused was flooded with the same entries, and writes stalled if another was paused meanwhile
 
-**State:** fixed. No answer was wrong. **Found by:** a tester, in [the eighth review](../eighth-review.md), which left it unexplained.
+**State:** fixed. No answer was wrong. **Found by:** a tester, in [the eighth review](../runs/eighth-review.md), which left it unexplained.
 
 **How it showed.** Under 64 writers the members were paused in turn, for 6 s each and 2 s apart. In 4 of 15 runs writes stalled for 4 to 7 s, and in two some got 503. Raft's own counters then showed
 the leader sending 683 MB to a follower that had missed 1 MB. That one needed 4 s to catch up, and with the next one paused nothing could be committed until then. In the test up to 3 GB were sent for 2 MB.

@@ -1,6 +1,6 @@
 # Only the first of several servers was tested for If-None-Match
 
-**State:** fixed. **Found by:** [a model's reading](../reading-for-losses.md) of 38f739c0.
+**State:** fixed. **Found by:** [a model's reading](../runs/reading-for-losses.md) of 38f739c0.
 
 **How it showed.** A second server that ignored the condition passed. A rebuild's plug, if it came late, would have emptied an acknowledged segment there.
 

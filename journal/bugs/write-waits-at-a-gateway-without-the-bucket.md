@@ -2,7 +2,7 @@
 
 **State:** fixed. **Found by:** the soak of 84ee85f. The checker was then loosened, and an engineer who did not write that change put its 3 s back.
 
-[The soak](../checks-that-can-fail.md#all-four-on-an-idle-machine) has since had such a stall of 3.04 s again, on full cores.
+[The soak](../runs/checks-that-can-fail.md#all-four-on-an-idle-machine) has since had such a stall of 3.04 s again, on full cores.
 
 **How it showed.** Under `long-gateway-cut_bucket`, writes through agents succeeded after up to 5.9 s: 111 of them in one cut of a soak, and 8 under a light load. No answer was wrong.
 

@@ -32,7 +32,7 @@ type Command struct {
 	Storm    int            `placeholder:"N" help:"Instead, kill N instances within a minute after a lull, with duplicates about."`
 	Lull     time.Duration  `default:"30s" help:"Rest of the clients before a storm."`
 	// Rivals, Clocks and Slips each gain faults that the usual tour lacks. They are off because each replaces that tour. Turn them on after a
-	// change to, in turn, the log's appenders (journal/final-check.md), dates (journal/last-modified.md), and identity or repair
+	// change to, in turn, the log's appenders (journal/runs/final-check.md), dates (journal/last-modified.md), and identity or repair
 	// (journal/store-identity.md). What each catches beyond the tour was not measured.
 	Rivals      bool   `help:"Instead, cut each gateway in turn from the other gateways alone, and the catalog's leader from one kind of node. With --duration, go on to add other faults."`
 	SlowClients int    `placeholder:"N" help:"Instead, have N slow, stalled and vanishing clients visit one gateway, with each habit in turn and then all mixed. They also meet each episode that --only picks."`
@@ -44,19 +44,19 @@ type Command struct {
 	Clients int     `default:"96" help:"Clients that race for keys."`
 	Rate    float64 `default:"800" help:"Most operations a second."`
 	// Small gains more operations for the same cores; how many was not measured. It is off because large objects have paths of their own. Turn it
-	// on for a long soak. See journal/fourth-round-soak.md.
+	// on for a long soak. See journal/runs/fourth-round-soak.md.
 	Small bool `help:"Have those clients PUT nothing over 320 KiB, which makes a soak of millions of operations cheaper."`
 	// Each switch from Settings to ExpiringKeys gains the clients that its help names, and the rules that judge them. They are off because all
 	// together they fill a small machine's cores, and runs then fail for their timing. Turn one on after a change to what it exercises, and all
-	// for a soak. What each catches was not measured. See journal/final-check.md (Settings, Chores), journal/third-round-check.md (Transfers,
-	// Stream, Retries) and journal/fourth-round-check.md (Parts, Linked, ExpiringKeys).
+	// for a soak. What each catches was not measured. See journal/runs/final-check.md (Settings, Chores), journal/runs/third-round-check.md (Transfers,
+	// Stream, Retries) and journal/runs/fourth-round-check.md (Parts, Linked, ExpiringKeys).
 	Settings  bool `help:"Add clients that race to make and delete a bucket, and to set tags and ACLs. These need --allow-public-acls."`
 	Chores    bool `help:"Add clients that delete in batches, copy parts, list uploads, parts and pages, and have a lifecycle rule expire objects."`
 	Transfers bool `help:"Add clients that finish each other's uploads across outages, and one that downloads large objects in ten ranges at a time."`
 	Stream    bool `help:"Add a client that reads one long object without a break, so that faults strike in the middle of its blocks."`
 	Retries   bool `help:"Add clients that repeat a failed write as SDKs do, or send a different one instead, and judge them by what their callers saw."`
 	// Relays gains a check of the blocks that agents pass to each other. It is off because it needs three agents, and 25 MB/s for each. Turn it
-	// on after a change to the agent's table or to relays. See journal/promise-checks.md.
+	// on after a change to the agent's table or to relays. See journal/runs/promise-checks.md.
 	Relays bool `help:"Add clients that read one key through every agent at once while it is overwritten, and demand that agents relay blocks."`
 	// Late gains a check that a write which was given up undoes nothing, even behind a proxy. It is off because its clients spend most of their
 	// time waiting. Turn it on after a change to the fence. It catches two planted bugs, and nothing else was measured. See
@@ -78,10 +78,10 @@ type Command struct {
 	Up            []string `sep:"none" placeholder:"FLAG" help:"Flag for 'mayfly up', as in --up=--gateways=8; repeatable."`
 	GatewayMemory float64  `default:"2" placeholder:"GB" help:"Memory within which a gateway must stay."`
 	// FirstHour gains the code that only a new or just upgraded store runs. It is off because that code mends wrong counts, and so hides bugs
-	// from the checker. Turn it on after a change to catalog/nameless.go or its callers. See journal/checks-that-can-fail.md.
+	// from the checker. Turn it on after a change to catalog/nameless.go or its callers. See journal/runs/checks-that-can-fail.md.
 	FirstHour bool `help:"Leave the store at the level that it has for its first hour."`
 	// Idle gains the check that an idle store costs nothing and keeps no garbage. It is off because it waits for the platform's slow clocks. Turn
-	// it on after a change to the pool or the collector. No gain was measured. See journal/final-check.md.
+	// it on after a change to the pool or the collector. No gain was measured. See journal/runs/final-check.md.
 	Idle bool `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage. With agents that can take 50 real minutes, since the tickets of killed ones keep their bytes."`
 
 	Endpoints     []string `group:"A cluster that runs elsewhere" placeholder:"URL" help:"Its gateways. Faults come from outside, so only safety is judged until --faults names them."`

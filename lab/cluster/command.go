@@ -66,7 +66,7 @@ type Command struct {
 	// journal/object-server.md.
 	MD5ETags bool `name:"md5-etags" help:"The object server gives every body its MD5 as its ETag, also a large one that its client did not hash."`
 	// Versitygw gains a real server's behaviour, which the lab's own hid. It is off because that server has none of the lab's delays or counters.
-	// Set it to check promises, and not to measure. No gain was measured. See journal/promise-checks.md.
+	// Set it to check promises, and not to measure. No gain was measured. See journal/runs/promise-checks.md.
 	Versitygw string `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
 	// Witnessed gains a store that behaves as on any server but S3. It is off because the object server stands for S3. Turn it on to see what
 	// writes cost elsewhere. See journal/direct-writes.md.

@@ -3,12 +3,12 @@
 //
 // The number is the share in use of the gateway's scarcest resource. It rises only with
 // what another gateway would relieve, so a slow bucket, slow instances or slow clients do
-// not raise it by themselves. Nothing in the store depends on it. See journal/the-bill.md.
+// not raise it by themselves. Nothing in the store depends on it. See journal/runs/the-bill.md.
 package utilisation
 
 import "math"
 
-// See journal/the-bill.md for Spare.
+// See journal/runs/the-bill.md for Spare.
 const (
 	// Target is the utilisation to keep gateways under. The rest is for bursts, which set the
 	// slowest reads, and for the load's growth while a new machine starts. See journal/the-peak.md.

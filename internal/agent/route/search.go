@@ -15,7 +15,7 @@ const (
 	// unreachableLimit is how long to look for a gateway when none is ready.
 	unreachableLimit = 5 * time.Second
 	// refusedLimit is how long to wait for a further gateway once mostRefusals have refused.
-	// See journal/fifth-review.md.
+	// See journal/runs/fifth-review.md.
 	refusedLimit = 9500 * time.Millisecond
 	searchLimit  = 25 * time.Second
 

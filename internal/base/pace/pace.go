@@ -32,11 +32,11 @@ import (
 
 // countedShare is the most of a link's time that is set aside for bytes which take no turns.
 // Those are uploads, which leave a gateway more than twice over, so only a flood of uploads
-// that are never stored can sustain more. Counted in full, it would stop all turns. See journal/fourth-review.md.
+// that are never stored can sustain more. Counted in full, it would stop all turns. See journal/runs/fourth-review.md.
 const countedShare = 0.5
 
 // mostOverdue is the most lateness that counts for a turn. Readers who are seconds behind would
-// otherwise hold up everybody else until all of them had finished. See journal/fourth-review.md.
+// otherwise hold up everybody else until all of them had finished. See journal/runs/fourth-review.md.
 const mostOverdue = 500 * time.Millisecond
 
 // lateBulkShare is the least of the link that is left to bulk transfers which are more than mostOverdue behind. See WaitPromptly.

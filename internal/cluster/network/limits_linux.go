@@ -19,7 +19,7 @@ const (
 	nearby = 5 * time.Millisecond
 )
 
-// See journal/four-failed-runs.md.
+// See journal/runs/four-failed-runs.md.
 const (
 	// resendWithin is the least that Linux accepts as the longest pause between retransmissions.
 	resendWithin      = time.Second
@@ -93,7 +93,7 @@ func LimitIncoming(conn net.Conn) {
 
 // LimitUnread is LimitIncoming for a client's connection, where it matters on loopback too. The socket
 // would otherwise take up to 32 MB of an upload, and the client would see no progress while those
-// are worked off. See journal/four-failed-runs.md.
+// are worked off. See journal/runs/four-failed-runs.md.
 func LimitUnread(conn net.Conn) {
 	control(conn, func(fd int) {
 		info, ok := nonblock.TCPInfo(fd)

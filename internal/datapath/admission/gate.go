@@ -37,7 +37,7 @@ const (
 	reserveAhead = time.Second
 	maxReserved  = 128 << 20
 	// It loses them too when one of its writes has been held up elsewhere for heldUpAfter.
-	// See journal/four-failed-runs.md.
+	// See journal/runs/four-failed-runs.md.
 	heldUpAfter = 100 * time.Millisecond
 	// jobMemory is how long an upload keeps its place between two parts.
 	jobMemory = 10 * time.Second

@@ -32,7 +32,7 @@ const (
 	// evictionWait outlasts the probes by which a silent instance is given up.
 	evictionWait = 20 * time.Second
 	// inventoryWait is how long a lookup waits for a new owner's inventories. It is less than the
-	// bucket would take, since the read may have to go there afterwards. See journal/the-full-peak.md.
+	// bucket would take, since the read may have to go there afterwards. See journal/runs/the-full-peak.md.
 	inventoryWait = 50 * time.Millisecond
 
 	recallMethod rpc.Method[question[stripe.Stripe], fleet.Location] = "Recall"

@@ -12,7 +12,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// See journal/scaling-out.md for presignFor.
+// See journal/runs/scaling-out.md for presignFor.
 const (
 	// callTimeout and rebuildTimeout are backstops: the hub gives up sooner.
 	callTimeout    = 10 * time.Second

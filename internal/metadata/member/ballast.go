@@ -8,7 +8,7 @@ import (
 
 // A member refuses new objects long before its disk is full, but another program may fill the rest. No checkpoint
 // can be saved then, and deletes pile up in memory. So once the reserve is being used up, the member
-// takes a quarter of it as a file, and gives that back when nothing else is left. See journal/catalog-at-size.md.
+// takes a quarter of it as a file, and gives that back when nothing else is left. See journal/runs/catalog-at-size.md.
 
 // ballast is that file.
 type ballast struct {

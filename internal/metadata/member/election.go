@@ -19,7 +19,7 @@ const earlyCampaigns = 6
 // wait for 600 to 1,200 ms, and so would every request.
 //
 // This is the event that raft's own timeout makes, which is safe at any time. It also cannot unseat a leader that
-// the third member still follows, since that refuses the pre-vote. See journal/catalog-at-size.md.
+// the third member still follows, since that refuses the pre-vote. See journal/runs/catalog-at-size.md.
 func (s *server) campaignEarly(ctx context.Context) {
 	var leader *membership.Member // the last that was known, since a campaign forgets it
 	campaigns := 0

@@ -22,7 +22,7 @@ type User struct {
 	// them whoever owns them.
 	Buckets []string `json:"buckets,omitempty"`
 	// ReadOnly gains a key that can do no harm to data. It is off because most keys are for pipelines, which write. Turn it on for a key that only
-	// reads. Nothing was measured. See journal/fifth-review.md.
+	// reads. Nothing was measured. See journal/runs/fifth-review.md.
 	ReadOnly bool `json:"read_only,omitempty"`
 	// Roles, if given, are the only ones for which expiring keys are issued from this key.
 	// With an empty list, none are.

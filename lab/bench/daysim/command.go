@@ -5,7 +5,7 @@
 // are models, built from the stand-ins' `aws` profile. Gateways have endless
 // processors and links, and the bucket never throttles: its load is reported beside
 // its limits. So the day says nothing of waits, which package peak measures.
-// journal/simulated-day.md gives the model's error.
+// journal/runs/simulated-day.md gives the model's error.
 package daysim
 
 import (
@@ -25,7 +25,7 @@ type Command struct {
 	Scale    float64       `default:"1" help:"Multiplies the traffic and the shared references. Set --max-instances to match."`
 	Duration time.Duration `default:"24h" help:"How much of the day to play."`
 	// Steady gains a simulation that can be compared with a benchmark. It is off because a real day is not steady. Turn it on to check the
-	// simulation against the lab. It is no gain in itself, and none was measured. See journal/simulated-day.md.
+	// simulation against the lab. It is no gain in itself, and none was measured. See journal/runs/simulated-day.md.
 	Steady     bool          `help:"Hold the peak all the time, with no references, scan or storm, as a benchmark does."`
 	ReadLag    time.Duration `default:"150s" help:"Median time from a write to each read of it."`
 	PartSize   bytesize.Size `default:"0" help:"Objects are uploaded in parts of this size, as the AWS CLI does with 8MiB. 0 is one PUT each."`

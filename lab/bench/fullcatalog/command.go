@@ -35,7 +35,7 @@ type Command struct {
 	Objects int `default:"10000000" help:"Objects in the full catalog. Ten million take 2 GB of --scratch for each member, and 4 for the bucket; with one part, a third of that."`
 	Parts   int `default:"24" help:"Parts of each object. The AWS CLI cuts 200 MB into 24."`
 	// Mix gains a catalog that resembles a workflow's. It is off so that --parts alone sets the size of a record. Turn it on to size
-	// the members' disks. See journal/catalog-at-size.md.
+	// the members' disks. See journal/runs/catalog-at-size.md.
 	Mix      bool          `help:"Make nine of ten objects a task's small files, most of which are stored in the catalog itself."`
 	Lookups  int           `default:"5000" help:"HEAD requests a second."`
 	Commits  int           `default:"1000" help:"Tiny PUTs a second, at the same time."`

@@ -3,7 +3,7 @@ package bill
 import "math"
 
 // What real processes use, with TLS on every link and uploads in parts. A GB is one that a client
-// reads or writes, in Larkspur's ratio of 25 to 6. journal/the-bill.md has the runs.
+// reads or writes, in Larkspur's ratio of 25 to 6. journal/runs/the-bill.md has the runs.
 const (
 	gatewayCoreSecondsPerGB = 3.1
 	gatewaySentGBPerGB      = 1.3
