@@ -46,7 +46,7 @@ type Command struct {
 	// MinInstances is the gateways' switch of that name: internal/gateway/config.go explains it. See journal/bursts.md.
 	MinInstances   int     `default:"0" help:"A floor of warm instances, kept even when idle."`
 	InstanceMemory string  `default:"1536MiB" help:"Memory of one instance, 64MiB or more."`
-	Profile        string  `default:"aws" enum:"aws,brief,rough" help:"How slow the stand-ins are: brief, aws or rough."`
+	Profile        string  `default:"aws" enum:"aws,brief,rough,bursts" help:"How slow the stand-ins are: brief, aws, rough or bursts."`
 	TimeScale      float64 `default:"1" help:"Minute-scale clocks run this many times faster. Latencies, bandwidths and rate limits never scale."`
 	GatewayCache   string  `default:"256MiB" help:"Object bytes that a gateway may keep between requests; 0 means none."`
 	// LinkedBucket and ImmutablePrefix set up what internal/gateway/config.go and internal/linked explain. They are off because the store needs no

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -26,6 +27,7 @@ import (
 	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/fakelambda/ledger"
+	"mayfly/lab/fakelambda/sandbox"
 )
 
 // mostCores leaves the machine to the instances. With more, the Go runtime spends the extra
@@ -40,7 +42,8 @@ type Command struct {
 	Ledger        string `help:"Shared counters that outlive this process (default: its own)."`
 	Switches      string `hidden:"" help:"Shared memory through which mayfly up sets conditions (default: none are set)."`
 
-	Profile   string  `default:"aws" enum:"aws,brief,rough" help:"How slow the platform is: brief, aws or rough."`
+	Profile   string  `default:"aws" enum:"aws,brief,rough,bursts" help:"How slow the platform is: brief, aws, rough or bursts."`
+	PeakShare float64 `default:"1" help:"The share of the peak that the run stands for. It scales the limit on a zone's functions in the bursts profile."`
 	TimeScale float64 `default:"1" help:"Speeds up idle reclaim and random kills and duplicates."`
 	Seed      int64   `help:"Seeds the random draws (default: random, logged)."`
 
@@ -91,11 +94,14 @@ func (c *Command) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	model := newPlatform(c)
 	account := newAccount(c, defaults)
-	var cardSwitches string
+	card := sandbox.Settings{LedgerPath: book.Path(), Bandwidth: model.bandwidth()}
 	if switches.Zones.Count() > 1 {
-		cardSwitches = c.Switches
+		card.SwitchesPath = c.Switches
 	}
-	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, model.bandwidth(), cardSwitches)
+	if c.Profile == "bursts" {
+		card.VPCBandwidth = int64(math.Ceil(vpcBandwidth * c.PeakShare))
+	}
+	host := newHost(ctx, c.Program, toRuntime.Addr().(*net.TCPAddr), book, card)
 	fleet := newFleet(account, model, host, book, switches, logger)
 	group.Go(func() error { return serve(ctx, toRuntime, runtimeAPI(host)) })
 	group.Go(func() error { return serve(ctx, toLambda, lambdaAPI(account, fleet)) })
@@ -115,6 +121,8 @@ func (c *Command) complete() (configuration, error) {
 		return configuration{}, errors.New("--instance-memory must be at least 1MiB")
 	case !(c.TimeScale > 0):
 		return configuration{}, errors.New("--time-scale must be above 0")
+	case c.Profile == "bursts" && !(c.PeakShare > 0):
+		return configuration{}, errors.New("--peak-share must be above 0")
 	case *c.KillRate < 0 || c.DuplicateRate < 0:
 		return configuration{}, errors.New("--kill-rate and --duplicate-rate must not be negative")
 	case c.Timeout <= 0 || c.Timeout > longestTimeout:

@@ -24,8 +24,7 @@ type host struct {
 	program        string
 	runtimeAddress *net.TCPAddr
 	ledger         *ledger.Ledger
-	bandwidth      int64
-	switchesPath   string // empty if instances have no border to mind
+	card           sandbox.Settings // what all instances have in common
 	silence        silence
 
 	closing  <-chan struct{}
@@ -34,9 +33,9 @@ type host struct {
 	tokens   sync.Map // of string to *instance
 }
 
-func newHost(ctx context.Context, program string, runtimeAddress *net.TCPAddr, book *ledger.Ledger, bandwidth int64, switchesPath string) *host {
+func newHost(ctx context.Context, program string, runtimeAddress *net.TCPAddr, book *ledger.Ledger, card sandbox.Settings) *host {
 	h := &host{
-		program: program, runtimeAddress: runtimeAddress, ledger: book, bandwidth: bandwidth, switchesPath: switchesPath,
+		program: program, runtimeAddress: runtimeAddress, ledger: book, card: card,
 		closing: ctx.Done(), starts: make(chan func()), freeRows: make(chan int, ledger.Rows),
 	}
 	for row := range ledger.Rows {
@@ -107,6 +106,8 @@ func (h *host) startProcess(environment []string) (p *process, err error) {
 
 // environment is all that an instance is told. It inherits nothing, so it has no credentials.
 func (h *host) environment(in *instance) []string {
+	card := h.card
+	card.Row, card.Zone = in.rowIndex, in.zone
 	variables := []string{
 		fmt.Sprintf("AWS_LAMBDA_RUNTIME_API=%s/%s", h.runtimeAddress, in.token),
 		fmt.Sprintf("AWS_LAMBDA_FUNCTION_MEMORY_SIZE=%d", in.config.memoryMiB),
@@ -118,7 +119,7 @@ func (h *host) environment(in *instance) []string {
 		"AWS_REGION=us-east-1",
 		"TZ=:UTC",
 		fmt.Sprintf("GOMAXPROCS=%d", (in.config.memoryMiB+mibPerCore-1)/mibPerCore),
-		sandbox.Settings{LedgerPath: h.ledger.Path(), Row: in.rowIndex, Bandwidth: h.bandwidth, Zone: in.zone, SwitchesPath: h.switchesPath}.Variable(),
+		card.Variable(),
 	}
 	for name, value := range in.config.environment {
 		variables = append(variables, name+"="+value)

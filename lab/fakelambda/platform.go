@@ -27,6 +27,7 @@ const (
 	moment = 50 * time.Millisecond
 
 	instanceBandwidth   = 75_000_000 // bytes a second
+	vpcBandwidth        = 20 << 30   // of all the functions in a zone, in the bursts profile
 	instanceDescriptors = 1024
 	mibPerCore          = 1769
 	payloadLimit        = 6 << 20

@@ -26,7 +26,7 @@ type Command struct {
 	Listen  string `default:"127.0.0.1:9200" help:"Address to serve S3 on."`
 	Dir     string `required:"" help:"Folder that holds the buckets."`
 	Panel   string `required:"" help:"File through which the lab reads counters and sets faults."`
-	Profile string `default:"aws" enum:"aws,brief,rough" help:"aws caps each connection at 90 MB/s; brief does not; rough is aws with a slow request, a short page or a failed 200 now and then."`
+	Profile string `default:"aws" enum:"aws,brief,rough,bursts" help:"aws and bursts cap each connection at 90 MB/s; brief does not; rough is aws with a slow request, a short page or a failed 200 now and then."`
 	Seed    uint64 `help:"Seed of the waits and of the accidents."`
 	Region  string `default:"us-east-1" help:"Region that requests must be signed for."`
 	Bucket  string `help:"Buckets to create at the start, with commas between them. Faults take the first for the store's own."`

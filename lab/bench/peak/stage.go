@@ -148,6 +148,7 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 		fmt.Sprint("--min-instances=", s.scaled(peakInstances)), fmt.Sprint("--max-instances=", s.scaled(peakInstances)),
 		fmt.Sprint("--tls=", setup.TLS), fmt.Sprint("--https=", setup.TLS),
 		fmt.Sprint("--scheduler-flag=--account-concurrency=", s.scaled(peakConcurrency)),
+		fmt.Sprint("--scheduler-flag=--peak-share=", s.Share),
 		fmt.Sprint("--gateway-flag=--recovery-reads=", s.scaled(peakRecoveryReads)),
 		fmt.Sprint("--gateway-flag=--network-gbit=", setup.Gbit),
 		fmt.Sprintf("--gateway-flag=--memory-limit=%.0fGB", setup.Gbit*gatewayGBPerGbit),

@@ -16,6 +16,7 @@ import (
 
 	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/zones"
 )
 
 // Rows is the most instances that one scheduler can hold.
@@ -25,6 +26,8 @@ const Rows = 16384
 type Page struct {
 	Totals Totals
 	Rows   [Rows]Row
+	// VPCFree paces the instances of each zone in the profile bursts. Only they touch it, because instances of an older build cut it off.
+	VPCFree [zones.Most]atomic.Int64
 }
 
 // Totals are the counters of the whole fleet. Instances add to the bytes, buffers and flows, the scheduler to the rest.

@@ -9,27 +9,37 @@ const (
 	quantum = 128 << 10
 )
 
+// link is the cap on one direction of a card.
+type link interface {
+	// take waits until n bytes, a quantum at most, may pass.
+	take(n int)
+}
+
 // bucket is a token bucket that serves its waiters in order. Unlike rate.Limiter it reserves
 // nothing ahead: reservations that fell due during a freeze would all go out at the thaw.
 type bucket struct {
-	rate   float64       // bytes a second
+	rate   float64 // bytes a second
+	depth  float64
 	turn   chan struct{} // a first-come, first-served lock on the fields below
 	tokens float64
 	filled time.Time
 	sleep  func(time.Duration)
 }
 
-func newBucket(rate int64) *bucket {
-	return &bucket{rate: float64(rate), turn: make(chan struct{}, 1), tokens: burst, filled: time.Now(), sleep: time.Sleep}
+func newBucket(rate, depth float64, sleep func(time.Duration)) *bucket {
+	return &bucket{rate: rate, depth: depth, turn: make(chan struct{}, 1), tokens: depth, filled: time.Now(), sleep: sleep}
 }
 
-// take waits until n bytes, a quantum at most, may pass.
 func (b *bucket) take(n int) {
 	b.turn <- struct{}{}
 	defer func() { <-b.turn }()
+	b.takeInTurn(n)
+}
+
+func (b *bucket) takeInTurn(n int) {
 	for {
 		now := time.Now()
-		b.tokens = min(burst, b.tokens+now.Sub(b.filled).Seconds()*b.rate)
+		b.tokens = min(b.depth, b.tokens+now.Sub(b.filled).Seconds()*b.rate)
 		b.filled = now
 		missing := float64(n) - b.tokens
 		if missing <= 0 {

@@ -28,7 +28,7 @@ const cutPoll = 5 * time.Millisecond
 
 const (
 	settingsVariable = "MAYFLY_LAB_CARD"
-	settingsFormat   = "%d %d %q %d %q"
+	settingsFormat   = "%d %d %q %d %q %d"
 )
 
 // ErrNotInvoked is the error of a dial outside an invocation.
@@ -42,18 +42,20 @@ type Settings struct {
 	Zone       zones.Zone
 	// SwitchesPath is empty if there is only one zone.
 	SwitchesPath string
+	// VPCBandwidth, if set, takes the place of Bandwidth: the card sends in bursts, and all the cards of a zone share so many bytes a second.
+	VPCBandwidth int64
 }
 
 // Variable encodes the settings as an entry of the instance's environment.
 func (s Settings) Variable() string {
-	return settingsVariable + "=" + fmt.Sprintf(settingsFormat, s.Row, s.Bandwidth, s.LedgerPath, int(s.Zone), s.SwitchesPath)
+	return settingsVariable + "=" + fmt.Sprintf(settingsFormat, s.Row, s.Bandwidth, s.LedgerPath, int(s.Zone), s.SwitchesPath, s.VPCBandwidth)
 }
 
 // Card is one instance's network card.
 type Card struct {
 	row     *ledger.Row
 	totals  *ledger.Totals
-	in, out *bucket // nil without a cap
+	in, out link // nil without a cap
 	zone    zones.Zone
 	zones   *zones.Map // nil if there is only one
 }
@@ -61,17 +63,15 @@ type Card struct {
 // Open returns the card that the scheduler described in this process's environment.
 func Open() (*Card, error) {
 	var s Settings
-	if _, err := fmt.Sscanf(os.Getenv(settingsVariable), settingsFormat, &s.Row, &s.Bandwidth, &s.LedgerPath, &s.Zone, &s.SwitchesPath); err != nil {
+	if _, err := fmt.Sscanf(os.Getenv(settingsVariable), settingsFormat, &s.Row, &s.Bandwidth, &s.LedgerPath, &s.Zone, &s.SwitchesPath, &s.VPCBandwidth); err != nil {
 		return nil, fmt.Errorf("not started by the stand-in scheduler: %s: %w", settingsVariable, err)
 	}
 	page, err := counters.Open[ledger.Page](s.LedgerPath)
 	if err != nil {
 		return nil, err
 	}
-	card := newCard(&page.Rows[s.Row], &page.Totals, s.Bandwidth)
-	if card.out != nil {
-		card.in.sleep, card.out.sleep = newSleep(), newSleep()
-	}
+	card := &Card{row: &page.Rows[s.Row], totals: &page.Totals}
+	card.in, card.out = s.newLink(page), s.newLink(page)
 	if s.SwitchesPath != "" {
 		switches, err := counters.Open[ledger.Switches](s.SwitchesPath)
 		if err != nil {
@@ -82,12 +82,15 @@ func Open() (*Card, error) {
 	return card, nil
 }
 
-func newCard(row *ledger.Row, totals *ledger.Totals, bandwidth int64) *Card {
-	card := &Card{row: row, totals: totals}
-	if bandwidth > 0 {
-		card.in, card.out = newBucket(bandwidth), newBucket(bandwidth)
+// newLink returns nil if there is no cap.
+func (s Settings) newLink(page *ledger.Page) link {
+	switch {
+	case s.VPCBandwidth > 0:
+		return newBurstyLink(vpc{rate: float64(s.VPCBandwidth), free: &page.VPCFree[s.Zone]}, newSleep())
+	case s.Bandwidth > 0:
+		return newBucket(float64(s.Bandwidth), burst, newSleep())
 	}
-	return card
+	return nil
 }
 
 // Dial opens a connection through the card.

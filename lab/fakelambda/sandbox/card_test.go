@@ -19,7 +19,10 @@ import (
 const testBandwidth = 75_000_000
 
 func runningCard(bandwidth int64) *Card {
-	card := newCard(new(ledger.Row), new(ledger.Totals), bandwidth)
+	card := &Card{row: new(ledger.Row), totals: new(ledger.Totals)}
+	if bandwidth > 0 {
+		card.in, card.out = newBucket(float64(bandwidth), burst, time.Sleep), newBucket(float64(bandwidth), burst, time.Sleep)
+	}
 	card.row.Running.Store(true)
 	return card
 }
