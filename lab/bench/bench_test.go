@@ -122,12 +122,12 @@ func TestWritesAreTimedBesideTheBucket(t *testing.T) {
 	t.Parallel()
 	site, panel := plainS3(t)
 	var out bytes.Buffer
-	c := parse(t, "writes --ways gateways --rows put.1kB,delete,handoff.cli,task --duration 100ms --task-rate 20"+site)
+	c := parse(t, "writes --ways gateways --rows put.1kB,delete,handoff.cli,whole.tests,task --duration 100ms --task-rate 20"+site)
 	if err := c.run(t.Context(), &out, io.Discard); err != nil {
 		t.Fatal(err)
 	}
 	_, summary, _ := strings.Cut(strings.Join(strings.Fields(out.String()), " "), "== p50/p99")
-	for _, want := range []string{" put.1kB 3 ", " delete 3 ", " handoff.cli 1 ", " task 2 ", "failed=0"} {
+	for _, want := range []string{" put.1kB 3 ", " delete 3 ", " handoff.cli 1 ", " whole.tests 1 ", " task.20 2 ", "failed=0"} {
 		if !strings.Contains(summary, want) {
 			t.Errorf("the summary lacks %q:\n%s", want, &out)
 		}

@@ -48,8 +48,8 @@ type pipelineFlags struct {
 }
 
 type writeFlags struct {
-	Ways     []string `default:"gateways,agents" enum:"gateways,agents" help:"The ways into Mayfly to time."`
-	TaskRate float64  `default:"100" help:"Tasks that begin each second in the row task."`
+	Ways     []string  `default:"gateways,agents" enum:"gateways,agents" help:"The ways into Mayfly to time."`
+	TaskRate []float64 `default:"100,200" help:"Tasks that begin each second. Each rate is a row."`
 }
 
 type siteFlags struct {

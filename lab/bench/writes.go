@@ -16,10 +16,13 @@ import (
 
 const (
 	writesScenario = "writes"
-	writesAbout    = "PUTs of each size, deletes, uploads in parts, linked writes, the hand-off and a workflow's task, with the bucket's fees"
+	writesAbout    = "PUTs of each size, deletes, uploads in parts, linked writes, the hand-off, tasks and whole workflows by real clients' requests, with floors and fees"
 
 	writesDuration = 3 * time.Second
+	warmUpDuration = 250 * time.Millisecond
 	linkedBucket   = "linked"
+	// mostStored is how many bytes a cluster's rows may have written before the next row gets a new one. It bounds the scratch space.
+	mostStored = 2 * gb
 	// trailingRequests is how long the bucket's requests are still counted after a row's last answer,
 	// since a store may leave some of a write's requests until then.
 	trailingRequests = 250 * time.Millisecond
@@ -59,18 +62,30 @@ func (c *Command) runWrites(ctx context.Context, out, progress io.Writer) error 
 }
 
 func (c *Command) chosenWriteRows() ([]writes.Row, error) {
-	if !(c.Writes.TaskRate > 0) || c.Workload.Duration < 0 {
+	if slices.ContainsFunc(c.Writes.TaskRate, func(rate float64) bool { return !(rate > 0) }) || c.Workload.Duration < 0 {
 		return nil, errors.New("--task-rate and --duration must be above 0")
 	}
-	all := writes.Rows(c.Writes.TaskRate)
+	all := writes.Rows(slices.Compact(slices.Sorted(slices.Values(c.Writes.TaskRate)))...)
 	if !c.Site.startsCluster() { // only a cluster of its own is known to have a linked bucket
 		all = slices.DeleteFunc(all, func(row writes.Row) bool { return row.Linked })
 	}
 	return chooseRows(all, c.Pipelines.Rows, func(row writes.Row) string { return row.Name })
 }
 
-// playWrites plays every row in one way. Each way gets a new cluster, unless the flags name a site.
-func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row, progress io.Writer) (run writes.Run, err error) {
+// playWrites plays every row in one way.
+func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row, progress io.Writer) (writes.Run, error) {
+	run := writes.Run{Way: way, Results: map[string]writes.Result{}}
+	for len(run.Results) < len(rows) {
+		if err := c.playWritesOnOneSite(ctx, run, rows[len(run.Results):], progress); err != nil {
+			return run, err
+		}
+	}
+	return run, nil
+}
+
+// playWritesOnOneSite adds rows to the run until the site is full. The site is a new cluster, unless the flags name one.
+func (c *Command) playWritesOnOneSite(ctx context.Context, run writes.Run, rows []writes.Row, progress io.Writer) (err error) {
+	way := run.Way
 	where := c.Site
 	where.Up = slices.Concat([]string{"--profile=aws --gateways=2 --gateway-cache=0 --instance-memory=256MiB --min-instances=64 --max-instances=64"}, where.Up)
 	where.Up = append(where.Up, "--linked-bucket="+linkedBucket)
@@ -83,38 +98,39 @@ func (c *Command) playWrites(ctx context.Context, way string, rows []writes.Row,
 	where.NoAgents = way != writes.Agents
 	site, err := where.open(ctx, nil, progress)
 	if err != nil {
-		return run, err
+		return err
 	}
 	defer func() { err = errors.Join(err, site.close()) }()
 	service := site.mayflyService()
 	switch {
 	case way == writes.Bare && site.Backing.Endpoint == "":
-		return run, errors.New("it needs --direct-endpoint")
+		return errors.New("it needs --direct-endpoint")
 	case way == writes.Bare:
 		service = site.backingService()
 	case way == writes.Agents && !site.throughAgents:
-		return run, errors.New("there are none here: give --ways gateways")
+		return errors.New("there are none here: give --ways gateways")
 	}
 
-	run = writes.Run{Way: way, Results: map[string]writes.Result{}}
-	for i, row := range rows {
-		// The first row is also played briefly beforehand, to open connections.
-		if i == 0 && !row.Alone {
-			if _, err := site.playWriteRow(ctx, service, row, c.Workload.Seed, time.Second/2); err != nil {
-				return run, fmt.Errorf("warming up: %w", err)
-			}
-		}
-		result, err := site.playWriteRow(ctx, service, row, c.Workload.Seed+uint64(i), cmp.Or(c.Workload.Duration, writesDuration))
+	if _, err := site.playWriteRow(ctx, service, way, writes.WarmUp(), c.Workload.Seed, warmUpDuration); err != nil {
+		return fmt.Errorf("warming up: %w", err)
+	}
+	var stored float64
+	for _, row := range rows {
+		result, err := site.playWriteRow(ctx, service, way, row, c.Workload.Seed, cmp.Or(c.Workload.Duration, writesDuration))
 		if err != nil {
-			return run, fmt.Errorf("%s: %w", row.Name, err)
+			return fmt.Errorf("%s: %w", row.Name, err)
 		}
 		fmt.Fprintf(progress, "%s: %s took %.0f ms at the median\n", way, row.Name, result.P50)
 		run.Results[row.Name] = result
+		stored += result.Bytes * float64(result.Count)
+		if stored > mostStored {
+			break
+		}
 	}
-	return run, nil
+	return nil
 }
 
-func (s *site) playWriteRow(ctx context.Context, service target.Service, row writes.Row, seed uint64, duration time.Duration) (_ writes.Result, err error) {
+func (s *site) playWriteRow(ctx context.Context, service target.Service, way string, row writes.Row, seed uint64, duration time.Duration) (_ writes.Result, err error) {
 	bucket := s.bucket
 	if row.Linked {
 		bucket = linkedBucket
@@ -135,6 +151,7 @@ func (s *site) playWriteRow(ctx context.Context, service target.Service, row wri
 	samples := player.Play(ctx)
 	time.Sleep(trailingRequests)
 	result := writes.Summarize(samples, before, s.stats(ctx))
+	result.FloorMS = player.Floor(way == writes.Early)
 	if err := player.Check(ctx); err != nil {
 		return result, fmt.Errorf("reading back: %w", err)
 	}

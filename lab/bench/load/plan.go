@@ -67,6 +67,8 @@ type Shape struct {
 	// Streams, above 1, reads so many ranges at once: equal ones, or each of RangeSize.
 	Streams   int
 	RangeSize int64
+	// FirstAlone asks for the other ranges only once the first has ended.
+	FirstAlone bool
 	// Spread sends each of those ranges to an endpoint drawn at random.
 	Spread bool
 	// Head asks for the object's size first.

@@ -110,9 +110,14 @@ func (r *reading) run(ctx context.Context) error {
 	step := cmp.Or(r.shape.RangeSize, (size-1)/int64(r.shape.Streams)+1)
 	for offset := int64(0); offset < size; offset += step {
 		length := min(step, size-offset)
-		streams.Go(func() error {
+		fetch := func() error {
 			return r.fetch(ctx, fmt.Sprintf("bytes=%d-%d", offset, offset+length-1), offset, length)
-		})
+		}
+		if offset > 0 || !r.shape.FirstAlone {
+			streams.Go(fetch)
+		} else if err := fetch(); err != nil {
+			return err
+		}
 	}
 	return streams.Wait()
 }

@@ -10,10 +10,6 @@ import (
 	"mayfly/lab/cluster/labapi"
 )
 
-// busyLogPuts is how many PUTs the commit log makes in a second at the whole peak's rate of commands, or any higher one.
-// The row task of "mayfly bench writes" measures it. See journal/request-fees.md.
-const busyLogPuts = 115
-
 // requests are those of one second at the whole peak.
 type requests struct {
 	segmentPuts, heads, gets, lists float64
@@ -32,7 +28,7 @@ func (p pool) requests() requests {
 	byWrites := traffic.WriteRate / 1e9 * seconds / p.total(result.writtenGB)
 	// There is one log, whose entries hold more commands when it is busy. So its requests grow only up to its budget.
 	logPuts := rate(func(s labapi.BackingStats) int64 { return s.LogPuts })
-	byLog := min(byWrites, max(1, busyLogPuts/logPuts))
+	byLog := min(byWrites, max(1, bill.BusyLogPuts/logPuts))
 	return requests{
 		segmentPuts: byWrites * rate(func(s labapi.BackingStats) int64 { return s.PutRequests - s.LogPuts }),
 		heads:       byWrites * rate(func(s labapi.BackingStats) int64 { return s.Heads }),

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/lab/bench/daysim/bill"
 	"mayfly/lab/bench/peak/traffic"
 	"mayfly/lab/cluster/labapi"
 )
@@ -59,7 +60,7 @@ func TestAHandOffIsAnUploadAndTheReadThatFollowsAtOnce(t *testing.T) {
 }
 
 func TestTheLogsRequestsAreScaledOnlyUpToItsBudget(t *testing.T) {
-	for perSecond, want := range map[int64][2]float64{10: {40, 60}, 100: {busyLogPuts, busyLogPuts}, 200: {200, 200}} {
+	for perSecond, want := range map[int64][2]float64{10: {40, 60}, 100: {bill.BusyLogPuts, bill.BusyLogPuts}, 200: {200, 200}} {
 		run := played(1, ms, ms)
 		run.Usage.After.Backing = labapi.BackingStats{PutRequests: 15 * (300 + perSecond), LogPuts: 15 * perSecond}
 		got := pool{run}.requests()

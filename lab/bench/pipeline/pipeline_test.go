@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"slices"
@@ -58,9 +59,7 @@ func TestTasksReadOnlyWhatEarlierStagesWrote(t *testing.T) {
 							t.Fatalf("pattern %d reads %+v", pattern, input)
 						}
 					}
-					if task.Output != nil {
-						written = append(written, *task.Output)
-					}
+					written = append(written, task.Outputs...)
 				}
 			}
 		}
@@ -100,10 +99,10 @@ func (s *slowStore) Get(_ context.Context, _ int, key, _ string) (io.ReadCloser,
 }
 
 func threeStages() []Pipeline {
-	first, second := File{Seed: 1, Size: 1000, Upload: CLI}, File{Seed: 2, Size: 1000, Upload: Htslib}
+	first, second := File{Seed: 1, Size: load.CLIPart, Upload: CLI}, File{Seed: 2, Size: 1000, Upload: Htslib}
 	return []Pipeline{{Start: time.Minute, Stages: []Stage{
-		{{Output: &first}},
-		{{Lag: time.Minute, Inputs: []File{first}, Output: &second}, {Lag: time.Minute, Machine: 1, Inputs: []File{first}}},
+		{{Outputs: []File{first}}},
+		{{Lag: time.Minute, Inputs: []File{first}, Outputs: []File{second}}, {Lag: time.Minute, Machine: 1, Inputs: []File{first}}},
 		{{Inputs: []File{first, second}}},
 	}}}
 }
@@ -141,7 +140,7 @@ func TestStagedFilesHaveTheSizesOfRealWorkflows(t *testing.T) {
 	for _, p := range (Plan{Seed: 1, Pattern: Staging, Duration: 10 * time.Minute, ReadRate: 1000 * mb}).Draw() {
 		read += float64(p.BytesRead())
 		for _, task := range p.Stages[0] {
-			size := float64(task.Output.Size)
+			size := float64(task.Outputs[0].Size)
 			files++
 			written += size
 			if size < Tiny {
@@ -159,4 +158,69 @@ func TestStagedFilesHaveTheSizesOfRealWorkflows(t *testing.T) {
 	near("the share of files under 1 MB", tinyFiles/files, 0.88, 0.01)
 	near("the share of bytes in files of 10 MB or more", inDataFiles/written, 0.78, 0.02)
 	near("the bytes read for each that is written", read/written, 2.5, 0.2)
+}
+
+func TestWorkflowsHaveTheFilesOfRealOnesAndReadOnlyWhatWasWritten(t *testing.T) {
+	for _, testData := range []bool{false, true} {
+		var files, tinyFiles float64
+		for _, p := range (Workflows{Upload: CRT, TestData: testData}).Draw(1, 300) {
+			var written []File
+			for _, stage := range p.Stages {
+				earlier := len(written)
+				for _, task := range stage {
+					for _, input := range task.Inputs {
+						if !slices.Contains(written[:earlier], input) {
+							t.Fatalf("no earlier stage wrote %+v", input)
+						}
+					}
+					written = append(written, task.Outputs...)
+				}
+			}
+			files += float64(len(written))
+			tinyFiles += float64(len(slices.DeleteFunc(written, func(f File) bool { return f.Size >= Tiny })))
+		}
+		if share := tinyFiles / files; share < 0.87 || share > 0.89 {
+			t.Errorf("with test data %v, %.3f of the files are under 1 MB", testData, share)
+		}
+	}
+}
+
+// timedRanges notes when each request begins. Each takes a second.
+type timedRanges struct {
+	load.Store
+	object load.Object
+	began  time.Time
+
+	mu       sync.Mutex
+	inSecond [10]int
+}
+
+func (s *timedRanges) wait() {
+	s.mu.Lock()
+	s.inSecond[time.Since(s.began)/time.Second]++
+	s.mu.Unlock()
+	time.Sleep(time.Second)
+}
+
+func (s *timedRanges) Head(context.Context, int, string) (int64, error) {
+	s.wait()
+	return s.object.Size, nil
+}
+
+func (s *timedRanges) Get(_ context.Context, _ int, _, byteRange string) (io.ReadCloser, int64, error) {
+	s.wait()
+	var first, last int64
+	_, err := fmt.Sscanf(byteRange, "bytes=%d-%d", &first, &last)
+	return io.NopCloser(s.object.Content.Section(first, last+1-first)), last + 1 - first, err
+}
+
+func TestClientsReadInTheirOwnRounds(t *testing.T) {
+	for shape, want := range map[load.Shape][10]int{load.AsTheCLI(): {1, 10, 3}, AsS5cmd(): {1, 1, 2}, AsTheCRT(): {1, 12}, AllRangesAtOnce(): {13}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &timedRanges{object: load.NewObject(1, 101<<20), began: time.Now()}
+			if _, err := load.NewReader(store).Read(t.Context(), 0, store.object, shape); err != nil || store.inSecond != want {
+				t.Errorf("%s sent %v requests in its rounds, want %v (%v)", shape.Name, store.inSecond, want, err)
+			}
+		})
+	}
 }

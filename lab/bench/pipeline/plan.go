@@ -31,16 +31,6 @@ const (
 	largestForHtslib = 128 * mb
 )
 
-// Upload is the way in which a client writes a file.
-type Upload string
-
-// The ways of writing.
-const (
-	CLI       Upload = "cli"    // parts of 8 MiB, ten at a time
-	Htslib    Upload = "htslib" // parts of 5 MiB, one after another
-	SinglePut Upload = "put"
-)
-
 // Pattern is the way in which a pipeline's stages depend on each other.
 type Pattern int
 
@@ -61,13 +51,13 @@ type File struct {
 	Upload Upload
 }
 
-// Task waits for Lag, reads all its inputs at once, and then writes its output, if it has one.
+// Task waits for Lag, reads all its inputs at once, and then writes all its outputs at once.
 type Task struct {
 	Lag time.Duration
 	// Machine chooses the endpoint. The tasks of a stage have consecutive numbers.
 	Machine int
 	Inputs  []File
-	Output  *File
+	Outputs []File
 	// Query, if set, has the task read only some regions of its one input.
 	Query *Query
 }
@@ -115,8 +105,7 @@ type Plan struct {
 // their number is not: pipelines are added until they read as many bytes as the rate asks for.
 func (p Plan) Draw() (pipelines []Pipeline) {
 	dice := rand.New(rand.NewPCG(p.Seed, uint64(p.Pattern)))
-	anywhere := func() evenDraws { return evenDraws(dice.Float64()) }
-	d := drafter{dice: dice, small: anywhere(), large: anywhere(), class: anywhere(), tool: anywhere()}
+	d := newDrafter(dice)
 	patterns := map[Pattern]func() []Stage{
 		ScatterGather: d.scatterGather, SharedFile: d.sharedFile, Handover: d.handover, Regions: d.regions, Staging: d.staging,
 	}
@@ -161,6 +150,11 @@ type drafter struct {
 	timeLeft time.Duration
 }
 
+func newDrafter(dice *rand.Rand) *drafter {
+	anywhere := func() evenDraws { return evenDraws(dice.Float64()) }
+	return &drafter{dice: dice, small: anywhere(), large: anywhere(), class: anywhere(), tool: anywhere()}
+}
+
 // scatterGather follows nf-core/sarek. Each of a few lanes is aligned into a file. Several tasks
 // read each such file at once, one for each genomic interval, and write a piece. One task gathers
 // all the pieces into a large file, which a few callers and quality checks then read at once.
@@ -174,15 +168,15 @@ func (d *drafter) scatterGather() []Stage {
 	scatterLag := d.lag()
 	for range d.between(2, 4) {
 		lane := d.file(d.size(0.15), upload)
-		align = append(align, Task{Output: &lane})
+		align = append(align, Task{Outputs: []File{lane}})
 		for range d.between(2, 5) {
-			piece := d.file(logUniform[int64](Smallest, Large/2, d.dice.Float64()), upload)
+			piece := d.file(d.pieceSize(), upload)
 			pieces = append(pieces, piece)
-			scatter = append(scatter, Task{Lag: scatterLag, Inputs: []File{lane}, Output: &piece})
+			scatter = append(scatter, Task{Lag: scatterLag, Inputs: []File{lane}, Outputs: []File{piece}})
 		}
 	}
 	merged := d.file(logUniform[int64](Large, Largest/2, d.dice.Float64()), upload)
-	gather := Stage{{Lag: d.lag(), Inputs: pieces, Output: &merged}}
+	gather := Stage{{Lag: d.lag(), Inputs: pieces, Outputs: []File{merged}}}
 	return d.place(align, scatter, gather, d.readers(merged, d.between(2, 4)))
 }
 
@@ -194,7 +188,7 @@ func (d *drafter) sharedFile() []Stage {
 	if shared.Size >= Large {
 		tasks = d.between(4, 8)
 	}
-	return d.place(Stage{{Output: &shared}}, d.readers(shared, tasks))
+	return d.place(Stage{{Outputs: []File{shared}}}, d.readers(shared, tasks))
 }
 
 // handover is a task that stages a file out with the AWS CLI, and a few that stage it in, each when
@@ -209,7 +203,7 @@ func (d *drafter) handover() []Stage {
 		}
 		readers = append(readers, Task{Lag: lag, Inputs: []File{staged}})
 	}
-	return d.place(Stage{{Output: &staged}}, readers)
+	return d.place(Stage{{Outputs: []File{staged}}}, readers)
 }
 
 // regions is a variant caller's scatter. One task writes a large BAM, and the next its index. Then
@@ -227,7 +221,7 @@ func (d *drafter) regions() []Stage {
 		callers[i].Query = &Query{Index: index, Offsets: offsets}
 		callers[i].Lag += time.Duration(d.dice.Int64N(int64(2 * time.Second)))
 	}
-	return d.place(Stage{{Output: &bam}}, Stage{{Output: &index}}, callers)
+	return d.place(Stage{{Outputs: []File{bam}}}, Stage{{Outputs: []File{index}}}, callers)
 }
 
 // staging is two stages of nf-core under Nextflow, which moves every file with the AWS CLI. The first
@@ -240,14 +234,14 @@ func (d *drafter) staging() []Stage {
 		if staged.Size < load.CLIPart {
 			staged.Upload = SinglePut
 		}
-		writers[i].Output = &staged
+		writers[i].Outputs = []File{staged}
 	}
 	lag := d.lag()
 	var readers Stage
 	for reads := 0; reads < len(writers)*5/2; {
 		task := Task{Lag: lag}
 		for _, i := range d.dice.Perm(len(writers))[:d.between(4, 8)] {
-			task.Inputs = append(task.Inputs, *writers[i].Output)
+			task.Inputs = append(task.Inputs, writers[i].Outputs...)
 		}
 		readers = append(readers, task)
 		reads += len(task.Inputs)
@@ -260,13 +254,17 @@ func (d *drafter) staging() []Stage {
 func (d *drafter) stagedSize() int64 {
 	switch luck := d.dice.Float64(); {
 	case luck < 0.88:
-		return logUniform[int64](1000, Tiny, d.dice.Float64())
+		return d.tinySize()
 	case luck < 0.97:
 		return logUniform[int64](Tiny, Smallest, d.dice.Float64())
 	default:
 		return d.size(0.15)
 	}
 }
+
+func (d *drafter) tinySize() int64 { return logUniform[int64](1000, Tiny, d.dice.Float64()) }
+
+func (d *drafter) pieceSize() int64 { return logUniform[int64](Smallest, Large/2, d.dice.Float64()) }
 
 func (d *drafter) readers(file File, count int) Stage {
 	return slices.Repeat(Stage{{Lag: d.lag(), Inputs: []File{file}}}, count)

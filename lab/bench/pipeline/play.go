@@ -2,8 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -17,8 +15,6 @@ import (
 )
 
 const (
-	htslibPart = 5 << 20
-
 	operationTimeout = 3 * time.Minute
 	cleaners         = 32
 )
@@ -80,19 +76,19 @@ func (p *Player) Play(ctx context.Context, pipelines []Pipeline) Record {
 	p.record.Began = time.Now()
 	var running sync.WaitGroup
 	for _, pipeline := range pipelines {
-		running.Go(func() { p.runPipeline(ctx, pipeline) })
+		running.Go(func() { _ = p.Run(ctx, pipeline, p.record.Began.Add(pipeline.Start)) }) // the operation that failed is in the record
 	}
 	running.Wait()
 	return p.record
 }
 
-func (p *Player) runPipeline(ctx context.Context, pipeline Pipeline) {
+// Run plays one pipeline, whose first stage is ready at the given time.
+func (p *Player) Run(ctx context.Context, pipeline Pipeline, ready time.Time) error {
 	var total time.Duration
-	ready := p.record.Began.Add(pipeline.Start)
 	for _, stage := range pipeline.Stages {
 		took, err := p.runStage(ctx, stage, ready)
 		if err != nil {
-			return // the operation that failed is in the record
+			return err
 		}
 		total += took
 		ready = time.Now()
@@ -100,6 +96,7 @@ func (p *Player) runPipeline(ctx context.Context, pipeline Pipeline) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.record.Pipelines = append(p.record.Pipelines, total)
+	return nil
 }
 
 // runStage returns the time of the slowest task, without its lag.
@@ -131,13 +128,19 @@ func (p *Player) runTask(ctx context.Context, task Task, due time.Time) error {
 			return p.perform(ctx, Operation{File: input, Query: task.Query, Endpoint: endpoint, Due: due})
 		})
 	}
-	if err := reads.Wait(); err != nil || task.Output == nil {
+	if err := reads.Wait(); err != nil {
 		return err
 	}
 	if len(task.Inputs) > 0 {
 		due = time.Now()
 	}
-	return p.perform(ctx, Operation{Write: true, File: *task.Output, Endpoint: endpoint, Due: due})
+	var writes errgroup.Group
+	for _, output := range task.Outputs {
+		writes.Go(func() error {
+			return p.perform(ctx, Operation{Write: true, File: output, Endpoint: endpoint, Due: due})
+		})
+	}
+	return writes.Wait()
 }
 
 func (p *Player) perform(ctx context.Context, op Operation) error {
@@ -161,6 +164,16 @@ func (p *Player) perform(ctx context.Context, op Operation) error {
 	return op.Err
 }
 
+// Outputs returns the objects that a pipeline writes when this player plays it.
+func (p *Player) Outputs(pipeline Pipeline) (objects []load.Object) {
+	for _, task := range slices.Concat(pipeline.Stages...) {
+		for _, output := range task.Outputs {
+			objects = append(objects, p.objectOf(output))
+		}
+	}
+	return objects
+}
+
 func (p *Player) objectOf(file File) load.Object { return load.NewObject(file.Seed^p.salt, file.Size) }
 
 func (p *Player) write(ctx context.Context, endpoint int, object load.Object, upload Upload) error {
@@ -168,25 +181,6 @@ func (p *Player) write(ctx context.Context, endpoint int, object load.Object, up
 		return err
 	}
 	p.written.Add(object.Size)
-	return nil
-}
-
-// Write uploads an object in this way.
-func (u Upload) Write(ctx context.Context, store Store, endpoint int, object load.Object) (err error) {
-	body := object.Content.Section(0, object.Size)
-	switch u {
-	case CLI:
-		err = store.PutParts(ctx, endpoint, object.Key, body, load.CLIPart, load.CLIPartsAtOnce)
-	case Htslib:
-		err = store.PutParts(ctx, endpoint, object.Key, body, htslibPart, 1)
-	case SinglePut:
-		err = store.Put(ctx, endpoint, object.Key, body, 0)
-	default:
-		err = errors.New("there is no such way of writing")
-	}
-	if err != nil {
-		return fmt.Errorf("%s through endpoint %d: %w", object.Key, endpoint, err)
-	}
 	return nil
 }
 

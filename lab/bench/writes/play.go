@@ -1,9 +1,9 @@
 package writes
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +15,8 @@ import (
 const (
 	operationLimit = 2 * time.Minute
 	// So many operations are prepared, checked or cleaned up at a time, if their objects are of up to 1 MB, and if not.
-	smallAtOnce, largeAtOnce = 128, 8
+	smallAtOnce, largeAtOnce = 32, 8
+	objectsAtOnce            = 8
 )
 
 // Store is what is being measured.
@@ -27,8 +28,10 @@ type Store interface {
 
 // Sample is one operation that was timed.
 type Sample struct {
-	// Upload is how it wrote. A task has none.
+	// Upload is how it wrote. A task or a workflow has none.
 	Upload pipeline.Upload
+	// Bytes is the size of all that it wrote.
+	Bytes int64
 	// Wait counts from when the operation was due, however late it began.
 	Wait time.Duration
 	Err  error
@@ -39,6 +42,7 @@ type operation struct {
 	start    time.Duration
 	endpoint int
 	object   load.Object
+	pipeline pipeline.Pipeline // of a Whole row
 	// sent has all that the operation tried to write.
 	sent []load.Object
 	Sample
@@ -49,12 +53,13 @@ type Player struct {
 	row        Row
 	store      Store
 	reader     *load.Reader
+	workflows  *pipeline.Player
 	operations []*operation
 }
 
 // NewPlayer draws the operations that begin within the duration.
 func NewPlayer(row Row, store Store, seed uint64, duration time.Duration) *Player {
-	p := &Player{row: row, store: store, reader: load.NewReader(store)}
+	p := &Player{row: row, store: store, reader: load.NewReader(store), workflows: pipeline.NewPlayer(store, row.Reader)}
 	dice := rand.New(rand.NewPCG(seed, 0))
 	count := row.count(duration)
 	for i := range count {
@@ -62,6 +67,11 @@ func NewPlayer(row Row, store Store, seed uint64, duration time.Duration) *Playe
 			number: i, start: time.Duration(dice.Int64N(int64(duration))), endpoint: dice.IntN(1<<16) % store.Endpoints(),
 			object: load.NewObject(rand.Uint64(), row.size(i, count)), // keys and bytes differ from run to run
 		})
+	}
+	if row.Kind == Whole {
+		for i, drawn := range (pipeline.Workflows{Upload: row.upload(0), TestData: row.TestData}).Draw(seed, count) {
+			p.operations[i].pipeline = drawn
+		}
 	}
 	return p
 }
@@ -79,18 +89,25 @@ func (p *Player) Prepare(ctx context.Context) error {
 // Play returns when every operation has ended.
 func (p *Player) Play(ctx context.Context) []Sample {
 	began := time.Now()
-	var running sync.WaitGroup
+	var running errgroup.Group
+	running.SetLimit(cmp.Or(p.row.Clients, -1))
 	for _, op := range p.operations {
-		if p.row.Alone {
-			p.measure(ctx, op, time.Now())
-		} else {
-			running.Go(func() { p.measure(ctx, op, began.Add(op.start)) })
-		}
+		running.Go(func() error {
+			due := began.Add(op.start)
+			if p.row.Clients > 0 {
+				due = time.Now()
+			}
+			p.measure(ctx, op, due)
+			return nil
+		})
 	}
-	running.Wait()
+	_ = running.Wait() // each operation keeps its own error
 	samples := make([]Sample, len(p.operations))
 	for i, op := range p.operations {
 		samples[i] = op.Sample
+		for _, object := range op.sent {
+			samples[i].Bytes += object.Size
+		}
 	}
 	return samples
 }
@@ -111,6 +128,9 @@ func (p *Player) perform(ctx context.Context, op *operation) error {
 	switch p.row.Kind {
 	case Task:
 		return p.runTask(ctx, op)
+	case Whole:
+		op.sent = p.workflows.Outputs(op.pipeline)
+		return p.workflows.Run(ctx, op.pipeline, time.Now())
 	case Delete:
 		return p.store.Delete(ctx, op.endpoint, op.object.Key)
 	}
@@ -139,25 +159,28 @@ func (p *Player) Check(ctx context.Context) error {
 		case p.row.Kind == Delete:
 			return p.expectAbsent(ctx, p.otherEndpoint(op), op.object.Key)
 		}
-		for _, object := range op.sent {
-			if _, err := p.reader.Read(ctx, p.otherEndpoint(op), object, load.Shape{Streams: 10, RangeSize: load.CLIPart}); err != nil {
-				return err
-			}
-		}
-		return nil
+		return each(op.sent, func(object load.Object) error {
+			_, err := p.reader.Read(ctx, p.otherEndpoint(op), object, load.Shape{Streams: 10, RangeSize: load.CLIPart})
+			return err
+		})
 	})
 }
 
 // Clean deletes all that the row may have left in the store.
 func (p *Player) Clean(ctx context.Context) error {
 	return p.untimed(ctx, func(ctx context.Context, op *operation) error {
-		for _, object := range op.sent {
-			if err := p.store.Delete(ctx, op.endpoint, object.Key); err != nil {
-				return err
-			}
-		}
-		return nil
+		return each(op.sent, func(object load.Object) error { return p.store.Delete(ctx, op.endpoint, object.Key) })
 	})
+}
+
+// each works on a few of one operation's objects at a time.
+func each(objects []load.Object, do func(load.Object) error) error {
+	var workers errgroup.Group
+	workers.SetLimit(objectsAtOnce)
+	for _, object := range objects {
+		workers.Go(func() error { return do(object) })
+	}
+	return workers.Wait()
 }
 
 func (p *Player) untimed(ctx context.Context, do func(context.Context, *operation) error) error {
@@ -165,7 +188,7 @@ func (p *Player) untimed(ctx context.Context, do func(context.Context, *operatio
 	defer cancel()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(smallAtOnce)
-	if p.row.Most > mb {
+	if p.row.Most > mb || p.row.Kind == Whole {
 		workers.SetLimit(largeAtOnce)
 	}
 	for _, op := range p.operations {

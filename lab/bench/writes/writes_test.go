@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"mayfly/lab/bench/load"
 	"mayfly/lab/bench/payload"
+	"mayfly/lab/bench/pipeline"
 	"mayfly/lab/bench/report"
 )
 
@@ -93,7 +95,7 @@ func playOnce(t *testing.T, name string, store Store, afterPlay func()) error {
 
 func TestATaskHasTwelveFilesAndThirtyTwoRequests(t *testing.T) {
 	store := &memory{}
-	err := playOnce(t, "task", store, func() {
+	err := playOnce(t, "task.1", store, func() {
 		if len(store.objects) != 12 || store.requests != 32 {
 			t.Errorf("%d files and %d requests", len(store.objects), store.requests)
 		}
@@ -104,7 +106,7 @@ func TestATaskHasTwelveFilesAndThirtyTwoRequests(t *testing.T) {
 }
 
 func TestWrongAnswersAreCaught(t *testing.T) {
-	for row, store := range map[string]*memory{"put.1kB": {flipsBits: true}, "delete": {ignoresDeletes: true}, "task": {listsTooLittle: true}} {
+	for row, store := range map[string]*memory{"put.1kB": {flipsBits: true}, "delete": {ignoresDeletes: true}, "task.1": {listsTooLittle: true}} {
 		if err := playOnce(t, row, store, func() {}); !errors.Is(err, payload.ErrWrongBytes) {
 			t.Errorf("%s: %v", row, err)
 		}
@@ -112,11 +114,11 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 }
 
 func TestTheSummaryFitsInTwoThousandCharacters(t *testing.T) {
-	r := Report{Rows: Rows(100)}
+	r := Report{Rows: Rows(100, 200)}
 	for way, ms := range []float64{1000, 12000, 12000} {
 		run := Run{Way: []string{Bare, Gateways, Agents}[way], Results: map[string]Result{}}
 		for _, row := range r.Rows {
-			run.Results[row.Name] = Result{Waits: report.Waits{Count: 3000, P50: ms, P99: ms}, Puts: 400}
+			run.Results[row.Name] = Result{Waits: report.Waits{Count: 3000, P50: ms, P99: ms}, Puts: 400, FloorMS: 500, Bytes: 1e9}
 		}
 		r.Runs = append(r.Runs, run)
 	}
@@ -126,5 +128,34 @@ func TestTheSummaryFitsInTwoThousandCharacters(t *testing.T) {
 	}
 	if _, summary, _ := strings.Cut(out.String(), "=="); len(summary) > 1990 || strings.Count(summary, "12.00") != 4*len(r.Rows) {
 		t.Errorf("%d characters:\n%s", len(summary), summary)
+	}
+}
+
+func TestFloorsFollowTheirDerivation(t *testing.T) {
+	const part, segmentMS, md5MS = load.CLIPart, 46.6, 15.0
+	for name, c := range map[string]struct {
+		floors
+		upload pipeline.Upload
+		size   int64
+		wantMS float64
+	}{
+		"a small PUT":                {floors{}, pipeline.SinglePut, 900 * kB, 55 + 10},
+		"a PUT that its MD5 slows":   {floors{}, pipeline.S5cmd, 42 * mb, 55 + 75},
+		"one round of parts":         {floors{}, pipeline.CLI, 10 * part, 55 + segmentMS + 55},
+		"three rounds":               {floors{}, pipeline.CLI, 21 * part, 3*(55+segmentMS) + 55},
+		"three rounds, early":        {floors{earlyParts: true}, pipeline.CLI, 21 * part, 2*md5MS + 55 + segmentMS + 55},
+		"parts that the link limits": {floors{earlyParts: true}, pipeline.CRT, 2000 * mb, 640 + 55 + 55},
+	} {
+		if got := c.write(c.upload, c.size).Seconds() * 1000; math.Abs(got-c.wantMS) > 0.1 {
+			t.Errorf("%s: %.1f ms, want %.1f", name, got, c.wantMS)
+		}
+	}
+}
+
+func TestThePeaksFeesGrowWithTheBytesButForTheLog(t *testing.T) {
+	twoPutsAndALog := Result{Bytes: 8 * mb, Puts: 3, LogPuts: 1}
+	run := Run{Results: map[string]Result{smallUploads: twoPutsAndALog, largeUploads: twoPutsAndALog}}
+	if got, want := run.peakFees(), (1500+115)*3600*0.005/1000; math.Abs(got-want) > 0.01 {
+		t.Errorf("$%.2f an hour, want %.2f", got, want)
 	}
 }

@@ -8,6 +8,10 @@ const (
 	usualStoredGB    = 60_000
 )
 
+// BusyLogPuts is how many PUTs the commit log makes in a second at the whole peak's rate of commands, or any higher one.
+// The rows of tasks in "mayfly bench writes" measure it. See journal/request-fees.md.
+const BusyLogPuts = 115
+
 // PerGB is what real processes were measured to use for each GB that clients read or wrote.
 type PerGB struct {
 	InstanceGBSeconds, Calls, RefusedCalls float64
