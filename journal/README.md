@@ -39,6 +39,7 @@ Read these in order, and the rest when you need them.
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
+| [tuned-clients](tuned-clients.md) | How are whole workflows timed against tuned clients, and what is each row's floor? |
 | [measuring-the-peak](measuring-the-peak.md) | How is the peak measured on one machine, with real links? |
 | [ages-crowds-and-writes](ages-crowds-and-writes.md) | How does the benchmark keep a small cache from winning it, and time crowds, writes and neighbours? |
 | [the-peak](the-peak.md) | Why was the tail worse than the bucket's at the peak, and which design cured it? |

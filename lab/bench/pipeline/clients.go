@@ -1,6 +1,6 @@
 package pipeline
 
-// This file describes how real clients cut files into requests. journal/whole-pipelines.md says how each was found out.
+// This file describes how real clients cut files into requests. journal/tuned-clients.md says how each was found out.
 
 import (
 	"context"
