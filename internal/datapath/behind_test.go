@@ -5,7 +5,7 @@ import "testing"
 // follow notes a request for one stripe of the rig's only blob, by a download that ends with another.
 func (r *rig) follow(download string, block, last int64) (done func()) {
 	stride := r.blobs[0].Stride()
-	return r.Follow(download, r.blobs, (block+1)*stride, (last+1)*stride)
+	return r.Reader.Follow(download, r.blobs, (block+1)*stride, (last+1)*stride)
 }
 
 // fetches answers such a request, and reports whether that took the instances.

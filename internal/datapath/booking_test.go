@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 )
 
 // countingClient notes how much it is offered, and then stalls.
@@ -37,9 +37,9 @@ func TestACrowdOfStalledReadersBooksLittleOfTheLink(t *testing.T) {
 	o.linkRate = 1e9
 	r := newRig(t, o, size)
 	ctx, hangUp := context.WithCancel(t.Context())
-	var streams []*datapath.Stream
+	var streams []*reading.Stream
 	for range readers {
-		s, err := r.Open(ctx, r.blobs, 0, size, datapath.Intent{})
+		s, err := r.Reader.Open(ctx, r.blobs, 0, size, reading.Intent{})
 		r.must(err)
 		streams = append(streams, s)
 	}

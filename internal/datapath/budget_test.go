@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/fleet/link"
 )
 
@@ -17,9 +17,9 @@ func TestBeyondTheBudgetASilentBucketHoldsUpNoReadOfWhatInstancesHave(t *testing
 	r.directory.home.Store(&g.address)
 	r = r.through(g)
 	overBudget := func() bool {
-		before := r.Stats().MissedBytes[datapath.OverBudget]
+		before := r.Stats().MissedBytes[reading.OverBudget]
 		r.must(r.readAll())
-		return r.Stats().MissedBytes[datapath.OverBudget] > before
+		return r.Stats().MissedBytes[reading.OverBudget] > before
 	}
 	r.eventually("reads spare the instances", overBudget)
 

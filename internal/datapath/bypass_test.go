@@ -10,6 +10,7 @@ import (
 
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 )
 
 // busyHome returns a rig whose home has a line at its link, and another gateway. The line is for the
@@ -20,8 +21,8 @@ func busyHome(t *testing.T, o options) (home, other *rig) {
 	home.options.linkRate = 0
 	home.options.cache = 0
 	ctx, stop := context.WithCancel(t.Context())
-	open := func() (*datapath.Stream, error) {
-		return home.Open(ctx, home.blobs, sharedSize, sharedSize, datapath.Intent{Slack: time.Hour})
+	open := func() (*reading.Stream, error) {
+		return home.Reader.Open(ctx, home.blobs, sharedSize, sharedSize, reading.Intent{Slack: time.Hour})
 	}
 	held, err := open() // so that the readers need no fetch
 	home.must(err)
@@ -42,7 +43,7 @@ func busyHome(t *testing.T, o options) (home, other *rig) {
 }
 
 func (r *rig) readFirstBlob(slack time.Duration) datapath.Stats {
-	s, err := r.Open(r.Context(), r.blobs, 0, sharedSize, datapath.Intent{Slack: slack})
+	s, err := r.Reader.Open(r.Context(), r.blobs, 0, sharedSize, reading.Intent{Slack: slack})
 	r.must(err)
 	got, err := io.ReadAll(s)
 	s.Close()
@@ -70,7 +71,7 @@ func TestWhatOnlyAFullHomeHasComesFromTheBucketOrElseFromThatHome(t *testing.T) 
 	o.slots = 0
 	o.cache = 4 * sharedSize
 	_, other := busyHome(t, o)
-	other.eventually("the bucket sends it", func() bool { return other.readFirstBlob(time.Second).MissedBytes[datapath.Bypassed] >= sharedSize })
+	other.eventually("the bucket sends it", func() bool { return other.readFirstBlob(time.Second).MissedBytes[reading.Bypassed] >= sharedSize })
 	if restored := other.Stats().Restored; restored > 0 {
 		t.Error("a stripe that its home has in hand was taken for a miss")
 	}
@@ -85,7 +86,7 @@ func TestWhatOnlyAFullHomeHasComesFromTheBucketOrElseFromThatHome(t *testing.T) 
 
 func TestWithoutAnAgentOneStreamIsSentAfterTenRangesOfALargerFile(t *testing.T) {
 	sent := func(size, length int64) time.Duration {
-		intent := datapath.DirectIntent(size, length, false)
+		intent := reading.DirectIntent(size, length, false)
 		return intent.Slack + intent.SendSlack
 	}
 	small, ranges, stream := sent(64e6, 64e6), sent(500e6, 50e6), sent(100e6, 100e6)

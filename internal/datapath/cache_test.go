@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 )
 
 func TestTheCacheCountsTheMemoryThatTinyObjectsTake(t *testing.T) {
@@ -48,9 +48,9 @@ func TestEvictedPiecesThatAreStillBeingReadCountAgainstTheReadersBudget(t *testi
 	o := usual()
 	o.slots, o.cache = 0, 2*size
 	r := newRig(t, o, size)
-	s, err := r.Open(t.Context(), r.blobs, 0, size, datapath.Intent{})
+	s, err := r.Reader.Open(t.Context(), r.blobs, 0, size, reading.Intent{})
 	r.must(err)
-	r.EmptyCache()
+	r.Reader.EmptyCache()
 	if stats := r.Stats(); stats.ReadBuffers != size || stats.CachedBytes != 0 {
 		t.Errorf("readers are charged %d bytes, and the cache %d", stats.ReadBuffers, stats.CachedBytes)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/stripe"
 )
 
@@ -21,7 +21,7 @@ func TestALongReadLooksFurtherAheadIntoTheBucket(t *testing.T) {
 		asked.Add(1)
 		return backingtest.Hang
 	})
-	go r.Open(t.Context(), blobs, 0, 1<<30, datapath.Intent{})
+	go r.Reader.Open(t.Context(), blobs, 0, 1<<30, reading.Intent{})
 	r.eventually("it has asked for 300 MiB", func() bool {
 		return asked.Load()/int64(o.shape.Data)*o.shape.StripeSize() >= 300<<20
 	})

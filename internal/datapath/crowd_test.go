@@ -14,6 +14,8 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/stripe"
@@ -35,20 +37,20 @@ func TestACrowdOfReadersTakesTurnsAtWholeStripes(t *testing.T) {
 		r := &rig{T: t, directory: &directory{}}
 		r.Tier = datapath.New(datapath.Config{
 			Bucket: backingtest.New(), Hub: link.New(link.Config{Logger: logger}), Directory: countedLookups{noInstances{r.directory}},
-			Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 128 << 20, Logger: logger,
+			Peers: reading.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 128 << 20, Logger: logger,
 		})
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 		for i := range readers {
-			r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), size))
-			r.must(r.Write(t.Context(), r.blobs[i], datapath.Writer{}, bytes.NewReader(make([]byte, size))))
+			r.blobs = append(r.blobs, r.Writer.NewBlob(stripe.NewContentID(), size))
+			r.must(r.Writer.Write(t.Context(), r.blobs[i], writing.Options{}, bytes.NewReader(make([]byte, size))))
 		}
 		r.settle()
 		before := r.directory.lookups.Load()
 		var crowd sync.WaitGroup
-		opened := make(chan *datapath.Stream, readers)
+		opened := make(chan *reading.Stream, readers)
 		for i := range int64(readers) {
 			crowd.Go(func() {
-				s, err := r.Open(t.Context(), r.blobs, i*size, size, datapath.Intent{})
+				s, err := r.Reader.Open(t.Context(), r.blobs, i*size, size, reading.Intent{})
 				if err != nil {
 					t.Error(err)
 				}

@@ -9,7 +9,8 @@ import (
 	"testing"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
@@ -23,7 +24,7 @@ func forgedRig(t *testing.T) (r *rig, genuine []byte) {
 	genuine[100]++
 	genuine[len(genuine)-1]++
 	honest := newRig(t, usual())
-	r.must(honest.Write(t.Context(), r.blobs[0], datapath.Writer{}, bytes.NewReader(genuine)))
+	r.must(honest.Writer.Write(t.Context(), r.blobs[0], writing.Options{}, bytes.NewReader(genuine)))
 	for _, key := range honest.bucket.Keys() {
 		segment, err := honest.bucket.Get(t.Context(), key)
 		r.must(err)
@@ -32,8 +33,8 @@ func forgedRig(t *testing.T) (r *rig, genuine []byte) {
 	return r, genuine
 }
 
-func (r *rig) readWith(intent datapath.Intent) []byte {
-	s, err := r.Open(r.Context(), r.blobs, 0, int64(len(r.data)), intent)
+func (r *rig) readWith(intent reading.Intent) []byte {
+	s, err := r.Reader.Open(r.Context(), r.blobs, 0, int64(len(r.data)), intent)
 	r.must(err)
 	defer s.Close()
 	got, err := io.ReadAll(s)
@@ -44,7 +45,7 @@ func (r *rig) readWith(intent datapath.Intent) []byte {
 func TestBytesThatWillBeStoredComeFromTheBucketAlone(t *testing.T) {
 	r, genuine := forgedRig(t)
 	for name, reader := range map[string]*rig{"that has them cached": r, "that has not": r.through(r.addGateway())} {
-		if !bytes.Equal(reader.readWith(datapath.Intent{Stored: true}), genuine) {
+		if !bytes.Equal(reader.readWith(reading.Intent{Stored: true}), genuine) {
 			t.Errorf("a gateway %s would store forged bytes", name)
 		}
 		reader.settle()
@@ -87,7 +88,7 @@ func TestAReaderIsNotGivenForgedBytes(t *testing.T) {
 				r.options.key = usual().key
 				g := r.addGateway()
 				r = r.through(g)
-				r.must(r.Restore(t.Context(), r.blobs[0].Stripe(0)))
+				r.must(r.Placer.Restore(t.Context(), r.blobs[0].Stripe(0)))
 				r.breakBucket()
 				r.must(r.readAll())
 				r.settle()

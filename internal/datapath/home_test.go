@@ -7,7 +7,7 @@ import (
 
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/stripe"
 )
 
@@ -27,7 +27,7 @@ func readUntilShared(other *rig) {
 
 func TestAGatewayTakesWhatAnotherIsReading(t *testing.T) {
 	r := newRig(t, usual(), sharedSize)
-	reading, err := r.Open(t.Context(), r.blobs, 0, sharedSize, datapath.Intent{})
+	reading, err := r.Reader.Open(t.Context(), r.blobs, 0, sharedSize, reading.Intent{})
 	r.must(err)
 	r.eventually("the first gateway has it", func() bool { return r.Stats().MemoryBytes >= sharedSize })
 	readUntilShared(r.through(r.addGateway()))

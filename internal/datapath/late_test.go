@@ -16,6 +16,8 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -59,8 +61,8 @@ func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64) (f
 		})
 		blobs := make([]stripe.Blob, readers)
 		for i := range blobs {
-			blobs[i] = r.NewBlob(stripe.NewContentID(), size)
-			r.must(r.Write(t.Context(), blobs[i], datapath.Writer{}, bytes.NewReader(r.data)))
+			blobs[i] = r.Writer.NewBlob(stripe.NewContentID(), size)
+			r.must(r.Writer.Write(t.Context(), blobs[i], writing.Options{}, bytes.NewReader(r.data)))
 		}
 		var all errgroup.Group
 		for _, blob := range blobs {
@@ -73,7 +75,7 @@ func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64) (f
 
 func (r *rig) readSteadily(blob stripe.Blob) error {
 	heard := time.Now()
-	s, err := r.Open(r.Context(), []stripe.Blob{blob}, 0, blob.Size, datapath.Intent{})
+	s, err := r.Reader.Open(r.Context(), []stripe.Blob{blob}, 0, blob.Size, reading.Intent{})
 	if err != nil {
 		return err
 	}

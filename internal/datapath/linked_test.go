@@ -9,7 +9,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -33,7 +33,7 @@ func TestALinkedReadIsRefusedSoonIfOnlyHeadersCome(t *testing.T) {
 	r := newRig(t, o)
 	r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), 1000, o.shape)}
 	r.data = make([]byte, 1000)
-	if err := r.readAll(); !errors.Is(err, datapath.ErrUnavailable) || bucket.requests.Load() > 3 {
+	if err := r.readAll(); !errors.Is(err, limits.ErrUnavailable) || bucket.requests.Load() > 3 {
 		t.Errorf("got %v after %d requests of 3 s each", err, bucket.requests.Load())
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -40,8 +41,8 @@ func TestAnotherZoneLoadsANewStripeAndSendsItToInstances(t *testing.T) {
 				location, _ := reader.directory.Locate(t.Context(), writer.blobs[0].Stripe(0), true)
 				return location.Holders != nil
 			})
-			if stats := reader.Stats(); stats.MissedBytes[datapath.Loaded] < sharedSize || stats.PeerBytes > 0 || gets.Load() != c.gets {
-				t.Errorf("%d bytes were loaded in %d requests, and %d came from the other zone's gateway", stats.MissedBytes[datapath.Loaded], gets.Load(), stats.PeerBytes)
+			if stats := reader.Stats(); stats.MissedBytes[reading.Loaded] < sharedSize || stats.PeerBytes > 0 || gets.Load() != c.gets {
+				t.Errorf("%d bytes were loaded in %d requests, and %d came from the other zone's gateway", stats.MissedBytes[reading.Loaded], gets.Load(), stats.PeerBytes)
 			}
 			reader.breakBucket()
 			reader.must(reader.readAll())
@@ -87,7 +88,7 @@ func TestATailThatIsEvictedWhileItIsReadStaysOutOfInstances(t *testing.T) {
 	read := make(chan error)
 	go func() { read <- reader.read(0, 1000) }()
 	reader.eventually("the refill has asked for the rest", func() bool { return reader.Stats().ReadBuffers >= sharedSize })
-	err := reader.EvictAt(t.Context(), *reader.directory.home.Load(), reader.blobs[0].Stripe(0))
+	err := reader.Placer.EvictAt(t.Context(), *reader.directory.home.Load(), reader.blobs[0].Stripe(0))
 	close(evicted)
 	reader.must(errors.Join(err, <-read))
 	reader.settle()
@@ -105,11 +106,11 @@ func partInAnotherZone(t *testing.T, number int, cache int64, told bool) (reader
 		writer.directory.otherHomes = []string{*reader.directory.home.Load()}
 	}
 	reader.directory.otherHomes = []string{*writer.directory.home.Load()}
-	part := stripe.NewPart(stripe.NewContentID(), number, sharedSize, writer.PartShape(number, sharedSize))
+	part := stripe.NewPart(stripe.NewContentID(), number, sharedSize, writer.Writer.PartShape(number, sharedSize))
 	reader.blobs = []stripe.Blob{part}
 	reader.data = make([]byte, sharedSize)
 	writer.random.Read(reader.data)
-	writer.must(writer.Write(t.Context(), part, datapath.Writer{}, bytes.NewReader(reader.data)))
+	writer.must(writer.Writer.Write(t.Context(), part, writing.Options{}, bytes.NewReader(reader.data)))
 	return reader, func() bool {
 		location, _ := reader.directory.Locate(t.Context(), part.Stripe(0), true)
 		return location.Holders != nil

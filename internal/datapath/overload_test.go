@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -17,15 +17,15 @@ func TestAnOverloadedLinkCarriesNoCopiesForMemory(t *testing.T) {
 	if len(r.directory.placed) != 1 {
 		t.Fatal("a write by itself is not in memory")
 	}
-	var writing sync.WaitGroup
+	var wg sync.WaitGroup
 	for range writers {
-		writing.Go(func() {
-			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), datapath.Writer{}, bytes.NewReader(r.data)); err != nil {
+		wg.Go(func() {
+			if err := r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), size), writing.Options{}, bytes.NewReader(r.data)); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	writing.Wait()
+	wg.Wait()
 	r.settle()
 	if copied := len(r.directory.placed) - 1; copied == writers {
 		t.Errorf("all %d writes were copied", copied)

@@ -21,6 +21,9 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/object"
@@ -143,7 +146,7 @@ func newBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config))
 	logger := slog.New(slog.DiscardHandler)
 	cfg := datapath.Config{
 		Bucket: bucket, Linked: zeros{bucket}, Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}},
-		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 64 << 20, Logger: logger,
+		Peers: reading.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: 64 << 20, Logger: logger,
 	}
 	for _, change := range changes {
 		change(&cfg)
@@ -151,8 +154,8 @@ func newBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config))
 	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(cfg)}
 	rand.NewChaCha8([32]byte{}).Read(r.data)
 	for i := range coldReaders {
-		r.blobs = append(r.blobs, r.NewBlob(stripe.NewContentID(), coldSize))
-		r.must(r.Write(t.Context(), r.blobs[i], datapath.Writer{}, bytes.NewReader(r.data[i*coldSize:])))
+		r.blobs = append(r.blobs, r.Writer.NewBlob(stripe.NewContentID(), coldSize))
+		r.must(r.Writer.Write(t.Context(), r.blobs[i], writing.Options{}, bytes.NewReader(r.data[i*coldSize:])))
 	}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	return r, bucket
@@ -168,7 +171,7 @@ func (r *rig) readWithoutHanging(offset, length int64) error {
 		heard = time.Now()
 	}
 	defer checkSilence()
-	s, err := r.Open(r.Context(), r.blobs, offset, length, datapath.Intent{})
+	s, err := r.Reader.Open(r.Context(), r.blobs, offset, length, reading.Intent{})
 	if err != nil {
 		return err
 	}
@@ -246,7 +249,7 @@ func readFromEachStripe(t *testing.T, rate float64, length int64, warning time.D
 		for i := range int64(coldReaders) {
 			readers.Go(func() {
 				refusals[i] = r.readWithoutHanging(i*coldSize, length)
-				if refusals[i] != nil && !errors.Is(refusals[i], datapath.ErrBusy) {
+				if refusals[i] != nil && !errors.Is(refusals[i], limits.ErrBusy) {
 					t.Error(refusals[i])
 				}
 			})
@@ -319,7 +322,7 @@ func TestInAnOutageColdReadsFailInTimeAndLeaveMemoryForOthers(t *testing.T) {
 		var readers sync.WaitGroup
 		for i := range int64(coldReaders) {
 			readers.Go(func() {
-				if err := r.readWithoutHanging(i*coldSize, coldSize); !errors.Is(err, datapath.ErrUnavailable) {
+				if err := r.readWithoutHanging(i*coldSize, coldSize); !errors.Is(err, limits.ErrUnavailable) {
 					t.Errorf("got %v", err)
 				}
 			})
@@ -377,7 +380,7 @@ func TestWritersGetMostOfASlowBucketBesideColdReads(t *testing.T) {
 		}
 		for range 4 {
 			clients.Go(func() {
-				for r.Write(ctx, r.NewBlob(stripe.NewContentID(), coldSize), datapath.Writer{}, bytes.NewReader(r.data)) == nil {
+				for r.Writer.Write(ctx, r.Writer.NewBlob(stripe.NewContentID(), coldSize), writing.Options{}, bytes.NewReader(r.data)) == nil {
 					written.Add(coldSize)
 				}
 			})
@@ -435,7 +438,7 @@ func TestOneRejectedSegmentFailsNoOtherWrite(t *testing.T) {
 		var writers sync.WaitGroup
 		for range 20 {
 			writers.Go(func() {
-				if r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), coldSize), datapath.Writer{}, bytes.NewReader(r.data)) != nil {
+				if r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), coldSize), writing.Options{}, bytes.NewReader(r.data)) != nil {
 					failed.Add(1)
 				}
 			})

@@ -17,7 +17,10 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/stripe"
 )
@@ -29,15 +32,15 @@ func TestAShortWriteThatStallsOnTheDiskSendsTheBucketNothingUntilItHasArrived(t 
 	r := newRig(t, o)
 	r.data = make([]byte, 7_000_000) // three stripes
 	r.random.Read(r.data)
-	r.blobs = []stripe.Blob{r.NewBlob(stripe.NewContentID(), int64(len(r.data)))}
+	r.blobs = []stripe.Blob{r.Writer.NewBlob(stripe.NewContentID(), int64(len(r.data)))}
 	var paused atomic.Int64
 	first, second, outcome := make(chan struct{}), make(chan struct{}), make(chan error)
 	body := io.MultiReader(
 		bytes.NewReader(r.data[:1_000_000]), pause{&paused, first},
 		bytes.NewReader(r.data[1_000_000:6_000_000]), pause{&paused, second}, bytes.NewReader(r.data[6_000_000:]))
-	go func() { outcome <- r.Write(t.Context(), r.blobs[0], datapath.Writer{}, body) }()
+	go func() { outcome <- r.Writer.Write(t.Context(), r.blobs[0], writing.Options{}, body) }()
 	r.eventually("it has stalled in its first stripe", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), datapath.Writer{}, r.random))
+	r.must(r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 2_000_000), writing.Options{}, r.random))
 	calls := r.bucket.Calls()
 	close(first)
 	r.eventually("it has stalled in its last stripe", func() bool { return paused.Load() == 2 })
@@ -57,15 +60,15 @@ func TestALongWriteThatStallsOnTheDiskSoonAfterItsFirstStripeSendsTheBucketNothi
 	r := newRig(t, o)
 	r.data = make([]byte, 50_000_000)
 	r.random.Read(r.data)
-	r.blobs = []stripe.Blob{r.NewBlob(stripe.NewContentID(), int64(len(r.data)))}
+	r.blobs = []stripe.Blob{r.Writer.NewBlob(stripe.NewContentID(), int64(len(r.data)))}
 	var paused atomic.Int64
 	first, second, outcome := make(chan struct{}), make(chan struct{}), make(chan error)
 	body := io.MultiReader(
 		bytes.NewReader(r.data[:1_000_000]), pause{&paused, first},
 		bytes.NewReader(r.data[1_000_000:9_000_000]), pause{&paused, second}, bytes.NewReader(r.data[9_000_000:]))
-	go func() { outcome <- r.Write(t.Context(), r.blobs[0], datapath.Writer{}, body) }()
+	go func() { outcome <- r.Writer.Write(t.Context(), r.blobs[0], writing.Options{}, body) }()
 	r.eventually("it has stalled in its first stripe", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 2_000_000), datapath.Writer{}, r.random))
+	r.must(r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 2_000_000), writing.Options{}, r.random))
 	calls := r.bucket.Calls()
 	close(first)
 	r.eventually("it has stalled in its fourth stripe", func() bool { return paused.Load() == 2 })
@@ -84,13 +87,13 @@ func newStalledRig(t *testing.T, dir string, cores *turns.Line, sent func()) (r 
 	logger := slog.New(slog.DiscardHandler)
 	r = &rig{T: t, Tier: datapath.New(datapath.Config{
 		Spool: &spool.Disk{Dir: dir, Limit: 1 << 30}, Cores: cores, MemoryLimit: 15 << 20, Shape: usual().shape, Logger: logger, Bucket: backingtest.New(),
-		Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}}, Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)},
+		Hub: link.New(link.Config{Logger: logger}), Directory: noInstances{&directory{}}, Peers: reading.Peers{Server: rpc.NewServer(clusterSecret)},
 	})}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	body, sender := io.Pipe()
 	outcome := make(chan error)
 	go func() {
-		err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 4*coldSize), datapath.Writer{}, body)
+		err := r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 4*coldSize), writing.Options{}, body)
 		body.Close()
 		outcome <- err
 	}()
@@ -107,7 +110,7 @@ func (r *rig) writeTogether() {
 	var writers sync.WaitGroup
 	for range 3 {
 		writers.Go(func() {
-			if err := r.Write(r.Context(), r.NewBlob(stripe.NewContentID(), coldSize), datapath.Writer{}, bytes.NewReader(make([]byte, coldSize))); err != nil {
+			if err := r.Writer.Write(r.Context(), r.Writer.NewBlob(stripe.NewContentID(), coldSize), writing.Options{}, bytes.NewReader(make([]byte, coldSize))); err != nil {
 				r.Error(err)
 			}
 		})
@@ -119,7 +122,7 @@ func TestAPromptWriteDoesNotFailForAScratchFolderThatHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, finish := newStalledRig(t, filepath.Join(t.TempDir(), "gone"), nil, func() {})
 		r.writeTogether()
-		if err := finish(); !errors.Is(err, datapath.ErrBusy) {
+		if err := finish(); !errors.Is(err, limits.ErrBusy) {
 			t.Errorf("the stalled write got %v", err)
 		}
 		r.settle()
@@ -142,7 +145,7 @@ func TestAWriteThatIsReadBackFromTheDiskOnFullCoresIsAnsweredInTime(t *testing.T
 		r.writeTogether()
 		cores.Enter(0)
 		err := finish()
-		if waited := time.Since(lastByte); waited >= 30*time.Second || !errors.Is(err, datapath.ErrBusy) {
+		if waited := time.Since(lastByte); waited >= 30*time.Second || !errors.Is(err, limits.ErrBusy) {
 			t.Errorf("after %v it got %v", waited, err)
 		}
 		r.settle()

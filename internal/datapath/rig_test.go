@@ -15,7 +15,9 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/link/linktest"
@@ -130,7 +132,7 @@ type options struct {
 	disk          int64
 	diskDir       string
 	linkRate      float64
-	linked        datapath.Linked
+	linked        reading.Linked
 	batches       bool // otherwise new stripes leave for instances at once, which keeps tests quick
 }
 
@@ -170,7 +172,7 @@ func newRigOn(t *testing.T, bucket *backingtest.Fake, o options, sizes ...int64)
 	r.settle()
 	// On a crowded machine, or with little memory, a stripe may miss the instances while it is young.
 	for s := range r.directory.lacking.Range {
-		r.must(r.Restore(t.Context(), s.(stripe.Stripe)))
+		r.must(r.Placer.Restore(t.Context(), s.(stripe.Stripe)))
 	}
 	r.settle()
 	return r
@@ -179,9 +181,9 @@ func newRigOn(t *testing.T, bucket *backingtest.Fake, o options, sizes ...int64)
 // write adds blobs to the rig's object.
 func (r *rig) write(sizes ...int64) {
 	for _, size := range sizes {
-		blob, b := r.NewBlob(stripe.NewContentID(), size), make([]byte, size)
+		blob, b := r.Writer.NewBlob(stripe.NewContentID(), size), make([]byte, size)
 		r.random.Read(b)
-		r.must(r.Write(r.Context(), blob, datapath.Writer{}, bytes.NewReader(b)))
+		r.must(r.Writer.Write(r.Context(), blob, writing.Options{}, bytes.NewReader(b)))
 		r.blobs, r.data = append(r.blobs, blob), append(r.data, b...)
 	}
 }
@@ -200,7 +202,7 @@ func (r *rig) addGateway() gateway {
 	r.must(err)
 	listener, err := n.ListenForNodes("127.0.0.1:0")
 	r.must(err)
-	peers := datapath.Peers{Address: listener.Addr().String(), Server: rpc.NewServer(clusterSecret), Client: rpc.NewClient(n, clusterSecret)}
+	peers := reading.Peers{Address: listener.Addr().String(), Server: rpc.NewServer(clusterSecret), Client: rpc.NewClient(n, clusterSecret)}
 	hub, _ := r.platform.NewHub()
 	o := r.options
 	g := gateway{hub: hub, address: peers.Address, Tier: datapath.New(datapath.Config{
@@ -208,7 +210,7 @@ func (r *rig) addGateway() gateway {
 		HearsEvictions: o.hearsEvictions, LinkRate: o.linkRate, MemoryLimit: o.memory, CacheSize: o.cache, Spool: &spool.Disk{Dir: cmp.Or(o.diskDir, r.TempDir()), Limit: o.disk}, Logger: slog.New(slog.DiscardHandler),
 	})}
 	if !o.batches {
-		g.Drain()
+		g.Placer.Drain()
 	}
 	go peers.Server.Serve(r.Context(), listener)
 	r.Cleanup(peers.Client.Close)
@@ -247,7 +249,7 @@ func (r *rig) settle() {
 }
 
 func (r *rig) read(offset, length int64) error {
-	s, err := r.Open(r.Context(), r.blobs, offset, length, datapath.Intent{Skim: offset%2 == 1})
+	s, err := r.Reader.Open(r.Context(), r.blobs, offset, length, reading.Intent{Skim: offset%2 == 1})
 	if err != nil {
 		return err
 	}

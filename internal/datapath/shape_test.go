@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -25,7 +25,7 @@ func TestOnlyLaterPartsAndLargeBlobsChangeShape(t *testing.T) {
 		"an odd number":           {stripe.Shape{Data: 9, Rows: 64}, 1, 2, 8 << 20, stripe.Shape{Data: 5, Rows: 128}},
 		"chunks that cannot grow": {stripe.Shape{Data: 10, Rows: 200}, 1, 2, 8 << 20, stripe.Shape{Data: 10, Rows: 200}},
 	} {
-		if got := (datapath.Shapes{Full: c.full, WideParts: c.wide, Largest: 64 << 20}).Of(c.part, c.size); got != c.want {
+		if got := (writing.Shapes{Full: c.full, WideParts: c.wide, Largest: 64 << 20}).Of(c.part, c.size); got != c.want {
 			t.Errorf("%s has the shape %v, not %v", name, got, c.want)
 		}
 	}
@@ -36,12 +36,12 @@ func TestPartsOfBothShapesAreOneObject(t *testing.T) {
 	full := stripe.Shape{Data: 10, Rows: 64}
 	r, content := newRig(t, options{shape: full, parity: 2, slots: 12, memory: 1 << 30}), stripe.NewContentID()
 	for i, size := range []int64{5 << 20, 8 << 20, 5<<20 + 1, 11 << 20, 70_001} {
-		blob, b := stripe.NewPart(content, i+1, size, r.PartShape(i+1, size)), make([]byte, size)
+		blob, b := stripe.NewPart(content, i+1, size, r.Writer.PartShape(i+1, size)), make([]byte, size)
 		if i == 2 {
 			blob.Shape = full
 		}
 		r.random.Read(b)
-		r.must(r.Write(t.Context(), blob, datapath.Writer{}, bytes.NewReader(b)))
+		r.must(r.Writer.Write(t.Context(), blob, writing.Options{}, bytes.NewReader(b)))
 		r.blobs, r.data = append(r.blobs, blob), append(r.data, b...)
 	}
 	r.settle()

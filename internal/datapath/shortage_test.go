@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 )
 
 func TestMemoryIsShortOnlyWhileARequestWaitsForIt(t *testing.T) {
@@ -14,15 +14,15 @@ func TestMemoryIsShortOnlyWhileARequestWaitsForIt(t *testing.T) {
 	o := usual()
 	o.memory = 128 << 20
 	r := newRig(t, o, slices.Repeat([]int64{size}, readers)...)
-	opened := make(chan *datapath.Stream)
+	opened := make(chan *reading.Stream)
 	open := func(i int64) {
-		s, err := r.Open(t.Context(), r.blobs, i*size, size, datapath.Intent{})
+		s, err := r.Reader.Open(t.Context(), r.blobs, i*size, size, reading.Intent{})
 		if err != nil {
 			t.Error(err)
 		}
 		opened <- s
 	}
-	finish := func(s *datapath.Stream) {
+	finish := func(s *reading.Stream) {
 		_, err := s.WriteTo(io.Discard)
 		r.must(errors.Join(err, s.Close()))
 	}

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -50,7 +52,7 @@ func TestStalledReadersHoldLittleMemoryAndThenGetTheirBytes(t *testing.T) {
 			var crowd sync.WaitGroup
 			for i := range readers {
 				crowd.Go(func() {
-					s, err := r.Open(t.Context(), r.blobs, int64(i*apart), length, datapath.Intent{})
+					s, err := r.Reader.Open(t.Context(), r.blobs, int64(i*apart), length, reading.Intent{})
 					if err != nil {
 						t.Error(err)
 						return
@@ -85,10 +87,10 @@ func TestAStreamThatIsNotReadIsSpooledOnlyWhenMemoryIsShort(t *testing.T) {
 	o := usual()
 	o.memory = 128 << 20
 	r := newRig(t, o, slices.Repeat([]int64{size}, short)...)
-	var streams []*datapath.Stream
+	var streams []*reading.Stream
 	openUpTo := func(count int) {
 		for len(streams) < count {
-			s, err := r.Open(t.Context(), r.blobs, int64(len(streams)*size), size, datapath.Intent{})
+			s, err := r.Reader.Open(t.Context(), r.blobs, int64(len(streams)*size), size, reading.Intent{})
 			r.must(err)
 			t.Cleanup(func() { s.Close() })
 			streams = append(streams, s)
@@ -127,9 +129,9 @@ func halveScratchFiles(t *testing.T, dir string) {
 }
 
 func TestBytesThatTheScratchDiskLosesAreFetchedAgain(t *testing.T) {
-	for name, take := range map[string]func(*datapath.Stream, *bytes.Buffer) (int64, error){
-		"Read":    func(s *datapath.Stream, to *bytes.Buffer) (int64, error) { return to.ReadFrom(s) },
-		"WriteTo": func(s *datapath.Stream, to *bytes.Buffer) (int64, error) { return s.WriteTo(to) },
+	for name, take := range map[string]func(*reading.Stream, *bytes.Buffer) (int64, error){
+		"Read":    func(s *reading.Stream, to *bytes.Buffer) (int64, error) { return to.ReadFrom(s) },
+		"WriteTo": func(s *reading.Stream, to *bytes.Buffer) (int64, error) { return s.WriteTo(to) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,9 +139,9 @@ func TestBytesThatTheScratchDiskLosesAreFetchedAgain(t *testing.T) {
 			o := usual()
 			o.memory, o.diskDir = 128<<20, t.TempDir()
 			r := newRig(t, o, slices.Repeat([]int64{size / 2}, 2*readers)...)
-			var streams []*datapath.Stream
+			var streams []*reading.Stream
 			for i := range readers {
-				s, err := r.Open(t.Context(), r.blobs, int64(i*size+skipped), size-skipped, datapath.Intent{})
+				s, err := r.Reader.Open(t.Context(), r.blobs, int64(i*size+skipped), size-skipped, reading.Intent{})
 				r.must(err)
 				defer s.Close()
 				streams = append(streams, s)
@@ -182,8 +184,8 @@ func stallWriters(r *rig, writers int) (finish func() ([]stripe.Blob, []error)) 
 	for i := range writers {
 		at := i * (len(r.data) - 1) / (writers - 1)
 		body := io.MultiReader(bytes.NewReader(r.data[:at]), pause{&paused, resume}, bytes.NewReader(r.data[at:]))
-		blobs[i] = r.NewBlob(stripe.NewContentID(), int64(len(r.data)))
-		crowd.Go(func() { errs[i] = r.Write(r.Context(), blobs[i], datapath.Writer{}, body) })
+		blobs[i] = r.Writer.NewBlob(stripe.NewContentID(), int64(len(r.data)))
+		crowd.Go(func() { errs[i] = r.Writer.Write(r.Context(), blobs[i], writing.Options{}, body) })
 	}
 	r.eventually("all have stalled", func() bool { return paused.Load() == int64(writers) })
 	return func() ([]stripe.Blob, []error) {
@@ -199,7 +201,7 @@ func TestStalledWritersLetOthersPassAndThenStoreTheirBytes(t *testing.T) {
 	o.memory, o.slots = 50<<20, 0 // room for four stripes
 	r := newRig(t, o, 4_000_000)
 	finish := stallWriters(r, 20)
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, r.random))
+	r.must(r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 6_000_000), writing.Options{}, r.random))
 	if r.Stats().Spool.UsedBytes == 0 {
 		t.Error("nothing went to the disk")
 	}
@@ -221,12 +223,12 @@ func TestWithNoDiskAStalledWriterIsRefusedSoThatOthersPass(t *testing.T) {
 	resume, outcome := make(chan struct{}), make(chan error)
 	body := io.MultiReader(bytes.NewReader(make([]byte, 900_000)), pause{&paused, resume}, bytes.NewReader(make([]byte, 100_000)))
 	go func() {
-		outcome <- r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), datapath.Writer{}, body)
+		outcome <- r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 1_000_000), writing.Options{}, body)
 	}()
 	r.eventually("it has stalled", func() bool { return paused.Load() == 1 })
-	r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1_000_000), datapath.Writer{}, r.random))
+	r.must(r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 1_000_000), writing.Options{}, r.random))
 	close(resume)
-	if err := <-outcome; !errors.Is(err, datapath.ErrBusy) {
+	if err := <-outcome; !errors.Is(err, limits.ErrBusy) {
 		t.Errorf("the stalled write got %v", err)
 	}
 	r.settle()
@@ -241,7 +243,7 @@ func TestAStreamThatTurnsColdInACrowdCanBeAbandoned(t *testing.T) {
 	r := newRig(t, o)
 	r.bucket.SetHook(func(backingtest.Call) (none backingtest.Fault) { <-t.Context().Done(); return none })
 	open := func(ctx context.Context) error {
-		_, err := r.Open(ctx, []stripe.Blob{r.NewBlob(stripe.NewContentID(), size)}, 0, size, datapath.Intent{})
+		_, err := r.Reader.Open(ctx, []stripe.Blob{r.Writer.NewBlob(stripe.NewContentID(), size)}, 0, size, reading.Intent{})
 		return err
 	}
 	ctx, hangUp := context.WithCancel(t.Context())
@@ -269,7 +271,7 @@ func TestAClientIsNotSlowWhileItsBytesWaitForTheCores(t *testing.T) {
 	r := newRig(t, usual(), sharedSize)
 	var looks atomic.Int64
 	var clientsFault atomic.Bool
-	s, err := r.Open(t.Context(), r.blobs, 0, sharedSize, datapath.Intent{AwaitsCores: func() bool { looks.Add(1); return !clientsFault.Load() }})
+	s, err := r.Reader.Open(t.Context(), r.blobs, 0, sharedSize, reading.Intent{AwaitsCores: func() bool { looks.Add(1); return !clientsFault.Load() }})
 	r.must(err)
 	defer s.Close()
 	r.eventually("it has been looked at twice", func() bool { return looks.Load() >= 2 })

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -18,7 +18,7 @@ func TestNobodyWaitsForASlowPlatformUnlessTheBucketFails(t *testing.T) {
 	r = r.through(g)
 	write := func() time.Duration {
 		began := time.Now()
-		r.must(r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), int64(len(r.data))), datapath.Writer{}, bytes.NewReader(r.data)))
+		r.must(r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), int64(len(r.data))), writing.Options{}, bytes.NewReader(r.data)))
 		return time.Since(began)
 	}
 	racesBucket := func() bool {

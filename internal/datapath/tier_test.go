@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link/linktest"
 	"mayfly/internal/fleet/wire"
@@ -81,7 +83,7 @@ func TestCorruptParityNeverReachesTheReader(t *testing.T) {
 		t.Fatalf("blamed columns %v", blamed)
 	}
 	r.breakBucket()
-	if err := r.readAll(); !errors.Is(err, datapath.ErrUnavailable) {
+	if err := r.readAll(); !errors.Is(err, limits.ErrUnavailable) {
 		t.Fatalf("with nothing right to read, got %v", err)
 	}
 }
@@ -94,7 +96,7 @@ func TestAReadFallsBackToTheBucketInMidStream(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, usual(), 12_000_000)
-			s, err := r.Open(t.Context(), r.blobs, 0, 12_000_000, datapath.Intent{Skim: true})
+			s, err := r.Reader.Open(t.Context(), r.blobs, 0, 12_000_000, reading.Intent{Skim: true})
 			r.must(err)
 			defer s.Close()
 			for slot := range wire.Slot(6) {
@@ -110,7 +112,7 @@ func TestAReadFallsBackToTheBucketInMidStream(t *testing.T) {
 
 func TestAMissComesBackIntoMemory(t *testing.T) {
 	r := newRig(t, usual(), 2_000_000)
-	r.Forget(r.blobs)
+	r.Writer.Forget(r.blobs)
 	r.must(r.readAll())
 	r.eventually("the stripe is placed", func() bool {
 		location, _ := r.directory.Locate(t.Context(), r.blobs[0].Stripe(0), true)
@@ -122,7 +124,7 @@ func TestAMissComesBackIntoMemory(t *testing.T) {
 
 func TestAnAbandonedSkimFetchesLittle(t *testing.T) {
 	r := newRig(t, usual(), 20_000_000)
-	s, err := r.Open(t.Context(), r.blobs, 1_000_001, 18_999_999, datapath.Intent{Skim: true})
+	s, err := r.Reader.Open(t.Context(), r.blobs, 1_000_001, 18_999_999, reading.Intent{Skim: true})
 	r.must(err)
 	_, err = io.ReadFull(s, make([]byte, 50_000))
 	r.must(err)
@@ -138,8 +140,8 @@ func TestAWriteFailsIfAnyOfItsSegmentsDoes(t *testing.T) {
 		for n := 1; n <= 3; n++ {
 			r := newRig(t, usual())
 			r.bucket.SetHook(backingtest.Nth(n, fault))
-			err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, r.random)
-			if !errors.Is(err, datapath.ErrUnavailable) && !errors.Is(err, datapath.ErrBusy) {
+			err := r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 6_000_000), writing.Options{}, r.random)
+			if !errors.Is(err, limits.ErrUnavailable) && !errors.Is(err, limits.ErrBusy) {
 				t.Fatalf("fault %v at call %d: got %v", fault, n, err)
 			}
 			r.settle()
@@ -150,7 +152,7 @@ func TestAWriteFailsIfAnyOfItsSegmentsDoes(t *testing.T) {
 func TestAShortBodyFailsTheWrite(t *testing.T) {
 	r := newRig(t, usual())
 	for _, sent := range []int64{0, 2_000_000, 5_999_999} {
-		err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 6_000_000), datapath.Writer{}, io.LimitReader(r.random, sent))
+		err := r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), 6_000_000), writing.Options{}, io.LimitReader(r.random, sent))
 		if !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("after %d bytes got %v", sent, err)
 		}
@@ -167,7 +169,7 @@ func TestNoWriteIsRefusedForWantOfInstances(t *testing.T) {
 	for range 12 {
 		writers.Go(func() {
 			const size = 2_500_000
-			if err := r.Write(t.Context(), r.NewBlob(stripe.NewContentID(), size), datapath.Writer{}, bytes.NewReader(make([]byte, size))); err != nil {
+			if err := r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), size), writing.Options{}, bytes.NewReader(make([]byte, size))); err != nil {
 				t.Error(err)
 			}
 		})
@@ -193,7 +195,7 @@ func TestStalledReadersGiveUpTheirReadAheadToOthers(t *testing.T) {
 	var stalled sync.WaitGroup
 	for i := range int64(readers) {
 		offset := i * apart
-		s, err := r.Open(ctx, r.blobs, offset, readers*apart-offset, datapath.Intent{})
+		s, err := r.Reader.Open(ctx, r.blobs, offset, readers*apart-offset, reading.Intent{})
 		r.must(err)
 		stalled.Go(func() {
 			defer s.Close()
@@ -210,7 +212,7 @@ func TestRangesOfAColdStripeShareOneFetch(t *testing.T) {
 	o := usual()
 	o.shape, o.slots = stripe.Shape{Data: 10, Rows: 64}, 0
 	r := newRig(t, o, 10_000_000)
-	r.Forget(r.blobs)
+	r.Writer.Forget(r.blobs)
 	open, before := make(chan struct{}), r.bucket.Calls()
 	r.bucket.SetHook(func(backingtest.Call) (none backingtest.Fault) { <-open; return none })
 	var readers sync.WaitGroup

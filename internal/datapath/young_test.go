@@ -14,6 +14,9 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/placing"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/stripe"
@@ -51,7 +54,7 @@ func newFakeClockRigWithCache(t *testing.T, d *placements, memory, cache int64) 
 	r := &rig{T: t, directory: d.directory, bucket: backingtest.New(), random: rand.NewChaCha8([32]byte{1})}
 	r.Tier = datapath.New(datapath.Config{
 		Bucket: r.bucket, Hub: link.New(link.Config{Logger: logger}), Directory: d,
-		Peers: datapath.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: memory, CacheSize: cache, Logger: logger,
+		Peers: reading.Peers{Server: rpc.NewServer(clusterSecret)}, Shape: usual().shape, MemoryLimit: memory, CacheSize: cache, Logger: logger,
 	})
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	return r
@@ -72,7 +75,7 @@ func TestANewStripeIsServedOnItsWayToInstancesForTwoSecondsAtMost(t *testing.T) 
 		if s := r.Stats(); s.YoungBytes+s.CachedBytes+s.ReadBuffers != 0 {
 			t.Errorf("a gateway with no cache still has bytes: %+v", s)
 		}
-		if err := r.readAll(); !errors.Is(err, datapath.ErrUnavailable) {
+		if err := r.readAll(); !errors.Is(err, limits.ErrUnavailable) {
 			t.Errorf("after 2 s, got %v", err)
 		}
 	})
@@ -111,7 +114,7 @@ func TestNewStripesArePlacedInBatches(t *testing.T) {
 			r.write(1000)
 			time.Sleep(seconds * time.Second / stripes)
 		}
-		time.Sleep(datapath.YoungLife)
+		time.Sleep(placing.YoungLife)
 		synctest.Wait()
 		placed := len(d.times)
 		if batches := len(slices.Compact(d.times)); placed != stripes || batches > seconds+2 {
@@ -139,7 +142,7 @@ func TestYoungStripesMayTakeHalfOfALargeCacheAndStayLonger(t *testing.T) {
 		const cache, stripes, size = 32 << 20, 20, 1 << 20
 		r := newFakeClockRigWithCache(t, &placements{hangs: true}, 2*cache, cache)
 		r.write(slices.Repeat([]int64{size}, stripes)...)
-		time.Sleep(datapath.YoungLife + time.Second)
+		time.Sleep(placing.YoungLife + time.Second)
 		if s := r.Stats(); s.YoungBytes < cache/2-2*size || s.YoungBytes > cache/2 || s.CachedBytes < s.YoungBytes || s.CachedBytes > cache {
 			t.Errorf("%d bytes are young, and %d cached", s.YoungBytes, s.CachedBytes)
 		}
@@ -155,7 +158,7 @@ func TestADrainingGatewayPutsItsYoungStripesIntoInstances(t *testing.T) {
 	o.batches = true
 	r := newRig(t, o)
 	r.write(200_000)
-	r.Drain()
+	r.Placer.Drain()
 	if young := r.Stats().YoungBytes; young != 0 {
 		t.Fatalf("%d bytes are still young", young)
 	}
@@ -183,7 +186,7 @@ func TestAStripeThatIsWrittenElsewhereGoesToItsHome(t *testing.T) {
 	if fetched := home.Stats().MemoryBytes; fetched != 0 {
 		t.Errorf("the home fetched %d bytes", fetched)
 	}
-	home.EmptyCache()
+	home.Reader.EmptyCache()
 	writer.must(writer.readAll()) // so the home has put it into instances
 }
 
@@ -194,12 +197,12 @@ func TestAnEvictionReachesYoungAndCachedStripes(t *testing.T) {
 		r := newRig(t, o)
 		r.directory.stuck = true
 		r.write(sharedSize)
-		r.must(r.addGateway().EvictAt(t.Context(), *r.directory.home.Load(), r.blobs[0].Stripe(0)))
+		r.must(r.addGateway().Placer.EvictAt(t.Context(), *r.directory.home.Load(), r.blobs[0].Stripe(0)))
 		if s := r.Stats(); s.YoungBytes+s.CachedBytes+s.ReadBuffers != 0 {
 			t.Errorf("with a cache of %d, bytes are left: %+v", cache, s)
 		}
 		r.breakBucket()
-		if err := r.readAll(); !errors.Is(err, datapath.ErrUnavailable) {
+		if err := r.readAll(); !errors.Is(err, limits.ErrUnavailable) {
 			t.Errorf("with a cache of %d, got %v", cache, err)
 		}
 	}

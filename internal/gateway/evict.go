@@ -44,7 +44,7 @@ func (g *gateway) evictFromGateways(ctx context.Context, s stripe.Stripe) error 
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, evictTimeout)
 				defer cancel()
-				if err := g.tier.EvictAt(ctx, member.Peer, s); err != nil {
+				if err := g.tier.Placer.EvictAt(ctx, member.Peer, s); err != nil {
 					return fmt.Errorf("%s has not confirmed that it dropped it: try again (%w)", member.Name, err)
 				}
 				return nil

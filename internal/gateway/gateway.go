@@ -30,6 +30,7 @@ import (
 	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/ledger"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
@@ -226,12 +227,12 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	g.tier = datapath.New(datapath.Config{
 		Bucket: g.bucket, Linked: g.linked, Hub: g.hub, Directory: g.keeper, Shape: c.shape(), Key: c.cellKey(), WideParts: wideParts,
 		LinkRate: c.linkRate(), MemoryLimit: int64(c.MemoryLimit), CacheSize: c.cacheSize(),
-		Peers: datapath.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
+		Peers: reading.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
 		HearsEvictions: g.roster.Registered,
 	})
-	g.roster.OnRejoin = g.tier.EmptyCache // it may have missed evictions
+	g.roster.OnRejoin = g.tier.Reader.EmptyCache // it may have missed evictions
 	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)
 	return nil
 }
@@ -243,11 +244,11 @@ func (g *gateway) buildStore() {
 	g.commits = commitlog.New(commitlog.Config{
 		Catalog: g.catalog, Bucket: g.bucket, Unguarded: g.unguarded, Direct: g.direct, Trip: g.way.Trip,
 		Members:   commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
-		OnRelease: g.tier.Forget, Logger: g.logger,
+		OnRelease: g.tier.Writer.Forget, Logger: g.logger,
 	})
 	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Term: g.etcd.Term, Logger: g.logger})
 	g.watchdog = g.upkeep.NewWatchdog()
-	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Tier: g.tier, AskLeader: g.confirm}, Clock: g.clock})
+	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, AskLeader: g.confirm}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Upkeep: g.upkeep, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
@@ -280,7 +281,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: accounts, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		AllowWrite: g.lifecycle.AllowWrite, Memory: g.memory, Admits: g.tier.Admits, Sheds: g.tier.Sheds, KMS: g.kms,
+		AllowWrite: g.lifecycle.AllowWrite, Memory: g.memory, Admits: g.tier.Shedder.Admits, Sheds: g.tier.Shedder.Sheds, KMS: g.kms,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})

@@ -32,8 +32,8 @@ func (g *gateway) buildLinks(ctx context.Context) (err error) {
 			return g.store.ReplaceNote(ctx, name, old, text)
 		},
 		// The tier is built later, because it reads from the links.
-		Shape: func(size int64) stripe.Shape { return g.tier.PartShape(1, size) },
-		Pace:  func(ctx context.Context, bytes int64) { g.tier.PassThrough(ctx, bytes) },
+		Shape: func(size int64) stripe.Shape { return g.tier.Writer.PartShape(1, size) },
+		Pace:  func(ctx context.Context, bytes int64) { g.tier.Shared.PassThrough(ctx, bytes) },
 	}
 	if path := g.config.Clients.LinkedBuckets; path != "" {
 		config.Links, err = linked.Load(path)

@@ -71,7 +71,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.roster.Run))
 	parts.Go(func() error { return g.peerServer.Serve(ctx, l.peer) })
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
-	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier) }))
+	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier.Placer) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(g.onceAdmitted(ctx, g.upkeep.Run))
 	parts.Go(g.onceAdmitted(ctx, g.collector.Run))
@@ -84,7 +84,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.watchBucket(ctx) })
 	parts.Go(func() error { return g.watchdog.Run(ctx) })
 	parts.Go(func() error { return g.s3.Users().Watch(ctx, g.config.Clients.UsersFile) })
-	parts.Go(func() error { return g.tier.WatchLoad(ctx) })
+	parts.Go(func() error { return g.tier.Shedder.WatchLoad(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
 	parts.Go(func() error { return g.survey.Watch(ctx) })
@@ -94,7 +94,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	accepting, stopAccepting := context.WithCancel(ctx)
 	parts.Go(func() error {
 		defer drained()
-		defer g.tier.Drain()
+		defer g.tier.Placer.Drain()
 		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
 	})
 	select {
@@ -112,7 +112,7 @@ func (g *gateway) handOver(ctx context.Context) {
 	g.draining.Store(true)
 	noticed := time.After(g.drainDelay())
 	g.roster.Drain()
-	g.tier.Drain()
+	g.tier.Placer.Drain()
 	ctx, cancel := context.WithTimeout(ctx, handoverLimit)
 	defer cancel()
 	if err := g.keeper.Drain(ctx); err != nil {

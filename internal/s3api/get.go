@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/cluster/network/nonblock"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/clientconn"
@@ -82,7 +82,7 @@ func (c *call) intent(v object.Version, part span) store.Intent {
 
 // directIntent is for bytes that all leave through this gateway.
 func (c *call) directIntent(v object.Version, part span) store.Intent {
-	return datapath.DirectIntent(v.Size, part.length, c.skims(part))
+	return reading.DirectIntent(v.Size, part.length, c.skims(part))
 }
 
 // openForClient opens a stream that sendBody will write to the request's connection.

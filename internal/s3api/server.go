@@ -82,9 +82,9 @@ type Config struct {
 	Memory *ledger.Ledger
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
-	// Admits, if set, is asked before each request of a client, and may wait. See datapath.Tier.Admits.
+	// Admits, if set, is asked before each request of a client, and may wait. See limits.Shedder.Admits.
 	Admits func(ctx context.Context, write, begun bool) bool
-	// Sheds, if set, is asked before each large transfer. See datapath.Tier.Sheds.
+	// Sheds, if set, is asked before each large transfer. See limits.Shedder.Sheds.
 	Sheds  func(user string, write, begun bool) bool
 	Users  []users.User // until Server.Users is given a newer version of their file
 	Region string

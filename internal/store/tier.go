@@ -6,26 +6,28 @@ import (
 	"fmt"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 // Intent is what is known of the client of a read. The zero value is an ordinary client.
-type Intent = datapath.Intent
+type Intent = reading.Intent
 
 // Writer is what is known of a blob's writer.
-type Writer = datapath.Writer
+type Writer = writing.Options
 
 // IntentOf describes a client that asks for length bytes of an object. skim says that it
 // will probably hang up early.
 func IntentOf(objectSize, length int64, skim bool) Intent {
-	return Intent{Skim: skim, Slack: datapath.SlackOf(objectSize, length)}
+	return Intent{Skim: skim, Slack: reading.SlackOf(objectSize, length)}
 }
 
 // MemoryTier is the real Tier.
 type MemoryTier struct {
-	*datapath.Tier
+	*writing.Writer
+	*reading.Reader
 	// AskLeader returns nil if the catalog's leader finds a blob's segments, or need not look. See identity.Node.Confirm.
 	AskLeader func(ctx context.Context, blob stripe.Blob, witnessed bool) error
 }
@@ -44,7 +46,7 @@ func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob, witnessed boo
 
 // Open implements Tier.
 func (m MemoryTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error) {
-	stream, err := m.Tier.Open(ctx, blobs, offset, length, intent)
+	stream, err := m.Reader.Open(ctx, blobs, offset, length, intent)
 	if err != nil {
 		return nil, err
 	}

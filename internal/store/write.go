@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -109,7 +109,7 @@ func (w *Write) storeAndCommit(ctx context.Context, part object.Part, body Body,
 	if err != nil {
 		c.withdraw()
 		s.tier.Forget(blobs)
-		if !errors.Is(err, datapath.ErrNothingSent) {
+		if !errors.Is(err, writing.ErrNothingSent) {
 			s.abandon(blobs)
 		}
 		return object.Part{}, catalog.Result{}, fmt.Errorf("storing the body: %w", err)

@@ -52,12 +52,12 @@ func TestTheCheckerCatches(t *testing.T) {
 	all := []checkedBug{
 		{"acknowledging before the bucket has the data", bug{"internal/store/tier.go",
 			"// Intent is what is known", `import "io"
-			func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by datapath.Writer, body io.Reader) error {
+			func (m MemoryTier) Write(ctx context.Context, blob stripe.Blob, by writing.Options, body io.Reader) error {
 				kept := make([]byte, blob.Size)
 				if _, err := io.ReadFull(body, kept); err != nil { return err }
 				later, sender := io.Pipe()
 				go func() { sender.Write(kept); sender.Close() }()
-				go func() { m.Tier.Write(context.WithoutCancel(ctx), blob, by, later); later.Close() }()
+				go func() { m.Writer.Write(context.WithoutCancel(ctx), blob, by, later); later.Close() }()
 				return nil
 			}
 			// Intent is what is known`},

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
@@ -133,7 +134,7 @@ func (e emitter) tier(t datapath.Stats) {
 	e.counter("shared_bytes_total", "Object bytes taken from other gateways, in place of a fetch.", float64(t.PeerBytes))
 	e.counter("bypassed_bytes_total", "Object bytes fetched here because the gateway that should have sent them had a full link.", float64(t.BypassedBytes))
 	for miss, n := range t.MissedBytes {
-		e.with("reason", datapath.Miss(miss).String()).counter("missed_bytes_total", "Fetched bytes that came from the bucket, by why.", float64(n))
+		e.with("reason", reading.Miss(miss).String()).counter("missed_bytes_total", "Fetched bytes that came from the bucket, by why.", float64(n))
 	}
 	for event, n := range map[string]int64{"decoded": t.Decoded, "corrupt": t.Corrupt, "late": t.Late} {
 		e.with("event", event).counter("fetch_events_total", "Fetches that needed parity, met a bad checksum, or raced the bucket.", float64(n))

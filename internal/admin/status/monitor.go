@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/metadata/commitlog/upkeep"
@@ -52,7 +53,7 @@ type Totals struct {
 
 func (v Vitals) totals() Totals {
 	return Totals{
-		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes - v.Tier.MissedBytes[datapath.Loaded]),
+		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes - v.Tier.MissedBytes[reading.Loaded]),
 		Invocations: float64(v.Links.Invocations - v.Links.Busy - v.Links.Limited),
 		GBSeconds:   v.Links.Awake.Seconds() * float64(v.InstanceMemory) / (1 << 30),
 	}

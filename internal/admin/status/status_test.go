@@ -14,6 +14,7 @@ import (
 	"mayfly/internal/admin/utilisation"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/s3api"
@@ -32,14 +33,14 @@ func TestReportsMergeIntoOneCluster(t *testing.T) {
 		fast.Observe(read(10 * time.Millisecond))
 	}
 	fast.sample(Vitals{
-		Ready: true, Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{MemoryBytes: 300},
+		Ready: true, Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{ReadStats: reading.ReadStats{MemoryBytes: 300}},
 		Links: link.Stats{Awake: 10 * time.Second}, InstanceMemory: 1 << 30,
 	}, time.Second)
 	slow.Observe(read(200 * time.Millisecond))
 	slow.Observe(read(200 * time.Millisecond))
 	slow.Observe(s3api.Served{Operation: "GetObject", Status: 404})
 	slow.Observe(s3api.Served{Operation: "GetObject", Status: 200, Broken: true})
-	slow.sample(Vitals{Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{BucketBytes: 100}}, time.Second)
+	slow.sample(Vitals{Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{ReadStats: reading.ReadStats{BucketBytes: 100}}}, time.Second)
 
 	c := merge([]membership.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}}, []*Report{new(fast.report()), new(slow.report()), nil})
 	if got := c.Traffic; got.ReadRate != 100e6 || got.Reads != 100 || got.ReadP99 != 200 || got.FailureRate != 1 || *got.MemoryShare != 0.75 {
@@ -75,7 +76,7 @@ func TestThePastFallsOutOfTheWindow(t *testing.T) {
 	m := newMonitor()
 	m.Observe(read(time.Second))
 	for range samplesKept + 1 {
-		m.sample(Vitals{Tier: datapath.Stats{MemoryBytes: 1e6}}, time.Second)
+		m.sample(Vitals{Tier: datapath.Stats{ReadStats: reading.ReadStats{MemoryBytes: 1e6}}}, time.Second)
 	}
 	if got := merge([]membership.Gateway{{}}, []*Report{new(m.report())}).Traffic; got != (Traffic{}) {
 		t.Errorf("idle, yet %+v", got)

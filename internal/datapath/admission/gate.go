@@ -119,6 +119,9 @@ func (g *Gate) UnderWay(user string) int64 {
 	return bytes
 }
 
+// Moved is how many bytes the bucket has taken since the start.
+func (g *Gate) Moved() int64 { return g.Stats().UploadedBytes }
+
 // Starved reports whether writers wait for memory though the bucket keeps up.
 // Whoever holds a pass for work that is optional should then leave.
 func (g *Gate) Starved() bool {

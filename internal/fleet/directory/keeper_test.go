@@ -21,6 +21,8 @@ import (
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link/linktest"
@@ -87,7 +89,7 @@ func (c *cluster) start(name string) *gateway {
 		Etcd:  c.etcd, Roster: g.roster, Server: server, Client: rpc.NewClient(n, secret), Hub: hub, Bucket: c.bucket, Logger: logger,
 	})
 	g.tier = datapath.New(datapath.Config{
-		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: datapath.Peers{Address: listener.Addr().String(), Server: server, Client: rpc.NewClient(n, secret)},
+		Bucket: c.bucket, Hub: hub, Directory: g.Keeper, Peers: reading.Peers{Address: listener.Addr().String(), Server: server, Client: rpc.NewClient(n, secret)},
 		Shape: stripe.Shape{Data: 4, Rows: 8}, MemoryLimit: 1 << 30, Logger: logger,
 	})
 
@@ -95,7 +97,7 @@ func (c *cluster) start(name string) *gateway {
 	var listed, running sync.WaitGroup
 	listed.Go(func() { g.roster.Run(c.Context()) })
 	running.Go(func() { server.Serve(ctx, faultyListener{listener, g}) })
-	running.Go(func() { g.Run(ctx, g.tier) })
+	running.Go(func() { g.Run(ctx, g.tier.Placer) })
 	g.crash = func() { cancel(); running.Wait() }
 	c.Cleanup(func() { g.crash(); listed.Wait() })
 	return g
@@ -148,9 +150,9 @@ func (c *cluster) write(g *gateway) {
 	c.Helper()
 	c.data = make([]byte, 8<<20)
 	rand.NewChaCha8([32]byte{}).Read(c.data)
-	c.blob = g.tier.NewBlob(stripe.ContentID{1}, int64(len(c.data)))
+	c.blob = g.tier.Writer.NewBlob(stripe.ContentID{1}, int64(len(c.data)))
 	c.blob.Attempt = 1
-	c.must(g.tier.Write(c.Context(), c.blob, datapath.Writer{}, bytes.NewReader(c.data)))
+	c.must(g.tier.Writer.Write(c.Context(), c.blob, writing.Options{}, bytes.NewReader(c.data)))
 	c.awaitColumns(g, 6)
 }
 
@@ -169,7 +171,7 @@ func (c *cluster) readFromMemory(g *gateway) {
 	c.Helper()
 	c.must(c.bucket.Delete(c.Context(), c.blob.SegmentKeys()...))
 	c.eventually("the blob is read from memory alone", func() bool {
-		stream, err := g.tier.Open(c.Context(), []stripe.Blob{c.blob}, 0, c.blob.Size, datapath.Intent{})
+		stream, err := g.tier.Reader.Open(c.Context(), []stripe.Blob{c.blob}, 0, c.blob.Size, reading.Intent{})
 		if err != nil {
 			return false
 		}
@@ -334,7 +336,7 @@ func TestAWriteThatItsOwnerMissedStillReachesMemory(t *testing.T) {
 	c := newCluster(t)
 	a, b := c.start("a"), c.start("b")
 	c.settle(a, b)
-	c.blob = a.tier.NewBlob(stripe.ContentID{1}, 1<<20)
+	c.blob = a.tier.Writer.NewBlob(stripe.ContentID{1}, 1<<20)
 	for a.Owners()[c.blob.Stripe(0).ID.Position().Shard(2)] != "b" {
 		c.blob.Attempt++
 	}
@@ -342,7 +344,7 @@ func TestAWriteThatItsOwnerMissedStillReachesMemory(t *testing.T) {
 	if _, err := a.Stat(t.Context(), c.blob.Stripe(0)); err == nil { // after this, nothing is sent to it
 		t.Fatal("a silent owner answered")
 	}
-	c.must(a.tier.Write(t.Context(), c.blob, datapath.Writer{}, bytes.NewReader(make([]byte, c.blob.Size))))
+	c.must(a.tier.Writer.Write(t.Context(), c.blob, writing.Options{}, bytes.NewReader(make([]byte, c.blob.Size))))
 	b.unresponsive.Store(false)
 	c.awaitColumns(b, 6)
 }

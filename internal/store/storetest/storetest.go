@@ -18,7 +18,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
@@ -169,11 +169,11 @@ func (Tier) AtHome(blob stripe.Blob) stripe.Blob { return blob }
 
 // PartShape implements store.Tier.
 func (Tier) PartShape(number int, size int64) stripe.Shape {
-	return datapath.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)
+	return writing.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}.Of(number, size)
 }
 
 // Write implements store.Tier.
-func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ datapath.Writer, body io.Reader) error {
+func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ writing.Options, body io.Reader) error {
 	data := make([]byte, blob.Size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return err

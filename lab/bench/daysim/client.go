@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/stripe"
 )
 
@@ -32,7 +32,7 @@ type object struct {
 
 func (w *world) newObject(size int64) *object {
 	o, part := &object{}, cmp.Or(int64(w.PartSize), size)
-	shapes := datapath.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64}, WideParts: w.WideParts, Largest: readAhead}
+	shapes := writing.Shapes{Full: stripe.Shape{Data: dataColumns, Rows: 64}, WideParts: w.WideParts, Largest: readAhead}
 	w.objects++
 	var content stripe.ContentID
 	binary.BigEndian.PutUint64(content[:], w.objects)

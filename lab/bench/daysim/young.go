@@ -1,12 +1,12 @@
 package daysim
 
 import (
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/placing"
 	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
-// A model of datapath/young.go. It is kinder in one way: a home always has room for a new stripe.
+// A model of datapath/placing/young.go. It is kinder in one way: a home always has room for a new stripe.
 
 // youngGeneration is the stripes that their homes still have in memory.
 type youngGeneration struct {
@@ -20,7 +20,7 @@ func (w *world) keep(s stripe.Stripe) {
 	w.young.stripes[s.ID] = true
 	w.young.waiting[home] = append(w.young.waiting[home], s)
 	if len(w.young.waiting[home]) == 1 {
-		w.after(datapath.BatchAge, func() { w.sendBatch(home) })
+		w.after(placing.BatchAge, func() { w.sendBatch(home) })
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
@@ -175,7 +175,7 @@ func (s *site) version(i int, firstStamp uint64) object.Version {
 		parts = int64(s.Parts)
 		v.ETag += "-" + strconv.Itoa(s.Parts)
 	}
-	shapes := datapath.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}
+	shapes := writing.Shapes{Full: stripe.Shape{Data: 10, Rows: 64}}
 	for number, left := 1, v.Size; left > 0; number++ {
 		size := min(v.Size/parts+1, left)
 		left -= size

@@ -1,0 +1,183 @@
+package reading
+
+import (
+	"io"
+	"time"
+
+	"mayfly/internal/base/fair"
+	"mayfly/internal/base/sleep"
+	"mayfly/internal/stripe"
+)
+
+// bucketTries is how often a column is read again after breaking in mid-body.
+const bucketTries = 6
+
+// A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
+const (
+	silentAfter = time.Second
+	silentFor   = 5 * time.Second
+)
+
+// Miss is why bytes were read from the bucket.
+type Miss int
+
+const (
+	// Absent means that memory lacks the stripe, or too much of it.
+	Absent Miss = iota
+	// Unlocated means that the shard's owner did not say in time who holds it.
+	Unlocated
+	// Lost means that more holders failed than parity makes up for.
+	Lost
+	// Late means that the holders were slow.
+	Late
+	// OverBudget means that the budget for instances was used up.
+	OverBudget
+	// Loaded means that no client had asked yet: the stripe was just written in another zone.
+	Loaded
+	// Bypassed means that another gateway could have sent them, but its link was full.
+	Bypassed
+	misses
+)
+
+func (m Miss) String() string {
+	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded", "bypassed"}[m]
+}
+
+// noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket is overloaded
+// (ration.go), and the fetch has no turn there, it marks the fetch as held up. The caller holds f.mu.
+func (f *fetcher) noteNeedOfBucket() {
+	needed := &f.wanted[0].origin.needsBucket
+	if needed.Load() || !f.race.NeedsBucket() {
+		return
+	}
+	needed.Store(true)
+	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe, fair.UserOf(f.ctx))
+}
+
+// watchedBody is the body of a bucket's answer. If bytes arrive long after the answer began, it tells the line that the
+// bucket is slow. Bytes that arrive at once show nothing, since the answer may still stall after them.
+type watchedBody struct {
+	io.Reader
+	opened time.Time
+	line   *bucketLine
+}
+
+func (f *fetcher) watch(body io.Reader) io.Reader {
+	return watchedBody{body, time.Now(), f.lineFor(f.stripe)}
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if n > 0 {
+		b.line.heard.Store(time.Now().UnixNano())
+	}
+	if n > 0 && time.Since(b.opened) > quickTurn {
+		b.line.laboured.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+func (l *bucketLine) heardLately() bool {
+	return time.Since(time.Unix(0, l.heard.Load())) < silentAfter
+}
+
+// isSilent reports whether the bucket sends nothing, though it has been asked.
+func (l *bucketLine) isSilent() bool {
+	return !l.heardLately() && (time.Since(time.Unix(0, l.silent.Load())) < silentFor || l.behind())
+}
+
+// endIfBucketIsSilent watches a try that spares the instances, until it ends.
+func (f *fetcher) endIfBucketIsSilent() {
+	line := f.lineFor(f.stripe)
+	for sleep.For(f.ctx, silentAfter) {
+		if !line.heardLately() {
+			line.silent.Store(time.Now().UnixNano())
+			f.end()
+		}
+	}
+}
+
+// startBucket starts reading one data column of the pieces [from, end). The caller holds f.mu.
+func (f *fetcher) startBucket(column, from, end int) {
+	if !f.bySegments {
+		go f.readBucket(column, from, end, f.miss)
+	} else if segment, _ := f.stripe.FindColumn(column); column == segment.From { // with no holders, the race asks for everything at once
+		go f.readSegment(segment, f.miss)
+	}
+}
+
+// readBucket reads one data column of the pieces [from, end).
+func (f *fetcher) readBucket(column, from, end int, why Miss) {
+	next := from
+	again := true
+	var err error
+	for try := 0; again && try < bucketTries; try++ {
+		next, again, err = f.streamColumn(column, next, end, why)
+	}
+	if err != nil {
+		f.update(func() {
+			f.err = err
+			f.race.BucketFailed(column, next, end)
+		})
+	}
+}
+
+// streamColumn makes one request. It returns the first piece that it did not
+// deliver, and whether another request is worth making.
+func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bool, err error) {
+	segment, chunk := f.stripe.FindColumn(column)
+	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
+	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
+	if err != nil {
+		return next, false, err // the bucket's own wrapper has retried already
+	}
+	defer answer.Close()
+	next, err = f.deliverColumn(f.watch(answer), column, next, end, why)
+	return next, err != nil && f.ctx.Err() == nil, err
+}
+
+// readSegment is readBucket for all of a segment's columns and all of the stripe's pieces, in one request.
+// That takes longer than a request for each column, so it is for fetches that no client has asked for.
+func (f *fetcher) readSegment(segment stripe.Segment, why Miss) {
+	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, 0, segment.Size)
+	if err == nil {
+		defer answer.Close()
+	}
+	for column := segment.From; column < segment.To; column++ {
+		next := 0
+		if err == nil {
+			next, err = f.deliverColumn(answer, column, 0, len(f.wanted), why)
+		}
+		if err != nil {
+			go f.readBucket(column, next, len(f.wanted), why)
+		}
+	}
+}
+
+// deliverColumn gives the race one column of the pieces [next, end), out of a body that
+// begins with the first of them. It returns the first piece that it did not deliver.
+func (f *fetcher) deliverColumn(body io.Reader, column, next, end int, why Miss) (int, error) {
+	offset, _ := f.wanted[next].span.InChunk()
+	for ; next < end; next++ {
+		i := next
+		span := f.wanted[next].span
+		at, size := span.InChunk()
+		_, err := io.CopyN(io.Discard, body, int64(at-offset)) // rows that another job has
+		b := f.shared.Buffers.Get(size)
+		if err == nil {
+			_, err = io.ReadFull(body, b)
+		}
+		if err == nil && !span.Verify(column, b) {
+			err = errCorrupt
+		}
+		if err != nil {
+			f.shared.Buffers.Put(b)
+			return next, err
+		}
+		f.cfg.Key.Adopt(span, column, b)
+		offset = at + size
+		f.fromBucket[why].Add(int64(size))
+		f.update(func() { f.keep(i, column, b, f.race.Delivered(time.Now(), i, column)) })
+	}
+	return end, nil
+}

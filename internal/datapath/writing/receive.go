@@ -1,0 +1,260 @@
+package writing
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/fair"
+	"mayfly/internal/base/pace"
+	"mayfly/internal/base/turns"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/stripe"
+)
+
+// maxSpooled is how much of a slow write is received on the scratch disk before any of it is uploaded.
+//
+// A slow sender may well stop and never come back. Uploading its early stripes at once would cost several times what
+// receiving them did, and a crowd of such senders would take the cores and the bucket from everybody else. This applies
+// if a write's first stripe is evicted, or any stripe of a write that is no longer than maxSpooled. The size is that of
+// the largest usual stripe. See journal/slow-clients.md.
+const maxSpooled = 40 << 20
+
+// intake is one stripe on its way in from a client.
+//
+// It is dealt into columns as it arrives, unless the gate evicts it because its sender
+// is slow. What has arrived then moves to the scratch disk, the rest follows it there,
+// and the whole stripe is dealt when its turn at the bucket has come. An eviction
+// usually finds the receiver blocked on its client, so it runs on a goroutine of its own.
+type intake struct {
+	writer  *Writer
+	stripe  stripe.Stripe
+	jobSize int64 // of the whole write
+	pass    *admission.Pass
+	user    fair.User
+
+	mu      sync.Mutex
+	rows    int           // received so far
+	data    stripe.Grid   // those rows, or
+	spooled *spool.Buffer // their bytes, once evicted
+	err     error         // of the scratch disk
+	ended   bool          // it is too late to evict
+}
+
+// receive reads one stripe from the client, and waits for its turn at the bucket. If it
+// returns no error, the caller must free the columns and end the turn.
+func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (stripe.Grid, error) {
+	in := &intake{writer: w.Writer, stripe: s, jobSize: w.blob.Size, pass: pass, user: fair.UserOf(w.ctx)}
+	defer in.close()
+	if pass.Evicted().Err() != nil {
+		in.evict()
+	} else {
+		defer context.AfterFunc(pass.Evicted(), in.evict)()
+	}
+	var err error
+	if w.ahead != nil && w.ahead.Len() >= int64(s.Size) {
+		err = w.readBack(in, w.body)
+	} else {
+		err = in.readFrom(w.ctx, w.body)
+	}
+	if err == nil {
+		err = in.end()
+	}
+	w.unread = max(0, w.unread-int64(s.Size))
+	ahead := min(w.unread, maxSpooled-int64(s.Size))
+	mayBeLeft := ahead > 0 && (s.ID.Index == 0 || w.blob.Size <= maxSpooled)
+	if err == nil && in.spooled != nil && mayBeLeft {
+		err = w.spoolAhead(ahead)
+	}
+	if err == nil {
+		err = pass.AwaitTurn(w.ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	data, err := w.columnsOf(in)
+	if err != nil {
+		pass.Uploaded(false)
+	}
+	return data, err
+}
+
+// readBack reads a stripe that is on the scratch disk. Each row waits for the cores, and the client sees nothing of it.
+func (w *write) readBack(in *intake, from io.Reader) (err error) {
+	late := w.gate.Stall(w.ctx, func(ctx context.Context) { err = in.readFrom(ctx, from) })
+	return cmp.Or(err, late)
+}
+
+// countedBody tells the link of a body's bytes as they arrive. Counted in advance, the bytes that a
+// crowd of slow senders have only promised would hold up every fetch for seconds.
+type countedBody struct {
+	io.Reader
+	link *pace.Link
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.link.Count(int64(n))
+	return n, err
+}
+
+// spoolAhead receives the next bytes of the body on the scratch disk.
+func (w *write) spoolAhead(size int64) error {
+	w.ahead = w.shared.Spool.NewBufferOf(w.shared.BlockSize())
+	w.ahead.JobSize = w.blob.Size
+	if err := spoolFrom(w.ctx, w.ahead, w.body, size); err != nil {
+		return err
+	}
+	w.unread -= size
+	w.gate.ReceivedEarly(size)
+	w.body = io.MultiReader(w.ahead, w.body)
+	return nil
+}
+
+// spoolFrom reads exactly size bytes of the body straight into the buffer's block. That block is then all the memory
+// that a stalled sender holds here.
+func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64) error {
+	for size > 0 && ctx.Err() == nil {
+		room, err := to.Extend(size)
+		if err == nil {
+			err = fill(room, body)
+		}
+		if err != nil {
+			return err
+		}
+		size -= int64(len(room))
+	}
+	return context.Cause(ctx)
+}
+
+// fill fills bytes from the body, and fails if that ends early.
+func fill(bytes []byte, body io.Reader) error {
+	_, err := io.ReadFull(body, bytes)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return fmt.Errorf("reading the body: %w", err)
+	}
+	return nil
+}
+
+// readFrom reads the stripe a row at a time, which stays in the processor's cache.
+func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
+	for _, row := range in.stripe.Whole().Cut(1) {
+		if ctx.Err() != nil {
+			break
+		}
+		spooled, err := in.onDisk()
+		if err != nil {
+			return err
+		}
+		if spooled != nil {
+			return spoolFrom(ctx, spooled, body, int64(int(in.stripe.Size)-row.Start()))
+		}
+		if err := in.readRow(row, body); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// onDisk returns the stripe's buffer once it has been evicted. Only the receiver uses that from then on.
+func (in *intake) onDisk() (*spool.Buffer, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.spooled, in.err
+}
+
+func (in *intake) readRow(row stripe.Span, body io.Reader) error {
+	scratch := in.writer.shared.Buffers.Get(row.Size())
+	defer in.writer.shared.Buffers.Put(scratch)
+	if err := fill(scratch, body); err != nil {
+		return err
+	}
+	return in.add(row, scratch)
+}
+
+// add takes the bytes of the next row.
+func (in *intake) add(row stripe.Span, bytes []byte) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.err != nil {
+		return in.err
+	}
+	in.rows++
+	if in.spooled != nil {
+		_, in.err = in.spooled.Write(bytes)
+		return in.err
+	}
+	if row.From == 0 {
+		in.writer.cfg.MakeRoom()
+	}
+	if row.From%stripe.PieceRows == 0 {
+		piece := stripe.Span{Stripe: in.stripe, From: row.From, To: min(row.From+stripe.PieceRows, in.stripe.Rows())}
+		in.data = append(in.data, in.writer.shared.NewColumns(piece, int(in.stripe.Data)))
+	}
+	offset := row.From % stripe.PieceRows * in.stripe.CellSize()
+	cells := make([][]byte, 0, stripe.MaxData)
+	for _, column := range in.data[len(in.data)-1] {
+		cells = append(cells, column[offset:])
+	}
+	in.writer.shared.CoresFor(in.stripe).DoFor(in.user, turns.Coding, len(bytes), func() { in.writer.cfg.Key.Deal(row, bytes, cells) })
+	return nil
+}
+
+// evict moves what has arrived to the scratch disk, and gives the memory back. If the
+// disk fails, it still does the latter: the slow write is lost, so that others are not.
+func (in *intake) evict() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.ended {
+		return
+	}
+	in.spooled = in.writer.shared.Spool.NewBufferOf(in.writer.shared.BlockSize())
+	for i, span := range (stripe.Span{Stripe: in.stripe, To: in.rows}).Cut(stripe.PieceRows) {
+		if in.err == nil {
+			_, in.err = buffer.Write(in.spooled, span.Cells(nil, in.data[i], 0, span.Size()))
+		}
+	}
+	in.spooled.JobSize = in.jobSize
+	in.writer.shared.Free(in.data)
+	in.data = nil
+	in.pass.Vacate()
+}
+
+// end says that nothing more will arrive, so the stripe stays where it is.
+func (in *intake) end() error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ended = true
+	return in.err
+}
+
+// columnsOf hands over a stripe, which it first reads back if it was evicted.
+func (w *write) columnsOf(in *intake) (stripe.Grid, error) {
+	if in.spooled != nil {
+		again := &intake{writer: in.writer, stripe: in.stripe, user: in.user}
+		defer again.close()
+		if err := w.readBack(again, in.spooled); err != nil {
+			return nil, err
+		}
+		return w.columnsOf(again)
+	}
+	data := in.data
+	in.data = nil
+	return data, nil
+}
+
+// close frees whatever has not been handed over.
+func (in *intake) close() {
+	_ = in.end() // whoever needed the error has had it
+	in.writer.shared.Free(in.data)
+	if in.spooled != nil {
+		in.spooled.Close()
+	}
+}
