@@ -140,6 +140,7 @@ Read these in order, and the rest when you need them.
 | [expiring-keys](expiring-keys.md) | How does any gateway know a key that another issued, and how is it limited and revoked? |
 | [audit-and-encryption](audit-and-encryption.md) | What can an auditor be told, truthfully? |
 | [their-account](their-account.md) | How does a team put Mayfly into its own AWS account, and what can be held without one? |
+| [aws-mismatches](aws-mismatches.md) | Where does AWS differ from what the code assumed? |
 | [kubernetes-and-nextflow](kubernetes-and-nextflow.md) | How does a pod, or a task on AWS Batch, reach the agent on its machine? |
 | [health](health.md) | How does an operator learn what the store hides from its clients? |
 | [encryption-cost](encryption-cost.md) | What does TLS cost a read, and how much of that can be saved? |

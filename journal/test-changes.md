@@ -2211,3 +2211,7 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 | test | change | checked |
 | --- | --- | --- |
 | `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` | The level must stay at 0 while early garbage is held, and then rise | an engineer of the checks, who wrote none of it, by reading: stricter |
+
+## Lambda's answer `CallerRateLimitExceeded`
+
+A row of `link`'s table of Lambda's answers expected an outage of the platform for it. [It is a limit on the caller's rate](aws-mismatches.md), so the row now expects that. A new row keeps the old expectation for a reason that is not known. Awaiting an independent check.

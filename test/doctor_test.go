@@ -209,6 +209,18 @@ func TestDoctorFindsEachMistakeWithTheFunctions(t *testing.T) {
 	}
 }
 
+// The profile sends 1.2 GiB a second at first, and then 79 MB. No delay can raise what doctor measures.
+func TestDoctorTakesNoBurstForAnInstancesBandwidth(t *testing.T) {
+	t.Parallel()
+	s, killScheduler := siteWithoutFunctions(t)
+	killScheduler()
+	s.startScheduler("--profile bursts --kill-rate 0 --duplicate-rate 0")
+	s.startGateway(0, "--etcd IP:2370 --max-instances 20 --instance-memory 64MiB")
+	if p := s.doctorFinds().Platform; p == nil || p.Bandwidth == 0 || p.Bandwidth > 200*mb {
+		t.Errorf("doctor measured %+v", p)
+	}
+}
+
 func TestDoctorFindsEachMistakeWithTheBucketAndTheCatalog(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

@@ -58,12 +58,13 @@ export class Machines extends Construct {
       'exec /usr/local/bin/mayfly-machine boot',
     ].join('\n');
 
-    const cpuType = onArm ? ec2.AmazonLinuxCpuType.ARM_64 : ec2.AmazonLinuxCpuType.X86_64;
+    // The CDK has no constant for this kernel. On those before 6.15, a reader can stall beside slow ones.
+    const image = `/aws/service/ami-amazon-linux-latest/al2023-ami-kernel-6.18-${onArm ? 'arm64' : 'x86_64'}`;
     const template = new ec2.CfnLaunchTemplate(this, 'Template', {
       launchTemplateData: {
         ...launch,
         instanceType: type,
-        imageId: ec2.MachineImage.latestAmazonLinux2023({ cpuType }).getImage(this).imageId,
+        imageId: ec2.MachineImage.fromSsmParameter(image).getImage(this).imageId,
         iamInstanceProfile: { arn: new iam.InstanceProfile(this, 'Profile', { role }).instanceProfileArn },
         metadataOptions: { httpTokens: 'required' },
         blockDeviceMappings: [{ deviceName: '/dev/xvda', ebs: { volumeSize: diskGiB, volumeType: 'gp3', encrypted: true } }],

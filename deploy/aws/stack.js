@@ -14,6 +14,13 @@ import { Network } from './network.js';
 const drainDelay = '30s';
 // A leaving machine lives for this long: a round of machine.sh, the unit's 75 s, and its last logs.
 const lastSeconds = 120;
+// A link passes on its clients' reads of these settings, and S3 has a right for each.
+const settingsOfABucket = [
+  'AccelerateConfiguration', 'AnalyticsConfiguration', 'BucketAbac', 'BucketAcl', 'BucketCORS', 'BucketLogging', 'BucketMetadataTableConfiguration',
+  'BucketNotification', 'BucketObjectLockConfiguration', 'BucketOwnershipControls', 'BucketPolicy', 'BucketPolicyStatus', 'BucketPublicAccessBlock',
+  'BucketRequestPayment', 'BucketTagging', 'BucketVersioning', 'BucketWebsite', 'EncryptionConfiguration', 'IntelligentTieringConfiguration',
+  'InventoryConfiguration', 'LifecycleConfiguration', 'MetricsConfiguration', 'ReplicationConfiguration',
+];
 
 export class MayflyStack extends Stack {
   constructor(scope, options) {
@@ -215,7 +222,7 @@ export class MayflyStack extends Stack {
       ...(memory ? [`--instance-memory ${memory}`] : []),
       ...(this.zoned ? [`--zones ${this.options.zones.join(',')}`] : []),
       `--role ${role.roleArn} --subnets ${idsOf(functionSubnets).join(',')} --security-groups ${functions.securityGroupId}`,
-      '--zip dist/linux-amd64/mayfly-function.zip',
+      '--zip dist/linux-arm64/mayfly-function.zip', // Lambda's time costs a fifth less on arm64
     ].join(' '));
   }
 
@@ -239,8 +246,9 @@ export class MayflyStack extends Stack {
   // A linked bucket that has only readers is one that the gateways cannot change either.
   allowLinkedBucket(role, link) {
     const bucket = this.bucketArn(link.bucket);
-    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging', 's3:GetObjectAcl', 's3:GetBucketAcl',
-      's3:GetBucketVersioning', 's3:GetObjectAttributes'], [bucket, `${bucket}/*`]);
+    allow(role, ['s3:ListBucket', 's3:GetObject', 's3:GetObjectVersion', 's3:GetObjectTagging', 's3:GetObjectAcl', 's3:GetObjectAttributes',
+      's3:GetObjectLegalHold', 's3:GetObjectRetention'], [bucket, `${bucket}/*`]);
+    allow(role, settingsOfABucket.map((setting) => `s3:Get${setting}`), [bucket]);
     this.allowKeysOf(role, bucket, link.users?.length > 0 ? ['kms:Decrypt', 'kms:GenerateDataKey'] : ['kms:Decrypt']);
     if (link.users?.length > 0) {
       allow(role, ['s3:PutObject', 's3:PutObjectTagging', 's3:DeleteObject', 's3:DeleteObjectTagging', 's3:AbortMultipartUpload',

@@ -88,9 +88,9 @@ test("the template's machines form a cluster, keep DNS, take new users, and drai
   const gateways = await Promise.all(addresses.map((address, i) => boot(t, cloud, 'gatewaysgroup', address, `us-east-1${'abc'[i]}`)));
   await eventually(() => [`${first.root}/mayfly-catalog.pid`, ...gateways.map((g) => `${g.root}/mayfly-gateway.pid`)].forEach((path) => readFileSync(path)));
 
-  mkdirSync(`${dir}/dist/linux-amd64`, { recursive: true });
+  mkdirSync(`${dir}/dist/linux-arm64`, { recursive: true });
   copyFileSync('/bin/true', `${dir}/bootstrap`);
-  await shell('zip dist/linux-amd64/mayfly-function.zip bootstrap');
+  await shell('zip dist/linux-arm64/mayfly-function.zip bootstrap');
   assert.match(await shell(outputs.Provision.Value), /^16 functions created/);
   const subnetOf = (name) => shell(`/usr/bin/aws --endpoint-url ${env.MAYFLY_LAMBDA_ENDPOINT} --region us-east-1 lambda get-function \
     --function-name ${name} --query Configuration.VpcConfig.SubnetIds --output text`);

@@ -27,6 +27,7 @@ export function synth(changes = {}) {
     return {
       all,
       outputs: template.Outputs,
+      parameters: template.Parameters,
       tags: app.synth().getStackArtifact(stack.artifactId).tags, // they travel beside the template
       named: (id) => resources.find((resource) => resource.id === id),
       statements: (role) => all('IAM::Policy').filter((policy) => policy.Roles.includes(role)).flatMap((policy) => policy.PolicyDocument.Statement),

@@ -197,6 +197,20 @@ test('gateways have the rights that links and backups rely on', () => {
   assert.deepEqual(granted.filter(ofAnyKey).map((s) => [s.Action, s.Condition]), ['results', 'copies'].map((name) => [['kms:Decrypt', 'kms:GenerateDataKey'], onlyFor(name)]));
 });
 
+test("gateways may read a linked bucket's settings, each of which has a right of its own", () => {
+  const granted = rights(synth({ linkedBuckets: [{ bucket: 'references', readers: ['a'] }] }).statements('gatewayrole'), 's3');
+  for (const setting of ['BucketAcl', 'BucketVersioning', 'BucketTagging', 'BucketCORS', 'BucketPolicy', 'LifecycleConfiguration', 'EncryptionConfiguration']) {
+    assert.ok(granted.includes(`s3:Get${setting} arn:partition:s3:::references`), setting);
+  }
+});
+
+test('machines boot a kernel that bounds its pauses, and functions get the cheaper architecture', () => {
+  const { parameters } = synth({ memberType: 'm7i.xlarge', gatewayType: 'c7gn.2xlarge' });
+  const images = Object.values(parameters).filter((parameter) => parameter.Type.includes('Image')).map((image) => image.Default.split('/').at(-1));
+  assert.deepEqual(images.sort(), ['al2023-ami-kernel-6.18-arm64', 'al2023-ami-kernel-6.18-x86_64']);
+  assert.match(outputs.Provision.Value, /--zip dist\/linux-arm64\//);
+});
+
 test('nodes can read what an earlier KMS key holds, but only through S3 and in their own bucket', () => {
   for (const role of ['gatewayrole', 'memberrole']) {
     assert.deepEqual(rights(statements(role), 'kms'), ['kms:Decrypt arn:partition:kms:us-east-1:*:key/*']);

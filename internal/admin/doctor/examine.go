@@ -129,7 +129,7 @@ func (s sample) read(ctx context.Context, hub *link.Hub) error {
 	errs := make([]error, len(s.Holders))
 	var reading sync.WaitGroup
 	for i, h := range s.Holders {
-		reading.Go(func() { _, errs[i] = s.fetch(ctx, hub, h, 1, 1) })
+		reading.Go(func() { errs[i] = s.readRow(ctx, hub, h) })
 	}
 	reading.Wait()
 	failures := slices.DeleteFunc(errs, func(err error) bool { return err == nil })

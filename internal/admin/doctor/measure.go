@@ -23,8 +23,12 @@ const (
 	leastUrgent = time.Minute
 	// instancesTried is how many are measured in turn, in case some are busy.
 	instancesTried = 3
-	// bandwidthRepeats is how many times over a chunk is fetched.
+	// bandwidthRepeats is how many times over a chunk is fetched at once.
 	bandwidthRepeats = 8
+	// A function sends its first 300 MiB in a burst of a quarter of a second, and then a portion each 100 ms.
+	// So its bandwidth is timed only after burstOver, and for long enough to hold several portions.
+	burstOver    = 500 * time.Millisecond
+	sustainedFor = 500 * time.Millisecond
 
 	// A function that takes mostCalls in a row has no limit that matters.
 	mostCalls = 40
@@ -37,13 +41,33 @@ const (
 func (s sample) measure(ctx context.Context, hub *link.Hub, p *health.Platform) {
 	idle := s.measureFreeze(ctx, hub, p)
 	for _, h := range s.Holders[:min(len(s.Holders), instancesTried)] {
-		if took, err := s.fetch(ctx, hub, h, s.Stripe.Rows(), bandwidthRepeats); err == nil {
-			p.Bandwidth = max(p.Bandwidth, float64(bandwidthRepeats*s.Stripe.ChunkSize())/took.Seconds())
-		}
+		p.Bandwidth = max(p.Bandwidth, s.sustainedBandwidth(ctx, hub, h))
 	}
 	for i := 0; i < min(len(idle), instancesTried) && p.Calls == nil; i++ {
 		p.Calls = measureCalls(ctx, hub, idle[len(idle)-1-i])
 	}
+}
+
+// sustainedBandwidth returns the bytes a second that a holder sends once its burst is over, or 0 if it fails.
+func (s sample) sustainedBandwidth(ctx context.Context, hub *link.Hub, h fleet.Holder) (rate float64) {
+	ctx, cancel := context.WithTimeout(ctx, burstOver+sustainedFor+2*readTimeout)
+	defer cancel()
+	session, err := hub.WakeUnhurried(ctx, h.Instance)
+	if err != nil {
+		return 0
+	}
+	defer session.Close()
+	for _, phase := range []time.Duration{burstOver, sustainedFor} {
+		began, sent := time.Now(), 0.0
+		for time.Since(began) < phase {
+			if s.ask(ctx, hub, session, h, s.Stripe.Rows(), bandwidthRepeats) != nil {
+				return 0
+			}
+			sent += float64(bandwidthRepeats * s.Stripe.ChunkSize())
+		}
+		rate = sent / time.Since(began).Seconds()
+	}
+	return rate
 }
 
 // measureFreeze leaves the holders to be frozen, and then wakes them all at once, as a read does.
@@ -94,21 +118,24 @@ func (s sample) wakeAll(ctx context.Context, hub *link.Hub) []wakeUp {
 	return wakeUps
 }
 
-// fetch asks a holder for its first rows several times at once, and checks what comes. It
-// returns how long that took once the instance was awake.
-func (s sample) fetch(ctx context.Context, hub *link.Hub, h fleet.Holder, rows, repeats int) (time.Duration, error) {
+// readRow wakes a holder, and checks the first row of its chunk.
+func (s sample) readRow(ctx context.Context, hub *link.Hub, h fleet.Holder) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	session, err := hub.WakeUnhurried(ctx, h.Instance)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer session.Close()
+	return s.ask(ctx, hub, session, h, 1, 1)
+}
+
+// ask requests a holder's first rows several times at once, and checks what comes.
+func (s sample) ask(ctx context.Context, hub *link.Hub, session *link.Session, h fleet.Holder, rows, repeats int) (err error) {
 	chunk := stripe.Chunk{Stripe: s.Stripe, Column: h.Column}
 	span := stripe.Span{Stripe: s.Stripe, To: rows}
 	_, length := span.InChunk()
 	outcomes := make(chan error, repeats)
-	began := time.Now()
 	for range repeats {
 		session.Get(wire.Range{Chunk: chunk.ID(), Length: length, Slack: leastUrgent}, func(body []byte, err error) {
 			if err == nil && !chunk.IsParity() && !span.Verify(int(h.Column), body) {
@@ -125,7 +152,7 @@ func (s sample) fetch(ctx context.Context, hub *link.Hub, h fleet.Holder, rows, 
 			err = ctx.Err()
 		}
 	}
-	return time.Since(began), err
+	return err
 }
 
 // measureCalls calls one function as fast as it answers. It gives way, and returns nil, as soon

@@ -106,10 +106,12 @@ func refusal(response *http.Response, answer []byte) error {
 		return ErrBusy
 	case types.ThrottleReasonReservedFunctionInvocationRateLimitExceeded:
 		return ErrTooSoon
-	case types.ThrottleReasonFunctionInvocationRateLimitExceeded, types.ThrottleReasonConcurrentInvocationLimitExceeded:
+	case types.ThrottleReasonFunctionInvocationRateLimitExceeded, types.ThrottleReasonConcurrentInvocationLimitExceeded,
+		types.ThrottleReasonCallerRateLimitExceeded:
 		return ErrRateLimited
 	}
-	if response.StatusCode == http.StatusConflict || strings.HasPrefix(response.Header.Get("X-Amzn-Errortype"), "ResourceNotReadyException") {
+	kind, _, _ := strings.Cut(response.Header.Get("X-Amzn-Errortype"), ":")
+	if response.StatusCode == http.StatusConflict || kind == "ResourceNotReadyException" || kind == "ENINotReadyException" {
 		return fmt.Errorf("%w: %.200s", ErrInactive, answer)
 	}
 	if response.StatusCode == http.StatusNotFound {

@@ -52,11 +52,15 @@ func TestAnInvocationGoesWhereTheSDKWouldSendIt(t *testing.T) {
 func TestWhatThePlatformsAnswersMean(t *testing.T) {
 	notReady := answer(502, "", `{}`)
 	notReady.Header.Set("X-Amzn-Errortype", "ResourceNotReadyException")
+	noInterface := answer(502, "", `{}`)
+	noInterface.Header.Set("X-Amzn-Errortype", "ENINotReadyException:detail")
 	for response, want := range map[*http.Response]error{
-		answer(200, "", `{"Boot":1}`):                                                              nil,
-		answer(200, "Unhandled", `{"errorType":"Runtime.ExitError"}`):                              link.ErrExited,
-		answer(429, "", `{"Reason":"ReservedFunctionConcurrentInvocationLimitExceeded"}`):          link.ErrBusy,
-		answer(429, "", `{"Reason":"CallerRateLimitExceeded"}`):                                    link.ErrPlatform,
+		answer(200, "", `{"Boot":1}`):                                                     nil,
+		answer(200, "Unhandled", `{"errorType":"Runtime.ExitError"}`):                     link.ErrExited,
+		answer(429, "", `{"Reason":"ReservedFunctionConcurrentInvocationLimitExceeded"}`): link.ErrBusy,
+		answer(429, "", `{"Reason":"CallerRateLimitExceeded"}`):                           link.ErrRateLimited,
+		answer(429, "", `{"Reason":"NotYetDocumented"}`):                                  link.ErrPlatform,
+		noInterface: link.ErrInactive,
 		answer(429, "", `{"Reason":"ReservedFunctionInvocationRateLimitExceeded"}`):                link.ErrTooSoon,
 		answer(429, "", `{"Reason":"FunctionInvocationRateLimitExceeded"}`):                        link.ErrRateLimited,
 		answer(409, "", `{"message":"The function is currently in the following state: Pending"}`): link.ErrInactive,
