@@ -99,7 +99,8 @@ Read these in order, and the rest when you need them.
 | [usage](usage.md) | Who has spent what, when one call serves many users? |
 | [backup-and-export](backup-and-export.md) | How is a busy store copied whole, and left without a cluster? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
-| [last-modified](last-modified.md) | How does a date stay right when clocks are wrong? |
+| [last-modified](last-modified.md) | Whose clock dates an object, and what can a client's own time prove? |
+| [one-rule-for-dates](one-rule-for-dates.md) | What does a date promise, if it cannot name a version? |
 
 ## The fleet
 

@@ -2,6 +2,8 @@ Stands
 
 # Dates that never go back
 
+The title's promise, and the mark that kept it, have given way to [one rule for dates](one-rule-for-dates.md). What this says of a client's own time, and of whose clock counts, stands.
+
 ## The problem
 
 A version's `Last-Modified` was the clock of the gateway that wrote it. If the next version came through a gateway whose clock was

@@ -2,86 +2,43 @@ package linked
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
-const busyPeriod = 100 * time.Millisecond
-
-// linkToBusyKey has a key that is written each busyPeriod until stopAt, unless that is zero. Its ETag tells when.
-func linkToBusyKey(t *testing.T, stopAt *time.Time) *Bucket {
-	return linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-		defer conn.Close()
-		if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
-			return
-		}
-		now := time.Now().UTC()
-		written := now.Truncate(busyPeriod)
-		if !stopAt.IsZero() && written.After(*stopAt) {
-			written = stopAt.UTC()
-		}
-		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %d\r\nContent-Length: 0\r\nConnection: close\r\n\r\n",
-			now.Format(http.TimeFormat), written.Format(http.TimeFormat), written.UnixMilli())
-	}), nil)
-}
-
-func TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions(t *testing.T) {
-	var first, overlapping, later http.Header
+// A key is written each 100 ms, so its versions share their dates.
+func TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := linkToBusyKey(t, new(time.Time))
-		read := func() http.Header {
-			answer, err := b.AskDated(t.Context(), Request{Method: http.MethodGet, Key: "k"})
-			if err != nil {
-				t.Error(err)
-				return nil
-			}
-			answer.Body.Close()
-			return answer.Header
-		}
-		var readers sync.WaitGroup
-		readers.Go(func() { first, later = read(), read() })
-		time.Sleep(3 * busyPeriod)
-		overlapping = read()
-		readers.Wait()
-	})
-	if !dateOf(later).After(dateOf(first)) {
-		t.Fatalf("a read that began after the first had ended was told %v, and the first %v", dateOf(later), dateOf(first))
-	}
-	var failure error
-	if dateOf(first).Equal(dateOf(overlapping)) && first.Get("ETag") != overlapping.Get("ETag") {
-		failure = fmt.Errorf("both versions are dated %v", dateOf(first))
-	}
-	knownissue.Expect(t, "bugs/overlapping-linked-reads-share-a-date.md", failure)
-}
-
-func TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var stopAt time.Time
-		b := linkToBusyKey(t, &stopAt)
-		read := func(version time.Time) {
+		const period = 100 * time.Millisecond
+		b := linkWrittenAt(t, func() time.Time { return time.Now().Truncate(period) })
+		var read [2]object.Version
+		for i := range read {
 			start := time.Now()
-			answer, err := b.AskDated(t.Context(), Request{Method: http.MethodGet, Key: "k"})
-			if err != nil {
-				t.Fatal(err)
+			found, err := b.Lookup(t.Context(), "k")
+			if err != nil || time.Since(start) > tripTime {
+				t.Fatalf("after %v: %v", time.Since(start), err)
 			}
-			answer.Body.Close()
-			if got := answer.Header.Get("ETag"); got != fmt.Sprint(version.UnixMilli()) || time.Since(start) > time.Second+publishTime {
-				t.Errorf("got version %s after %v, and wanted %d", got, time.Since(start), version.UnixMilli())
+			read[i] = found.Version
+			time.Sleep(3 * period)
+		}
+		told := read[0].Modified
+		if read[0].ETag == read[1].ETag || !told.Equal(read[1].Modified) {
+			t.Fatalf("the reads did not find two versions of one date: %+v", read)
+		}
+		for _, c := range []object.Condition{{UnmodifiedSince: told}, {ModifiedAt: told}} {
+			if err := c.Judge(&read[1], time.Now()); err != object.ErrDateUncertain {
+				t.Errorf("%+v gets %v", c, err)
 			}
 		}
-		read(time.Now()) // by then the key has a later date
-		time.Sleep(time.Second)
-		stopAt = time.Now().Add(3 * busyPeriod)
-		read(stopAt)
 	})
 }
 
@@ -123,43 +80,29 @@ func TestAFileThatIsDatedByASlowClockIsNotTakenForSettled(t *testing.T) {
 	})
 }
 
-// The version is written 0.1 s into its second.
-func TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt(t *testing.T) {
-	const never = time.Hour
+func TestAWrittenVersionIsToldItsDateAtOnce(t *testing.T) {
+	dated, answered := time.Unix(1e9, 0), time.Unix(1e9+1, 0)
 	for name, c := range map[string]struct {
-		replaced, silent time.Duration
-		own              bool
+		head string
+		want time.Time
 	}{
-		"left alone":              {never, never, true},
-		"replaced at once":        {0, never, false},
-		"replaced in its second":  {800 * time.Millisecond, never, false},
-		"replaced in the next":    {950 * time.Millisecond, never, true},
-		"the bucket falls silent": {never, time.Second / 2, false},
+		"left alone":              {"200 OK\r\nETag: ours\r\nLast-Modified: " + dated.UTC().Format(http.TimeFormat), dated},
+		"replaced":                {"200 OK\r\nETag: later\r\nLast-Modified: " + dated.Add(time.Minute).UTC().Format(http.TimeFormat), answered},
+		"the bucket falls silent": {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			second := time.Now()
-			time.Sleep(100 * time.Millisecond)
 			start := time.Now()
 			b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
 				defer conn.Close()
-				if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil || time.Since(start) >= c.silent {
+				if r, err := http.ReadRequest(bufio.NewReader(conn)); err != nil || c.head == "" && r.URL.Path == "/refs/k" {
 					_, _ = io.Copy(io.Discard, conn)
 					return
 				}
-				etag, written := "ours", start
-				if time.Since(start) >= c.replaced {
-					etag, written = "later", start.Add(c.replaced)
-				}
-				fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %s\r\nConnection: close\r\n\r\n",
-					time.Now().UTC().Format(http.TimeFormat), written.UTC().Format(http.TimeFormat), etag)
+				fmt.Fprintf(conn, "HTTP/1.1 %s\r\nDate: %s\r\nConnection: close\r\n\r\n", cmp.Or(c.head, "200 OK\r\nETag: epoch"), answered.UTC().Format(http.TimeFormat))
 			}), nil)
-			told := b.DateOfWritten(t.Context(), "k", "ours")
-			if c.silent != never {
-				if !told.IsZero() || time.Since(start) > outageTime {
-					t.Errorf("%s: it was told %v, after %v", name, told, time.Since(start))
-				}
-			} else if told.After(second) || told.Equal(second) != c.own || time.Since(start) > time.Second+publishTime {
-				t.Errorf("%s: a version of %v was told %v, after %v", name, second, told, time.Since(start))
+			told := b.DateOfWritten(t.Context(), "k", http.Header{"Etag": {"ours"}, "Date": {answered.UTC().Format(http.TimeFormat)}})
+			if took := time.Since(start); !told.Equal(c.want) || took > outageTime || took > 0 && c.head != "" {
+				t.Errorf("%s: it was told %v, after %v", name, told, took)
 			}
 		})
 	}

@@ -34,7 +34,8 @@ type Link struct {
 	// Users may read and write, and Readers may only read. Both are names from the users file.
 	Users   []string `json:"users,omitempty"`
 	Readers []string `json:"readers,omitempty"`
-	// ImmutablePrefixes are where the operator promises that no object is replaced or deleted.
+	// ImmutablePrefixes are where the operator promises that no object is replaced or deleted, and that its tags, storage class
+	// and lifecycle stay as they are.
 	// They spare a read its HEAD: a warm one of 10 MB took 31 ms, against 85, on a busy machine. There are none by default,
 	// because a broken promise gives stale reads. Name those of references that never change. See journal/linked-buckets.md.
 	ImmutablePrefixes []string `json:"immutable_prefixes,omitempty"`

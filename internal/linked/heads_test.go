@@ -15,7 +15,9 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// linkWrittenAt returns a bucket that takes 50 ms over each answer. The ETag is when the key was last written, in microseconds.
+const tripTime = 50 * time.Millisecond
+
+// linkWrittenAt returns a bucket that takes tripTime over each answer. The ETag is when the key was last written, in microseconds.
 func linkWrittenAt(t *testing.T, written func() time.Time) *Bucket {
 	b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
 		defer conn.Close()
@@ -24,7 +26,7 @@ func linkWrittenAt(t *testing.T, written func() time.Time) *Bucket {
 			return
 		}
 		now, at := time.Now().UTC(), written().UTC()
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(tripTime)
 		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nDate: %s\r\nLast-Modified: %s\r\nETag: %d\r\nContent-Length: 1\r\nConnection: close\r\n\r\n%s",
 			now.Format(http.TimeFormat), at.Format(http.TimeFormat), at.UnixMicro(), map[string]string{"GET": "x"}[r.Method])
 	}), nil)
@@ -57,36 +59,19 @@ func TestACrowdSharesItsHeadsAndNoneOfItIsAnsweredFromBeforeItsCall(t *testing.T
 	})
 }
 
-func TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded(t *testing.T) {
+func TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		last := start.Add(990 * time.Millisecond)
-		b := linkWrittenAt(t, func() time.Time { return minTime(time.Now(), last) })
-		await := func() *Object {
-			found, err := b.Lookup(t.Context(), "k")
-			if err == nil {
-				found, err = b.AwaitSealed(t.Context(), found)
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			return found
+		b := linkWrittenAt(t, func() time.Time { return start })
+		asked := time.Now()
+		found, err := b.Lookup(t.Context(), "k")
+		if err != nil || !found.Young || time.Since(asked) > tripTime {
+			t.Fatalf("after %v: %+v, %v", time.Since(start), found, err)
 		}
-		time.Sleep(700 * time.Millisecond)
-		found := await()
-		if took := time.Since(start); !found.Sealed || found.Version.ETag != fmt.Sprint(last.UnixMicro()) || took < time.Second+publishTime {
-			t.Fatalf("after %v: %+v", took, found)
+		forMemory, err := b.readVersion(t.Context(), found.origin, 0, 1)
+		if err != nil || time.Since(start) < settleTime {
+			t.Fatalf("memory got its bytes after %v: %v", time.Since(start), err)
 		}
-		body, err := b.readVersion(t.Context(), found.origin, 0, 1)
-		if err != nil || time.Since(start) >= 1700*time.Millisecond {
-			t.Fatalf("its bytes came after %v: %v", time.Since(start), err)
-		}
-		body.Close()
-
-		last = start.Add(time.Hour)
-		began := time.Now()
-		if found := await(); found.Sealed || !found.Young || time.Since(began) > settleGap {
-			t.Errorf("a busy key was waited for, for %v: %+v", time.Since(began), found)
-		}
+		forMemory.Close()
 	})
 }

@@ -78,7 +78,7 @@ func (t *turn) endIfSlow(deadline time.Time) {
 	defer t.mu.Unlock()
 	if t.change != nil {
 		done := float64(t.read.Load()+1) / float64(t.change.body.Size+1)
-		deadline = minTime(deadline, t.began.Add(turnSlack+time.Duration(done*float64(longestTurn))))
+		deadline = t.began.Add(min(deadline.Sub(t.began), turnSlack+time.Duration(done*float64(longestTurn))))
 	}
 	if time.Now().Before(deadline) || t.delivered() {
 		return

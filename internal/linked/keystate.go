@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
 
@@ -25,13 +24,11 @@ type KeyState struct {
 
 // StateBefore returns the state of the key that a change is for. isAttribute picks the headers, by their names in
 // lower case, that a writer gives to an object.
-// Before an upload is begun it also waits for the second of the key's version to end, since S3 dates an upload by its start.
 func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute func(name string) bool) (KeyState, error) {
 	if err := b.admitChange(ctx, change); err != nil {
 		return KeyState{}, err
 	}
-	begins := change.Query.Has("uploads")
-	if begins { // most such keys are new, and only a GET says whose 404 it is
+	if change.Query.Has("uploads") { // most such keys are new, and only a GET says whose 404 it is
 		answer, err := b.newExchange(ctx, firstStall).send(ProbeOf(change.Key), unsignedBody, http.NoBody, 0)
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return KeyState{}, nil
@@ -48,9 +45,6 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 		return KeyState{}, err
 	}
 	answer.Body.Close()
-	if begins && b.justWritten(change.Key, answer.Header) {
-		sleep.For(ctx, b.restOfSecond(answer.Header)-publishTime)
-	}
 	attributes := http.Header{TagCount: answer.Header[TagCount]}
 	for name, values := range answer.Header {
 		if isAttribute(strings.ToLower(name)) {

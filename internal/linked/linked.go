@@ -83,8 +83,7 @@ type Set struct {
 	file         *rightsfile.Follower[Link]
 	profileReads rightsfile.Reads
 	origins      origins
-	sealed       *lru.Cache[string, struct{}] // encoded origins; see young.go
-	keptLarge    atomic.Int64                 // bytes; see kept.go
+	keptLarge    atomic.Int64 // bytes; see kept.go
 	// See outlast.go.
 	taken, spares *semaphore.Weighted
 }
@@ -119,7 +118,6 @@ type Bucket struct {
 
 	// See young.go.
 	knownSince *lru.Cache[string, time.Time] // by date and key
-	openDates  *lru.Cache[string, time.Time] // by key, the last date that AwaitSealed found unsealed
 
 	// namesAbsence means that the server says NoSuchKey, so a 404 without a code is somebody else's.
 	namesAbsence atomic.Bool
@@ -186,7 +184,6 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))
 	b.lastRead, _ = lru.New[string, time.Time](immutableObjects)
-	b.openDates, _ = lru.New[string, time.Time](recentFiles)
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	return b
 }

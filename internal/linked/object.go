@@ -40,8 +40,6 @@ type Object struct {
 	Young bool
 	// MaybeYoung means that only a short wait can show that it is not.
 	MaybeYoung bool
-	// Sealed means that AwaitSealed has seen its second end.
-	Sealed bool
 
 	origin origin
 	under  *declaration // if it is remembered
@@ -80,7 +78,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	v.ETag = strings.Trim(h.Get("ETag"), `"`)
 	v.Checksum = ChecksumOf(h)
 	v.Modified, _ = http.ParseTime(h.Get("Last-Modified")) // the marks have it as it was spelt
-	v.DatedByStart = b.datedByStart(key, h)
+	v.Rival = b.rivalOf(key, h)
 	o := origin{
 		Bucket: b.Bucket, Place: b.root.String(), Key: key, marks: marksOf(h, size), Checksum: v.Checksum.Value, Shape: b.set.config.Shape(size),
 	}

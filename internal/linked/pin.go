@@ -45,11 +45,8 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		return false, err
 	}
 	defer answer.Body.Close()
-	if differs(h, answer) { // or the bucket's refusal would pass for that of our own condition
-		return false, Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
-	}
-	if h.Get("X-Amz-If-Match-Last-Modified-Time") != "" && c.datedByStart(c.request.Key, answer.Header) {
-		return false, Refusal{http.StatusNotImplemented, "NotImplemented", "The date of an upload in parts does not tell it from other versions. Quote its ETag."}
+	if err := checkSizeAndDate(h, answer); err != nil { // or the bucket's refusal would pass for that of our own condition
+		return false, err
 	}
 	etag := answer.Header.Get("ETag")
 	if etag == "" {
@@ -83,18 +80,24 @@ func (r Request) checkCondition(present *http.Response) error {
 		return nil
 	}
 	matches := match == "" || match == object.Any || strings.Contains(match, bareETag(present))
-	if !matches || r.Header.Get("If-None-Match") == object.Any || differs(r.Header, present) {
+	if !matches || r.Header.Get("If-None-Match") == object.Any {
 		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "At least one of the pre-conditions you specified did not hold"}
 	}
 	return nil
 }
 
-// differs judges the conditions of a delete that DeleteHeader has spelt, but for the ETag.
-func differs(asked http.Header, head *http.Response) bool {
+// checkSizeAndDate judges the conditions that DeleteHeader has spelt, for a delete that names no ETag.
+func checkSizeAndDate(asked http.Header, head *http.Response) error {
 	size := asked.Get("X-Amz-If-Match-Size")
-	wanted, err := http.ParseTime(asked.Get("X-Amz-If-Match-Last-Modified-Time"))
-	modified, _ := http.ParseTime(head.Header.Get("Last-Modified")) // none is no match
-	return size != "" && size != strconv.FormatInt(head.ContentLength, 10) || err == nil && !wanted.Equal(modified)
+	date, err := http.ParseTime(asked.Get("X-Amz-If-Match-Last-Modified-Time"))
+	byDate := err == nil
+	if size != "" && size != strconv.FormatInt(head.ContentLength, 10) || byDate && date.Before(dateOf(head.Header)) {
+		return Refusal{http.StatusPreconditionFailed, "PreconditionFailed", "The object's size or date is not the one that was given."}
+	}
+	if byDate {
+		return errDateUncertain
+	}
+	return nil
 }
 
 // lostRace reports whether the bucket has refused our condition, and the change may be sent again with a new one.

@@ -1,7 +1,8 @@
 package linked
 
-// This file bounds the age of what is remembered of an immutable object, whose tags, storage class and expiry may change though
-// its bytes do not. While the object is in use, a timer renews it. The first read after that waits for its renewal.
+// This file bounds the age of what is remembered of an immutable object. Its prefix is declared for its tags, storage class and
+// lifecycle too, so this only limits the harm of a broken promise. While the object is in use, a timer renews it. The first read
+// after that waits for its renewal.
 // See journal/bugs/remembered-headers-grow-old.md.
 
 import (

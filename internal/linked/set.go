@@ -15,9 +15,9 @@ import (
 	"fmt"
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"mayfly/internal/base/rightsfile"
 	"mayfly/internal/object"
@@ -47,7 +47,6 @@ func New(ctx context.Context, c Config) (*Set, error) {
 		taken: semaphore.NewWeighted(takenAtOnce), spares: semaphore.NewWeighted(maxSpares),
 	}
 	s.origins.recent, _ = simplelru.NewLRU[stripe.ContentID, string](recentOrigins, nil) // fails only for a size of 0
-	s.sealed, _ = lru.New[string, struct{}](recentFiles)
 	s.listed.Store(new(Buckets))
 	if err := s.replace(ctx, c.Links); err != nil {
 		return nil, err

@@ -70,6 +70,30 @@ func (b *Bucket) CheckUnchanged(ctx context.Context, found *Object) error {
 	return err
 }
 
+// AskOfOneVersion is Ask for a question about an object whose answer does not say which version it is of. It returns that
+// version too, or fails with object.ErrChanged.
+func (b *Bucket) AskOfOneVersion(ctx context.Context, r Request) (*Object, *http.Response, error) {
+	found, err := b.LookAfresh(ctx, r.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	if found.origin.ETag != "" {
+		r.Header.Set("If-Match", found.origin.ETag)
+	}
+	answer, err := b.Ask(ctx, r)
+	if statusOf(err) == http.StatusPreconditionFailed {
+		err = object.ErrChanged
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := b.CheckUnchanged(ctx, found); err != nil { // not every server honours If-Match
+		answer.Body.Close()
+		return nil, nil, err
+	}
+	return found, answer, nil
+}
+
 func attributesIn(h http.Header) http.Header {
 	h = h.Clone()
 	maps.DeleteFunc(h, func(name string, _ []string) bool {

@@ -27,8 +27,8 @@ const (
 	settleTime = 2 * time.Second
 	// settleGap is how often a range of a young object is asked for again.
 	settleGap = 250 * time.Millisecond
-	// busyTime is how far apart two versions of a key must be for a read to expect no third within a second.
-	busyTime = 30 * time.Second
+	// publishTime is how long a server that keeps files may take to show one that it has dated.
+	publishTime = 200 * time.Millisecond
 	// recentFiles is how many dates of files a gateway remembers. One that it has forgotten is waited for again.
 	recentFiles = 8192
 )
@@ -66,46 +66,6 @@ func (b *Bucket) settlesAt(o origin) time.Time {
 	return known.Add(time.Second + publishTime)
 }
 
-// AwaitSealed waits until a version is no longer young, and looks it up again.
-//
-// It is for a read that gains much by memory. It has to wait for the end of a young version's second anyway
-// (dates.go), and on S3 no other version can get the same marks after that. So it waits here, and gets an Object that is not young.
-//
-// It returns a young one if the key is being written again and again. The caller passes such a read on, which waits only once.
-func (b *Bucket) AwaitSealed(ctx context.Context, found *Object) (_ *Object, err error) {
-	key, date := found.Version.Key, found.Version.Modified
-	if !b.onS3 || !found.Young || found.Version.ETag == "" {
-		return found, nil
-	}
-	if b.Unsealed(key, found.Header) {
-		earlier, _ := b.openDates.Get(key)
-		if !earlier.Equal(date) && date.Sub(earlier) < busyTime {
-			return found, nil
-		}
-		b.openDates.Add(key, date)
-	}
-	// Each answer may show that the bucket's clock is further on than was known, which shortens the wait.
-	var end time.Time
-	for open := b.Unsealed(key, found.Header); open; {
-		if known := time.Now().Add(b.restOfSecond(found.Header)); end.IsZero() || known.Before(end) {
-			end = known
-		}
-		sleep.For(ctx, min(time.Until(end), settleGap))
-		open = time.Now().Before(end)
-		found, err = b.Lookup(ctx, key)
-		if err != nil || !found.Version.Modified.Equal(date) {
-			return found, err
-		}
-	}
-	b.set.NoteSealed(found.Origin)
-	sealed := *found
-	sealed.Young, sealed.Sealed = false, true
-	return &sealed, nil
-}
-
-// NoteSealed takes a gateway's word that an origin is of a Sealed object, so that its ranges are read without a wait.
-func (s *Set) NoteSealed(encodedOrigin string) { s.sealed.Add(encodedOrigin, struct{}{}) }
-
 // readSettled is readRange for bytes that will be kept, or joined to others. It waits while the object is young.
 func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, first, length int64) (io.ReadCloser, error) {
 	if query == nil {
@@ -116,7 +76,7 @@ func (b *Bucket) readSettled(ctx context.Context, o origin, query url.Values, fi
 		if err != nil {
 			return nil, err
 		}
-		if query != nil || !b.isYoung(o.Key, answer.Header) || b.set.sealed.Contains(o.encode()) { // a version that is named has an id of its own
+		if query != nil || !b.isYoung(o.Key, answer.Header) { // a version that is named has an id of its own
 			return answer.Body, nil
 		}
 		answer.Body.Close()

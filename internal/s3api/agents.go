@@ -187,7 +187,7 @@ func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err
 	return planned, c.issueTicket(ticket.Ticket{
 		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
-		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading), Sealed: reading.Sealed,
+		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading),
 		NamesKMS: reading.Version.Encryption().UsesKMS(),
 	}, holder)
 }

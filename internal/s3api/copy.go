@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/url"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -109,11 +108,7 @@ func (c *call) readSource(from source) (*store.Reading, error) {
 		reading.Close()
 		return nil, apierr.AccessDenied()
 	}
-	if c.links.Find(from.bucket.Name) != nil {
-		from.condition = forLinked(from.condition, reading.Version)
-	}
 	if err := from.condition.Judge(&reading.Version, c.config.Clock.Now()); err != nil {
-		c.store.RedateIfRefused(c.ctx, err, from.bucket.BucketRef, from.key, from.condition)
 		reading.Close()
 		return nil, err
 	}
@@ -311,8 +306,7 @@ func (c *call) readSourceRange() (*store.Reading, span, error) {
 
 // namesSource reports whether a copy says, by an ETag, which version of its source it means.
 func (c *call) namesSource() bool {
-	etags := readCondition(c.r.Header, copySourceHeader+"-").Match
-	return len(etags) > 0 && !slices.Contains(etags, object.Any)
+	return readCondition(c.r.Header, copySourceHeader+"-").NamesETag()
 }
 
 // copiedRange is zero for a part that names its source or takes all of it, since its client then gets what it asked for.

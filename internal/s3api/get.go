@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -185,7 +184,7 @@ func (c *call) selectBytes(v object.Version) (part span, done bool, err error) {
 
 // identifies reports whether the ETag or date of an If-Range can only be that of v.
 func identifies(validator string, v object.Version) bool {
-	return validator == quoted(v.ETag) || validator == syntax.HTTPTime(v.Modified) && !v.SharesSecond()
+	return validator == quoted(v.ETag) || validator == syntax.HTTPTime(v.Modified) && !v.SharesDate()
 }
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
@@ -198,11 +197,7 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	case err != nil && asked.Match != nil:
 		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	case err != nil:
-		c.store.RedateIfRefused(c.ctx, err, c.bucket.BucketRef, c.key, asked)
 		return false, s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince)
-	}
-	if c.link != nil {
-		asked = forLinked(asked, v)
 	}
 	changed := object.Condition{NoneMatch: asked.NoneMatch, ModifiedSince: asked.ModifiedSince}.Judge(&v, now)
 	if !errors.Is(changed, object.ErrPreconditionFailed) { // if the date is uncertain, the client gets the object
@@ -213,14 +208,6 @@ func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	c.set("Cache-Control", v.Headers["Cache-Control"])
 	c.set("Expires", v.Headers["Expires"])
 	return true, c.reply(http.StatusNotModified)
-}
-
-// forLinked counts a linked version as modified since its own date, because its bucket does not say whether that second saw another.
-func forLinked(asked object.Condition, v object.Version) object.Condition {
-	if v.DatedAt(asked.ModifiedSince) {
-		asked.ModifiedSince = time.Time{}
-	}
-	return asked
 }
 
 func overrideOf(header string) string { return "response-" + strings.ToLower(header) }

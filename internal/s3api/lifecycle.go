@@ -73,7 +73,7 @@ func (c *call) setExpirationOfWritten(v object.Version) {
 	rules, _ := c.allRules()
 	if slices.ContainsFunc(rules, func(r object.Rule) bool { return len(r.Tags) > 0 }) {
 		now, err := c.store.Head(c.ctx, c.bucket.BucketRef, c.key)
-		if err != nil || now.ETag != v.ETag || !now.DatedAt(v.Modified) {
+		if err != nil || now.ETag != v.ETag || !now.Written().Equal(v.Written()) {
 			return
 		}
 		v = now

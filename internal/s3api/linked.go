@@ -208,11 +208,7 @@ func (c *call) passRead(r route) error {
 	if request.Query.Get("list-type") == "2" {
 		c.served.Operation = "ListObjectsV2"
 	}
-	ask := c.link.Ask
-	if r.name == "ListObjects" {
-		ask = c.link.AskListing
-	}
-	answer, err := ask(c.ctx, request)
+	answer, err := c.link.Ask(c.ctx, request)
 	if err != nil {
 		return err
 	}

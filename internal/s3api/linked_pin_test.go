@@ -23,7 +23,8 @@ func TestALinkedDeleteWhoseSizeOrDateDiffersGets412(t *testing.T) {
 	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Last-Modified-Time: Wed, 01 Jan 2020 00:00:00 GMT").is("412 PreconditionFailed")
 	c.do("POST /refs?delete", "<Delete><Object><Key>a</Key><Size>4</Size></Object><Object><Key>b</Key></Object></Delete>").is("200").says("Code: PreconditionFailed")
 	date := c.do("HEAD /refs/a", "").is("200").header.Get("Last-Modified")
-	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 5", "X-Amz-If-Match-Last-Modified-Time: "+date).is("204")
+	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 5", "X-Amz-If-Match-Last-Modified-Time: "+date).is("501 NotImplemented")
+	c.do("DELETE /refs/a", "", "X-Amz-If-Match-Size: 5").is("204")
 }
 
 func TestALockedKeyFailsNoOtherOfItsBatch(t *testing.T) {

@@ -33,12 +33,11 @@ func TestADateIdentifiesNoLinkedVersionOfItsOwnSecond(t *testing.T) {
 	for _, fresh := range []bool{false, true} {
 		c.fresh.Store(fresh)
 		for _, line := range []string{"GET /refs/k", "HEAD /refs/k", "GET /refs/k?partNumber=1"} {
-			for _, since := range []string{date(0), date(1)} {
+			for _, since := range []string{date(0), date(1), date(3600)} {
 				if got := c.do(line, "", "If-Modified-Since: "+since); got.status/100 != 2 {
 					t.Errorf("%s: got %d", line, got.status)
 				}
 			}
-			c.do(line, "", "If-Modified-Since: "+date(3600)).is("304")
 		}
 		c.do("GET /refs/k", "", "If-Unmodified-Since: "+date(1)).is("501 NotImplemented")
 		c.do("GET /refs/k", "", "If-Unmodified-Since: "+date(-1)).is("412 PreconditionFailed")

@@ -359,16 +359,14 @@ func TestAPartOfAnImmutableUploadIsReadInAnOutage(t *testing.T) {
 	knownissue.Expect(t, "bugs/linked-part-is-not-read-from-memory.md", failure)
 }
 
-func TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead(t *testing.T) {
+// An immutable prefix is declared for tags too. TestRememberedHeadersAreAtMostTwoMinutesOld in package linked bounds what a breach costs.
+func TestAnImmutablePrefixCoversTags(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	c.direct.do("PUT /refs/fixed/k", "bytes").is("200")
-	c.do("GET /refs/fixed/k", "").is("200")
-	c.direct.do("PUT /refs/fixed/k?tagging", "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>").is("200")
-	c.direct.do("GET /refs/fixed/k", "").has("X-Amz-Tagging-Count: 1")
-	var failure error
-	if count := c.do("GET /refs/fixed/k", "").is("200").header.Get("X-Amz-Tagging-Count"); count != "1" {
-		failure = fmt.Errorf("the count of tags is %q, and 1 at the bucket", count)
-	}
-	knownissue.Expect(t, "bugs/remembered-headers-grow-old.md", failure)
+	c.direct.do("PUT /refs/fixed/k", "bytes", "X-Amz-Tagging: a=b").is("200")
+	c.do("GET /refs/fixed/k", "").is("200").has("X-Amz-Tagging-Count: 1")
+	c.do("PUT /refs/fixed/k?tagging", "<Tagging><TagSet></TagSet></Tagging>").is("403 AccessDenied")
+	c.do("DELETE /refs/fixed/k?tagging", "").is("403 AccessDenied")
+	c.do("GET /refs/fixed/k", "").is("200").has("X-Amz-Tagging-Count: 1")
+	c.direct.do("GET /refs/fixed/k", "").is("200").has("X-Amz-Tagging-Count: 1")
 }

@@ -1,37 +1,33 @@
 package s3api_test
 
 import (
-	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"mayfly/internal/base/knownissue"
 )
 
-// The bucket's second lasts until it has answered so often, and the key is written again in it.
+// The bucket's second lasts for ever, and the key is written again in it.
 func TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart(t *testing.T) {
 	t.Parallel()
 	for _, method := range []string{"GET", "HEAD"} {
 		c := newLinkRig(t)
 		second := time.Unix(1e9, 0)
-		var answers atomic.Int64
+		var text atomic.Value
+		text.Store("first")
 		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-			text, now := "first", second
-			if answers.Add(1) > 2 {
-				text, now = "later", second.Add(5*time.Second)
-			}
+			text := text.Load().(string)
 			w.Header().Set("ETag", etagOf(text))
-			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			w.Header().Set("Date", second.UTC().Format(http.TimeFormat))
 			http.ServeContent(w, r, "", second, strings.NewReader(text))
 			return true
 		})
-		told := c.do(method+" /refs/k", "").is("200").header
-		answers.Add(2)
-		c.do("GET /refs/k", "", "If-Unmodified-Since: "+told.Get("Last-Modified")).is("200").has("ETag: " + told.Get("ETag"))
+		told := c.do(method+" /refs/k", "").is("200").has("ETag: " + etagOf("first")).header.Get("Last-Modified")
+		text.Store("later")
+		c.do("GET /refs/k", "", "If-Unmodified-Since: "+told).is("501 NotImplemented")
+		c.do("GET /refs/k", "", "If-Modified-Since: "+told).is("200").holds("later")
+		c.do("GET /refs/k", "", "If-Range: "+told, "Range: bytes=2-").is("200").holds("later")
 	}
 }
 
@@ -62,45 +58,63 @@ func TestAYoungLinkedObjectIsJudgedAsASettledOneIs(t *testing.T) {
 	c.do("GET /refs/k", "", "Range: bytes=-3").is("206").holds("789").has("Content-Range: bytes 7-9/10")
 }
 
-func TestALinkedListingTellsNoDateThatALaterVersionHas(t *testing.T) {
+// The bucket's second lasts for ever. A request that waited for its end would ask again.
+func TestNoLinkedRequestWaitsForADate(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	second := time.Unix(1e9, 0).UTC()
-	page := func(etag string, size int) string {
-		entry := "<Contents><Key>%s</Key><LastModified>%s</LastModified><ETag>%s</ETag><Size>%d</Size></Contents>"
-		old := fmt.Sprintf(entry, "a", "2000-01-01T00:00:00.000Z", "&quot;old&quot;", 1)
-		return "<ListBucketResult>" + strings.Repeat(old, 900) + fmt.Sprintf(entry, "k%20k", "2001-09-09T01:46:40.123Z", etag, size) +
-			fmt.Sprintf(entry, "same", "2001-09-09T01:46:40.000Z", "&quot;same&quot;", 11) + "<EncodingType>url</EncodingType></ListBucketResult>"
-	}
+	const page = "<ListBucketResult><Contents><Key>k</Key><LastModified>2001-09-09T01:46:40.000Z</LastModified></Contents></ListBucketResult>"
+	c.do("HEAD /refs", "").is("200")
+	asked := make(chan string, 100)
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set("Date", second.Format(http.TimeFormat))
-		if r.Method == http.MethodGet {
-			io.WriteString(w, page("&quot;first&quot;", 5))
-			return true
+		if !strings.HasSuffix(r.URL.Path, "/k") && r.URL.Query().Get("prefix") != "k" {
+			return false
 		}
-		w.Header().Set("ETag", map[string]string{"/refs/k k": `"later"`, "/refs/same": `"same"`}[r.URL.Path])
-		http.ServeContent(w, r, "", second, strings.NewReader("later bytes"))
+		asked <- r.Method
+		w.Header().Set("Date", second.Format(http.TimeFormat))
+		w.Header().Set("ETag", etagOf(page))
+		http.ServeContent(w, r, "", second, strings.NewReader(page))
 		return true
 	})
-	c.do("GET /refs?list-type=2&encoding-type=url", "").is("200").holds(page("&#34;later&#34;", 11))
+	for line, want := range map[string]string{
+		"HEAD /refs/k": "HEAD", "GET /refs/k": "HEAD GET", "GET /refs?list-type=2&prefix=k": "GET", "GET /refs/k?attributes": "GET",
+	} {
+		c.do(line, "", "X-Amz-Object-Attributes: ETag").is("200")
+		var got []string
+		for len(asked) > 0 {
+			got = append(got, <-asked)
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("%s sent the bucket %v, want %s", line, got, want)
+		}
+	}
 }
 
-func TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas(t *testing.T) {
+func TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	second := time.Unix(1e9, 0).UTC().Format(http.TimeFormat)
-	var asked atomic.Bool
-	c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-		etag := "first"
-		if asked.Swap(true) {
-			etag = "later"
+	const failed, refused = "412 PreconditionFailed", "501 NotImplemented"
+	type answers struct{ modified, unmodified, ifRange, copyIfModified string }
+	before, own, uncertain := answers{"200", failed, "200", "200"}, answers{"304", "200", "206", failed}, answers{"200", refused, "200", refused}
+	shared := answers{"200", refused, "200", "200"}
+	for key, rule := range map[string]map[time.Duration]answers{
+		"k":       {-time.Second: before, 0: shared, time.Second: uncertain, 1000 * time.Hour: uncertain},
+		"fixed/k": {-time.Second: before, 0: own, time.Second: uncertain},
+	} {
+		c.direct.do("PUT /refs/"+key, "bytes").is("200")
+		modified, _ := http.ParseTime(c.do("HEAD /refs/"+key, "").is("200").header.Get("Last-Modified"))
+		for after, want := range rule {
+			date := modified.Add(after).Format(http.TimeFormat)
+			c.do("GET /refs/"+key, "", "If-Modified-Since: "+date).is(want.modified)
+			c.do("GET /refs/"+key, "", "If-Unmodified-Since: "+date).is(want.unmodified)
+			c.do("GET /refs/"+key, "", "If-Range: "+date, "Range: bytes=1-").is(want.ifRange)
+			c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: refs/"+key, "X-Amz-Copy-Source-If-Modified-Since: "+date).is(want.copyIfModified)
+			c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: refs/"+key, "X-Amz-Copy-Source-If-Unmodified-Since: "+date).is(want.unmodified)
+			if key == "k" {
+				c.do("DELETE /refs/k", "", "X-Amz-If-Match-Last-Modified-Time: "+date).is(want.unmodified)
+			}
 		}
-		w.Header().Set("Date", second)
-		w.Header().Set("Last-Modified", second)
-		fmt.Fprintf(w, "<GetObjectAttributesResponse><ETag>%s</ETag></GetObjectAttributesResponse>", etag)
-		return true
-	})
-	c.do("GET /refs/k?attributes", "", "X-Amz-Object-Attributes: ETag").is("200").says("ETag: later")
+	}
 }
 
 // Two uploads began in one second, and the second one has been completed long after.
@@ -148,35 +162,19 @@ func TestASlowLinkedCopyTellsItsObjectsDate(t *testing.T) {
 	c.direct.do("HEAD /refs/k", "").has("Last-Modified: " + told.Format(http.TimeFormat))
 }
 
-func TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore(t *testing.T) {
+func TestALinkedUploadInPartsIsToldWithTheBucketsDateThoughTheVersionBeforeHadIt(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
-	dateOf := func(etag string) string {
+	began := time.Unix(1e9, 0) // the upload began in the second of the PUT
+	date := began.UTC().Format(http.TimeFormat)
+	for _, etag := range []string{`"aa"`, `"bb-2"`} {
 		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 			w.Header().Set("ETag", etag)
-			http.ServeContent(w, r, "", time.Unix(1e9, 0), strings.NewReader(etag)) // the upload began in the second of the PUT
+			http.ServeContent(w, r, "", began, strings.NewReader(etag))
 			return true
 		})
-		return c.do("HEAD /refs/k", "").is("200").has("ETag: " + etag).header.Get("Last-Modified")
+		c.do("HEAD /refs/k", "").is("200").has("ETag: " + etag).has("Last-Modified: " + date)
+		c.do("GET /refs/k", "", "If-Unmodified-Since: "+date).is("501 NotImplemented")
+		c.do("GET /refs/k", "", "If-Modified-Since: "+date).is("200").holds(etag)
 	}
-	var failure error
-	if put, completed := dateOf(`"aa"`), dateOf(`"bb-2"`); put == completed {
-		failure = fmt.Errorf("both versions are dated %q", put)
-	}
-	knownissue.Expect(t, "bugs/linked-upload-is-dated-by-its-start.md", failure)
-}
-
-func TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.do("PUT /refs/k", "placeholder").is("200")
-	c.fresh.Store(true)
-	asked := time.Now()
-	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if waited := time.Since(asked); r.Method == http.MethodPost && waited < time.Second {
-			t.Errorf("it was begun %v after the start of that second", waited)
-		}
-		return false
-	})
-	c.do("POST /refs/k?uploads", "").is("200")
 }

@@ -74,7 +74,7 @@ func (c *call) copyVersionToLinked(source *store.Reading, wanted span, order obj
 	}
 	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
 	return c.copyToLinked(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
-		return c.link.DateOfWritten(c.ctx, c.key, answer.Get("ETag")), nil
+		return c.link.DateOfWritten(c.ctx, c.key, answer), nil
 	})
 }
 

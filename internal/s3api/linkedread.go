@@ -20,7 +20,6 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
-	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
 )
@@ -28,9 +27,6 @@ import (
 // readLinked serves an object through the data path. If the object is young, or changes before the first
 // byte is in hand, the request is passed on instead, which succeeds however often the key is written.
 func (c *call) readLinked(r route) error {
-	if !syntax.ParseTime(c.header("If-Range")).IsZero() { // the bucket does not say whether that second saw two versions
-		c.r.Header.Del("Range")
-	}
 	if c.query.Has("partNumber") {
 		whole, err := c.asksForOnlyPart()
 		if err != nil {
@@ -146,7 +142,7 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 	}
 	dropConditions(request.Header)
 	maps.DeleteFunc(request.Query, func(name string, _ []string) bool { return strings.HasPrefix(name, "response-") }) // S3 refuses them without credentials
-	answer, err := c.link.AskDated(c.ctx, request)
+	answer, err := c.link.Ask(c.ctx, request)
 	refusal, _ := errors.AsType[linked.Refusal](err)
 	held := c.header("If-Range")
 	replaced := err == nil && held != "" && answer.Header.Get("ETag") != held
@@ -157,7 +153,7 @@ func (c *call) askForObject(r route) (*http.Response, error) {
 		answer.Body.Close()
 	}
 	request.Header.Del("Range")
-	return c.link.AskDated(c.ctx, request)
+	return c.link.Ask(c.ctx, request)
 }
 
 // dropConditions reports whether a read had any.
@@ -175,42 +171,23 @@ func (c *call) passAttributes(r route) error {
 	if err != nil {
 		return err
 	}
-	var before *linked.Object
-	conditional := dropConditions(request.Header)
-	if conditional {
-		if before, err = c.link.Lookup(c.ctx, c.key); err != nil {
+	if !dropConditions(request.Header) {
+		answer, err := c.link.Ask(c.ctx, request)
+		if err != nil {
 			return err
 		}
+		defer answer.Body.Close()
+		return c.relay(answer)
 	}
-	answer, err := c.link.AskDated(c.ctx, request)
+	found, answer, err := c.link.AskOfOneVersion(c.ctx, request)
 	if err != nil {
 		return err
 	}
 	defer answer.Body.Close()
-	if conditional {
-		v, err := c.describedVersion(answer, before)
-		if err != nil {
-			return err
-		}
-		if done, err := c.judgeRead(v); done || err != nil {
-			return err
-		}
+	if done, err := c.judgeRead(found.Version); done || err != nil {
+		return err
 	}
 	return c.relay(answer)
-}
-
-// describedVersion looks up the version that an answer has just described. The same Last-Modified shows that it is
-// that one (see AskDated). One that is dated by its start must also have been there before the answer.
-func (c *call) describedVersion(answer *http.Response, before *linked.Object) (object.Version, error) {
-	found, err := c.link.Lookup(c.ctx, c.key)
-	if err != nil {
-		return object.Version{}, err
-	}
-	v, told := found.Version, syntax.ParseTime(answer.Header.Get("Last-Modified"))
-	if !told.IsZero() && !told.Equal(v.Modified) || v.DatedByStart && before.Version.ETag != v.ETag {
-		return v, object.ErrChanged
-	}
-	return v, nil
 }
 
 // resolveLinked is resolve for a linked bucket, which may be the source of a copy.
@@ -223,9 +200,6 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 	}
 	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
 	found, opened, err := c.lookUpLinked(link, key, copiesTags)
-	if err == nil && c.agentSecures() && found.Version.Size >= protocol.LeastPlanned {
-		found, err = link.AwaitSealed(c.ctx, found)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +207,7 @@ func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, e
 		return nil, object.ErrPreconditionFailed
 	}
 	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
-	if !c.isCopy() && (wouldWait || found.Version.ETag == "" || !found.Sealed && link.Unsealed(key, found.Header)) {
+	if !c.isCopy() && (wouldWait || found.Version.ETag == "") {
 		return nil, object.ErrChanged
 	}
 	if found.Archived() && c.r.Method != http.MethodHead { // memory may still have its bytes
@@ -291,7 +265,7 @@ func (c *call) lookUpLinked(link *linked.Bucket, key string, copiesTags bool) (f
 }
 
 // giveUpIfReplaced has a download that is slow to begin look whether it is waiting for a version that has gone. It looks only
-// while there is time to pass the request on, which takes up to 1.2 s, and to answer within 3 s.
+// while there is time to pass the request on, and to answer within 3 s.
 func giveUpIfReplaced(reading *store.Reading, link *linked.Bucket, found *linked.Object) {
 	const lookGap = 700 * time.Millisecond
 	open := reading.Source
@@ -354,9 +328,7 @@ func readDirectly(reading *store.Reading, link *linked.Bucket, found *linked.Obj
 }
 
 func (c *call) linkedReading(link *linked.Bucket, found *linked.Object, v object.Version) *store.Reading {
-	reading := c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
-	reading.Sealed = found.Sealed
-	return reading
+	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
 }
 
 // agentSecures reports whether this is a GET that may have a plan even if its object can be replaced.
@@ -374,9 +346,6 @@ func outlastOverwrite(reading *store.Reading, link *linked.Bucket, origin string
 
 // resumeLinked secures a ticket's bytes in the way that the agent asks for. See protocol.SecuredHeader.
 func (c *call) resumeLinked(reading *store.Reading, t ticket.Ticket) {
-	if t.Sealed {
-		c.config.Linked.NoteSealed(t.Linked)
-	}
 	link, how := c.links.Find(t.Origin.Bucket), c.header(protocol.SecuredHeader)
 	if how == protocol.ByAgent || how == "" && link.Immutable(t.Origin.Key) {
 		return

@@ -93,13 +93,16 @@ func TestADownloadThatIsResumedByDateDoesNotMixVersions(t *testing.T) {
 	for i := 1; i <= 5; i++ {
 		earlier := date()
 		c.do("PUT /bkt/k", fmt.Sprint("v", i)).is("200")
-		resume(earlier).is("412 PreconditionFailed")
-	}
-	for deadline := time.Now().Add(20 * time.Second); resume(date()).body != "5"; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the holder of the current version cannot go on")
+		if date() == earlier {
+			resume(earlier).is("501 NotImplemented")
+		} else {
+			resume(earlier).is("412 PreconditionFailed")
 		}
 	}
+	c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Match: "+etagOf("v5")).is("206").holds("5")
+	time.Sleep(time.Second) // so that the next version has a second of its own
+	c.do("PUT /bkt/k", "v6").is("200")
+	resume(date()).is("206").holds("6")
 }
 
 func TestAnUploadThatReplacesAKeyGetsNoChecksumUnasked(t *testing.T) {

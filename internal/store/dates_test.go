@@ -1,13 +1,11 @@
 package store_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/recovery/rebuild"
@@ -41,49 +39,33 @@ func dateOf(t *testing.T, s *scene) time.Time {
 	return v.Modified.Truncate(time.Second)
 }
 
-func TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn(t *testing.T) {
+func TestAConditionByDateTakesNoLaterVersion(t *testing.T) {
 	for name := range byDate(t, nil) {
 		for _, overwrites := range []int{1, 2, 20} {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
 				attempt := byDate(t, s)[name]
-				var earlier time.Time
+				demand := func(date time.Time, want error) {
+					t.Helper()
+					if err := attempt(date); err != want {
+						t.Fatalf("%s after %d overwrites: got %v, want %v", name, overwrites, err, want)
+					}
+				}
+				shared := dateOf(t, s)
 				for range overwrites {
-					earlier = dateOf(t, s)
 					must(t, putting("k", 3)(s.Write, s))
 				}
-				if ahead := time.Until(dateOf(t, s)); ahead > 0 {
-					t.Errorf("after %d overwrites the date is %v ahead", overwrites, ahead)
-				}
-				time.Sleep(time.Second)
-				for range 2 {
-					if err := attempt(earlier); err != object.ErrPreconditionFailed {
-						t.Fatalf("%s after %d overwrites: an earlier version's date gets %v", name, overwrites, err)
-					}
+				for range 3 {
+					demand(shared, object.ErrDateUncertain)
+					demand(shared.Add(-time.Second), object.ErrPreconditionFailed)
 					time.Sleep(time.Second)
 				}
-				if err := attempt(dateOf(t, s)); err != nil {
-					t.Errorf("%s after %d overwrites: the current version's date gets %v", name, overwrites, err)
-				}
+				must(t, putting("k", 3)(s.Write, s))
+				demand(shared, object.ErrPreconditionFailed)
+				demand(dateOf(t, s), nil)
 			})
 		}
 	}
-}
-
-func TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		must(t, putting("k", 3)(s.Write, s))
-		for _, want := range []error{object.ErrPreconditionFailed, nil} {
-			date := dateOf(t, s)
-			if date.After(time.Now()) {
-				t.Errorf("the date is %v ahead", time.Until(date))
-			}
-			if err := byDate(t, s)["delete"](date); err != want {
-				t.Fatalf("got %v, want %v", err, want)
-			}
-		}
-	})
 }
 
 // holdBucket makes every request to the bucket wait until a time.
@@ -241,11 +223,9 @@ func datedAfterItsAnswer(t *testing.T, heldUp time.Duration) (late time.Duration
 func TestARefusedConditionDatesNoVersionAfterItsWrite(t *testing.T) {
 	for name, heldUp := range map[string]time.Duration{"prompt": 0, "slow": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			var failure error
 			if late := datedAfterItsAnswer(t, heldUp); late > 0 {
-				failure = fmt.Errorf("the version is dated %v after its write was answered", late)
+				t.Errorf("the version is dated %v after its write was answered", late)
 			}
-			knownissue.Expect(t, "bugs/moved-date-hides-an-edit.md", failure)
 		})
 	}
 }

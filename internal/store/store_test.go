@@ -126,7 +126,8 @@ func TestAReaderSeesAllThatTheWriterWasTold(t *testing.T) {
 			f.want(err, nil)
 			read, err := f.Head(f.t.Context(), f.b, "k")
 			f.want(err, nil)
-			wrote.Stamp = read.Stamp // the catalog decides these two, and no answer to a write shows them
+			wrote.Stamp = read.Stamp // the catalog decides these three, and no answer to a write shows them
+			wrote.Rival = read.Rival
 			wrote.First = read.First
 			if !reflect.DeepEqual(read, wrote) {
 				f.t.Fatalf("read %+v, wrote %+v", read, wrote)

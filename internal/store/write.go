@@ -230,8 +230,7 @@ func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	if v, made := w.MadeEarlier(key); made {
 		return v, nil
 	}
-	result, err := w.commitCopy(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
-	w.store.RedateIfRefused(ctx, err, from.From, from.FromKey, from.FromIf)
+	result, err := w.commitBesideSource(ctx, catalog.Copy{Bucket: b, Key: key, If: c, Source: from})
 	if err != nil {
 		return object.Version{}, err
 	}
@@ -250,9 +249,7 @@ func (w *Write) SetObject(ctx context.Context, b object.BucketRef, key string, c
 
 // Delete removes a key. An absent key counts as deleted, whatever the condition.
 func (w *Write) Delete(ctx context.Context, b object.BucketRef, key string, c object.Condition) error {
-	err := w.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
-	w.store.RedateIfRefused(ctx, err, b, key, c)
-	return err
+	return w.commit(ctx, catalog.Delete{Bucket: b, Key: key, If: c})
 }
 
 // DeleteMany deletes each key by itself, and returns an error, or nil, for each.
@@ -279,15 +276,12 @@ func (w *Write) DeleteMany(ctx context.Context, b object.BucketRef, deletions []
 		return nil, err
 	}
 	var gone []error
-	var redates []catalog.Op
 	for i, r := range results {
 		errs[i] = cmp.Or(errs[i], r.Err())
-		redates = w.store.appendRedate(ctx, redates, r.Err(), b, deletions[i].Key, deletions[i].If)
 		if r.Refusal == object.ErrNoSuchBucket || r.Refusal == object.ErrBucketReplaced {
 			gone = append(gone, r.Err())
 		}
 	}
-	w.store.redate(ctx, redates)
 	if len(gone) > 0 && len(gone)+refused == len(errs) {
 		return nil, gone[0]
 	}

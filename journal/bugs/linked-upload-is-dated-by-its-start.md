@@ -1,6 +1,6 @@
 # `If-Unmodified-Since` mixed two versions of a linked key, if the later was uploaded in parts
 
-**State:** fixed for conditions. Two versions are still told with one date if their writes overlap, or are direct. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
+**State:** settled by [one rule for dates](../one-rule-for-dates.md): a date names no version, so two may be told with one. The wait before an upload, and its test, are gone. **Found by:** two testers who did not write the code, with a proxy that dates as S3 does.
 
 **How it showed.** With no fault. A placeholder was written, and an upload begun in the same second. A reader took the placeholder's first bytes and its date. After the Complete, it got the rest from the new version.
 
@@ -40,4 +40,4 @@ Every upload would wait up to 1.2 s more, and one of a key that is written each 
 **Cost.** Such clients must use `If-Match`. A conditional GetObjectAttributes takes one more HEAD.
 
 **Tests.** `TestNoConditionPassesOnTheDateOfALinkedUploadInParts` in `internal/s3api` and `TestAnUploadInPartsIsDatedByItsStart` in `lab/fakes3` fail without the fixes.
-`TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore` in `internal/s3api` shows one date for two versions, and is expected to fail.
+`TestALinkedUploadInPartsIsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` shows one date for two versions, on which no condition passes.

@@ -1,6 +1,6 @@
 # A date that a refused condition has moved on can hide an edit from a sync
 
-**State:** open. Every fix breaks a promise. **Found by:** reading, while [dates in the future](date-lies-in-the-future.md) were mended.
+**State:** fixed by [one rule for dates](../one-rule-for-dates.md), which takes the last option below. The rest is the argument from before that. **Found by:** reading, while [dates in the future](date-lies-in-the-future.md) were mended.
 
 **How it shows.** A key is written twice in one second, and its file is edited in that second too, to the same size. Before the sync, some client's `If-Unmodified-Since` is refused for the shared second.
 The version is then dated in the next, and looks newer than the edit.
@@ -38,4 +38,4 @@ So the first needs a date after T − 1, and the second one after that, which is
 
 **Checked** by a developer of the log, who did not write this argument, by reading. It holds while no request may wait for a second to end.
 
-**Test.** `TestARefusedConditionDatesNoVersionAfterItsWrite` in `internal/store` is expected to fail. The test of trips fails with the hold.
+**Test.** `TestARefusedConditionDatesNoVersionAfterItsWrite` in `internal/store` fails without the fix. The test of trips fails with the hold.

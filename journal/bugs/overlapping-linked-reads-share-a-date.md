@@ -1,6 +1,6 @@
 # Overlapping reads of a busy linked key can be told one date for two versions
 
-**State:** open. Each read has the right bytes, and the date that the bucket gave them. **Found by:** reading, while [the case of an upload in parts](linked-upload-is-dated-by-its-start.md) was mended. A tester of the promises, who did not write the code, then showed it on real programs in 4 of 4 runs, also at 505ead59.
+**State:** settled by [one rule for dates](../one-rule-for-dates.md): a date names no version, and no read waits for one. **Found by:** reading, while [the case of an upload in parts](linked-upload-is-dated-by-its-start.md) was mended. A tester of the promises, who did not write the code, then showed it on real programs in 4 of 4 runs, also at 505ead59.
 
 **How it shows.** A key is written twice in one second, and again in the next. Two reads begin in the first second, and each finds another version. Both are told that second's date, as at the bucket itself.
 
@@ -21,4 +21,4 @@ So while a read must end 1.2 s after it found its version, and tell the bucket's
 
 **Cost.** None.
 
-**Test.** `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` in `internal/linked` is expected to fail. It first checks that a read which begins later gets a later date.
+**Test.** `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` in `internal/linked`.

@@ -1,6 +1,6 @@
 # Under an immutable prefix, four headers can be outdated
 
-**State:** their age is bounded by two minutes. The rest cannot be fixed. The bytes are right. **Found by:** a tester of clients, who did not write the code, by reading.
+**State:** settled. A prefix is now declared for tags, storage class and lifecycle too ([one rule for dates](../one-rule-for-dates.md)), and the renewal stays as a bound on a breach. **Found by:** a tester of clients, who did not write the code, by reading.
 
 **How it would show.** An object is read through Mayfly, and is then tagged, archived or restored at its bucket. GET and HEAD go on giving the earlier count of tags, storage class, `x-amz-restore` and `x-amz-expiration`.
 
@@ -31,4 +31,4 @@ Its tester found that a gateway still told others an answer of any age, so one t
 A renewal that failed also counted as a new answer. So after a SlowDown, one that was hours old was served for up to two more minutes, though the bucket answered again.
 It is now tried again after 5 s, and a read waits for it after 10 (`TestARenewalThatFailsMakesNoAnswerYoung` fails without that). While the bucket throttles, a key in use then costs a renewal every 5 to 10 s, and no longer every minute.
 
-**Test.** `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` in `internal/s3api` shows the outdated count of tags, and is expected to fail.
+**Test.** `TestAnImmutablePrefixCoversTags` in `internal/s3api` shows that Mayfly itself changes no tags there.

@@ -124,8 +124,8 @@ def judge_value(r, add, report):
 
 
 def date_proves_nothing(r, status):
-    """The answer to a read's condition by date while a linked key holds an upload in parts, and at no other time."""
-    return status == 501 and r["bucket"] == "lnk" and r["kind"] in ("get", "head") and "match_date" in r
+    """The answer to a condition whose date could mean two versions."""
+    return status == 501 and "match_date" in r
 
 
 def has_cause(r, name, status, code):
@@ -233,7 +233,7 @@ def main():
             return [a for a in r["attempts"] if a[0] in names and a[4] != "EndpointConnectionError"]
 
         def unsure(a):
-            return a[3] == 0 or a[3] >= 500
+            return a[3] == 0 or a[3] >= 500 and not date_proves_nothing(r, a[3])
 
         test = among(r["match"]) if "match" in r else among(None) if "absent" in r else ANY
         refused = (not test[0], test[1])
@@ -296,16 +296,14 @@ def main():
                 add(t0, t1, among(etag))
                 if etag != r.get("match", etag) or etag == r.get("unless"):
                     report("P9 a read's condition", r)
-                if etag != r.get("match_date", etag):
-                    report("P4 If-Unmodified-Since gave another version", r)
+                if etag != r.get("match_date", etag) or "match_date" in r and r["bucket"] == "lnk":
+                    report("P4 If-Unmodified-Since passed on a date that could mean another version", r)
             elif status == 404:
                 add(t0, t1, among(None))
             elif status == 304:
                 add(t0, t1, among(r["unless"]) if "unless" in r else among(*alike[r["unless_date"]]))
-            elif status == 412:
+            elif status == 412 or date_proves_nothing(r, status):
                 add(t0, t1, none_of(None, r.get("match")))
-            elif date_proves_nothing(r, status):
-                add(t0, t1, among(*(e for e in content if "-" in e)))
         if kind == "cli_get" and (etag or "NoSuchKey" in r.get("said", "")):
             add(r["t0"], r["t1"], among(etag))
         if kind in ("cli_put", "cli_delete"):  # its attempts are not seen, so two more are allowed for
@@ -392,17 +390,11 @@ def main():
                 )
                 report(what, dict(o.record, bucket=key[0]), f"key {key}")
 
-    for key in ops:  # dates never go back
-        if key[0] == "own":
-            dated = [r for r in records if "date" in r and r["attempts"] and (r["bucket"], r["key"]) == key]
-            top = 0
-            for _, ends, i in sorted(
-                [(r["attempts"][-1][1], 0, i) for i, r in enumerate(dated)] + [(r["attempts"][-1][2], 1, i) for i, r in enumerate(dated)]
-            ):
-                if ends:
-                    top = max(top, dated[i]["date"])
-                elif dated[i]["date"] < top:
-                    report("P16 a date went back", dated[i])
+    offered = {e: r["t0"] for r in reversed(records) for e in r.get("etags", ())}
+    for r in records:  # a date is whole seconds of the bucket's clock, which a gateway knows to within a few
+        if "date" in r and r["bucket"] == "own" and r.get("etag") in offered:
+            if not offered[r["etag"]] - 5 <= r["date"] - notes["began"] + zero <= r["t1"] + 5:
+                report("P16 a date is not by the bucket's clock", r)
 
     slow = [f for f in notes["faults"] if f["action"] == "slow"]  # these excuse no failure, even of the victim's own clients
     for f in slow:

@@ -55,7 +55,7 @@ type scope struct {
 // opKinds numbers the ops on the wire. Nodes of two builds talk in a rolling upgrade, so a new kind goes at the end, and needs a new level.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
-	Put{}, Copy{}, SetObject{}, Delete{}, Redate{},
+	Put{}, Copy{}, SetObject{}, Delete{},
 	CreateUpload{}, PutPart{}, Complete{}, Abort{}, ExpireUpload{}, DropUpload{},
 	Collected{}, Condemn{}, Horizon{}, RaiseLevel{},
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
@@ -184,7 +184,7 @@ type Result struct {
 	// receipt may be gone, or needs records that are lost: it does nothing now, but may have taken effect before.
 	Expired bool
 	Copied  *Copied
-	// Modified is the date that the catalog gave to the version that the command made, if any.
+	// Modified is the Written time of the version that the command made, if any.
 	Modified time.Time
 	// Entry is the one in which the command was first given this result.
 	Entry  uint64

@@ -20,8 +20,7 @@ import (
 //	12:00:05.3  11:50:00.0  12:00:05.999  a slow clock: likewise
 //
 // So a version is never dated in a second that no writer's clock has reached, and a tool that compares dates does not take it
-// for newer than a later edit of its file. object.Version.SharesSecond reads the mark. No condition by date accepts such a
-// version for its own second, since the client may hold the other. Redate ends that.
+// for newer than a later edit of its file. A marked version has a Rival.
 //
 // A deleted key has no record, so its date is kept in one of a fixed number of slots,
 // chosen by a hash of the key. A slot holds the latest date of all its keys. That can
@@ -30,7 +29,7 @@ import (
 // The catalog also decides whether a version is First (see object.Condition.Judge). That the key
 // is absent does not prove it: its last version may have been deleted while this write was on its
 // way. So a slot names its last few deleted keys, each with its entry, and a command says after
-// which entry it was dated. No command's outcome depends on First.
+// which entry it was dated.
 //
 // See journal/last-modified.md.
 
@@ -114,10 +113,10 @@ func (s *state) date(bucket, key string, old, next *object.Version) {
 		return
 	case old == nil:
 		deleted := s.deletions(bucket, key)
-		next.Modified = object.DateAfter(deleted.lastDateOf(deletedName(bucket, key), next.Modified), next.Modified)
+		next.Modified = dateAfter(deleted.lastDateOf(deletedName(bucket, key), next.Modified), next.Modified)
 		next.First = s.datedAfter != 0 && !deleted.mayInclude(deletedName(bucket, key), s.datedAfter)
 	default:
-		next.Modified = object.DateAfter(old.Modified, next.Modified)
+		next.Modified = dateAfter(old.Modified, next.Modified)
 		next.First = false // a copy has its source's
 	}
 	s.dated = next.Modified
@@ -150,7 +149,7 @@ func (s *state) dateReplaced(o Put) {
 	case now == nil:
 		s.date(o.Bucket.Name, o.Version.Key, nil, &o.Version)
 		s.date(o.Bucket.Name, o.Version.Key, &o.Version, nil)
-	case now.SharesSecond():
+	case now.SharesDate():
 		s.dated = now.Modified
 	default:
 		s.dated = now.Modified.Add(-time.Second)
@@ -167,34 +166,17 @@ func (s *state) notePredecessor(bucket, key string) {
 	}
 }
 
-// Redate moves a version that shares its second on to the next, by a millisecond, so that a client
-// can name it by its date. It does nothing unless the key's version still has the given date.
-type Redate struct {
-	Bucket   object.BucketRef
-	Key      string
-	Modified time.Time
-}
-
-func (o Redate) code(c *codec.Coder) Op {
-	codeRef(c, &o.Bucket)
-	c.Text(&o.Key)
-	c.Time(&o.Modified)
-	return o
-}
-
-func (o Redate) scope() scope {
-	return scope{reads: objectKeys(o.Bucket, o.Key), changes: []string{versionKey(o.Bucket.Name, o.Key)}}
-}
-
-func (o Redate) apply(s *state) error {
-	v, err := s.existing(o.Bucket, o.Key)
-	if err != nil {
-		return err
+// dateAfter returns the date of a version whose writer proposed one, given the date of the key's previous version.
+func dateAfter(previous, proposed time.Time) time.Time {
+	if proposed.Unix() <= previous.Unix() {
+		return previous.Truncate(time.Second).Add(sharedSecond)
 	}
-	if !v.Modified.Equal(o.Modified) {
-		return object.ErrPreconditionFailed
+	if marked(proposed) {
+		return proposed.Add(-time.Millisecond)
 	}
-	v.Key = o.Key
-	v.Modified = object.NextSecond(v.Modified)
-	return s.store(VersionRecord(o.Bucket.Name, *v))
+	return proposed
 }
+
+const sharedSecond = 999 * time.Millisecond
+
+func marked(date time.Time) bool { return time.Duration(date.Nanosecond()) >= sharedSecond }

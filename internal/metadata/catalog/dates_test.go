@@ -63,7 +63,7 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 				t.Fatalf("%s: dated %v at %v: before its writer's clock, or after the fastest", name, v.Modified, now)
 			}
 			for _, earlier := range dates[key] {
-				if v.Modified.Before(earlier) || (object.Condition{ModifiedSince: earlier}).Check(v) != nil {
+				if v.Modified.Before(earlier) || (object.Condition{ModifiedSince: earlier}).Judge(v, now) == object.ErrPreconditionFailed {
 					t.Fatalf("%s: a version of %v is not modified since the one of %v", name, v.Modified, earlier)
 				}
 			}

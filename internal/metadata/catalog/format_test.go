@@ -64,7 +64,7 @@ func everyOp() (commands []Command) {
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
 		Claim{CommandID{Seen: 3}}, Withdraw{CommandID{Seen: 4}}, Recall{},
-		Redate{ref, "k", at}, RaiseLevel{3}, ExpireUpload{Abort{ref, "k", id}, 4},
+		RaiseLevel{3}, ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 	} {

@@ -147,6 +147,9 @@ func codeUpToAttributes(c *codec.Coder, v *object.Version) {
 	codeUpToSize(c, v)
 	codec.Number(c, &v.Size)
 	c.Time(&v.Modified)
+	if marked(v.Modified) {
+		codec.Set(c, &v.Rival, v.Modified)
+	}
 	codeDigest(c, &v.Digest)
 }
 

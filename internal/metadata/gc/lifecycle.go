@@ -34,7 +34,7 @@ func (c calendar) hoursPassed(t time.Time, hours int) bool {
 func (c calendar) expires(rules []object.Rule, v object.Version) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
 		dated := !r.ExpireOn.IsZero() && !c.now.Before(r.ExpireOn)
-		return r.Selects(v) && (dated || c.passed(v.Modified, r.ExpireAfterDays) || c.hoursPassed(v.Modified, r.ExpireAfterHours()))
+		return r.Selects(v) && (dated || c.passed(v.Written(), r.ExpireAfterDays) || c.hoursPassed(v.Written(), r.ExpireAfterHours()))
 	})
 }
 

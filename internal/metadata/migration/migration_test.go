@@ -160,7 +160,13 @@ func (f fixture) expectWhole() {
 	at.Parts = int64(len(f.want.Parts))
 	same(t, []catalog.Position{s.Head.Position}, []catalog.Position{at})
 	same(t, got.Buckets, f.want.Buckets)
-	same(t, got.Versions, f.want.Versions)
+	versions := slices.Clone(f.want.Versions)
+	for i, v := range versions {
+		if v.Modified.Nanosecond() == 999e6 { // how those formats marked a version that shares its date
+			versions[i].Rival = v.Modified
+		}
+	}
+	same(t, got.Versions, versions)
 	same(t, got.Uploads, f.want.Uploads)
 	same(t, got.Parts, f.want.Parts)
 	same(t, got.Others, others)

@@ -228,10 +228,10 @@ func (w ruleXML) applyActions(r *object.Rule) (err error) {
 // Expiry returns when a rule would expire v: when its hours are up, or as on S3 at the first midnight after its days are.
 func Expiry(rule object.Rule, v object.Version) time.Time {
 	if hours := rule.ExpireAfterHours(); hours > 0 {
-		return v.Modified.Add(time.Duration(hours) * time.Hour)
+		return v.Written().Add(time.Duration(hours) * time.Hour)
 	}
 	if rule.ExpireAfterDays > 0 {
-		return midnightAfter(v.Modified, rule.ExpireAfterDays)
+		return midnightAfter(v.Written(), rule.ExpireAfterDays)
 	}
 	return rule.ExpireOn
 }

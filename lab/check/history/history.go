@@ -165,7 +165,7 @@ type Op struct {
 	Modified        time.Time `json:"modified,omitzero"`
 	IfModifiedSince time.Time `json:"if_modified_since,omitzero"`
 	// ByDate means that the request did not name IfMatch, but quoted its date. Such a condition may
-	// also be refused because the version shares its second with another, so a refusal shows nothing.
+	// also be refused because its date could mean two versions, so a refusal shows nothing.
 	ByDate bool `json:"by_date,omitempty"`
 	// Hot marks a read of an object that is read all the time, and Slow one
 	// whose client dawdles.

@@ -99,7 +99,8 @@ func classify(op *history.Op, err error, connected bool) history.Outcome {
 		op.Code == "NoSuchUpload" && (op.Kind == history.Abort || op.Kind == history.Get || op.MayBeClosed):
 		return history.Absent
 	case op.Status == http.StatusPreconditionFailed && conditional,
-		op.Status == http.StatusOK && op.Code == "PreconditionFailed" && conditional: // a slow answer has begun before its outcome is known
+		op.Status == http.StatusOK && op.Code == "PreconditionFailed" && conditional, // a slow answer has begun before its outcome is known
+		op.ByDate && (op.Status == http.StatusNotImplemented || op.Code == "NotImplemented"):
 		return history.Refused
 	case op.Code == "OperationAborted" && op.Kind == history.Put && strings.HasSuffix(op.Key, bucketKey):
 		return history.Raced

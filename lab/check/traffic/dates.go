@@ -16,7 +16,7 @@ import (
 
 const (
 	// datedKeyLife is how long clients fight over one key. Once a fast clock has dated a key,
-	// its date stands still for minutes, so they move on.
+	// no condition by date passes on it for minutes, so they move on.
 	datedKeyLife = 3 * time.Second
 	// Objects under agingPrefix expire after one platform day.
 	agingPrefix = "aging/"

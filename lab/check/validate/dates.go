@@ -1,13 +1,12 @@
 package validate
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"mayfly/lab/check/history"
+	"mayfly/lab/cluster/labapi"
 )
 
 // Dates counts what the clients that ask by date, and the days that passed, have shown.
@@ -27,10 +26,12 @@ func (d Dates) String() string {
 		"%d reads of objects that had aged away", d.NotModified, d.SameSecond, d.Skewed, d.Passed, d.Refused, d.Expired)
 }
 
-// checkDates holds each read's Last-Modified against those of the key's reads that ended before it began.
+// dateSlack covers the checker's own clock, which need not be the bucket's. The wrong clocks of a run are minutes off.
+const dateSlack = time.Minute
+
+// checkDates demands that the bucket's clock had each read's Last-Modified between the run's start and that read.
 func (v *Verdict) checkDates(h *history.History) {
-	start, _ := time.Parse(time.RFC3339Nano, h.Start) // without it, no date counts as skewed
-	byKey := map[string][]*history.Op{}
+	start, _ := time.Parse(time.RFC3339Nano, h.Start) // without it, no date is judged
 	for i := range h.Ops {
 		op := &h.Ops[i]
 		if op.Status == http.StatusNotModified {
@@ -45,33 +46,31 @@ func (v *Verdict) checkDates(h *history.History) {
 		if op.Modified.IsZero() || op.Linked() { // a linked bucket dates its own objects
 			continue
 		}
-		byKey[op.Key] = append(byKey[op.Key], op)
 		if op.Modified.Equal(op.IfModifiedSince) {
 			v.Dates.SameSecond++
 		}
-		if !start.IsZero() && op.Modified.Sub(start) > op.Return+time.Minute {
+		if start.IsZero() {
+			continue
+		}
+		dated := op.Modified.Sub(start)
+		if dated > op.Return+dateSlack {
 			v.Dates.Skewed++
 		}
-	}
-	for _, reads := range byKey {
-		v.checkDatesOfKey(reads)
+		if behind, ahead := bucketsSkew(h.Faults, op.Return); dated < behind-dateSlack || dated > op.Return+ahead+dateSlack {
+			v.breach(RuleBucketsClock, op, fmt.Sprintf("dated %v after the run's start", dated))
+		}
 	}
 }
 
-func (v *Verdict) checkDatesOfKey(reads []*history.Op) {
-	ended := slices.SortedFunc(slices.Values(reads), func(a, b *history.Op) int { return cmp.Compare(a.Answer, b.Answer) })
-	slices.SortFunc(reads, func(a, b *history.Op) int { return cmp.Compare(a.Call, b.Call) })
-	var latest time.Time
-	for _, op := range reads {
-		for ; len(ended) > 0 && ended[0].Answer < op.Call; ended = ended[1:] {
-			if ended[0].Modified.After(latest) {
-				latest = ended[0].Modified
-			}
-		}
-		if op.Modified.Before(latest) {
-			v.breach(RuleDatesRise, op, fmt.Sprintf("dated %v before an earlier read's version", latest.Sub(op.Modified)))
+// bucketsSkew returns how far the bucket's clock has been set back and ahead, until some time.
+func bucketsSkew(faults []history.Fault, until history.Time) (behind, ahead time.Duration) {
+	for _, f := range faults {
+		if f.Role == labapi.RoleBacking && f.Action == labapi.Skew && f.Asked <= until {
+			behind = min(behind, time.Duration(f.ByS)*time.Second)
+			ahead = max(ahead, time.Duration(f.ByS)*time.Second)
 		}
 	}
+	return behind, ahead
 }
 
 // checkDays is for a phase in which a rule expires objects after a day. As on S3 the day is

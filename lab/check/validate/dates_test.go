@@ -13,16 +13,30 @@ func breaks(h *history.History, rule Rule) bool {
 	return slices.ContainsFunc(Judge(h, Demands{}).Violations, func(v Violation) bool { return v.Rule == rule })
 }
 
-func TestADateMayNotGoBack(t *testing.T) {
-	dated := func(op history.Op, second int64) history.Op {
-		op.Modified = time.Unix(second, 0)
-		return op
+func TestADateMustBeByTheBucketsClock(t *testing.T) {
+	skew := func(role labapi.Role) []history.Fault {
+		faults := fault(role, labapi.Skew, "any")
+		faults[0].ByS = 600
+		return faults
 	}
-	if !breaks(run(nil, dated(get(10, 11, 200), 9), dated(get(12, 13, 200), 8)), RuleDatesRise) {
-		t.Error("an earlier date after a later one passed")
-	}
-	if breaks(run(nil, dated(get(10, 12, 200), 9), dated(get(11, 13, 200), 8), dated(get(14, 15, 200), 9)), RuleDatesRise) {
-		t.Error("reads that overlap were put in order")
+	for name, c := range map[string]struct {
+		faults      []history.Fault
+		read, dated float64
+		wrong       bool
+	}{
+		"right":                    {nil, 110, 9, false},
+		"before the run":           {nil, 110, -490, true},
+		"by a fast gateway":        {skew(labapi.RoleGateway), 110, 705, true},
+		"by a fast bucket":         {skew(labapi.RoleBacking), 110, 705, false},
+		"before the bucket's leap": {skew(labapi.RoleBacking), 50, 645, true},
+	} {
+		op := get(c.read, c.read+1, 200)
+		op.Modified = time.Unix(1000, 0).Add(at(c.dated))
+		h := run(c.faults, op)
+		h.Start = "1970-01-01T00:16:40Z" // 1,000 in Unix seconds
+		if breaks(h, RuleBucketsClock) != c.wrong {
+			t.Errorf("%s: wrong is %v", name, !c.wrong)
+		}
 	}
 }
 

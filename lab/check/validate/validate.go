@@ -21,7 +21,7 @@ const (
 	RuleNotUndone    Rule = "a write that was given up never undoes a later call"
 	RuleRightBytes   Rule = "every byte and header belongs to one written version"
 	RuleDurable      Rule = "every key can be read at the end"
-	RuleDatesRise    Rule = "a key's Last-Modified never goes back"
+	RuleBucketsClock Rule = "Last-Modified is by the bucket's clock"
 	RuleKeysRefused  Rule = "an expired, revoked or out-of-scope key never succeeds"
 	RuleKeysAccepted Rule = "every gateway accepts a valid expiring key"
 )

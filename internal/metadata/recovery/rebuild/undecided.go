@@ -157,7 +157,9 @@ func (p *pulse) take(ctx context.Context, v *View) error {
 		}
 		now.listed = append(now.listed, listed...)
 	}
-	same := func(a, b backing.Entry) bool { return a.Key == b.Key && a.Modified.Equal(b.Modified) }
+	same := func(a, b backing.Entry) bool {
+		return a.Key == b.Key && a.ETag == b.ETag && a.Modified.Equal(b.Modified)
+	}
 	if now.lastEntry != p.lastEntry || !slices.EqualFunc(now.listed, p.listed, same) {
 		*p = now
 	}
