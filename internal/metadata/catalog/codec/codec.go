@@ -3,7 +3,8 @@
 // A type is described by one function, which names its fields in order, and which both writes and reads them. So the
 // two directions cannot drift apart. Equal values give equal bytes.
 //
-// The first byte of whatever is encoded names its layout, and Decode refuses any but the expected one.
+// The first byte of whatever is encoded names its layout. A record is always written in the present format, and is read
+// in that or in format 7 (see Coder.Since). Whatever calls Coder.Layout is read only in that one layout.
 // Everything here is part of the stored format, which docs/design/format.md describes.
 package codec
 
@@ -19,8 +20,11 @@ import (
 	"time"
 )
 
-// firstLayout is that of whatever does not call Coder.Layout.
-const firstLayout = 1
+// Format is the stored format that this build writes, and the first byte of its records.
+const Format = 8
+
+// layoutOfFormat7 is the first byte of the records that format 7 wrote.
+const layoutOfFormat7 = 1
 
 // ErrMalformed means that the bytes end too soon, go on too long, or hold a value that is out of range.
 var ErrMalformed = errors.New("malformed record")
@@ -34,9 +38,21 @@ type Coder struct {
 	known byte
 }
 
+// Since reports whether the record has the fields that a format added. It does unless it was stored in an earlier one.
+func (c *Coder) Since(format int) bool { return format <= 7 || c.known != layoutOfFormat7 }
+
+// newReader expects the layout that a record has, if this build knows it.
+func newReader(record []byte) Coder {
+	c := Coder{buf: record[1:], reading: true, known: Format}
+	if record[0] == layoutOfFormat7 {
+		c.known = layoutOfFormat7
+	}
+	return c
+}
+
 // Encode returns the bytes that code writes for v.
 func Encode[T any](v T, code func(*Coder, *T)) []byte {
-	c := Coder{buf: append(make([]byte, 0, 128), firstLayout)}
+	c := Coder{buf: append(make([]byte, 0, 128), Format)}
 	code(&c, &v)
 	return c.buf
 }
@@ -47,7 +63,7 @@ func Decode[T any](data []byte, code func(*Coder, *T)) (T, error) {
 	if len(data) == 0 {
 		return zero, ErrMalformed
 	}
-	c := Coder{buf: data[1:], reading: true, known: firstLayout}
+	c := newReader(data)
 	code(&c, &v)
 	if data[0] != c.known {
 		return zero, fmt.Errorf("record has format %d, and this version of Mayfly reads format %d", data[0], c.known)
@@ -60,10 +76,10 @@ func Decode[T any](data []byte, code func(*Coder, *T)) (T, error) {
 
 // NewReader returns a Coder that reads the first fields of a record. Unlike Decode, it allocates nothing.
 func NewReader(record []byte) Coder {
-	if len(record) == 0 || record[0] != firstLayout {
+	if len(record) == 0 || record[0] != Format && record[0] != layoutOfFormat7 {
 		return Coder{reading: true, failed: true}
 	}
-	return Coder{buf: record[1:], reading: true}
+	return newReader(record)
 }
 
 // Reading reports whether c reads fields.
