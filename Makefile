@@ -156,12 +156,12 @@ deploy/aws/node_modules: deploy/aws/package-lock.json
 s3server:
 	go tool -C test/testdata/versitygw -n versitygw
 
-# The last release, which tests upgrade from. A checkout without the project's history skips those.
-RELEASED := 505ead59
-released: $(if $(shell git cat-file -t $(RELEASED) 2>/dev/null),$(BIN)/$(RELEASED)/mayfly)
+# The releases of format 7, which tests upgrade from. A checkout without the project's history skips those.
+RELEASED := $(foreach commit,b4d63ebe 505ead59,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(BIN)/$(commit)/mayfly))
+released: $(RELEASED)
 # The last commits of formats 1 to 6.
 EARLIER := $(foreach commit,e720583 ced245f 11bfd11 20a6b0f 32b5cf1 45033b0,$(BIN)/$(commit)/mayfly)
-$(BIN)/$(RELEASED)/mayfly $(EARLIER): $(BIN)/%/mayfly:
+$(RELEASED) $(EARLIER): $(BIN)/%/mayfly:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		CGO_ENABLED=0 go build -C "$$source" -o $(abspath $@) ./cmd/mayfly
 

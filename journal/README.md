@@ -94,6 +94,7 @@ Read these in order, and the rest when you need them.
 | [quotas](quotas.md) | Who counts what a bucket or a user stores, and refuses more? |
 | [sweeps-by-the-minute](sweeps-by-the-minute.md) | How does upkeep cost what was written, and not what is stored? |
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
+| [format-8](format-8.md) | Why does format 8 stop all nodes, and rewrite nothing? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
 | [usage](usage.md) | Who has spent what, when one call serves many users? |

@@ -62,6 +62,8 @@ Two million objects of 24 parts took 11.5 s to rehearse and 15.9 s to migrate, o
 
 ## The level
 
+[Format 8](format-8.md) has replaced the wait of an hour: a leader now raises the level with its first entry.
+
 | question | chosen | not chosen, and why |
 | --- | --- | --- |
 | Who raises it? | The catalog's leader, which polls the members and holds the roster. | The operator would forget. The leading gateway does not see the members' builds. |

@@ -2215,3 +2215,17 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 ## Lambda's answer `CallerRateLimitExceeded`
 
 A row of `link`'s table of Lambda's answers expected an outage of the platform for it. [It is a limit on the caller's rate](aws-mismatches.md), so the row now expects that. A new row keeps the old expectation for a reason that is not known. Awaiting an independent check.
+
+## Format 8, whose upgrade stops all nodes
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestTheLastReleaseIsUpgradedUnderLoadAndCanBeGoneBackTo` | There is no rolling upgrade and no way back. Three tests replace it, with the same writers and the same check of every key: an interrupted upgrade from the real programs of b4d63ebe, one from those of 505ead59, and b4d63ebe replaced one node at a time by mistake. Each also demands that the old members refuse the store and change nothing | awaiting an independent check |
+| `TestABackupOfTheLastReleaseOpensAndCanBeBroughtUpToDate` | It runs for both releases, and also demands that the old program refuses a new backup without harming it | awaiting an independent check |
+| `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` | No level waits an hour, or for the collector, so those two assertions went with that code. The later build raises its level at a PUT. Both builds still share a store under load, and the lower one must still exit or answer 503 | awaiting an independent check |
+| `TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce`, `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`, `TestNamelessEntriesAreFoundBehindNamedOnes` | Removed with the code: this build never meets the tables of a running 505ead59. The upgrade's step sends such a store through b4d63ebe | awaiting an independent check |
+| `TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes`, `TestARecountFindsNothingLackingWhileWritesAreUnsettled`, `TestACopyThatIsNotCountedYetOutlivesItsSource` | The rebuild now counts, before it serves and with no intent open. `TestARebuildCountsTheWritesThatOnlyACheckpointHas` has the first one's assertions, and an interruption in place of a second leader. `TestARebuildSparesTheBytesOfCopiesThatWereNotCountedWhenTheirSourcesWent` has the third's | awaiting an independent check |
+| `TestARebuildLeavesOtherCancellationsOfANamelessLogAlone` | One case leaves wrong totals, which a rebuild now mends and reports. Its log now has that recount already, so the assertions are the same | awaiting an independent check |
+| `TestNothingOfALaterLevelIsAppliedReadOrRaisedTo` | No command raises the level, so that assertion went. A new test demands the level in a leader's first entry | awaiting an independent check |
+| `TestTheStoredFormatIsUnchanged`, `TestTheHeadKeepsProgramsOfDifferentFormatsApart`, the refusal in `upgrade_test.go` | They pin format 8. The bytes of format 7 are kept, and `TestTheRecordsOfFormatSevenAreStillRead` reads each record | awaiting an independent check |
+| `mayfly check`, two of its runs in `promises_test.go` and one in the soak | `--first-hour` went with the state that it tested. The checker no longer raises the level, or checks that it stayed raised | awaiting an independent check |

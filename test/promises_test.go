@@ -27,7 +27,7 @@ func TestThePromisesHoldThroughEveryFault(t *testing.T) {
 // read, and the instances would go untested.
 func TestThePromisesHoldWhileGatewaysCannotReachEachOther(t *testing.T) {
 	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings", "--first-hour",
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--rivals", "--settings",
 		"--seed=1", "--clients=24", "--rate=100", "--time-scale=60", "--min-ops=3000", "--min-faults=3",
 		"--up=--witnessed", "--up=--gateway-cache=24MiB", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)
@@ -50,7 +50,7 @@ func TestThePromisesHoldWithTheDefaultCache(t *testing.T) {
 // that a quarter of the promised 1,000 are as hard on it.
 func TestThePromisesHoldBesideSlowClients(t *testing.T) {
 	t.Parallel()
-	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed", "--first-hour",
+	output, err := exec.CommandContext(t.Context(), filepath.Join(labtest.Bin(t), "mayfly"), "check", "--slow-clients=250", "--only=slow-mixed",
 		"--seed=1", "--clients=8", "--rate=30", "--min-ops=300", "--gateway-memory=0.5", "--up=--gateway-flag=--memory-limit=500MB",
 		"--up=--gateways=2", "--up=--max-instances=20", "--out=../results").CombinedOutput()
 	t.Logf("%s", output)

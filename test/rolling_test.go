@@ -18,16 +18,17 @@ import (
 	"mayfly/lab/cluster/labtest"
 )
 
-// buildLater builds a program of the next level, to whose judge a PUT means something else: it
-// gives the object metadata that names the store's level.
+// buildLater builds a program of this format and the next level, to whose judge a PUT means something else: it gives the
+// object metadata that names the store's level. It raises that level only at a PUT of the key "raise".
 func buildLater(t *testing.T) (program string) {
 	dir := t.TempDir()
 	replaced := map[string]string{}
 	for i, edit := range []struct{ file, old, new string }{
 		{"catalog/level.go", "const Level = ", "const Level = 1 + "},
-		{"member/level.go", "levelSettles = time.Hour", "levelSettles = time.Second"},
-		{"catalog/ops_object.go", "func (o Put) apply(s *state) error {",
-			`func (o Put) apply(s *state) error { o.Version.Metadata = map[string]string{"level": string(rune('0' + s.head.Level))}`},
+		{"catalog/judge.go", "max(s.head.Level, j.level)", "max(s.head.Level, min(j.level, Level-1))"},
+		{"catalog/ops_object.go", "func (o Put) apply(s *state) error {", `func (o Put) apply(s *state) error {
+			o.Version.Metadata = map[string]string{"level": string(rune('0' + s.head.Level))}
+			if o.Version.Key == "raise" { s.head.Level = Level }`},
 	} {
 		file, err := filepath.Abs("../internal/metadata/" + edit.file)
 		must(t, err)
@@ -134,20 +135,6 @@ func awaitLevel(t *testing.T, e endpoint, want int) {
 	})
 }
 
-// holdGarbage replaces an object under a backup's hold. Its bytes could be an uncounted copy's, so level 0 must last until they are looked at.
-func (u *upgrade) holdGarbage(e endpoint) (release func()) {
-	ctx, backing, name, key := u.t.Context(), u.client(9200), "mayfly", "holds/0-TEST"
-	_, err := backing.PutObject(ctx, &s3.PutObjectInput{Bucket: &name, Key: &key})
-	must(u.t, err)
-	for range 2 {
-		labtest.Eventually(u.t, patience, func() error { return e.put(ctx, "held", make([]byte, 100_000)) })
-	}
-	return func() {
-		_, err := backing.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &name, Key: &key})
-		must(u.t, err)
-	}
-}
-
 func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 	t.Parallel()
 	later := buildLater(t)
@@ -169,8 +156,7 @@ func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 		seen.awaitMore(t, "")
 		u.gateway(0, later)
 		u.rollMembers(later)
-		seen.awaitMore(t, "0")
-		time.Sleep(3 * time.Second) // in which the second gateway keeps the level from rising
+		seen.awaitMore(t, fmt.Sprint(catalog.Level))
 
 		// The upgrade is taken back, and this build replays what the later one has judged.
 		u.stop(2380, 2381, 2382)
@@ -186,19 +172,11 @@ func TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad(t *testing.T) {
 	}
 
 	u.rollMembers(later)
-	release := u.holdGarbage(ways[0])
-	u.gateway(1, later)
-	time.Sleep(5 * time.Second)
-	awaitLevel(t, ways[0], 0)
-	release()
+	awaitLevel(t, ways[0], catalog.Level)
+	must(t, ways[0].put(t.Context(), "raise", nil))
 	awaitLevel(t, ways[0], catalog.Level+1)
-	u.gateway(1, "mayfly")
 	u.stop(2380)
-	member := u.command("mayfly", memberArguments(0))
-	defer time.AfterFunc(patience, func() { _ = member.Process.Kill() }).Stop()
-	if output, _ := member.CombinedOutput(); member.ProcessState.ExitCode() <= 0 || !strings.Contains(string(output), "needs a later version") {
-		t.Errorf("a member of the lower level ends with %v: %s", member.ProcessState, output)
-	}
+	u.expectLaterVersionNeeded("mayfly", memberArguments(0))
 	if _, err := levelOf(t.Context(), ways[1], "last"); httpStatus(err) != 503 {
 		t.Errorf("a gateway of the lower level gives %v", err)
 	}

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
 	"flag"
 	"fmt"
@@ -47,6 +48,47 @@ func TestAStoreOfFormatSixOpens(t *testing.T) {
 			e.eventuallyHolds(t, folder+key, fixtureBytes(size))
 		}
 		expectGone(t, e, folder+"refused")
+	}
+}
+
+// This one has level 1. Both its checkpoint and its log have an overwrite, a copy with tags, an upload in parts and an open
+// upload. Its members were killed just after the last PUT, so the log ends with that one's claimed intent.
+func TestAStoreOfFormatSevenOpens(t *testing.T) {
+	expectFormatSeven(t, expectToOpen(t, "testdata/bucket-b4d63ebe.zip"), 9000)
+}
+
+// This is a backup of that store, from before its last PUT.
+func TestABackupOfFormatSevenOpens(t *testing.T) {
+	expectFormatSeven(t, expectToOpen(t, "testdata/backup-b4d63ebe.zip"), 8000)
+}
+
+func expectFormatSeven(t *testing.T, e endpoint, last int) {
+	ctx := t.Context()
+	e.eventuallyHolds(t, "last", fixtureBytes(last))
+	rules, err := e.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(bucket)})
+	if err != nil || len(rules.Rules) != 1 || *rules.Rules[0].Expiration.Days != 3 {
+		t.Errorf("the lifecycle rules are %+v: %v", rules, err)
+	}
+	for folder, copied := range map[string]int{"before/": 40_000, "after/": 50_000} {
+		_, err := e.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new(folder + "striped")})
+		must(t, err)
+		tags, err := e.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: new(bucket), Key: new(folder + "copied")})
+		if err != nil || len(tags.TagSet) != 1 || *tags.TagSet[0].Value != "b" {
+			t.Errorf("%scopied has the tags %+v: %v", folder, tags, err)
+		}
+		open, err := e.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: new(bucket), Prefix: &folder})
+		if err != nil || len(open.Uploads) != 1 {
+			t.Fatalf("%s has the uploads %+v: %v", folder, open, err)
+		}
+		upload := open.Uploads[0]
+		parts := []types.CompletedPart{{PartNumber: new(int32(1)), ETag: new(fmt.Sprintf("%x", md5.Sum(fixtureBytes(7000))))}}
+		_, err = e.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: new(bucket), Key: upload.Key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		must(t, err)
+		for key, size := range map[string]int{"copied": copied, "parts": 6000, "open": 7000} {
+			e.eventuallyHolds(t, folder+key, fixtureBytes(size))
+		}
 	}
 }
 
@@ -164,20 +206,23 @@ func TestAnUpgradeUnderLoadLosesNothing(t *testing.T) {
 	}
 	for old := range strings.SplitSeq(*earlier, ",") {
 		for name, steps := range map[string]func(*upgrade){"as the guide says": (*upgrade).asTheGuideSays, "one at a time": (*upgrade).oneAtATime} {
-			t.Run(old+", "+name, func(t *testing.T) {
-				u := &upgrade{site: newSite(t), running: map[int]func(){}}
-				u.startBucket("mayfly")
-				u.startAll(old)
-				if u.isFirstRelease() {
-					u.vouch = " --old-catalog-stopped"
-				}
-				u.client(9000).makeBucket(t)
-				ways := append(u.oldAgent(old), u.client(9000), u.client(9001))
-				u.expectNoLoss(ways, func() { steps(u) })
-				u.expectRefusal(old)
-			})
+			t.Run(old+", "+name, func(t *testing.T) { upgradeUnderLoad(t, old, steps) })
 		}
 	}
+}
+
+// upgradeUnderLoad fails if the steps lose an acknowledged write, or if the old program serves the store afterwards.
+func upgradeUnderLoad(t *testing.T, old string, steps func(*upgrade)) {
+	u := &upgrade{site: newSite(t), running: map[int]func(){}}
+	u.startBucket("mayfly")
+	u.startAll(old)
+	if u.isFirstRelease() {
+		u.vouch = " --old-catalog-stopped"
+	}
+	u.client(9000).makeBucket(t)
+	ways := append(u.oldAgent(old), u.client(9000), u.client(9001))
+	u.expectNoLoss(ways, func() { steps(u) })
+	u.expectRefusal(old)
 }
 
 // isFirstRelease goes by the first epoch record, which then names no format.
@@ -303,7 +348,7 @@ func (u *upgrade) epochKeys() (keys []string) {
 func (u *upgrade) expectRefusal(old string) {
 	t := u.t
 	u.stop(9090, 9091, 2380, 2381, 2382)
-	refusal := "has format 7"
+	refusal := "has format 8"
 	if u.isFirstRelease() {
 		refusal = "find the last epoch: invalid character" // it knows no formats, and stops at the guard
 	}

@@ -157,9 +157,8 @@ func (c *catalogCommand) appender(host *commitlog.Host, bucket *backing.Vetted, 
 		Lead: func(ctx context.Context, records catalog.KV, store identity.Store) {
 			host.Lead(ctx, catalogIn(records, store))
 		},
-		Commit:    host.Serve,
-		CommitOwn: host.CommitOwn,
-		Peers:     server,
+		Commit: host.Serve,
+		Peers:  server,
 	}
 }
 

@@ -23,7 +23,7 @@ func (c *catalogCommand) migrationDir() string { return filepath.Join(c.Dir, "mi
 
 // rehearseMigration leaves an old store to its own release if this one could not open it whole. It waits out an outage.
 func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.Bucket, logger *slog.Logger) error {
-	logger.Info("the store has an earlier format, and is read in full before it is upgraded")
+	logger.Info("the store has an earlier format, and is checked before it is upgraded")
 	for {
 		err := migration.Rehearse(ctx, bucket, c.migrationDir(), len(c.Bucket.BackingEndpoint) > 0) // AWS is one server
 		if err == nil || errors.Is(err, identity.ErrMismatch) || errors.Is(err, rebuild.ErrIncomplete) {
@@ -40,7 +40,7 @@ func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.B
 func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into *catalog.Catalog, bucket backing.Bucket, epoch uint64, notes []rebuild.Noted) error {
 	head, err := into.Head(ctx)
 	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
-		var first errgroup.Group // no backup has an earlier format, so at most one of the two has work to do
+		var first errgroup.Group // no backup needs a migration, so at most one of the two has work to do
 		first.Go(func() error { return backup.StopBackups(ctx, history.Insistent{Bucket: bucket}) })
 		first.Go(func() error { return migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...) })
 		err = first.Wait()

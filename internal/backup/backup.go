@@ -217,6 +217,7 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 		return nil, err
 	}
 	at := head.Position
+	at.Level = catalog.Level // even if no leader has logged an entry since the upgrade, for the backup has records of this build
 	at.Number = view.LastEntry() + r.target.run
 	if at.Number <= r.last.Position.Number || view.LastEntry() < r.target.reached {
 		return nil, errWentBack

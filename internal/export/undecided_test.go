@@ -71,8 +71,6 @@ func (s *stalling) Allowed() error {
 func exportAmidAWrite(t *testing.T, claimed bool) (failure error) {
 	synctest.Test(t, func(t *testing.T) {
 		r, client := startRig(t), &stalling{ctx: t.Context(), id: make(chan catalog.CommandID, 1)}
-		_, err := r.CommitLog.Commit(t.Context(), catalog.RaiseLevel{To: 1})
-		must(t, err)
 		write := r.NewWrite(client, catalog.Origin{}, time.Now())
 		go write.Put(t.Context(), r.ref, "k", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 70_000)))
 		time.Sleep(time.Second)

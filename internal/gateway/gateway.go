@@ -189,7 +189,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	self := membership.Gateway{
 		Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(),
-		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat, Level: catalog.Level,
+		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat,
 	}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
@@ -246,7 +246,7 @@ func (g *gateway) buildStore() {
 		Members:   commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		OnRelease: g.tier.Writer.Forget, Logger: g.logger,
 	})
-	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Term: g.etcd.Term, Logger: g.logger})
+	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Logger: g.logger})
 	g.watchdog = g.upkeep.NewWatchdog()
 	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, AskLeader: g.confirm}, Clock: g.clock})
 	g.collector = gc.New(gc.Config{

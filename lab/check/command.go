@@ -77,9 +77,6 @@ type Command struct {
 	TimeScale     float64  `default:"30" help:"Speed of the clocks that count minutes, so that the window slides and garbage is collected."`
 	Up            []string `sep:"none" placeholder:"FLAG" help:"Flag for 'mayfly up', as in --up=--gateways=8; repeatable."`
 	GatewayMemory float64  `default:"2" placeholder:"GB" help:"Memory within which a gateway must stay."`
-	// FirstHour gains the code that only a new or just upgraded store runs. It is off because that code mends wrong counts, and so hides bugs
-	// from the checker. Turn it on after a change to catalog/nameless.go or its callers. See journal/runs/checks-that-can-fail.md.
-	FirstHour bool `help:"Leave the store at the level that it has for its first hour."`
 	// Idle gains the check that an idle store costs nothing and keeps no garbage. It is off because it waits for the platform's slow clocks. Turn
 	// it on after a change to the pool or the collector. No gain was measured. See journal/runs/final-check.md.
 	Idle bool `help:"At the end, also wait for the idle cluster to release every instance and collect all garbage. With agents that can take 50 real minutes, since the tickets of killed ones keep their bytes."`

@@ -75,11 +75,6 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 		return err
 	}
 	injector := &faults.Injector{Cluster: cluster.Cluster, MemberTLS: memberTLS, Recorder: recorder, Seed: c.Seed, Progress: os.Stdout}
-	if !c.FirstHour {
-		if err := injector.SkipFirstHour(ctx); err != nil {
-			return fmt.Errorf("raising the store's level (the --product of an earlier release needs --first-hour): %w", err)
-		}
-	}
 	load, err := traffic.Start(ctx, target, c.load(), recorder)
 	if err != nil {
 		return err
@@ -122,12 +117,6 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	}
 	leasesEnd := time.Now().Add(longestLease(recorder.History().Ops))
 	load.Audit(ctx, target, auditLimit)
-	if !c.FirstHour {
-		injector.Cluster = restarted.Cluster
-		if err := injector.CheckRisen(ctx); err != nil {
-			return fmt.Errorf("after the rebuild: %w", err)
-		}
-	}
 	if !c.Idle {
 		_, err = fsck(ctx, restarted)
 		return err

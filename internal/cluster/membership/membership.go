@@ -47,7 +47,6 @@ type Gateway struct {
 	Draining bool   `json:"draining,omitempty"`
 	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
 	Format   int    `json:"format,omitempty"`    // of the store, as far as it knows them; 0 before format 4
-	Level    uint64 `json:"level,omitempty"`     // its build's catalog.Level
 	// Slow means that it answers, but far later than its peers. It should own no shard, and get no work that another can do.
 	Slow bool `json:"slow,omitempty"`
 }

@@ -16,6 +16,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -75,6 +76,15 @@ func ParseHead(record []byte) (Head, error) {
 	return head, CheckLevel(head.Level)
 }
 
+// ParseSavedHead is ParseHead for the head in a checkpoint's tables, which may be of format 7. That had the same fields.
+func ParseSavedHead(record []byte) (Head, error) {
+	record = bytes.Clone(record)
+	if len(record) > 0 && record[0] == 7 {
+		record[0] = headLayout
+	}
+	return ParseHead(record)
+}
+
 // ErrNotReady is the answer of a catalog that is empty or half built.
 var ErrNotReady = fmt.Errorf("%w: the catalog is being rebuilt from the bucket", object.ErrUnavailable)
 
@@ -83,6 +93,8 @@ type Catalog struct {
 	kv     KV
 	store  atomic.Uint64
 	opened atomic.Uint64 // see NoteOpened
+	// beforeReady lets it read while the head is not ready. Only a rebuild's own recount does that.
+	beforeReady bool
 
 	largeBuckets *lru.Cache[[sha256.Size]byte, object.Bucket] // see parseBucket
 	knownBuckets *lru.Cache[object.BucketRef, knownBucket]    // see NearQuota

@@ -52,12 +52,12 @@ type scope struct {
 	oversize bool
 }
 
-// opKinds numbers the ops on the wire. Nodes of two builds talk in a rolling upgrade, so a new kind goes at the end, and needs a new level.
+// opKinds numbers the ops on the wire. Nodes of one format must agree on them, so a new kind needs a new format.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
 	Put{}, Copy{}, SetObject{}, Delete{},
 	CreateUpload{}, PutPart{}, Complete{}, Abort{}, ExpireUpload{}, DropUpload{},
-	Collected{}, Condemn{}, Horizon{}, RaiseLevel{},
+	Collected{}, Condemn{}, Horizon{},
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
 	Claim{}, Withdraw{}, Recall{},
 	SetQuota{}, TryQuota{},

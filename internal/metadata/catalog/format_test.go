@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
@@ -64,7 +65,7 @@ func everyOp() (commands []Command) {
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
 		Claim{CommandID{Seen: 3}}, Withdraw{CommandID{Seen: 4}}, Recall{},
-		RaiseLevel{3}, ExpireUpload{Abort{ref, "k", id}, 4},
+		ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 	} {
@@ -113,7 +114,7 @@ func everyRecord() Entry {
 	return e
 }
 
-// Buckets hold these bytes for good, so a change to them needs a new layout and a new level.
+// Buckets hold these bytes for good, so a change to them needs a new format.
 func TestTheStoredFormatIsUnchanged(t *testing.T) {
 	want := everyRecord()
 	data := want.Seal()
@@ -122,7 +123,69 @@ func TestTheStoredFormatIsUnchanged(t *testing.T) {
 	}
 }
 
-// Gateways send these to members of another build during a rolling upgrade.
+// The file has the bytes that format 7 gave to everyRecord. It is never rewritten.
+func TestTheRecordsOfFormatSevenAreStillRead(t *testing.T) {
+	text, err := os.ReadFile("testdata/entry-format-7.hex")
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, _ := hex.DecodeString(strings.TrimSpace(string(text))) // or else the entry fails its checksum
+	e, err := DecodeEntry(data)
+	if err != nil || len(e.Writes) != 11 {
+		t.Fatalf("the entry has %d writes: %v", len(e.Writes), err)
+	}
+	for _, p := range e.Writes[1:] {
+		switch p.Key[:1] {
+		case releaseKeys:
+			expectRecord(t, p, codeRelease, func(r Release) bool { return slices.Equal(r.Blobs, uploaded().Blobs) })
+		case beganKeys:
+			expectRecord(t, p, codeRecent, func(r recent) bool { return r == recent{2000, 1999} })
+		case signedKeys:
+			expectRecord(t, p, codeSlot, func(r []ranked) bool { return slices.Equal(r, []ranked{{[8]byte{1}, 2}}) })
+		case deletedKeys:
+			expectRecord(t, p, codeDeletions, func(d deletions) bool { return d.latest.UnixMilli() == 1_800_000_000_456 })
+		case accountKeys:
+			expectRecord(t, p, codeAccount, func(a Account) bool { return a.Used == Amount{1, 300} && *a.Quota.Bytes == 1<<50 })
+		case intentKeys:
+			expectRecord(t, p, codeIntent, func(in Intent) bool { return in.State == Claimed && slices.Equal(in.released, in.Blobs[1:]) })
+		case bucketKeys:
+			expectRecord(t, p, codeBucket, func(b object.Bucket) bool { return b.Owner == "o" && b.Lifecycle[0].Source == "<Rule/>" })
+		case versionKeys:
+			expectRecord(t, p, codeVersion, func(v object.Version) bool {
+				return v.Size == 200e6 && v.Modified.Equal(uploaded().Modified) && v.ACL == "private" && v.Parts[23].Number == 700
+			})
+			if !(Filter{Minutes: stripe.AllMinutes()}).Chooses(p.Value) || (Filter{Minutes: stripe.AllMinutes(), FromStamp: 1 << 40}).Chooses(p.Value) {
+				t.Error("a filter misreads the version")
+			}
+		case uploadKeys:
+			expectRecord(t, p, codeUploadRecord, func(u object.Upload) bool { return u.Initiator == "i" && u.Stamp == 4 })
+		case partKeys:
+			expectRecord(t, p, codePartRecord, func(p object.Part) bool { return p.Number == 2 && p.Copied.MayCut })
+		default:
+			t.Errorf("no test reads %q", p.Key)
+		}
+	}
+}
+
+func expectRecord[T any](t *testing.T, p Pair, code func(*codec.Coder, *T), isRight func(T) bool) {
+	t.Helper()
+	if v, err := codec.Decode(p.Value, code); err != nil || !isRight(v) {
+		t.Errorf("%q is read as %+v: %v", p.Key, v, err)
+	}
+}
+
+func TestAFieldOfFormatEightIsZeroInARecordOfFormatSeven(t *testing.T) {
+	code := func(c *codec.Coder, fields *[2]int) {
+		if c.Since(8) {
+			codec.Number(c, &fields[0])
+		}
+		codec.Number(c, &fields[1])
+	}
+	expectRecord(t, Pair{"new", codec.Encode([2]int{4, 5}, code)}, code, func(got [2]int) bool { return got == [2]int{4, 5} })
+	expectRecord(t, Pair{"old", []byte{1, 5}}, code, func(got [2]int) bool { return got == [2]int{0, 5} })
+}
+
+// Gateways send these to members of another build of the same format.
 func TestTheCommandsOnTheWireAreUnchanged(t *testing.T) {
 	want := everyOp()
 	if len(want) != len(opKinds) {
@@ -183,10 +246,10 @@ func rewrite[T any](t *testing.T, data []byte, code func(*codec.Coder, *T)) {
 
 func TestTheHeadKeepsProgramsOfDifferentFormatsApart(t *testing.T) {
 	record := Head{Epoch: 1, Ready: true}.record()
-	if record[0] != 7 {
+	if record[0] != 8 {
 		t.Errorf("the head has format %d, and older gateways would serve from this catalog", record[0])
 	}
-	for older, name := range map[byte]string{1: "format 1", 3: "format 3", 4: "format 4", 5: "format 5", 6: "format 6"} {
+	for older, name := range map[byte]string{1: "format 1", 3: "format 3", 4: "format 4", 5: "format 5", 6: "format 6", 7: "format 7"} {
 		record[0] = older
 		if _, err := ParseHead(record); !errors.Is(err, object.ErrUnavailable) || !strings.Contains(err.Error(), name) {
 			t.Errorf("an older catalog's head gives %v", err)

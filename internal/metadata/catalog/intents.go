@@ -388,6 +388,7 @@ func (j *Judge) inherit(ctx context.Context) error {
 // TakeOver returns the Judge of a new leader, whose first entry ends the catalog's intents. It may change the head: see Judge.Head.
 func (c *Catalog) TakeOver(ctx context.Context, from Head) (*Judge, error) {
 	j := c.NewJudge(from)
+	j.level = Level
 	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
 		return j, err
 	}
@@ -398,6 +399,7 @@ func (c *Catalog) TakeOver(ctx context.Context, from Head) (*Judge, error) {
 		return nil, err
 	}
 	j = c.NewJudge(own)
+	j.level = Level
 	return j, j.inherit(ctx)
 }
 

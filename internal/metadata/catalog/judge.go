@@ -40,6 +40,8 @@ type Judge struct {
 	intents *intents
 	// swept is the entry up to which this judge's own entries have cleared the receipts.
 	swept uint64
+	// level is the least that its entries give the store. Only a leader's judge raises it: see level.go.
+	level uint64
 }
 
 // NewJudge returns a Judge whose first entry follows a head of the catalog. It knows of no intents, so a leader uses TakeOver.
@@ -73,6 +75,7 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 	}
 	// An entry's layout is fixed, so the name goes in as the deletion of a key that never exists.
 	s.put(judgeKeys+j.name, nil)
+	s.head.Level = max(s.head.Level, j.level)
 	s.intents = j.intents
 	s.settleIntents()
 	var ahead []preparedCommand // the next commands, which the state has read for

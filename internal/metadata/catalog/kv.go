@@ -75,7 +75,7 @@ type Batch struct {
 	Writes []Pair
 }
 
-// The first byte of a key says what it holds.
+// The first byte of a key says what it holds. A store of format 7 may also have the key "k", which nothing reads.
 const (
 	stallKey     = "?" // the entry after which commits were found stuck; not among the records
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
@@ -85,7 +85,6 @@ const (
 	releaseKeys  = "g" // id
 	intentKeys   = "i" // command id; see intents.go
 	judgeKeys    = "j" // a judge's name; only ever deleted; see judge.go
-	recountsKey  = "k" // how many have taken effect, if any; see recount.go
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
 	versionKeys  = "o" // bucket / key

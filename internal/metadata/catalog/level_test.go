@@ -8,12 +8,19 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 )
 
-func TestNothingOfALaterLevelIsAppliedReadOrRaisedTo(t *testing.T) {
+func TestALeadersFirstEntryHasTheLevelOfItsBuild(t *testing.T) {
 	c, head := readyCatalog(t, memkv.New())
-	e, _, err := c.NewJudge(head).Decide(t.Context(), []catalog.Command{{Op: catalog.RaiseLevel{To: catalog.Level + 1}}})
-	if err != nil || e.Verdicts[0].Result.Err() == nil || e.Totals.Level != 0 {
+	judge, err := c.TakeOver(t.Context(), head)
+	must(t, err)
+	if e, _, err := judge.Decide(t.Context(), nil); err != nil || e.Totals.Level != catalog.Level {
 		t.Errorf("the judge has made %+v: %v", e, err)
 	}
+}
+
+func TestNothingOfALaterLevelIsAppliedOrRead(t *testing.T) {
+	c, head := readyCatalog(t, memkv.New())
+	e, _, err := c.NewJudge(head).Decide(t.Context(), nil)
+	must(t, err)
 	e.Totals.Level = catalog.Level + 1
 	if applied, err := c.Apply(t.Context(), head, []catalog.Entry{e}); !errors.Is(err, catalog.ErrLaterLevel) || applied.Head != head {
 		t.Errorf("applying gives %+v: %v", applied.Head, err)

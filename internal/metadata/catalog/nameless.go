@@ -5,8 +5,8 @@ package catalog
 // Those of 505ead59 put no name in their entries. So one could resolve an intent, and answer its client, while another's
 // entry that cancels it was on its way. The tables then kept the write without counting it, and the log lacked it.
 //
-//   - While those tables last, a checkpoint saves the write (upkeep/nameless.go), and then a Recount counts it (recount.go).
-//   - Once they are lost, nothing says whether the write was acknowledged. Cancellations finds those that may have been,
+//   - If a checkpoint has saved the write, a rebuild counts it (recount.go).
+//   - Otherwise nothing says whether the write was acknowledged. Cancellations finds those that may have been,
 //     and a rebuild puts their keys in doubt.
 
 import (

@@ -66,7 +66,7 @@ func (c *Catalog) readWith(fetch func() (head []byte, revision int64, err error)
 		return nil, err
 	}
 	head, err := ParseHead(record)
-	if err == nil && !head.Ready {
+	if err == nil && !head.Ready && !c.beforeReady {
 		err = ErrNotReady
 	}
 	if expected := c.Store(); err == nil && expected != 0 && head.Store != expected {

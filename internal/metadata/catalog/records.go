@@ -9,15 +9,17 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// The functions in this file are the stored format: a record whose fields
-// change needs a new layout, and a new level (level.go). A record leaves out what its key already says.
+// The functions in this file are the stored format. A record leaves out what its key already says. A field that a
+// format has added is coded under codec.Coder.Since, and is zero in the records of earlier formats.
 
-// These are the layouts that differ from the codec's default. A later level may give a record another (level.go).
+// These are not records, and are read in one layout only.
 const (
-	// headLayout is identity.StoreFormat, so that no gateway of another format gets an answer.
-	headLayout     = 7
-	entryLayout    = 'e'
-	commandsLayout = 'c'
+	// headLayout keeps a gateway of another format from getting any answer.
+	headLayout = codec.Format
+	// entryLayout is that of format 7, so that every release since then can read an entry's level (level.go).
+	entryLayout = 'e'
+	// commandsLayout differs from the 'c' of format 7, whose gateways must commit nothing.
+	commandsLayout = 'd'
 )
 
 // BucketRecord returns a bucket as a checkpoint holds it.

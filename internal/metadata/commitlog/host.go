@@ -12,7 +12,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/object"
 )
 
 // This file is a catalog member's half of a commit.
@@ -137,21 +136,6 @@ func (h *Host) Append(ctx context.Context, offer Offer) (catalog.Outcome, error)
 	stop := context.AfterFunc(t.over, cancel)
 	defer stop()
 	return t.appender.append(ctx, offer)
-}
-
-// CommitOwn commits an op of this member's, if it leads the catalog that has had head.
-func (h *Host) CommitOwn(ctx context.Context, head catalog.Head, op catalog.Op) error {
-	command := catalog.Command{ID: catalog.NewCommandID(head.Number), Op: op}
-	outcome, err := h.Append(ctx, Offer{Store: head.Store, Looked: head.Opening, Commands: []catalog.Command{command}})
-	switch {
-	case err != nil:
-		return err
-	case outcome.Busy:
-		return object.ErrBusy
-	case outcome.Rebuilt:
-		return catalog.ErrNotReady
-	}
-	return outcome.Results[0].Err()
 }
 
 // Admit tells the Host which store its bucket holds, and that the bucket honours conditional writes.

@@ -5,10 +5,10 @@ package commitlog_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,9 +19,7 @@ import (
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
-	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
@@ -37,15 +35,9 @@ type oldStore struct {
 	ref     object.BucketRef
 }
 
-func newOldStore(t *testing.T) *oldStore { return newOldStoreAfter(t, 0) }
-
-// newOldStoreAfter begins with some entries of this release, as an upgrade does that was taken back.
-func newOldStoreAfter(t *testing.T, named int) *oldStore {
-	s := &oldStore{t: t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: object.BucketRef{Name: "b", Incarnation: uint64(named) + 1}}
+func newOldStore(t *testing.T) *oldStore {
+	s := &oldStore{t: t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: object.BucketRef{Name: "b", Incarnation: 1}}
 	must(t, rebuild.Recover(t.Context(), quiet, s.catalog, s.bucket, 1))
-	for range named {
-		s.store(s.decide(s.catalog.NewJudge(s.head()), s.plain(catalog.Collected{})))
-	}
 	s.commit(catalog.CreateBucket{Bucket: object.Bucket{BucketRef: s.ref}})
 	s.commit(s.put("k", 5000))
 	s.commit(s.put("source", 6000))
@@ -145,92 +137,75 @@ func recountOf(t *testing.T, c *catalog.Catalog) catalog.Recount {
 	return r
 }
 
-func TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newOldStore(t)
-		s.acknowledgeAndCancel(s.put("k", 7000))
-		storetest.StartLog(t, s.catalog, s.bucket)
-		time.Sleep(5 * time.Second)
-		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
-			t.Errorf("after a rebuild the key has %d bytes", size)
-		}
-	})
+// checkpoint saves the tables, with the writes that the log lacks.
+func (s *oldStore) checkpoint() {
+	snapshot, err := s.catalog.Snapshot(s.t.Context())
+	must(s.t, err)
+	must(s.t, history.WriteCheckpoint(s.t.Context(), s.bucket, snapshot.Head.Position, snapshot.Records))
 }
 
-func TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newOldStore(t)
-		var term atomic.Uint64
-		go storetest.NewLog(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket}, upkeep.Config{Term: term.Load}).Run(t.Context())
-		time.Sleep(time.Minute)
-		s.acknowledgeAndCancel(s.put("k", 7000))
-		term.Add(1)
-		time.Sleep(5 * time.Second)
-		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
-			t.Errorf("after a rebuild the key has %d bytes", size)
-		}
-	})
+// expectReleased fails unless just so many releases wait for the collector.
+func expectReleased(t *testing.T, c *catalog.Catalog, want int) {
+	t.Helper()
+	if released, err := c.Released(t.Context(), 0, 100); err != nil || len(released) != want {
+		t.Errorf("the releases are %v, want %d: %v", released, want, err)
+	}
 }
 
-func TestNamelessEntriesAreFoundBehindNamedOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newOldStoreAfter(t, 3*history.NamesAtOnce)
-		s.acknowledgeAndCancel(s.put("k", 7000))
-		storetest.StartLog(t, s.catalog, s.bucket)
-		time.Sleep(15 * time.Second)
-		if size := s.sizeOf(rebuilt(t, s.bucket), "k"); size != 7000 {
-			t.Errorf("after a rebuild the key has %d bytes", size)
-		}
-	})
-}
-
-func TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newOldStore(t)
-		s.acknowledgeAndCancel(s.copyOfSource())
-		s.acknowledgeAndCancel(s.put("k", 7000))
-		log := storetest.StartLog(t, s.catalog, s.bucket)
-		lacking := recountOf(t, s.catalog)
-		s.commit(lacking)
-		again, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{s.plain(lacking)})
-		if err != nil || again.Verdicts[0].Result.Err() == nil {
-			t.Errorf("a second leader's recount of the same lack was not refused: %v", err)
-		}
-
-		_, err = log.Commit(t.Context(), catalog.Delete{Bucket: s.ref, Key: "source"})
-		must(t, err)
-		if released, err := s.catalog.Released(t.Context(), 0, 10); err != nil || len(released) > 0 {
-			t.Errorf("the source's deletion has released %v: %v", released, err)
-		}
-		snapshot, err := s.catalog.Snapshot(t.Context())
-		must(t, err)
-		must(t, storetest.CheckAccounts(t.Context(), snapshot))
-		if head := snapshot.Head; head.Objects != 2 || head.Bytes != 13_000 || recountOf(t, s.catalog).Needed() {
-			t.Errorf("the head is %+v, and lacks %+v", head, recountOf(t, s.catalog))
-		}
-	})
-}
-
-func TestARecountFindsNothingLackingWhileWritesAreUnsettled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, r := t.Context(), storetest.NewIn(t, true)
-		must(t, r.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
-		b, err := r.Catalog.Bucket(ctx, "b")
-		must(t, err)
-		for _, step := range []struct{ key, from string }{{"a", ""}, {"b", "a"}, {"c", "a"}, {"c", "b"}, {"b", ""}, {"a", "b"}, {"c", ""}} {
-			if step.from == "" {
-				_, err = r.Put(ctx, b.BucketRef, step.key, object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 5000)))
-			} else {
-				_, err = r.Copy(ctx, b.BucketRef, step.key, object.Condition{}, object.Copy{From: b.BucketRef, FromKey: step.from})
-			}
-			must(t, err)
-			for _, moment := range []string{"resolved", "settled"} {
-				if lacking := recountOf(t, r.Catalog); lacking.Needed() {
-					t.Errorf("once %v is %s, the counts seem to lack %+v", step, moment, lacking)
+func TestARebuildCountsTheWritesThatOnlyACheckpointHas(t *testing.T) {
+	for _, interrupted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newOldStore(t)
+			s.acknowledgeAndCancel(s.copyOfSource())
+			s.acknowledgeAndCancel(s.put("k", 7000))
+			s.checkpoint()
+			if interrupted { // just after it has logged the counts
+				s.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
+					if slices.Contains(s.bucket.Keys(), history.Numbered(history.LogPrefix, s.head().Number+1)) {
+						return backingtest.Fail
+					}
+					return backingtest.None
+				})
+				if _, err := s.rebuild(catalog.New(memkv.New()), 2); err == nil {
+					t.Fatal("the first try did not fail")
 				}
-				time.Sleep(time.Second)
+				s.bucket.SetHook(nil)
 			}
+			c := catalog.New(memkv.New())
+			_, err := s.rebuild(c, 3)
+			must(t, err)
+
+			_, err = storetest.StartLog(t, c, s.bucket).Commit(t.Context(), catalog.Delete{Bucket: s.ref, Key: "source"})
+			must(t, err)
+			expectReleased(t, c, 0)
+			snapshot, err := c.Snapshot(t.Context())
+			must(t, err)
+			must(t, storetest.CheckAccounts(t.Context(), snapshot))
+			if head := snapshot.Head; head.Objects != 2 || head.Bytes != 13_000 || head.Level != catalog.Level || recountOf(t, c).Needed() {
+				t.Errorf("the head is %+v, and lacks %+v", head, recountOf(t, c))
+			}
+		})
+	}
+}
+
+func TestARebuildSparesTheBytesOfCopiesThatWereNotCountedWhenTheirSourcesWent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const copies = 9 // more than one entry spares
+		s := newOldStore(t)
+		for i := range copies {
+			s.commit(s.put("gone", 6000))
+			s.acknowledgeAndCancel(catalog.Copy{Bucket: s.ref, Key: fmt.Sprint(i), Source: object.Copy{From: s.ref, FromKey: "gone"}})
+			s.commit(catalog.Delete{Bucket: s.ref, Key: "gone"})
 		}
+		s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
+		s.checkpoint()
+		expectReleased(t, s.catalog, copies+1)
+
+		c := rebuilt(t, s.bucket)
+		expectReleased(t, c, 1)
+		_, err := storetest.StartLog(t, c, s.bucket).Commit(t.Context(), catalog.Delete{Bucket: s.ref, Key: "0"})
+		must(t, err)
+		expectReleased(t, c, 2)
 	})
 }
 
@@ -347,6 +322,7 @@ func TestARebuildLeavesOtherCancellationsOfANamelessLogAlone(t *testing.T) {
 		"the key has been deleted since": func(s *oldStore) {
 			s.acknowledgeAndCancel(s.put("k", 7000))
 			s.commit(catalog.Delete{Bucket: s.ref, Key: "k"})
+			s.commit(recountOf(s.t, s.catalog)) // for that took bytes off the totals which they never had
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {

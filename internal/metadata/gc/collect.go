@@ -61,9 +61,6 @@ func (c *Collector) collect(ctx context.Context) error {
 		if releases, err = c.withoutHeld(ctx, releases, c.cfg.Clock.Earlier()); err != nil || len(releases) == 0 {
 			return err
 		}
-		if err := c.spareUncounted(ctx, releases); err != nil {
-			return err
-		}
 		needed, err := c.needed(ctx)
 		if err != nil {
 			return err

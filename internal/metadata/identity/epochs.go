@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/stripe"
 )
 
@@ -35,7 +36,7 @@ const (
 
 	// StoreFormat covers the whole bucket. Epoch records of format 1 have no such field.
 	// docs/design/format.md says what each format added.
-	StoreFormat = 7
+	StoreFormat = codec.Format
 )
 
 // checksumField ends every record from format 4 on.

@@ -23,8 +23,6 @@ type Appender struct {
 	Lead func(ctx context.Context, records catalog.KV, store identity.Store)
 	// Commit answers memberclient.Client.Commit, on the client port.
 	Commit func(ctx context.Context, request []byte) ([]byte, error)
-	// CommitOwn commits an op of this member's, if it leads the catalog that has had head.
-	CommitOwn func(ctx context.Context, head catalog.Head, op catalog.Op) error
 	// Peers answers the other members' calls of package rpc, on the peer port.
 	Peers http.Handler
 }

@@ -29,8 +29,6 @@ type Status struct {
 	Name string `json:"member"`
 	// Format is the store's format that it writes.
 	Format int `json:"format"`
-	// Level is its build's catalog.Level.
-	Level uint64 `json:"level"`
 	// Setup is the same for all who were given the same names, peer addresses and secret.
 	Setup string `json:"setup"`
 	// Boot is drawn afresh by every process.

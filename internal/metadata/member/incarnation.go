@@ -170,7 +170,7 @@ func (l *incarnation) startVotersDuties(ctx context.Context, s *server, duties *
 	duties.Go(func() { s.discardAfterStandstills(ctx) })
 	if appender := l.member.cfg.Appender; appender != nil {
 		duties.Go(func() { l.admit(ctx, s, appender) })
-		duties.Go(func() { l.watchLevel(ctx, s, appender) })
+		duties.Go(func() { l.watchLevel(ctx, s) })
 		duties.Go(func() { s.duringEachTerm(ctx, func(ctx context.Context) { l.lead(ctx, s, appender) }) })
 	}
 }

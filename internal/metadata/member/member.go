@@ -221,7 +221,6 @@ func (m *Member) Serve(ctx context.Context, peers, clients net.Listener) error {
 func (m *Member) Status() Status {
 	s := Status{Name: m.cfg.Name, Boot: m.boot, Client: m.cfg.ClientAddress, Highest: m.highest.Load(), Store: *m.store.Load()}
 	s.Format = identity.StoreFormat
-	s.Level = catalog.Level
 	s.Setup = m.cfg.setup()
 	s.Note = m.notebook.Note()
 	s.BucketTrouble = *m.bucketTrouble.Load()

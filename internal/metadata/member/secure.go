@@ -9,8 +9,6 @@ import (
 	"errors"
 	"fmt"
 
-	"connectrpc.com/connect"
-
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/catalog"
@@ -59,13 +57,12 @@ func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) 
 	return nil
 }
 
-// hasSynced counts a member of an earlier release, which does not know the call. Or else no write would pass a rolling upgrade.
 func (m *Member) hasSynced(ctx context.Context, name string, request *noteRequest) bool {
 	if name == m.cfg.Name {
 		return m.syncNote(ctx, request) == nil
 	}
 	_, err := noteCall.Call(ctx, m.calls, m.cfg.Members[name], request)
-	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+	return err == nil
 }
 
 // noteForPeer takes the head from the request, since this member may vote while it has no tables.

@@ -38,7 +38,7 @@ var ErrOld = errors.New("the store has an earlier format, so only the release be
 
 // Run migrates a store of an earlier format to the present one.
 //
-// It does nothing if the store has the present format. Otherwise it uses dir for the records, and removes it.
+// It does nothing to a store of format 7 or later, whose log and checkpoints are read as they are. Otherwise it uses dir for the records, and removes it.
 // Like rebuild.Recover, it is for a caller that has opened the epoch, and may be called again after any error.
 func Run(ctx context.Context, bucket backing.Bucket, dir string, epoch uint64, notes ...rebuild.Noted) error {
 	return withOldLog(ctx, bucket, dir, epoch > 1, notes, func(l *oldLog) error {

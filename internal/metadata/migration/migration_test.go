@@ -392,13 +392,15 @@ func TestAfterAMigrationNoNumberIsFreeForAnOlderAppender(t *testing.T) {
 	}
 }
 
-// writeOldCheckpoint is for versions without a stamp, whose records have not changed.
+// writeOldCheckpoint is for versions that have nothing but a content and blobs.
 func writeOldCheckpoint(t *testing.T, bucket backing.Bucket, versions []object.Version) {
 	var part bytes.Buffer
 	packer := gzip.NewWriter(&part)
 	for _, v := range versions {
-		record := catalog.VersionRecord("b", v)
-		for _, field := range [][]byte{[]byte(record.Key), record.Value} {
+		const emptyFields = 14                                 // from the stamp to the inline bytes
+		blobs := catalog.PackBlobs(v.Blobs)[2+len(v.Content):] // after a release's layout, id and content
+		record := slices.Concat([]byte{1}, v.Content[:], make([]byte, emptyFields), blobs, []byte{0})
+		for _, field := range [][]byte{[]byte(catalog.VersionRecord("b", v).Key), record} {
 			packer.Write(append(binary.AppendUvarint(nil, uint64(len(field))), field...))
 		}
 	}

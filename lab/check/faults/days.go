@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/remotekv"
 	"mayfly/internal/metadata/member/memberclient"
 	"mayfly/lab/check/history"
 )
@@ -64,4 +65,16 @@ func (in *Injector) tombstones(ctx context.Context) (map[catalog.Attempt]bool, e
 		return nil, fmt.Errorf("reading the catalog's tombstones: %w", err)
 	}
 	return found, nil
+}
+
+// withCatalog calls the members as a gateway would.
+func (in *Injector) withCatalog(ctx context.Context, use func(context.Context, *memberclient.Client, *catalog.Catalog) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	members, err := memberclient.New(memberclient.Config{Endpoints: in.Cluster.Etcd, TLS: in.MemberTLS})
+	if err != nil {
+		return err
+	}
+	defer members.Close()
+	return use(ctx, members, catalog.New(remotekv.New(members)))
 }

@@ -140,7 +140,7 @@ func headIn(db *pebble.DB) (catalog.Head, error) {
 		return catalog.Head{}, err
 	}
 	defer closer.Close()
-	return catalog.ParseHead(bytes.Clone(record))
+	return catalog.ParseSavedHead(record)
 }
 
 // readSound returns a file that is to leave this member, and fails the tables if it is damaged. Otherwise a block

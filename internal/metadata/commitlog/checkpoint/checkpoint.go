@@ -37,6 +37,7 @@ const (
 	draftName = "/manifest"
 )
 
+// format is the last that changed a manifest. The level in its position says who can read its records.
 const format = 7
 
 // ErrIncomplete means that the bucket has lost something that a rebuild needs. The error says what.

@@ -29,7 +29,6 @@ const (
 // keepCheckpoints writes a checkpoint when one is due, or when the bucket has lost something.
 func (k *Keeper) keepCheckpoints(ctx context.Context) {
 	var last catalog.Position
-	var names nameSearch
 	nextCheck := time.Now().Add(checkEvery)
 	for sleep.For(ctx, checkpointPoll) {
 		if !k.Leads() {
@@ -51,8 +50,6 @@ func (k *Keeper) keepCheckpoints(ctx context.Context) {
 			began := time.Now()
 			err = k.checkAndRepair(ctx, snapshot.Head.Position)
 			nextCheck = began.Add(checkEvery * time.Duration(1+snapshot.Head.Objects/objectsPerCheckPeriod))
-		case names.due(k.cfg.Term(), snapshot.Head):
-			err = k.saveIfNameless(ctx, &names, snapshot)
 		}
 		if errors.Is(err, object.ErrKeyRefused) {
 			err = k.rekey(ctx, err)

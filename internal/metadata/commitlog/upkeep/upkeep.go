@@ -30,9 +30,7 @@ type Config struct {
 	// Bucket and Unguarded are as in commitlog.Config.
 	Bucket, Unguarded backing.Bucket
 	// Leads reports whether this gateway believes itself the first. Gateways may disagree. Nil means that this one is alone.
-	Leads func() bool
-	// Term changes with the catalog's leader. Nil means that there is only ever one.
-	Term   func() uint64
+	Leads  func() bool
 	Logger *slog.Logger
 	// CheckpointEvery is the least replay work, in commands, that is worth a checkpoint. Zero is the default.
 	CheckpointEvery uint64
@@ -49,9 +47,6 @@ type Keeper struct {
 
 // New returns a Keeper that does nothing by itself until Run is called.
 func New(cfg Config) *Keeper {
-	if cfg.Term == nil {
-		cfg.Term = func() uint64 { return 0 }
-	}
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, defaultCheckpointEvery)
 	cfg.Unguarded = cmp.Or(cfg.Unguarded, cfg.Bucket)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))

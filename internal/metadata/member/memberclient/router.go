@@ -263,10 +263,3 @@ func readOnly(request any) bool {
 	}
 	return false
 }
-
-// Term changes whenever the client learns of a new leader, or of a new catalog.
-func (c *Client) Term() uint64 {
-	c.router.mu.Lock()
-	defer c.router.mu.Unlock()
-	return c.router.latest.cluster + c.router.latest.term
-}

@@ -66,6 +66,9 @@ func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellati
 	if err == nil && data == nil {
 		_, data, err = r.keepAside(ctx, head, cancellations)
 	}
+	if err == nil && data == nil {
+		data, err = r.mendCounts(ctx, head)
+	}
 	if err != nil || data == nil {
 		return false, err
 	}

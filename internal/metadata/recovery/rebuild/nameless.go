@@ -63,6 +63,16 @@ func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catal
 	return kept, data, err
 }
 
+// mendCounts returns the bytes of the next entry that counts what such writes have left uncounted, if one is needed.
+func (r recovery) mendCounts(ctx context.Context, head catalog.Head) ([]byte, error) {
+	lacking, data, err := r.catalog.MendCounts(ctx, head)
+	if data != nil {
+		r.logger.Warn("counting acknowledged writes that an earlier release had left out of the log",
+			"objects", lacking.Head.Objects, "bytes", lacking.Head.Bytes, "copies", len(lacking.Copies))
+	}
+	return data, err
+}
+
 // KeepAside does to the view what a rebuild would do about such writes, and returns how many keys that puts in doubt.
 func (v *View) KeepAside(ctx context.Context, logger *slog.Logger) (inDoubt int, _ error) {
 	r := recovery{catalog: v.Catalog, bucket: v.bucket, logger: logger}

@@ -1,0 +1,28 @@
+Stands
+
+# Format 8 stops all nodes, and rewrites nothing
+
+**The problem.** One round needed new stored fields (dates, and what a write of one trip leaves behind), and a changed protocol between gateways and members.
+Format 7 could change by *levels*: a build used something new only once every node had known it for an hour. So each new field needed a branch on the level,
+both ways to write had to live side by side for a release, and a new store spent its first hour on code that no old store ran.
+
+**The options.**
+
+| option | cost | verdict |
+| --- | --- | --- |
+| level 2, by a rolling upgrade | two write protocols at once, in the code that once lost a write; every new field checks the level | no |
+| a migration that rewrites the catalog, as for formats 1 to 6 | a full scan and a new checkpoint before the store serves, and the same for each old backup | no: nothing in format 7 is wrong |
+| a new first byte for records, and both layouts read | one line in a record's function for each new field; the store stops for one rebuild | chosen |
+
+**Two marks.** The epoch record has the format, and is the first thing that new members write. A backup has no epoch record, so the level in its manifest marks it.
+The manifest's own `format` stays 7, and so does an entry's layout. I first meant to raise both. But b4d63ebe takes a manifest that it cannot parse for a damaged one,
+and advises `salvage`, whereas a level that it does not know makes it exit with "needs a later version".
+
+A checkpoint also holds the head of the catalog that saved it, which the members compare with their notes. My first version could not read that of format 7, and no upgrade test noticed, since only notes of 505ead59 lead there. I found it by reading.
+
+**Level 0 moved into the rebuild.** A checkpoint of 505ead59 can hold a write that the counts lack. b4d63ebe mended that beside the running store: a recount by each leader,
+a collector that scanned the catalog before each round, a gateway that searched the log, and a level that waited for all three. With all nodes stopped, the rebuild
+counts once before it serves, and takes the blobs that a copy still names out of the releases. That removed four files. The price is a full scan of the catalog at the
+upgrade of a store that never reached level 1, where a rebuild otherwise serves before it has downloaded its tables.
+
+**What is given up.** There is no way back to b4d63ebe, and this build cannot save a write that only the running members of 505ead59 hold. The upgrade's step sends such a store through b4d63ebe first.
