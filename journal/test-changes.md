@@ -2229,3 +2229,10 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | `TestNothingOfALaterLevelIsAppliedReadOrRaisedTo` | No command raises the level, so that assertion went. A new test demands the level in a leader's first entry | awaiting an independent check |
 | `TestTheStoredFormatIsUnchanged`, `TestTheHeadKeepsProgramsOfDifferentFormatsApart`, the refusal in `upgrade_test.go` | They pin format 8. The bytes of format 7 are kept, and `TestTheRecordsOfFormatSevenAreStillRead` reads each record | awaiting an independent check |
 | `mayfly check`, two of its runs in `promises_test.go` and one in the soak | `--first-hour` went with the state that it tested. The checker no longer raises the level, or checks that it stayed raised | awaiting an independent check |
+
+## A node's own lateness
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | awaits an independent check |
+| `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | awaits an independent check |

@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/protocol"
 	"mayfly/internal/spare"
@@ -402,7 +403,7 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 	}
 	defer d.renewals.Release(1)
 	ranked := d.monitor.view().Rank(key)
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	holders := ranked[:min(leaseHolders, len(ranked))]
 	errs := make(chan error, len(holders))

@@ -21,6 +21,7 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
 )
 
@@ -80,7 +81,7 @@ func (a *Agent) fileHasNewKey(ctx context.Context, old aws.Credentials) bool {
 	if old.CanExpire || !strings.HasPrefix(old.Source, "SharedConfigCredentials") {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	source, err := a.findKeySource(ctx)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/machine"
 	"mayfly/internal/protocol"
@@ -121,17 +122,14 @@ func (m *monitor) run(ctx context.Context) {
 			}
 		}
 		m.pool.expire()
-		select {
-		case <-time.After(route.Tick):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, route.Tick)
 	}
 }
 
 func (m *monitor) askSeed(ctx context.Context, seed string, ticks int) {
 	const ticksPerComplaint = 20
 	address := resolve(ctx, seed)
-	limited, cancel := context.WithTimeout(ctx, probeLimit)
+	limited, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	status, err := m.pool.askSeed(limited, address)
 	if err != nil && !errors.Is(err, errNoKey) && ctx.Err() == nil && ticks%ticksPerComplaint == 0 {
@@ -177,7 +175,7 @@ func (m *monitor) probe(ctx context.Context, address string, rested time.Duratio
 }
 
 func (m *monitor) ask(ctx context.Context, address string, rested time.Duration) (protocol.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	c, status, err := m.pool.probe(ctx, address, rested)
 	if err == nil {

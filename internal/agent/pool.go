@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/bulktls"
 	"mayfly/internal/cluster/network/nonblock"
@@ -73,7 +74,7 @@ func newPool(signer *signer, secure *tls.Config) *pool {
 // resolve picks one of a name's addresses at random, so that a dead gateway that is
 // still in DNS does not take every try. If it cannot, dialling the name will say why.
 func resolve(ctx context.Context, address string) string {
-	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, dialLimit)
 	defer cancel()
 	host, port, _ := net.SplitHostPort(address)
 	hosts, err := net.DefaultResolver.LookupHost(ctx, host)
@@ -104,7 +105,7 @@ func (p *pool) reuse(address string) *conn {
 
 // dial returns a connection to whatever listens at an address.
 func (p *pool) dial(ctx context.Context, address string) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, dialLimit)
 	defer cancel()
 	plain, err := p.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

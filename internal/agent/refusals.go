@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mayfly/internal/base/owntime"
 )
 
 var (
@@ -32,7 +34,7 @@ func (p *pool) checkKeyAccepted(ctx context.Context, address string, sent reques
 	if sent.lent == nil || !deniesAccess(answer) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	c, _, err := p.probeWith(ctx, address, *sent.lent, 0)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
@@ -64,7 +65,7 @@ func (a *Agent) dialSTS(ctx context.Context, source aws.CredentialsProvider) (ne
 func (a *Agent) connectToSTS(ctx context.Context, source aws.CredentialsProvider) (*conn, error) {
 	ranked := a.monitor.view().Rank(route.AnyKey())
 	if len(ranked) > 0 && ranked[0].Health != route.Silent {
-		limited, cancel := context.WithTimeout(ctx, probeLimit)
+		limited, cancel := owntime.WithTimeout(ctx, probeLimit)
 		defer cancel()
 		if c, err := a.pool.get(limited, ranked[0].Address); err == nil {
 			return c, nil
@@ -85,7 +86,7 @@ func (a *Agent) connectToSTS(ctx context.Context, source aws.CredentialsProvider
 // other end must prove that it is a gateway at this address. If it proves to be one at another, that comes with the error.
 // Before its first key, the agent only sees to it that it has not met some other program by accident.
 func (p *pool) dialWithoutKey(ctx context.Context, address string, source aws.CredentialsProvider) (_ *conn, announced string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
 	defer cancel()
 	if p.tls != nil { // the certificate is the proof
 		c, err := p.dial(ctx, address)

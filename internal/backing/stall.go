@@ -86,6 +86,13 @@ func (p *stallDetector) sent(now time.Time, f *flight) {
 	f.progress = now
 }
 
+// excuse takes a time in which this process could not run off a request's silence.
+func (p *stallDetector) excuse(f *flight, lost time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f.progress = f.progress.Add(lost)
+}
+
 func (p *stallDetector) end(now time.Time, f *flight, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/s3answer"
 )
 
@@ -92,8 +93,7 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 		return nil, context.Cause(ctx)
 	}
 	t.clock.Note(sent, response)
-	watchdog := time.AfterFunc(t.stall, func() { abandon(ErrStalled) })
-	watchdog.Stop()
+	watchdog := owntime.NewTimer(func() { abandon(ErrStalled) })
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}
 	if err := s3answer.Correct(response, true); err != nil { // this client's HEADs and PUTs are all of keys
 		return nil, err
@@ -104,10 +104,13 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 // watch has a request judged at intervals, until it is abandoned or stop is called.
 func (t *transport) watch(f *flight, abandon func(error)) (stop func()) {
 	interval := t.stall / 8
-	stopped := make(chan struct{})
-	first := time.AfterFunc(interval, func() { // most requests are over before this
-		for {
-			probe, err := t.stalls.judge(time.Now(), f)
+	ctx, cancel := context.WithCancel(context.Background())
+	judged := time.Now()
+	first := owntime.AfterFunc(interval, func() { // most requests are over before this
+		for watching := ctx.Err() == nil; watching; watching = owntime.Sleep(ctx, interval) {
+			t.stalls.excuse(f, time.Since(judged)-interval)
+			judged = time.Now()
+			probe, err := t.stalls.judge(judged, f)
 			if err != nil {
 				abandon(err)
 				return
@@ -115,16 +118,11 @@ func (t *transport) watch(f *flight, abandon func(error)) (stop func()) {
 			if probe {
 				go t.probe()
 			}
-			select {
-			case <-stopped:
-				return
-			case <-time.After(interval):
-			}
 		}
 	})
 	return func() {
 		first.Stop()
-		close(stopped)
+		cancel()
 	}
 }
 
@@ -143,7 +141,7 @@ func (b *sentBody) Read(p []byte) (int, error) {
 // receivedBody runs the watchdog only inside Read: a slow consumer is not a stall.
 type receivedBody struct {
 	io.ReadCloser
-	watchdog *time.Timer
+	watchdog *owntime.Timer
 	stall    time.Duration
 	cancel   context.CancelCauseFunc
 }

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"time"
 
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -109,7 +110,7 @@ func (b *Bucket) underKnownID(found Object) Object {
 // askOthersFor returns nil if no gateway remembers the key. Its answer is not kept, or that of a replaced
 // or denied object would pass from gateway to gateway, and outlast a restart of them all.
 func (b *Bucket) askOthersFor(ctx context.Context, key string, under *declaration) *Object {
-	ctx, cancel := context.WithTimeout(ctx, recallTime)
+	ctx, cancel := owntime.WithTimeout(ctx, recallTime)
 	defer cancel()
 	answer := b.set.config.Recall(ctx, Recollection{Bucket: b.Bucket, Place: b.root.String(), Key: key, Declaration: under.ID, AskedAs: b.signerName()})
 	header, err := url.ParseQuery(answer.Header)

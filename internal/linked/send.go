@@ -20,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/s3answer"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
@@ -30,8 +31,8 @@ const (
 	// retryPeriod. A body that stalls and two further attempts must fit in 10 s. See journal/runs/fifth-review.md.
 	readStall   = 3 * time.Second
 	retryPeriod = 3 * time.Second
-	// Other reads wait firstStall for an answer, and laterStall when they are sent again. An agent may ask two
-	// gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/runs/fifth-review.md.
+	// Other reads are sent again after firstStall without an answer, and then after each laterStall.
+	// An agent may ask two gateways in turn, and must hear of an unreachable bucket within 10 s. See journal/runs/fifth-review.md.
 	firstStall = 1500 * time.Millisecond
 	laterStall = 3 * time.Second
 	// A change is sent only once, so it is not given up while the bucket answers a HEAD. That is sent after each
@@ -156,34 +157,14 @@ func changing(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	return context.WithCancelCause(context.WithoutCancel(ctx))
 }
 
-// ask makes at least two attempts, since the first may have met a dead connection.
-func (b *Bucket) ask(ctx context.Context, r Request) (*http.Response, error) {
-	start := time.Now()
-	for attempt := 1; ; attempt++ {
-		stall := laterStall
-		if r.Header.Get("Range") != "" {
-			stall = readStall
-		} else if attempt == 1 {
-			stall = firstStall
-		}
-		x := b.newExchange(ctx, stall)
-		answer, err := x.send(r, unsignedBody, http.NoBody, 0)
-		shutOut := x.refusal.Status/100 == 4 && errors.Is(err, object.ErrUnavailable)
-		late := attempt > 1 && (time.Since(start) > retryPeriod || shutOut && r.forChange)
-		if err == nil || statusOf(err) != 0 || late || !sleep.For(ctx, time.Duration(attempt)*50*time.Millisecond) {
-			return answer, err
-		}
-	}
-}
-
 // exchange is one request and its answer. It is abandoned if the bucket makes no progress while
 // the watchdog runs. That is stopped whenever it is the client that is being waited for.
 type exchange struct {
 	*Bucket
 	ctx       context.Context
 	end       context.CancelCauseFunc
-	stall     time.Duration
-	watchdog  *time.Timer
+	began     time.Time
+	watchdog  *owntime.Timer
 	abandoned func() bool // see Client.Abandoned
 	// progress counts a change's steps, and its answer.
 	progress atomic.Int64
@@ -199,36 +180,18 @@ type exchange struct {
 }
 
 func (b *Bucket) newExchange(ctx context.Context, stall time.Duration) *exchange {
-	x := &exchange{Bucket: b, stall: stall}
+	x := &exchange{Bucket: b}
 	x.ctx, x.end = context.WithCancelCause(ctx)
-	x.watchdog = x.giveUpAfter(stall)
+	x.watchdog = owntime.AfterFunc(stall, x.giveUp)
 	return x
 }
 
 // newChange returns an exchange that waits for a slow bucket, but not for a silent one.
 func (b *Bucket) newChange(ctx context.Context, abandoned func() bool) *exchange {
-	x := &exchange{Bucket: b, stall: changeStall, abandoned: abandoned}
+	x := &exchange{Bucket: b, abandoned: abandoned}
 	x.ctx, x.end = context.WithCancelCause(ctx)
-	x.watchdog = time.AfterFunc(changeStall, x.waitWhileBucketAnswers)
-	x.watchdog.Stop() // until there is something to send
+	x.watchdog = owntime.NewTimer(x.waitWhileBucketAnswers) // it starts when there is something to send
 	return x
-}
-
-// giveUpAfter starts a watchdog. If that fires late, it is this process that has stood still. The bucket's
-// bytes may then be in the socket already, so they get a moment to be read.
-func (x *exchange) giveUpAfter(stall time.Duration) *time.Timer {
-	const late, moment = 200 * time.Millisecond, time.Second
-	due := time.Now().Add(stall)
-	seen := x.progress.Load()
-	return time.AfterFunc(stall, func() {
-		for time.Since(due) > late && x.progress.Load() == seen {
-			due = time.Now().Add(moment)
-			sleep.For(x.ctx, moment)
-		}
-		if x.progress.Load() == seen {
-			x.giveUp()
-		}
-	})
 }
 
 func (x *exchange) giveUp() {
@@ -391,9 +354,8 @@ type watchedBody struct {
 }
 
 func (w watchedBody) Read(p []byte) (int, error) {
-	defer w.exchange.giveUpAfter(w.stall).Stop()
+	defer owntime.AfterFunc(w.stall, w.exchange.giveUp).Stop()
 	n, err := w.body.Read(p)
-	w.exchange.progress.Add(1)
 	if err != nil && err != io.EOF { // or a body that ends early would pass for the client's
 		err = w.exchange.unavailable(cmp.Or(context.Cause(w.exchange.ctx), err))
 	}

@@ -71,30 +71,48 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 }
 
 func TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		const delay = 3500 * time.Millisecond
-		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-			defer conn.Close()
-			r, err := http.ReadRequest(bufio.NewReader(conn))
-			if err != nil {
-				return
-			}
-			if r.URL.Query().Has("prefix") {
-				time.Sleep(delay)
-			}
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
-		}), nil)
-		if err := b.askXML(t.Context(), ProbeOf(""), new(struct{})); err != nil {
-			t.Fatal(err)
-		}
-		_, _, failure = b.listKeys(t.Context(), object.Query{Prefix: "slow/", Limit: 1}, b.Ask)
-		time.Sleep(delay) // for the bucket to finish
-	})
-	if failure != nil && !errors.Is(failure, object.ErrUnavailable) {
-		t.Fatal(failure)
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		listingTakes, headTakes, within time.Duration
+		lostTries                       int64
+		want                            error
+	}{
+		"late":                  {listingTakes: 3500 * time.Millisecond, within: 3600 * time.Millisecond},
+		"very late":             {listingTakes: 15 * time.Second, within: 16 * time.Second},
+		"all late":              {listingTakes: 4 * time.Second, headTakes: 4 * time.Second, within: 5 * time.Second},
+		"two tries are lost":    {lostTries: 2, within: 5 * time.Second},
+		"never answered":        {listingTakes: never, within: 21 * time.Second, want: object.ErrUnavailable},
+		"the bucket has ceased": {listingTakes: never, headTakes: never, within: 5 * time.Second, want: object.ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var tries atomic.Int64
+				b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+					defer conn.Close()
+					r, err := http.ReadRequest(bufio.NewReader(conn))
+					if err != nil {
+						return
+					}
+					switch {
+					case r.Method == http.MethodHead:
+						time.Sleep(c.headTakes)
+					case !r.URL.Query().Has("prefix"):
+					case tries.Add(1) <= c.lostTries:
+						time.Sleep(never)
+					default:
+						time.Sleep(c.listingTakes)
+					}
+					_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+				}), nil)
+				start := time.Now()
+				_, _, err := b.listKeys(t.Context(), object.Query{Prefix: "slow/", Limit: 1}, b.Ask)
+				if !errors.Is(err, c.want) || time.Since(start) > c.within {
+					t.Errorf("got %v after %v, and wanted %v within %v", err, time.Since(start), c.want, c.within)
+				}
+				time.Sleep(never) // for the bucket to finish
+			})
+		})
 	}
-	knownissue.Expect(t, "bugs/late-linked-answer-is-never-awaited.md", failure)
 }
 
 func TestALinkSignsTheNoBreakSpaceThatItSends(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -81,13 +82,16 @@ func (b *Bucket) lookForStore(ctx context.Context, maxAge, wait time.Duration) e
 		}
 		return nil, err
 	})
+	waiting, stop := owntime.WithTimeout(ctx, wait)
+	defer stop()
 	select {
 	case result := <-look:
 		return result.Err
-	case <-time.After(wait):
+	case <-waiting.Done():
+		if ctx.Err() != nil {
+			return errors.Join(object.ErrUnavailable, context.Cause(ctx))
+		}
 		return errSlow
-	case <-ctx.Done():
-		return errors.Join(object.ErrUnavailable, context.Cause(ctx))
 	}
 }
 

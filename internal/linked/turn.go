@@ -20,7 +20,7 @@ import (
 	"net/http"
 	"time"
 
-	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/owntime"
 )
 
 const (
@@ -138,10 +138,9 @@ func (b *Bucket) canGetOn(client Client) func() bool {
 func (b *Bucket) silence() time.Duration { return time.Since(*b.heard.Load()) }
 
 // endInOutage keeps in touch with the bucket until ctx ends, and ends that if the bucket falls silent.
-// It counts its own steps, so that a pause of this gateway is not taken for the bucket's silence.
 func (b *Bucket) endInOutage(ctx context.Context, end context.CancelCauseFunc) {
 	const step = probeGap / 3
-	for silence := time.Duration(0); sleep.For(ctx, step); {
+	for silence := time.Duration(0); owntime.Sleep(ctx, step); {
 		silence = min(silence+step, b.silence())
 		if silence > outageTime {
 			end(errStalled)

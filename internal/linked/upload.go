@@ -108,7 +108,7 @@ func (x *exchange) sendAtOnce(r Request, body Body) (*http.Response, error) {
 		return x.sendInSteps(r, body)
 	}
 	x.final.Store(true)
-	x.watchdog.Reset(x.stall)
+	x.watchdog.Reset(changeStall)
 	return x.send(r, cmp.Or(body.SHA256, unsignedBody), http.NoBody, 0)
 }
 
@@ -180,7 +180,7 @@ func (x *exchange) writeBody(to io.Writer, body Body) error {
 		if n < restOfStep {
 			after = ""
 		}
-		x.watchdog.Reset(x.stall)
+		x.watchdog.Reset(changeStall)
 		if err := writeEach(to, []byte(before), buffer[:cut]); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
 )
@@ -212,14 +213,17 @@ func (b *Bucket) awaitOpen(ctx context.Context, orElse <-chan struct{}) error {
 	if b.seemsOwn.Load() {
 		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrUnavailable, b.Bucket, ErrOwnBucket)
 	}
+	waiting, stop := owntime.WithTimeout(ctx, vetWait)
+	defer stop()
 	select {
 	case <-orElse:
 		return nil
 	case <-b.vetted:
 		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(vetWait):
+	case <-waiting.Done():
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		return fmt.Errorf("%w: linked bucket %s has not been checked yet", object.ErrUnavailable, b.Bucket)
 	}
 }

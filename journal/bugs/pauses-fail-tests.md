@@ -14,6 +14,8 @@
 
 With the same pauses, 60 of 60 downloads and 240 of 240 tests of the directory then passed. The race detector's part in the first failures was not measured, and the two tests with bodies of 40 MB still run alone.
 
+That second did not cover a pause that ends just before the limit, or many short ones. [Timers of the node's own time](../own-time.md) have replaced it.
+
 **Cost.** A gateway that stands still takes a second longer to give up on a linked bucket.
 
 **Test.** `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` in `internal/linked`.

@@ -11,7 +11,6 @@ None has a test, since nobody can yet make it happen. Each gets a file of its ow
 | Uploads beside a flood showed no progress for 37 to 94 s. | a tester's load on 505ead59 | [One cause of such silence](upload-silent-while-read-back.md) is fixed. Two floods before that fix showed 12 s at most, so it may not be this one. |
 | Linked requests stalled for over 3 s, 16 times. | the recorder, seeds 771004, 771005 and 771007 | They were not all traced, and the recorder has not been run since. A linked copy can now [wait 1.2 s more](linked-copy-tells-an-early-date.md). |
 | A linked key stayed locked for 70 s, where 60 are promised. | [the second run with losses of power](../runs/power-losses.md) | A late renewal of the lock is a guess. A gateway now tries longer to free a key, and no key stayed locked too long in two runs under such faults on one machine. |
-| A linked GET got 503 with no fault. | a run on busy cores | [A gateway took its own pause for a stall of the bucket](pauses-fail-tests.md), which is fixed. Nothing shows that it was this. |
 | 33 requests stalled for over 3 s while a member was paused, cut off or killed, the longest for 4.7 s. | `mayfly check --duration 90s --up=--profile=rough`, seed 812698935, on four shared cores | Those three faults alone passed with 2.66 s, and failed on 505ead59 with 3.33 s. Whether it is [full cores](full-cores-stall-requests.md) or the profile's slow requests was not traced. |
 | The checker found 334 stalls and 503s. | a tester's run with links, at load averages of 72 to 166 on 32 cores | They were not traced. [Full cores](full-cores-fail-requests.md) are a guess. |
 | Two linked Completes took 3.7 and 5.5 s with no fault. | [a run with losses of power](../runs/checks-that-can-fail.md#the-soak-and-losses-of-power), seed 7301 | The cores were 98 % busy, and direct writers replaced their keys meanwhile. The soak has since shown [four stalls of that shape](linked-wait-adds-to-an-election.md), and none with the same seed on more cores. |

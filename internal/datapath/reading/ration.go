@@ -33,7 +33,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
-	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/trace"
@@ -331,18 +331,12 @@ func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 	return nil
 }
 
-// withSilenceLimit returns a context that ends after maxSilence. It counts seconds one by
-// one, so that a pause of this process is not taken for silence.
+// withSilenceLimit returns a context that ends after maxSilence.
 func withSilenceLimit(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	first := time.AfterFunc(time.Second, func() { // most waits are over before this
-		for waited := time.Second; waited < maxSilence && ctx.Err() == nil; waited += time.Second {
-			sleep.For(ctx, time.Second)
-		}
-		cancel(errSilence)
-	})
+	silence := owntime.AfterFunc(maxSilence, func() { cancel(errSilence) })
 	return ctx, func() {
-		first.Stop()
+		silence.Stop()
 		cancel(nil)
 	}
 }

@@ -1,9 +1,12 @@
 package spool
 
 import (
+	"context"
 	"errors"
 	"os"
 	"time"
+
+	"mayfly/internal/base/owntime"
 )
 
 // hangLimit is how long one call to the disk may take.
@@ -20,19 +23,12 @@ func (d *Disk) call(f func() error) error {
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- f() }()
-	limit := time.NewTimer(hangLimit)
-	defer limit.Stop()
+	waiting, stop := owntime.WithTimeout(context.Background(), hangLimit)
+	defer stop()
 	select {
 	case err := <-ended:
 		return err
-	case <-limit.C:
-	}
-	// If it is this process that stood still, the call ends now.
-	limit.Reset(hangLimit / 5)
-	select {
-	case err := <-ended:
-		return err
-	case <-limit.C:
+	case <-waiting.Done():
 	}
 	d.hung.Add(1)
 	go func() {
