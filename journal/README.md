@@ -134,6 +134,7 @@ Read these in order, and the rest when you need them.
 | [relays](relays.md) | How does a crowd avoid the gateways' links, when no agent is trusted? |
 | [strangers](strangers.md) | How does an agent know a gateway, and what may a ticket or a caller with no key hold? |
 | [s3-front-end](s3-front-end.md) | Why is the S3 front end our own? |
+| [handlers](handlers.md) | How is the front end divided, so that an operation never asks what kind its bucket is? |
 | [linked-buckets](linked-buckets.md) | How is an existing bucket read from memory, and never stale? |
 | [links-only-on-s3](links-only-on-s3.md) | Why is only S3 linked for writing, or for objects that change? |
 | [links-as-on-s3](links-as-on-s3.md) | How do links change while gateways run, and who agrees to pay for a Requester Pays bucket? |

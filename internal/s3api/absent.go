@@ -13,11 +13,11 @@ import (
 )
 
 func routesOfAbsentFeatures() []route {
-	setting := func(name, subresource string, serve func(*call) error) route {
-		return route{name, http.MethodGet, onBucket, subresource, need{}, serve, (*call).passSetting}
+	setting := func(name, subresource string, serve func(*ownHandler) error) route {
+		return route{name, http.MethodGet, onBucket, subresource, need{}, serve, (*linkedHandler).passSetting}
 	}
-	ofObject := func(name, subresource string, serve func(*call) error) route {
-		return route{name, http.MethodGet, onObject, subresource, need{permission: acl.Read, ofObject: true}, serve, (*call).passSetting}
+	ofObject := func(name, subresource string, serve func(*ownHandler) error) route {
+		return route{name, http.MethodGet, onObject, subresource, need{permission: acl.Read, ofObject: true}, serve, (*linkedHandler).passSetting}
 	}
 	return []route{
 		setting("GetBucketAbac", "abac", says("AbacStatus", struct{ Status string }{"Disabled"})),
@@ -44,26 +44,26 @@ func routesOfAbsentFeatures() []route {
 		setting("GetBucketInventoryConfiguration", "inventory", noneListed("ListInventoryConfigurationsResult")),
 		setting("GetBucketMetricsConfiguration", "metrics", noneListed("ListMetricsConfigurationsResult")),
 
-		ofObject("GetObjectLegalHold", "legal-hold", (*call).getObjectLock),
-		ofObject("GetObjectRetention", "retention", (*call).getObjectLock),
-		ofObject("ListObjectAnnotations", "annotation", (*call).getAnnotations),
+		ofObject("GetObjectLegalHold", "legal-hold", (*ownHandler).getObjectLock),
+		ofObject("GetObjectRetention", "retention", (*ownHandler).getObjectLock),
+		ofObject("ListObjectAnnotations", "annotation", (*ownHandler).getAnnotations),
 	}
 }
 
-func says(root string, document any) func(*call) error {
-	return func(c *call) error { return c.replyXML(root, document) }
+func says(root string, document any) func(*ownHandler) error {
+	return func(c *ownHandler) error { return c.replyXML(root, document) }
 }
 
-func neverSet(code string) func(*call) error {
-	return func(c *call) error {
+func neverSet(code string) func(*ownHandler) error {
+	return func(c *ownHandler) error {
 		absent := s3err.APIError{HTTPStatusCode: http.StatusNotFound, Code: code, Description: "The bucket has no such configuration."}
 		return s3err.BucketError{APIError: absent, BucketName: c.bucketName}
 	}
 }
 
 // noneListed is for a setting of which a bucket can have many. A request names one by its id, or lists them.
-func noneListed(root string) func(*call) error {
-	return func(c *call) error {
+func noneListed(root string) func(*ownHandler) error {
+	return func(c *ownHandler) error {
 		if c.query.Has("id") {
 			return neverSet("NoSuchConfiguration")(c)
 		}
@@ -71,7 +71,7 @@ func noneListed(root string) func(*call) error {
 	}
 }
 
-func (c *call) getObjectLock() error {
+func (c *ownHandler) getObjectLock() error {
 	if _, err := c.lookUp(acl.Read); err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (c *call) getObjectLock() error {
 }
 
 // getAnnotations serves GetObjectAnnotation, which names one, as well as their listing.
-func (c *call) getAnnotations() error {
+func (c *ownHandler) getAnnotations() error {
 	if _, err := c.lookUp(acl.Read); err != nil {
 		return err
 	}

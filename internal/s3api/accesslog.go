@@ -17,11 +17,12 @@ const cutOffCode = "CutOff"
 type drafts struct {
 	// ending is held for reading while a line is logged, so that the server does not end amid that.
 	ending sync.RWMutex
-	lines  sync.Map // of *Served, by *call
+	lines  sync.Map     // of *Served, by *exchange
+	audit  func(Served) // nil if there is no log
 }
 
 // draftLine notes what is known of the request so far.
-func (c *call) draftLine() {
+func (c *exchange) draftLine() {
 	line := new(c.served)
 	if c.draft == nil {
 		c.drafts.lines.Store(c, line)
@@ -32,7 +33,7 @@ func (c *call) draftLine() {
 }
 
 // noteBatch notes the keys of a DeleteObjects. Their failures are nil while they are not known.
-func (c *call) noteBatch(objects []objectToDelete, failures []error) {
+func (c *exchange) noteBatch(objects []objectToDelete, failures []error) {
 	c.served.Deleted, c.served.Attempted = nil, nil
 	for i, o := range objects {
 		if failures != nil && failures[i] == nil {
@@ -45,7 +46,7 @@ func (c *call) noteBatch(objects []objectToDelete, failures []error) {
 }
 
 // logLine logs a line in place of the draft, unless the request has been logged already.
-func (c *call) logLine(line Served) {
+func (c *exchange) logLine(line Served) {
 	c.drafts.ending.RLock()
 	defer c.drafts.ending.RUnlock()
 	_, owed := c.drafts.lines.LoadAndDelete(c)
@@ -53,22 +54,39 @@ func (c *call) logLine(line Served) {
 		return
 	}
 	*c.draft = Served{} // a batch's keys may take megabytes
-	if c.config.Audit != nil && !c.polled {
-		c.config.Audit(line)
+	if c.drafts.audit != nil && !c.polled {
+		c.drafts.audit(line)
 	}
 }
 
-// logDrafts logs the requests that are still running.
-func (s *Server) logDrafts() {
-	s.drafts.ending.Lock()
-	defer s.drafts.ending.Unlock()
-	for c := range s.drafts.lines.Range {
-		draft, _ := s.drafts.lines.LoadAndDelete(c)
+// logAll logs the requests that are still running.
+func (d *drafts) logAll() {
+	d.ending.Lock()
+	defer d.ending.Unlock()
+	for c := range d.lines.Range {
+		draft, _ := d.lines.LoadAndDelete(c)
 		line := *draft.(*Served)
 		line.Code = cutOffCode
 		line.Duration = time.Since(line.Start)
-		if s.config.Audit != nil {
-			s.config.Audit(line)
+		if d.audit != nil {
+			d.audit(line)
 		}
 	}
+}
+
+// auditBatch logs a DeleteObjects before its answer is sent, and lets its keys go. They may take
+// megabytes, which only the budget for documents counts, and the client may never read.
+func (c *exchange) auditBatch(status, size int) {
+	if c.served.Deleted == nil && c.served.Attempted == nil {
+		return
+	}
+	line := c.served
+	c.served.Deleted = nil
+	c.served.Attempted = nil
+	line.Status = status
+	line.BytesIn = c.body.Total()
+	line.BytesOut = int64(size)
+	line.Duration = time.Since(c.start)
+	line.FirstByte = line.Duration
+	c.logLine(line)
 }

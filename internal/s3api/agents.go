@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,10 +13,11 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
+	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/kms"
 	"mayfly/internal/s3api/ticket"
-	"mayfly/internal/store"
 )
 
 // This file is the gateway's half of package protocol. Its calls read the
@@ -38,20 +38,8 @@ type AgentConfig struct {
 	DemandClock func() time.Time
 }
 
-func (c *call) isAgentCall() bool {
-	return c.config.Agents.Status != nil && c.hostBucket == "" && strings.HasPrefix(c.r.URL.Path, protocol.Prefix)
-}
-
-// signedAsAgentCall lets agents reach a gateway whose own name lies under a domain. Whoever passes on
-// a request that was signed for a key cannot make it one.
-func (c *call) signedAsAgentCall() bool {
-	if !strings.HasPrefix(c.r.URL.Path, protocol.Prefix) || c.query.Has("X-Amz-Signature") || c.query.Has("Signature") {
-		return false
-	}
-	_, names, _ := strings.Cut(c.header("Authorization"), "SignedHeaders=")
-	names, rest, _ := strings.Cut(names, ",")
-	return !strings.Contains(rest, "SignedHeaders") && slices.Contains(strings.Split(names, ";"), strings.ToLower(protocol.OwnCallHeader))
-}
+// agentCall serves the calls that only agents make. They name no bucket.
+type agentCall struct{ *call }
 
 // agentOperation names an agent's call, which would otherwise be logged as one on a bucket "_mayfly".
 func agentOperation(path string) string {
@@ -66,8 +54,8 @@ func agentOperation(path string) string {
 	return "Unknown"
 }
 
-func (c *call) serveAgent() error {
-	if c.user.Name == "" {
+func (c agentCall) serve() error {
+	if c.caller.IsStranger() {
 		return apierr.AccessDenied()
 	}
 	switch c.r.Method + " " + c.r.URL.Path {
@@ -83,35 +71,26 @@ func (c *call) serveAgent() error {
 	return apierr.NotImplemented("this call of an agent")
 }
 
-func (c *call) tellStatus() error {
+func (c agentCall) tellStatus() error {
 	c.unobserved = true
 	c.polled = true
 	rested, _ := strconv.ParseInt(c.header(protocol.RestedHeader), 10, 32) // absent is 0
 	c.store.HeardFrom(c.agentName(), time.Duration(rested)*time.Millisecond)
-	c.noteAgentsKey()
+	c.caller.NoteAgentsKey(c.agentName())
 	status := c.config.Agents.Status()
-	status.Holder = c.holder()
+	status.Holder = c.caller.Holder()
 	if status.Edition != "" && status.Edition == c.header(protocol.EditionHeader) {
 		status.Gateways = nil
 		status.Roles = nil
 	}
 	text, err := json.Marshal(status)
 	if err == nil {
-		c.set(protocol.ProofHeader, protocol.Proof(c.secret, c.query.Get(protocol.ChallengeParameter), text))
+		c.set(protocol.ProofHeader, protocol.Proof(c.caller.Secret, c.query.Get(protocol.ChallengeParameter), text))
 		c.set("Content-Length", strconv.Itoa(len(text)))
 		c.begin(http.StatusOK)
 		_, _ = c.w.Write(text) // an agent that has left needs no answer
 	}
 	return err
-}
-
-// agentName tells the agent that sent this request from others, and is empty if it did not say.
-func (c *call) agentName() string {
-	name := c.header(protocol.AgentHeader)
-	if len(name) > protocol.MaxAgentName {
-		return ""
-	}
-	return name
 }
 
 // addedByAgent reports whether a header is not the client's, and so does not count against S3's limit. The server's own
@@ -133,9 +112,9 @@ func agentZone(r *http.Request) string {
 }
 
 // proveToEndedKey adds protocol.ProofOfEnd to the refusal of an agent's greeting.
-func (c *call) proveToEndedKey() {
+func (c agentCall) proveToEndedKey() {
 	token := c.header("X-Amz-Security-Token")
-	if !c.isAgentCall() || c.r.URL.Path != protocol.StatusPath || token == "" || c.config.Sessions.Secret == "" {
+	if !c.isAgentCall || c.r.URL.Path != protocol.StatusPath || token == "" || c.config.Sessions.Secret == "" {
 		return
 	}
 	if s, err := c.config.Sessions.Open(token, c.served.AccessKey); err == nil {
@@ -146,63 +125,9 @@ func (c *call) proveToEndedKey() {
 	}
 }
 
-// ticketHolder names the agent that forwarded this GET, if one did.
-func (c *call) ticketHolder() string {
-	if c.config.Agents.Status == nil {
-		return ""
-	}
-	holder := c.header(protocol.HolderHeader)
-	if strings.HasPrefix(holder, sessionHolder) {
-		return holder
-	}
-	user, _ := c.keys.User(holder)
-	return user.AccessKey
-}
-
-// offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
-// it elsewhere. If it reports a plan, the agent fetches the whole body that way. It may instead
-// send the agent elsewhere at once.
-func (c *call) offerTicket(reading *store.Reading, part span) (planned bool, err error) {
-	holder := c.ticketHolder()
-	if holder == "" || part.length <= protocol.SmallBody {
-		return false, nil
-	}
-	excerpt := reading.Excerpt(part.offset, part.length)
-	planned = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
-	if planned {
-		var plan protocol.Plan
-		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
-		c.set(protocol.PlanHeader, plan.String())
-		c.set(protocol.PositionsHeader, plan.EncodePositions())
-		place := protocol.Place{
-			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: holder == c.holder(),
-		}
-		c.set(protocol.PlaceHeader, place.String())
-	} else if err := c.turnAwayCrowd(excerpt); err != nil {
-		return false, err
-	}
-	origin := c.served.Origin
-	origin.ReadID = c.served.RequestID
-	now := c.config.Clock.Later()
-	return planned, c.issueTicket(ticket.Ticket{
-		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
-		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
-		Grantor: c.grantor, Listed: c.user.Buckets != nil, Grant: c.grantFor(reading),
-		NamesKMS: reading.Version.Encryption().UsesKMS(),
-	}, holder)
-}
-
-func (c *call) grantFor(reading *store.Reading) *ticket.Grant {
-	if c.controls(reading.Bucket) || c.links.Find(reading.Bucket.Name) != nil {
-		return nil
-	}
-	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.user.Name, acl.Read, false)
-	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named}
-}
-
 // checkGrant fails if a ticket rests on an ACL or a link that no longer admits its user. Otherwise it brings t.Grant up
 // to date. The last ACL that the key had with the ticket's content decides, even if that version is gone.
-func (c *call) checkGrant(t ticket.Ticket) error {
+func (c agentCall) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
 	}
@@ -224,84 +149,48 @@ func (c *call) checkGrant(t ticket.Ticket) error {
 	return nil
 }
 
-func (c *call) checkLink(o ticket.Origin, version string) error {
-	link := c.links.Find(o.Bucket)
-	if link == nil {
-		return object.ErrUnavailable // during a rollout, another gateway has it
-	}
-	if !link.Admits(o.User, false) {
-		return apierr.AccessDenied()
-	}
-	if !link.LeadsTo(version) {
-		return object.ErrUnavailable
-	}
-	return nil
-}
-
-// turnAwayCrowd counts a read, and fails if it should go to another gateway.
-func (c *call) turnAwayCrowd(e store.Excerpt) error {
-	now := time.Now
-	if c.config.Agents.DemandClock != nil {
-		now = c.config.Agents.DemandClock
-	}
-	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", now())
-	if admitted {
-		return nil
-	}
-	c.unobserved = true
-	return apierr.New(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
-}
-
-func (c *call) issueTicket(t ticket.Ticket, holder string) error {
-	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
-	text, err := c.config.Agents.Tickets.Seal(t, holder)
-	c.set(protocol.TicketHeader, text)
-	c.set(protocol.SlackHeader, strconv.FormatInt(t.Slack.Milliseconds(), 10))
-	return err
-}
-
 // readTicket returns the ticket in the body, if it has not ended by both clocks. It was dated by the
 // later of the issuer's two, so no gateway's clock can cut its life short. The memory for the body
 // is given back at once, because a resumed read lasts for as long as its client likes.
-func (c *call) readTicket() (ticket.Ticket, error) {
+func (c agentCall) readTicket() (ticket.Ticket, error) {
 	defer c.releaseDocuments()
 	text, err := c.readDocument(protocol.MaxTicket)
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
-	now := c.config.Clock.Earlier()
+	now := c.clock.Earlier()
 	if now.IsZero() { // the bucket has not answered yet
 		now = time.Now()
 	}
-	t, err := c.config.Agents.Tickets.Open(string(text), c.holder(), now)
+	t, err := c.config.Agents.Tickets.Open(string(text), c.caller.Holder(), now)
 	if err == nil {
 		c.served.Origin = t.Origin
 		c.served.AgentKey = c.identity.AccessKey
 	}
-	if err != nil || !c.honours(t) {
+	if err != nil || !access.Honours(c.caller.Keys, t) {
 		return t, apierr.AccessDenied()
 	}
 	c.chargeTo(t.Origin.User) // and not to the agent's own key
 	return t, c.checkGrant(t)
 }
 
-func (c *call) renewTicket() error {
+func (c agentCall) renewTicket() error {
 	c.unobserved = true
 	t, err := c.readTicket()
 	if err != nil {
 		return err
 	}
 	if c.header(protocol.ProlongHeader) != "" {
-		t.Prolong(c.config.Clock.Later().Add(protocol.LeastTicketLife))
+		t.Prolong(c.clock.Later().Add(protocol.LeastTicketLife))
 	}
-	if err := c.issueTicket(t, c.holder()); err != nil {
+	if err := c.issueTicket(t, c.caller.Holder()); err != nil {
 		return err
 	}
 	return c.reply(http.StatusOK)
 }
 
 // resumedRange returns the part of a ticket's bytes that the request asks for.
-func (c *call) resumedRange(total int64) (offset, length int64, err error) {
+func (c agentCall) resumedRange(total int64) (offset, length int64, err error) {
 	offset, err = strconv.ParseInt(c.header(protocol.OffsetHeader), 10, 64)
 	if err != nil || offset < 0 || offset >= total {
 		return 0, 0, apierr.InvalidRequest("The offset is outside the ticket's bytes.")
@@ -314,7 +203,7 @@ func (c *call) resumedRange(total int64) (offset, length int64, err error) {
 }
 
 // resumeRead sends an agent some of the bytes that its ticket names, or refers it to another agent that has them.
-func (c *call) resumeRead() error {
+func (c agentCall) resumeRead() error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
 	t, err := c.readTicket()
@@ -335,7 +224,7 @@ func (c *call) resumeRead() error {
 		c.resumeLinked(reading, t)
 	}
 	checkKey := func() error {
-		return c.checkTicketKMS(&t, reading.Version, span{offset: t.Offset + offset, length: length})
+		return c.checkTicketKMS(&t, reading.Version, kms.Span{Offset: t.Offset + offset, Length: length})
 	}
 	if err := checkKey(); err != nil {
 		return err
@@ -370,5 +259,19 @@ func (c *call) resumeRead() error {
 	c.set("Content-Length", strconv.FormatInt(length, 10))
 	c.begin(http.StatusOK)
 	c.sendBody(stream, length, checkKey)
+	return nil
+}
+
+// checkTicketKMS is source.checkKMS for the bytes of a ticket. v is what store.Resume makes of them.
+func (c agentCall) checkTicketKMS(t *ticket.Ticket, v object.Version, wanted kms.Span) error {
+	running := c.clock.Now().Sub(t.Bound.Add(-protocol.LongestDownload)).Abs()
+	switch {
+	case running < keyCheckEvery: // its GET has just been checked
+		return nil
+	case t.Linked == "":
+		return c.kms.CheckExcerpt(c.ctx, v, wanted)
+	case t.NamesKMS:
+		return c.kms.CheckLinkedExcerpt(c.ctx, c.links.Find(t.Origin.Bucket), t.Origin.Key, v.Content)
+	}
 	return nil
 }

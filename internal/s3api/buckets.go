@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -34,12 +35,12 @@ func validBucketName(name string) bool {
 	return true
 }
 
-func (c *call) createBucket() (err error) {
+func (c *ownHandler) createBucket() (err error) {
 	if !validBucketName(c.bucketName) {
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, c.bucketName)
 	}
-	b := object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.user.Name}
-	b.ACL, err = c.initialACL(b)
+	b := object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.caller.User.Name}
+	b.ACL, err = c.caller.InitialACL(c.r.Header, b)
 	if err != nil {
 		return err
 	}
@@ -60,8 +61,8 @@ func (c *call) createBucket() (err error) {
 
 // createAgain succeeds, as S3's oldest region does, if the bucket already is as
 // asked. S3 would also reset its ACL; we refuse instead.
-func (c *call) createAgain(asked object.Bucket) error {
-	b, err := c.freshBucket(asked.Name)
+func (c *ownHandler) createAgain(asked object.Bucket) error {
+	b, err := c.freshBucket()
 	if errors.Is(err, object.ErrNoSuchBucket) {
 		return apierr.OperationAborted()
 	}
@@ -71,7 +72,7 @@ func (c *call) createAgain(asked object.Bucket) error {
 	return err
 }
 
-func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
+func (c *ownHandler) readBucketConfiguration() (tags map[string]string, err error) {
 	text, err := c.readDocument(smallDocument)
 	if err != nil || len(text) == 0 {
 		return nil, err
@@ -94,12 +95,12 @@ func (c *call) readBucketConfiguration() (tags map[string]string, err error) {
 	return syntax.TagMap(configuration.Tags.Tag, syntax.MaxBucketTags)
 }
 
-func (c *call) headBucket() error {
+func (c *ownHandler) headBucket() error {
 	c.set("x-amz-bucket-region", c.config.Region)
 	return c.reply(http.StatusOK)
 }
 
-func (c *call) deleteBucket() error {
+func (c *ownHandler) deleteBucket() error {
 	if err := c.change.DeleteBucket(c.ctx, c.bucket.BucketRef); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (c *call) deleteBucket() error {
 	return c.reply(http.StatusNoContent)
 }
 
-func (c *call) setBucket(s object.Settings, status int) error {
+func (c *ownHandler) setBucket(s object.Settings, status int) error {
 	if err := c.change.SetBucket(c.ctx, c.bucket.BucketRef, s); err != nil {
 		return err
 	}
@@ -137,7 +138,7 @@ type listedBucket struct {
 	BucketRegion string
 }
 
-func (c *call) listBuckets() error {
+func (c *ownHandler) listBuckets() error {
 	limit, err := c.count("max-buckets", maxBucketPage)
 	if err != nil || limit < 1 || limit > maxBucketPage {
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMaxBuckets, c.query.Get("max-buckets"))
@@ -150,9 +151,9 @@ func (c *call) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	out := bucketListing{Owner: accountOf(c.user.Name), Prefix: c.query.Get("prefix")}
+	out := bucketListing{Owner: accountOf(c.caller.User.Name), Prefix: c.query.Get("prefix")}
 	elsewhere := c.query.Has("bucket-region") && c.query.Get("bucket-region") != c.config.Region
-	buckets = slices.DeleteFunc(buckets, func(b object.Bucket) bool { return !c.controls(b) })
+	buckets = slices.DeleteFunc(buckets, func(b object.Bucket) bool { return !c.caller.Controls(b) })
 	buckets = slices.DeleteFunc(append(buckets, c.linkedBuckets()...), func(b object.Bucket) bool {
 		return elsewhere || b.Name <= after || !strings.HasPrefix(b.Name, out.Prefix)
 	})
@@ -165,4 +166,16 @@ func (c *call) listBuckets() error {
 		out.Buckets.Bucket = append(out.Buckets.Bucket, listedBucket{b.Name, syntax.XMLTime(b.Created), c.config.Region})
 	}
 	return c.replyXML("ListAllMyBucketsResult", out)
+}
+
+// linkedBuckets are those that the caller may use.
+func (c *ownHandler) linkedBuckets() (buckets []object.Bucket) {
+	for _, link := range c.links {
+		if link.Admits(c.caller.User.Name, false) && c.caller.MayReach(link.Bucket) {
+			b := bucketOf(link)
+			b.Created = time.Unix(0, 0) // S3 tells only a bucket's owner
+			buckets = append(buckets, b)
+		}
+	}
+	return buckets
 }

@@ -1,30 +1,20 @@
 package s3api
 
 import (
-	"context"
-	"crypto/rand"
-	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/base/fair"
-	"mayfly/internal/datapath/spool"
-	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
-	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/apierr"
-	"mayfly/internal/s3api/auth"
-	"mayfly/internal/s3api/clientconn"
-	"mayfly/internal/s3api/payload"
-	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 )
 
@@ -38,63 +28,28 @@ const (
 	maxParameters = 256
 )
 
-// call is one request on its way through the server.
+// call is one request on its way through the server: who sent it, what it names, and which handler serves it.
+// Its methods are the steps that every request takes, and the parts of operations that both kinds of bucket share.
 type call struct {
 	*Server
-	ctx    context.Context
-	w      http.ResponseWriter
-	r      *http.Request
-	conn   clientconn.Conn
-	body   clientconn.Body
-	start  time.Time
-	served Served
-	draft  *Served // see draftLine
+	*exchange
+	caller access.Caller
 
-	query      url.Values
 	hostBucket string
 	bucketName string
 	key        string
-
-	identity auth.Identity
-	caller
-	keys       *users.Keyring // as it was when the request began
-	bucket     object.Bucket  // set once access is settled
-	links      linked.Buckets // as they were when the request came
-	link       *linked.Bucket // nil unless the bucket is a linked one
-	passed     linked.Request // the change that is being passed on to link, if one is
-	change     *store.Write   // nil unless the request may change something
-	held       int64          // of the budget for XML bodies
-	endListing func()         // set while it has a turn at making a listing
-	received   *spool.Buffer  // the body, if it is needed whole
-	places     int64          // that it holds of Server.passing
-
-	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
-	guestNeeds acl.Permission
-	// lostSources counts the tries of a copy whose source was replaced before they could commit.
-	lostSources int
-	// linkedLooks is how often a copy has looked up a linked source under another key.
-	linkedLooks int
-	// counted is the user under whom Config.Memory counts the request, if it does.
-	counted *fair.User
-	// rulesLeftOut says that bucket lacks its lifecycle rules, which are too many to hold while a client is slow.
-	rulesLeftOut bool
-
-	// interim is held to send anything ahead of the outcome, which two goroutines may do.
-	interim    sync.Mutex
-	keptAlive  bool // the answer has begun, ahead of its outcome
-	polled     bool // it is an agent's poll of the status, which comes twice a second and touches no data
 	speaksSTS  bool // its errors take STS's form
-	unobserved bool // it is an agent's upkeep, which would drown the clients' requests in the metrics
+
+	links      linked.Buckets // as they were when the request came
+	handler    handler        // chosen by bucketName
+	copiesFrom copySource     // nil unless the request is a copy
+	bucket     object.Bucket  // set by the handler, once access is settled
+	change     *store.Write   // nil unless the request may change something
 }
 
-func (s *Server) newCall(w http.ResponseWriter, r *http.Request) *call {
-	c := &call{Server: s, ctx: r.Context(), w: w, r: r, start: time.Now(), keys: s.users.Keyring()}
-	c.conn = clientconn.Of(r)
-	c.body = clientconn.NewBody(w, r, s.config.StallLimit)
-	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
-	c.ctx = trace.NewContext(c.ctx, &c.served.Waits)
-	c.set("x-amz-request-id", c.served.RequestID)
-	c.set("Server", "Mayfly")
+func (s *Server) newCall(e *exchange) *call {
+	c := &call{Server: s, exchange: e, links: s.config.Linked.All()}
+	c.caller = s.access.Stranger(func(bucket string) bool { return c.links.Find(bucket) != nil })
 	return c
 }
 
@@ -114,22 +69,22 @@ func (c *call) run() error {
 	if routeErr == nil {
 		c.served.Operation = route.operation(c.r.Header)
 	}
-	if c.isAgentCall() {
+	if c.isAgentCall {
 		c.served.Operation = agentOperation(c.r.URL.Path)
 	}
 	if c.isCopy() {
-		c.recordCopySource()
+		c.chooseCopySource()
 	}
 	if err != nil {
-		c.proveToEndedKey()
+		agentCall{c}.proveToEndedKey()
 		return err
 	}
 	c.draftLine()
 	if err := c.enter(); err != nil {
 		return err
 	}
-	if c.isAgentCall() {
-		return c.serveAgent()
+	if c.isAgentCall {
+		return agentCall{c}.serve()
 	}
 	if routeErr == nil {
 		routeErr = c.refuseUnknown(route)
@@ -138,44 +93,15 @@ func (c *call) run() error {
 		c.trackLagOfRefused()
 		return routeErr
 	}
-	if !c.mayAttempt(route) {
+	if !c.caller.MayAttempt(c.asked(route)) {
 		return apierr.AccessDenied()
 	}
 	if route.changes() {
-		if err := c.beginChange(route); err != nil {
+		if err := c.handler.beginChange(route); err != nil {
 			return err
 		}
 	}
 	return c.serveRoute(route)
-}
-
-// beginChange sets c.change, unless writes are being refused or shed.
-func (c *call) beginChange(route route) error {
-	if err := c.checkWritable(); err != nil {
-		return err
-	}
-	c.change = c.newWrite(writer{c})
-	if err := c.recallEarlierTry(route); err != nil {
-		return err
-	}
-	if err := c.shedWrite(); err != nil && !c.tookEffectEarlier() {
-		return err
-	}
-	return nil
-}
-
-// serveRoute runs the request's operation.
-func (c *call) serveRoute(route route) error {
-	err := c.serveInScope(route)
-	// Only a copy or a GetObjectAttributes fails in this way, when its object is replaced under it. It has then changed nothing.
-	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.config.StallLimit/3; try++ {
-		err = c.serveInScope(route)
-	}
-	c.holdIfSuperseded(err)
-	if errors.Is(err, object.ErrUnavailable) && c.link == nil && c.header(protocol.AskHeader) != "" {
-		c.set(protocol.ElsewhereHeader, "1")
-	}
-	return err
 }
 
 // parseTarget finds the bucket and the key. The path is never cleaned: "a/../b"
@@ -203,8 +129,8 @@ func (c *call) parseTarget() (err error) {
 	}
 	c.served.Bucket = c.bucketName
 	c.served.Key = c.key
-	c.links = c.config.Linked.All()
-	c.link = c.links.Find(c.bucketName)
+	c.handler = c.handlerFor(c.bucketName)
+	c.isAgentCall = c.config.Agents.Status != nil && c.hostBucket == "" && strings.HasPrefix(c.r.URL.Path, protocol.Prefix)
 	if c.bucketName == "" && path != "" {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
@@ -230,31 +156,23 @@ func headerSize(h http.Header) (size int) {
 	return size
 }
 
-func (c *call) header(name string) string { return c.r.Header.Get(name) }
-
-// set spells a response header as given. Clients mind: htslib looks for "ETag",
-// and boto3 keeps the case of x-amz-meta-* names.
-func (c *call) set(name, value string) {
-	if value != "" {
-		c.w.Header()[name] = []string{value}
-	}
-}
-
-// promise is what the client says that the body will be.
-func (c *call) promise() (payload.Promise, error) {
-	if c.identity.Chain == nil {
-		return payload.Parse(c.r, c.identity.Payload, nil)
-	}
-	return payload.Parse(c.r, c.identity.Payload, c.identity.Chain)
-}
-
 func (c *call) report() {
 	c.releaseDocuments()
-	c.releasePlaces()
 	c.served.BytesIn = c.body.Total()
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {
 		c.config.Observe(c.served)
 	}
 	c.logLine(c.served)
+}
+
+// signedAsAgentCall lets agents reach a gateway whose own name lies under a domain. Whoever passes on
+// a request that was signed for a key cannot make it one.
+func (c *call) signedAsAgentCall() bool {
+	if !strings.HasPrefix(c.r.URL.Path, protocol.Prefix) || c.query.Has("X-Amz-Signature") || c.query.Has("Signature") {
+		return false
+	}
+	_, names, _ := strings.Cut(c.header("Authorization"), "SignedHeaders=")
+	names, rest, _ := strings.Cut(names, ",")
+	return !strings.Contains(rest, "SignedHeaders") && slices.Contains(strings.Split(names, ";"), strings.ToLower(protocol.OwnCallHeader))
 }

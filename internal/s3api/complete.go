@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
@@ -26,19 +27,16 @@ type completion struct {
 	size     string
 }
 
-func (c *call) completeUpload() error {
+func (c *ownHandler) completeUpload() error {
 	asked, text, err := c.readCompletion()
 	if err != nil {
 		return err
-	}
-	if c.link != nil {
-		return c.completeLinked(text)
 	}
 	if asked.parts, err = parseChosenParts(text); err != nil {
 		return err
 	}
 	finish := func(u object.Upload, parts []object.Part) (object.Digest, error) {
-		if err := c.checkPartsKMS(parts); err != nil {
+		if err := c.requireKeysOfParts(parts); err != nil {
 			return object.Digest{}, err
 		}
 		return asked.digest(u, parts)
@@ -60,7 +58,7 @@ func (c *call) completeUpload() error {
 	}{c.location(), c.bucketName, c.echoedKey(), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
-func (c *call) location() string {
+func (c *ownHandler) location() string {
 	scheme := "http://"
 	if c.config.TLS != nil {
 		scheme = "https://"
@@ -69,7 +67,7 @@ func (c *call) location() string {
 }
 
 // readCompletion leaves the list of parts as text.
-func (c *call) readCompletion() (_ completion, parts []byte, _ error) {
+func (c *exchange) readCompletion() (_ completion, parts []byte, _ error) {
 	algorithm, value, err := payload.ChecksumHeader(c.r.Header)
 	if err != nil {
 		return completion{}, nil, err
@@ -197,4 +195,13 @@ func joinChecksums(sum object.Checksum, parts []object.Part) (string, error) {
 		return payload.Algorithm(sum.Algorithm).Concatenate(pieces)
 	}
 	return payload.Algorithm(sum.Algorithm).Compose(pieces)
+}
+
+// requireKeysOfParts keeps the client waiting while the bucket is asked, which takes long for a huge upload.
+func (c *ownHandler) requireKeysOfParts(parts []object.Part) error {
+	if !c.kms.InUse() {
+		return nil
+	}
+	defer c.keepAlive(time.Now())()
+	return c.kms.RequireParts(c.ctx, parts)
 }

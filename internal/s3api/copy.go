@@ -2,32 +2,16 @@ package s3api
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"net/url"
 	"reflect"
-	"strings"
-	"time"
-	"unicode/utf8"
 
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/acl"
-	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
 )
-
-const copySourceHeader = "X-Amz-Copy-Source"
-
-// source is what a copy reads.
-type source struct {
-	bucket    object.Bucket
-	key       string
-	condition object.Condition
-}
 
 type copyResult struct {
 	LastModified string `xml:",omitempty"`
@@ -36,92 +20,9 @@ type copyResult struct {
 	ChecksumType string `xml:",omitempty"`
 }
 
-func parseCopySource(header string) (bucket, key string, err error) {
-	path, version, hasVersion := strings.Cut(header, "?versionId=")
-	path, err = url.QueryUnescape(path) // as on S3, a plus is a space
-	if err != nil || !utf8.ValidString(path) {
-		return "", "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
-	}
-	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if bucket == "" || key == "" {
-		return "", "", apierr.InvalidArgument("x-amz-copy-source", header, "Copy Source must mention the source bucket and key: sourcebucket/sourcekey")
-	}
-	if hasVersion {
-		err = checkVersionID(version)
-	}
-	return bucket, key, errors.Join(err, checkKey(key))
-}
-
-func (c *call) isCopy() bool {
-	return c.served.Operation == "CopyObject" || c.served.Operation == "UploadPartCopy"
-}
-
-// recordCopySource comes before anything that may refuse the copy, so that the access log shows what was tried.
-func (c *call) recordCopySource() {
-	if bucket, key, err := parseCopySource(c.header(copySourceHeader)); err == nil {
-		c.served.CopySource = bucket[:min(len(bucket), maxKeyBytes)] + "/" + key
-	}
-}
-
-func (c *call) copySource() (source, error) {
-	name, key, err := parseCopySource(c.header(copySourceHeader))
-	if err != nil {
-		return source{}, err
-	}
-	if c.r.ContentLength > 0 && c.header("X-Amz-Decoded-Content-Length") != "0" {
-		return source{}, apierr.InvalidRequest("A copy has no body.")
-	}
-	if c.user.Name == "" || !c.mayReach(name) {
-		return source{}, apierr.AccessDenied()
-	}
-	if c.links.Find(name) != nil && strings.Contains(c.header(copySourceHeader), "?versionId=") {
-		return source{}, errLinkedVersions()
-	}
-	from := source{bucket: c.bucket, key: key, condition: readCondition(c.r.Header, copySourceHeader+"-")}
-	if c.tookEffectEarlier() { // the source will not be read, and its bucket may be gone
-		from.bucket = object.Bucket{}
-		return from, nil
-	}
-	if name != c.bucketName {
-		from.bucket, err = c.freshBucket(name)
-		if errors.Is(err, object.ErrNoSuchBucket) {
-			err = s3err.GetBucketErr(s3err.ErrNoSuchBucket, name)
-		}
-	}
-	if link := c.links.Find(name); err == nil && link != nil {
-		return from, c.checkLinkedOwner(link, expectedSourceOwner)
-	}
-	if err == nil && !c.expected(from.bucket, expectedSourceOwner) {
-		err = apierr.AccessDenied()
-	}
-	return from, err
-}
-
-// readSource resolves the source to a version that the caller may read.
-func (c *call) readSource(from source) (*store.Reading, error) {
-	reading, err := c.resolve(from.bucket, from.key, acl.Read)
-	if err != nil {
-		return nil, err
-	}
-	c.change.NoteSource(from.bucket.BucketRef, from.key)
-	if len(reading.Version.Tags) > 0 && !c.mayCopyTags(from) {
-		reading.Close()
-		return nil, apierr.AccessDenied()
-	}
-	if err := from.condition.Judge(&reading.Version, c.config.Clock.Now()); err != nil {
-		reading.Close()
-		return nil, err
-	}
-	if err := c.checkKMS(reading, span{}); err != nil {
-		reading.Close()
-		return nil, err
-	}
-	return reading, nil
-}
-
 // copyObject moves no bytes, unless it has to compute a new checksum, or to have them encrypted anew.
-func (c *call) copyObject() error {
-	from, err := c.copySource()
+func (c *ownHandler) copyObject() error {
+	from, err := c.findCopied()
 	if err != nil {
 		return err
 	}
@@ -129,22 +30,17 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	algorithm, err := payload.ParseAlgorithm(c.header("X-Amz-Checksum-Algorithm"))
-	if err != nil {
+	if order.Attributes, err = c.attributes(); err != nil {
 		return err
 	}
-	mayRewrite := algorithm != "" || c.header(object.EncryptionHeader) != ""
-	if from.bucket.Name == c.bucketName && from.key == c.key && !order.ReplaceMetadata && !mayRewrite &&
-		c.header("X-Amz-Storage-Class") == "" && c.header(redirectHeader) == "" {
-		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
-	}
-	if c.link != nil {
-		return c.copyObjectToLinked(order, algorithm)
+	algorithm, mayRewrite, err := c.copyAlgorithm(order)
+	if err != nil {
+		return err
 	}
 	v, made := c.change.MadeEarlier(c.key)
 	switch {
 	case made: // and its source may be gone by now
-	case !mayRewrite && c.controls(from.bucket) && c.mayCopyTags(from):
+	case !mayRewrite && c.caller.Controls(from.bucket) && c.mayCopyTags(from):
 		v, err = c.copyUnseen(order)
 	default:
 		v, err = c.copyAfterLooking(from, order, algorithm)
@@ -159,11 +55,11 @@ func (c *call) copyObject() error {
 
 // copyUnseen copies whichever version the source has at the commit. The KMS check may see an older one. That is safe,
 // because a newer one has only just been stored, so its key works.
-func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
-	if c.config.KMS.InUse() {
+func (c *ownHandler) copyUnseen(order object.Copy) (object.Version, error) {
+	if c.kms.InUse() {
 		source, err := c.store.Head(c.ctx, order.From, order.FromKey)
 		if err == nil {
-			err = c.checkSharedKMS(source)
+			err = c.requireKeys(source)
 		}
 		if err != nil {
 			return object.Version{}, err
@@ -172,33 +68,9 @@ func (c *call) copyUnseen(order object.Copy) (object.Version, error) {
 	return c.change.Copy(c.ctx, c.bucket.BucketRef, c.key, c.writeCondition(), order)
 }
 
-func (c *call) copyOrder(from source) (order object.Copy, err error) {
-	order = object.Copy{From: from.bucket.BucketRef, FromKey: from.key, FromIf: from.condition}
-	order.ReplaceMetadata, err = c.replaces("X-Amz-Metadata-Directive", s3err.InvalidArgMetadataDirective)
-	if err != nil {
-		return order, err
-	}
-	order.ReplaceTags, err = c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
-	if err != nil {
-		return order, err
-	}
-	if c.link == nil { // a linked bucket judges its attributes itself
-		order.Attributes, err = c.attributes()
-	}
-	return order, err
-}
-
-func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool, error) {
-	directive := c.header(header)
-	if directive != "" && directive != "COPY" && directive != "REPLACE" {
-		return false, s3err.GetInvalidArgumentErr(invalid, directive)
-	}
-	return directive == "REPLACE", nil
-}
-
 // copyAfterLooking copies a source whose ACL, tags or checksum has to be seen first, or that is to be encrypted.
 // It copies the very version that it saw. If that is gone it fails with object.ErrChanged, and serveRoute begins again.
-func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
+func (c *ownHandler) copyAfterLooking(from copied, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)
 	if err != nil {
 		return object.Version{}, err
@@ -207,7 +79,7 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 	seen := reading.Version
 	var v object.Version
 	switch {
-	case c.links.Find(from.bucket.Name) != nil: // the store's bucket does not hold its bytes
+	case !c.copiesFrom.isInStore():
 		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
 		v, err = c.rewrite(reading, order, algorithm)
@@ -228,8 +100,8 @@ func (c *call) copyAfterLooking(from source, order object.Copy, algorithm payloa
 
 // share copies without moving bytes. A copy that has lost its source once, and has no conditions, takes whichever version
 // the source has at the commit, if it would have judged that alike.
-func (c *call) share(seen object.Version, order object.Copy) (object.Version, error) {
-	if err := c.checkSharedKMS(seen); err != nil {
+func (c *ownHandler) share(seen object.Version, order object.Copy) (object.Version, error) {
+	if err := c.requireKeys(seen); err != nil {
 		return object.Version{}, err
 	}
 	when := c.writeCondition()
@@ -246,8 +118,17 @@ func (c *call) share(seen object.Version, order object.Copy) (object.Version, er
 	return v, err
 }
 
+// requireKeys keeps the client waiting while the bucket is asked about a source's KMS keys, which takes long for a huge one.
+func (c *ownHandler) requireKeys(v object.Version) error {
+	if !c.kms.InUse() {
+		return nil
+	}
+	defer c.keepAlive(c.start)()
+	return c.kms.Require(c.ctx, v)
+}
+
 // rewrite copies by reading and writing the bytes.
-func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
+func (c *ownHandler) rewrite(reading *store.Reading, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	old := reading.Version
 	if old.Size > maxUpload {
 		return object.Version{}, s3err.GetCopySourceObjectTooLargeErr(maxUpload)
@@ -268,69 +149,20 @@ func (c *call) rewrite(reading *store.Reading, order object.Copy, algorithm payl
 	defer stream.Close()
 	body, release := c.upload(payload.Promise{Size: old.Size, Algorithm: algorithm}, attributes, stream)
 	defer release()
-	defer c.keepAlive()()
+	defer c.keepAlive(c.start)()
 	return c.change.Put(c.ctx, c.bucket.BucketRef, c.key, attributes, when, body)
 }
 
-// openSource opens bytes that will be stored again. A read outwaits a silent bucket, but a
-// copy is a write, and must be refused within 10 s.
-func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, error) {
-	if err := c.checkKMS(reading, wanted); err != nil {
-		return nil, err
-	}
-	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
-	defer time.AfterFunc(c.config.StallLimit/4, giveUp).Stop()
-	return reading.Open(ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
-}
-
-// readSourceRange resolves the source, and finds the bytes of it that are to be copied.
-func (c *call) readSourceRange() (*store.Reading, span, error) {
-	from, err := c.copySource()
-	if err != nil {
-		return nil, span{}, err
-	}
-	reading, err := c.readSource(from)
-	if err != nil {
-		return nil, span{}, err
-	}
-	wanted, err := parseCopyRange(c.header("X-Amz-Copy-Source-Range"), reading.Version.Size)
-	if err == nil && wanted.length > maxUpload {
-		err = s3err.GetCopySourceObjectTooLargeErr(maxUpload)
-	}
-	if err != nil {
-		reading.Close()
-		return nil, span{}, err
-	}
-	return reading, wanted, nil
-}
-
-// namesSource reports whether a copy says, by an ETag, which version of its source it means.
-func (c *call) namesSource() bool {
-	return readCondition(c.r.Header, copySourceHeader+"-").NamesETag()
-}
-
-// copiedRange is zero for a part that names its source or takes all of it, since its client then gets what it asked for.
-func (c *call) copiedRange(source *store.Reading, wanted span) (_ object.CopiedRange, err error) {
-	if c.header(copySourceHeader+"-Range") == "" || c.namesSource() {
-		return object.CopiedRange{}, nil
-	}
-	only := source.Version.First && !c.isOwnKey(source)
-	if only { // First speaks only of the time since the version's date, and a client may have read a size hours before
-		only, err = c.store.NeverDeleted(c.ctx, source.Bucket.Name, source.Version.Key)
-	}
-	return object.NewCopiedRange(source.Bucket.Name, source.Version, wanted.offset, wanted.length, only), err
-}
-
-func (c *call) copyPart(u object.Upload, number int) error {
+func (c *ownHandler) copyPart(u object.Upload, number int) error {
 	if v, made := c.change.MadeEarlier(c.key); made { // and its source may be gone by now
-		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.config.Clock.Now()})
+		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.clock.Now()})
 	}
 	reading, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
 	}
 	defer reading.Close()
-	copied, err := c.copiedRange(reading, wanted)
+	taken, err := c.copiedRange(reading, wanted)
 	if err != nil {
 		return err
 	}
@@ -344,8 +176,8 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	if c.isOwnKey(reading) {
 		body.SourceStamp = u.RequiredStamp(reading.Version.Stamp)
 	}
-	body.Copied = copied
-	stop := c.keepAlive()
+	body.Copied = taken
+	stop := c.keepAlive(c.start)
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	stop()
 	if err != nil {
@@ -354,7 +186,7 @@ func (c *call) copyPart(u object.Upload, number int) error {
 	return c.replyCopiedPart(u, part)
 }
 
-func (c *call) replyCopiedPart(u object.Upload, part object.Part) error {
+func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
 	c.setEncryption(u.Attributes)
 	return c.replyXML("CopyPartResult", copyResult{LastModified: syntax.XMLTime(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
 }

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
-	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/syntax"
@@ -41,14 +41,14 @@ func deleteCondition(etag, modified, size string) (object.Condition, error) {
 	return asked, nil
 }
 
-func (c *call) deleteObject() error {
-	asked, err := deleteCondition(joined(c.r.Header, "If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
+func (c *exchange) askedDeleteCondition() (object.Condition, error) {
+	return deleteCondition(joined(c.r.Header, "If-Match"), c.header("X-Amz-If-Match-Last-Modified-Time"), c.header("X-Amz-If-Match-Size"))
+}
+
+func (c *ownHandler) deleteObject() error {
+	asked, err := c.askedDeleteCondition()
 	if err != nil {
 		return err
-	}
-	if c.link != nil {
-		c.passed.Header = linked.DeleteHeader(asked) // a server may ignore a condition that it cannot read
-		return c.relayChange(c.passDocument())
 	}
 	if err := c.change.Delete(c.ctx, c.bucket.BucketRef, c.key, asked); err != nil {
 		return err
@@ -92,12 +92,23 @@ func (o objectToDelete) deletion() (object.Deletion, error) {
 	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, refuseElements(o.Others), checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
 }
 
-// holdKeys waits for room for a batch's keys. It comes before decoding, so that a batch that waits holds only its text.
-// release may be called more than once.
-func (c *call) holdKeys(text []byte, deadline time.Time) (release func(), _ error) {
+// A batchDeleter is a handler's share of a DeleteObjects.
+type batchDeleter interface {
+	// holdKeys waits for room for a batch's keys. It comes before decoding, so that a batch that waits holds only its text.
+	// release may be called more than once.
+	holdKeys(text []byte, deadline time.Time) (release func(), _ error)
+	// refuseDeletion returns why this bucket does not delete an object as it is asked to, if there is a reason.
+	refuseDeletion(o objectToDelete) error
+	// deleteMany returns one error, or nil, for each deletion. If it fails halfway, it returns those too.
+	deleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error)
+}
+
+func (c *ownHandler) deleteObjects() error { return c.deleteBatch(c) }
+
+func (c *ownHandler) holdKeys(text []byte, deadline time.Time) (release func(), _ error) {
 	const tagsPerKey = 4 // at the least
 	keys := int64(min(bytes.Count(text, []byte("<"))/tagsPerKey, object.MaxPage))
-	if keys <= fewKeys || c.link != nil { // a linked batch takes places instead, and its bucket may be slow
+	if keys <= fewKeys {
 		return func() {}, nil
 	}
 	ctx, cancel := context.WithDeadline(c.ctx, deadline)
@@ -108,21 +119,37 @@ func (c *call) holdKeys(text []byte, deadline time.Time) (release func(), _ erro
 	return sync.OnceFunc(func() { c.batchKeys.Release(keys) }), nil
 }
 
-func (c *call) deleteObjects() error {
+func (c *ownHandler) refuseDeletion(o objectToDelete) error {
+	if o.ETag != nil && c.isGuestWithoutListing() {
+		return apierr.AccessDenied()
+	}
+	return nil
+}
+
+func (c *ownHandler) deleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error) {
+	outcomes, err := c.change.DeleteMany(ctx, c.bucket.BucketRef, deletions)
+	if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced) {
+		c.vouchUnmade()
+	}
+	return outcomes, err
+}
+
+// deleteBatch serves a DeleteObjects, in a bucket of either kind.
+func (c *call) deleteBatch(bucket batchDeleter) error {
 	text, err := c.readDocument(maxDocument)
 	if err != nil {
 		return err
 	}
 	// An outage must be answered within 10 s. A commit gives up after 6, so a longer wait than 3 comes out of its time.
 	arrived := time.Now()
-	deadline := arrived.Add(c.config.StallLimit * 3 / 10)
-	release, err := c.holdKeys(text, deadline)
+	deadline := arrived.Add(c.stallLimit * 3 / 10)
+	release, err := bucket.holdKeys(text, deadline)
 	if err != nil {
 		return err
 	}
 	defer release()
 	ctx := c.ctx
-	if time.Since(arrived) > c.config.StallLimit/10 {
+	if time.Since(arrived) > c.stallLimit/10 {
 		limited, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		ctx = limited
@@ -138,7 +165,7 @@ func (c *call) deleteObjects() error {
 		return err
 	}
 	c.noteBatch(request.Object, nil)
-	failures, err := c.deleteEach(ctx, request.Object)
+	failures, err := c.deleteEach(ctx, bucket, request.Object)
 	release() // the answer may never be read
 	c.noteBatch(request.Object, failures)
 	if err != nil {
@@ -166,26 +193,9 @@ func (c *call) deleteObjects() error {
 // mistaken for one.
 func quotable(text string) string { return text[:min(len(text), 2*maxKeyBytes)] }
 
-// auditBatch logs a DeleteObjects before its answer is sent, and lets its keys go. They may take
-// megabytes, which only the budget for documents counts, and the client may never read.
-func (c *call) auditBatch(status, size int) {
-	if c.served.Deleted == nil && c.served.Attempted == nil {
-		return
-	}
-	line := c.served
-	c.served.Deleted = nil
-	c.served.Attempted = nil
-	line.Status = status
-	line.BytesIn = c.body.Total()
-	line.BytesOut = int64(size)
-	line.Duration = time.Since(c.start)
-	line.FirstByte = line.Duration
-	c.logLine(line)
-}
-
 // deleteEach returns one error, or nil, for each object.
-func (c *call) deleteEach(ctx context.Context, objects []objectToDelete) ([]error, error) {
-	if c.scope.isDear(objects) { // to wait would hold the budget for documents, which others need
+func (c *call) deleteEach(ctx context.Context, bucket batchDeleter, objects []objectToDelete) ([]error, error) {
+	if c.isDear(objects) { // to wait would hold the budget for documents, which others need
 		alone := c.expensiveBatch.TryLock()
 		if !alone {
 			return nil, object.ErrBusy
@@ -198,11 +208,32 @@ func (c *call) deleteEach(ctx context.Context, objects []objectToDelete) ([]erro
 			return nil, apierr.New(http.StatusBadRequest, "UserKeyMustBeSpecified", "User key must be specified")
 		}
 		d, err := o.deletion()
-		if c.link != nil && o.VersionID != "" {
-			err = errLinkedVersions()
-		}
-		d.Refusal = cmp.Or(c.scopeOfDeletion(o), err)
+		d.Refusal = cmp.Or(c.scopeOfDeletion(o), bucket.refuseDeletion(o), err)
 		deletions[i] = d
 	}
-	return c.deleteMany(ctx, deletions)
+	return bucket.deleteMany(ctx, deletions)
+}
+
+// expensiveBatch is the cost of judging, in a policy's steps, above which only one DeleteObjects is served at a time.
+const expensiveBatch = 2 << 20
+
+// isDear reports whether a batch takes long to judge. Its sender chooses both the policy and the keys.
+func (c *call) isDear(objects []objectToDelete) bool {
+	keyBytes := 0
+	for _, o := range objects {
+		keyBytes += len(o.Key)
+	}
+	return c.caller.CostOfJudging(keyBytes) > expensiveBatch
+}
+
+// scopeOfDeletion judges one of the objects of a batch by the caller's policies.
+func (c *call) scopeOfDeletion(o objectToDelete) error {
+	actions := []string{"DeleteObject"}
+	if o.ETag != nil {
+		actions = append(actions, "GetObject")
+	}
+	if !c.caller.MayUse(c.bucketName, o.Key, o.VersionID != "", actions...) {
+		return apierr.AccessDenied()
+	}
+	return nil
 }

@@ -1,10 +1,12 @@
 package s3api
 
 import (
+	"net/http"
 	"sync"
 	"time"
 
 	"mayfly/internal/protocol"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/store"
 )
 
@@ -40,3 +42,17 @@ func (d *demand) admit(e store.Excerpt, maySpill bool, now time.Time) bool {
 }
 
 func drainTime(bytes int64) time.Duration { return time.Duration(bytes) * time.Second / demandRate }
+
+// turnAwayCrowd counts a read, and fails if it should go to another gateway.
+func (c *call) turnAwayCrowd(e store.Excerpt) error {
+	now := time.Now
+	if c.config.Agents.DemandClock != nil {
+		now = c.config.Agents.DemandClock
+	}
+	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", now())
+	if admitted {
+		return nil
+	}
+	c.unobserved = true
+	return apierr.New(http.StatusMisdirectedRequest, "Crowded", "These bytes have many readers here. Ask another gateway.")
+}

@@ -34,7 +34,7 @@ const (
 )
 
 // readDocument returns a body whole, once it has been verified.
-func (c *call) readDocument(limit int64) ([]byte, error) {
+func (c *exchange) readDocument(limit int64) ([]byte, error) {
 	promise, err := c.promise()
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (c *call) readDocument(limit int64) ([]byte, error) {
 	body := promise.Open(&c.body)
 	defer body.Close()
 	receive := c.receiveOnDisk
-	if disk := c.config.Spool; (promise.Size < 0 || promise.Size > smallDocument) && (!disk.HasRoom() || disk.Check() != nil) {
+	if disk := c.spool; (promise.Size < 0 || promise.Size > smallDocument) && (!disk.HasRoom() || disk.Check() != nil) {
 		receive = c.receiveInMemory
 	}
 	text, err := receive(body, limit+1)
@@ -65,7 +65,7 @@ func (c *call) readDocument(limit int64) ([]byte, error) {
 }
 
 // receiveOnDisk returns a body of up to limit bytes, and takes the memory for it once it has arrived.
-func (c *call) receiveOnDisk(body io.Reader, limit int64) ([]byte, error) {
+func (c *exchange) receiveOnDisk(body io.Reader, limit int64) ([]byte, error) {
 	received, err := c.receiveWhole(body, limit)
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (c *call) receiveOnDisk(body io.Reader, limit int64) ([]byte, error) {
 
 // receiveInMemory stands in for receiveOnDisk when the disk cannot be used. It takes memory as the bytes
 // come, and refuses a sender that is not prompt, or that finds none left.
-func (c *call) receiveInMemory(body io.Reader, limit int64) ([]byte, error) {
+func (c *exchange) receiveInMemory(body io.Reader, limit int64) ([]byte, error) {
 	var blocks [][]byte
 	for left, ended := limit, false; left > 0 && !ended; left -= smallDocument {
 		if len(blocks) > 0 {
@@ -104,8 +104,8 @@ func (c *call) receiveInMemory(body io.Reader, limit int64) ([]byte, error) {
 
 // receiveWhole reads body to its end, or to limit bytes. The buffer is closed when the
 // request ends, if not before.
-func (c *call) receiveWhole(body io.Reader, limit int64) (*spool.Buffer, error) {
-	c.received = c.config.Spool.NewBuffer()
+func (c *exchange) receiveWhole(body io.Reader, limit int64) (*spool.Buffer, error) {
+	c.received = c.spool.NewBuffer()
 	c.received.JobSize = limit
 	if c.r.ContentLength > 0 {
 		c.received.JobSize = c.r.ContentLength
@@ -115,11 +115,11 @@ func (c *call) receiveWhole(body io.Reader, limit int64) (*spool.Buffer, error) 
 }
 
 // hold waits for memory for a document, and keeps it until the answer is ready.
-func (c *call) hold(size int64) error {
+func (c *exchange) hold(size int64) error {
 	if size <= smallDocument {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit/3)
+	ctx, cancel := context.WithTimeout(c.ctx, c.stallLimit/3)
 	defer cancel()
 	if c.documents.Acquire(ctx, size) != nil {
 		return object.ErrBusy
@@ -128,22 +128,8 @@ func (c *call) hold(size int64) error {
 	return nil
 }
 
-// awaitListingTurn waits until a listing may be made. The turn lasts until its answer is ready.
-func (c *call) awaitListingTurn() error {
-	if c.endListing != nil { // it is served again, since its bucket was made anew
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, c.config.StallLimit*2/3)
-	defer cancel()
-	c.endListing = c.listings.enter(ctx.Done(), c.bucketName, c.query.Get("prefix"))
-	if c.endListing == nil {
-		return object.ErrBusy
-	}
-	return nil
-}
-
 // releaseDocuments gives back all that the request's body holds, and its turn at making a listing.
-func (c *call) releaseDocuments() {
+func (c *exchange) releaseDocuments() {
 	if c.endListing != nil {
 		c.endListing()
 		c.endListing = nil
@@ -157,7 +143,7 @@ func (c *call) releaseDocuments() {
 
 // stage returns an answer in a form that may be held for as long as its client takes
 // to read it. It fails if there is room for it neither in memory nor on the disk.
-func (c *call) stage(document []byte) (_ io.WriterTo, release func(), _ error) {
+func (c *exchange) stage(document []byte) (_ io.WriterTo, release func(), _ error) {
 	size := int64(len(document))
 	if size <= smallDocument {
 		return bytes.NewReader(document), func() {}, nil
@@ -166,7 +152,7 @@ func (c *call) stage(document []byte) (_ io.WriterTo, release func(), _ error) {
 	if inMemory {
 		return bytes.NewReader(document), func() { c.replies.Release(size) }, nil
 	}
-	spooled := c.config.Spool.NewBuffer()
+	spooled := c.spool.NewBuffer()
 	_, err := spooled.Write(document)
 	if err == nil {
 		err = spooled.Seal()

@@ -9,29 +9,31 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/datapath/reading"
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
 )
 
-// getObject is the main job: one catalog read, then bytes from the stream to
+// sendObject is the main job: one catalog read, then bytes from the stream to
 // the socket. A hang-up cancels c.ctx, which stops the stream even while it is
 // waiting for data.
-func (c *call) getObject() error {
+func (c *call) sendObject(from source) error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
-	reading, err := c.resolve(c.bucket, c.key, acl.Read)
+	reading, err := from.resolve(c.key)
 	if err != nil {
 		return err
 	}
@@ -45,10 +47,10 @@ func (c *call) getObject() error {
 	if err := c.shedRead(part); err != nil {
 		return err
 	}
-	if err := c.checkKMS(reading, part); err != nil {
+	if err := from.checkKMS(v, part); err != nil {
 		return err
 	}
-	planned, err := c.offerTicket(reading, part)
+	planned, err := c.offerTicket(from, reading, part)
 	if err != nil {
 		return err
 	}
@@ -65,27 +67,27 @@ func (c *call) getObject() error {
 	defer stream.Close()
 	c.set("Content-Length", strconv.FormatInt(part.length, 10))
 	c.beginObject(v, part)
-	c.sendBody(stream, part.length, func() error { return c.checkKMS(reading, part) })
+	c.sendBody(stream, part.length, func() error { return from.checkKMS(v, part) })
 	return nil
 }
 
 // skims reports whether the client will probably hang up early. htslib does so after
 // a header or a region, with or without a range.
-func (c *call) skims(part span) bool {
+func (c *exchange) skims(part span) bool {
 	return part.openEnded || strings.Contains(c.header("User-Agent"), "htslib")
 }
 
-func (c *call) intent(v object.Version, part span) store.Intent {
+func (c *exchange) intent(v object.Version, part span) store.Intent {
 	return store.IntentOf(v.Size, part.length, c.skims(part))
 }
 
 // directIntent is for bytes that all leave through this gateway.
-func (c *call) directIntent(v object.Version, part span) store.Intent {
+func (c *exchange) directIntent(v object.Version, part span) store.Intent {
 	return reading.DirectIntent(v.Size, part.length, c.skims(part))
 }
 
 // openForClient opens a stream that sendBody will write to the request's connection.
-func (c *call) openForClient(reading *store.Reading, offset, length int64, intent store.Intent) (store.Stream, error) {
+func (c *exchange) openForClient(reading *store.Reading, offset, length int64, intent store.Intent) (store.Stream, error) {
 	socket := c.conn.Socket()
 	intent.AwaitsCores = func() bool { return nonblock.AwaitsCores(socket) }
 	return reading.Open(c.ctx, offset, length, intent)
@@ -134,8 +136,18 @@ func (b *watchedBody) WriteBuffers(buffers *net.Buffers) (int64, error) {
 	return n, err
 }
 
-func (c *call) headObject() error {
-	v, err := c.lookUp(acl.Read)
+// versionOf closes a reading of the request's own object, whose bytes are not wanted.
+func (c *call) versionOf(reading *store.Reading, err error) (object.Version, error) {
+	if err != nil {
+		return object.Version{}, err
+	}
+	c.bucket = reading.Bucket
+	return reading.Version, reading.Close()
+}
+
+// describeObject answers a HEAD.
+func (c *call) describeObject(from source) error {
+	v, err := c.versionOf(from.resolve(c.key))
 	if err != nil {
 		return err
 	}
@@ -155,7 +167,7 @@ func (c *call) selectBytes(v object.Version) (part span, done bool, err error) {
 		return part, false, s3err.GetAPIError(s3err.ErrRangeAndPartNumber)
 	}
 	for _, name := range contentHeaders() {
-		if c.user.Name == "" && c.query.Has(overrideOf(name)) {
+		if c.caller.IsStranger() && c.query.Has(overrideOf(name)) {
 			return part, false, s3err.GetAPIError(s3err.ErrAnonymousResponseHeaders)
 		}
 	}
@@ -189,7 +201,7 @@ func identifies(validator string, v object.Version) bool {
 
 func (c *call) judgeRead(v object.Version) (done bool, err error) {
 	asked := readCondition(c.r.Header, "")
-	now := c.config.Clock.Now()
+	now := c.clock.Now()
 	err = object.Condition{Match: asked.Match, UnmodifiedSince: asked.UnmodifiedSince}.Judge(&v, now)
 	switch {
 	case errors.Is(err, object.ErrDateUncertain):
@@ -246,91 +258,30 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.begin(http.StatusPartialContent)
 }
 
-func (c *call) setChecksum(sum object.Checksum) {
+func (c *exchange) setChecksum(sum object.Checksum) {
 	if sum.Value != "" {
 		c.set(payload.Algorithm(sum.Algorithm).Header(), sum.Value)
 		c.set("x-amz-checksum-type", sum.Type)
 	}
 }
 
-type objectAttributes struct {
-	ETag         string `xml:",omitempty"`
-	Checksum     *checksumAttribute
-	ObjectParts  *partsAttribute
-	StorageClass string `xml:",omitempty"`
-	ObjectSize   *int64
-}
+// keyCheckEvery is how often a download repeats its check. That seldom asks the bucket, whose consent is remembered.
+const keyCheckEvery = 5 * time.Second
 
-type checksumAttribute struct {
-	Value        *element
-	ChecksumType string
-}
-
-type partsAttribute struct {
-	PartsCount int
-	partPage
-}
-
-func (c *call) getObjectAttributes() error {
-	v, err := c.lookUp(acl.Read)
-	if err != nil {
-		return err
-	}
-	wanted := strings.Join(c.r.Header.Values("X-Amz-Object-Attributes"), ",")
-	if wanted == "" {
-		return s3err.GetAPIError(s3err.ErrObjectAttributesInvalidHeader)
-	}
-	var out objectAttributes
-	for name := range strings.SplitSeq(wanted, ",") {
-		if err := c.addAttribute(&out, strings.TrimSpace(name), v); err != nil {
-			return err
+// watchKey breaks the connection once check finds a key refused. It does not wait for the client to take more bytes, and
+// never holds those up.
+func (c *call) watchKey(check func() error) (stop func()) {
+	var over atomic.Bool
+	stopChecks := sleep.Every(c.ctx, keyCheckEvery, func() bool {
+		refused := errors.Is(check(), object.ErrKeyRefused)
+		if refused && !over.Swap(true) {
+			c.config.Logger.Warn("a download was ended because its KMS key is refused", "request", c.served.RequestID)
+			_ = c.conn.Socket().Close() // the body's next write reports it
 		}
+		return !refused
+	})
+	return func() {
+		stopChecks()
+		over.Store(true)
 	}
-	if done, err := c.judgeRead(v); done || err != nil {
-		return err
-	}
-	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
-	return c.replyXML("GetObjectAttributesResponse", out)
-}
-
-func (c *call) addAttribute(out *objectAttributes, name string, v object.Version) (err error) {
-	switch name {
-	case "ETag":
-		out.ETag = v.ETag
-	case "StorageClass":
-		out.StorageClass = storageClass
-	case "ObjectSize":
-		out.ObjectSize = &v.Size
-	case "Checksum":
-		if sum := v.Checksum; sum.Value != "" {
-			sum.Value, _, _ = strings.Cut(sum.Value, "-") // here alone, S3 leaves out the number of parts
-			out.Checksum = &checksumAttribute{checksumElement(sum), sum.Type}
-		}
-	case "ObjectParts":
-		if len(v.Parts) > 0 {
-			out.ObjectParts, err = c.partsOf(v)
-		}
-	default:
-		err = s3err.GetInvalidArgumentErr(s3err.InvalidArgObjectAttributes, name)
-	}
-	return err
-}
-
-func (c *call) partsOf(v object.Version) (*partsAttribute, error) {
-	page, err := newPartPage(c.header("X-Amz-Part-Number-Marker"), c.header("X-Amz-Max-Parts"))
-	if err != nil {
-		return nil, err
-	}
-	for i, p := range v.Parts {
-		number := i + 1 // as in spanOfPart: gaps between the uploaded numbers are closed
-		if number <= page.PartNumberMarker {
-			continue
-		}
-		page.IsTruncated = len(page.Part) == page.MaxParts
-		if page.IsTruncated {
-			break
-		}
-		page.add(listedPart{PartNumber: number, Size: p.Size, Checksum: checksumElement(p.Checksum)})
-	}
-	return &partsAttribute{len(v.Parts), page}, nil
 }

@@ -11,9 +11,9 @@ import (
 	"mayfly/internal/s3api/apierr"
 )
 
-func (c *call) getBucketACL() error { return c.replyACL(c.bucket.ACL) }
+func (c *ownHandler) getBucketACL() error { return c.replyACL(c.bucket.ACL) }
 
-func (c *call) getObjectACL() error {
+func (c *ownHandler) getObjectACL() error {
 	v, err := c.lookUp(acl.ReadACP)
 	if err != nil {
 		return err
@@ -21,11 +21,11 @@ func (c *call) getObjectACL() error {
 	return c.replyACL(v.ACL)
 }
 
-func (c *call) replyACL(stored string) error {
+func (c *ownHandler) replyACL(stored string) error {
 	return c.replyXML("AccessControlPolicy", acl.Decode(stored, c.bucket.Owner).Document(c.bucket.Owner))
 }
 
-func (c *call) putBucketACL() error {
+func (c *ownHandler) putBucketACL() error {
 	stored, err := c.replacementACL()
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func (c *call) putBucketACL() error {
 	return c.setBucket(object.Settings{ACL: &stored}, http.StatusOK)
 }
 
-func (c *call) putObjectACL() error {
+func (c *ownHandler) putObjectACL() error {
 	if c.tookEffectEarlier() { // the object may be gone by now
 		return c.reply(http.StatusOK)
 	}
@@ -46,7 +46,7 @@ func (c *call) putObjectACL() error {
 		return err
 	}
 	var when object.Condition
-	if !c.controls(c.bucket) {
+	if !c.caller.Controls(c.bucket) {
 		when.Stamp = seen.Stamp // a guest's right came with that version, and ends with it
 	}
 	err = c.setObject(when, object.Settings{ACL: &stored}, http.StatusOK)
@@ -57,7 +57,7 @@ func (c *call) putObjectACL() error {
 }
 
 // replacementACL is the stored form of the list in a PUT ?acl.
-func (c *call) replacementACL() (string, error) {
+func (c *ownHandler) replacementACL() (string, error) {
 	list, err := acl.FromHeaders(c.r.Header, c.bucket.Owner)
 	if err != nil {
 		return "", err
@@ -75,35 +75,5 @@ func (c *call) replacementACL() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return c.vetACL(list, c.bucket.Owner)
-}
-
-// initialACL is the stored form of the list that a new bucket or object starts with.
-func (c *call) initialACL(b object.Bucket) (string, error) {
-	list, err := acl.FromHeaders(c.r.Header, b.Owner)
-	if err != nil {
-		return "", err
-	}
-	if list == nil {
-		list = acl.Private(b.Owner)
-	}
-	if c.user.Name != "" && !c.controls(b) {
-		if c.header("X-Amz-Acl") == "bucket-owner-read" {
-			list = acl.List{{Account: b.Owner, Permission: acl.Read}}
-		}
-		list = append(list, acl.Private(c.user.Name)...) // a guest can read what it wrote
-	}
-	return c.vetACL(list, b.Owner)
-}
-
-func (c *call) vetACL(list acl.List, owner string) (string, error) {
-	if list.Public() && !c.config.AllowPublicACLs {
-		return "", apierr.New(http.StatusForbidden, "AccessDenied", "Public ACLs are blocked: the gateway runs without --allow-public-acls.")
-	}
-	for _, g := range list {
-		if g.Account != "" && g.Account != owner && !c.keys.HasAccount(g.Account) {
-			return "", apierr.InvalidArgument("CanonicalUser/ID", g.Account, "Invalid id")
-		}
-	}
-	return list.Encode(owner), nil
+	return c.caller.VetACL(list, c.bucket.Owner)
 }

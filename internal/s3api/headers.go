@@ -26,7 +26,7 @@ func contentHeaders() [6]string {
 }
 
 // attributes gathers what a writer says about a new object.
-func (c *call) attributes() (a object.Attributes, err error) {
+func (c *ownHandler) attributes() (a object.Attributes, err error) {
 	a.Headers = storedHeaders(c.r.Header)
 	if to := a.Headers[redirectHeader]; to != "" && !validRedirect(to) {
 		return a, s3err.GetAPIError(s3err.ErrInvalidRedirectLocation)
@@ -39,11 +39,12 @@ func (c *call) attributes() (a object.Attributes, err error) {
 	if err != nil {
 		return a, err
 	}
-	a.ACL, err = c.initialACL(c.bucket)
+	a.ACL, err = c.caller.InitialACL(c.r.Header, c.bucket)
 	if err != nil {
 		return a, err
 	}
-	encryption, err := c.settleEncryption()
+	asked := object.Encryption{Algorithm: c.header(object.EncryptionHeader), KeyID: c.header(object.EncryptionKeyHeader)}
+	encryption, err := c.encryption.Settle(c.ctx, asked)
 	return a.WithEncryption(encryption), err
 }
 
@@ -117,7 +118,7 @@ func readCondition(h http.Header, prefix string) object.Condition {
 	}
 }
 
-func (c *call) writeCondition() object.Condition {
+func (c *exchange) writeCondition() object.Condition {
 	return object.Condition{Match: parseETags(joined(c.r.Header, "If-Match")), NoneMatch: parseETags(joined(c.r.Header, "If-None-Match"))}
 }
 
@@ -135,3 +136,24 @@ func parseETags(list string) (etags []string) {
 }
 
 func unquoted(etag string) string { return strings.Trim(etag, "\" \t\r\n") }
+
+func (c *exchange) comparesETags() bool {
+	when := c.writeCondition()
+	return when.Match != nil || slices.ContainsFunc(when.NoneMatch, func(etag string) bool { return etag != object.Any })
+}
+
+const (
+	expectedOwner       = "X-Amz-Expected-Bucket-Owner"
+	expectedSourceOwner = "X-Amz-Source-Expected-Bucket-Owner"
+)
+
+func (c *exchange) expected(b object.Bucket, header string) bool {
+	want := c.header(header)
+	return want == "" || want == b.Owner
+}
+
+func (c *exchange) setEncryption(a object.Attributes) {
+	e := a.Encryption()
+	c.set("x-amz-server-side-encryption", e.Algorithm)
+	c.set("x-amz-server-side-encryption-aws-kms-key-id", e.KeyID)
+}

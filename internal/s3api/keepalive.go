@@ -11,19 +11,16 @@ import (
 )
 
 // keepAlive covers a long copy, in which the client has nothing to send or to
-// receive. As S3 does, it answers 200 once the copy has taken a third of the stall
-// limit, and then sends spaces. The result, or the error, follows in the body.
+// receive. As S3 does, it answers 200 once a third of the stall limit has passed
+// since the given time, and then sends spaces. The result, or the error, follows in the body.
 // An agent does that for its client itself, so that it can repeat the copy on another gateway.
 //
 // Until stop has returned, nothing but sendQuestion may touch the answer.
-func (c *call) keepAlive() (stop func()) {
+func (c *exchange) keepAlive(since time.Time) (stop func()) {
 	stopped := make(chan struct{})
 	var running sync.WaitGroup
-	period := c.config.StallLimit / 3
-	first := period
-	if c.isCopy() && c.link == nil { // opening its source may have taken much of that
-		first -= time.Since(c.start)
-	}
+	period := c.stallLimit / 3
+	first := period - time.Since(since)
 	running.Go(func() {
 		beat := time.NewTimer(first)
 		defer beat.Stop()
@@ -44,7 +41,7 @@ func (c *call) keepAlive() (stop func()) {
 }
 
 // sendKeepAlive ignores errors: a client that has left cancels the call.
-func (c *call) sendKeepAlive() {
+func (c *exchange) sendKeepAlive() {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.header(protocol.WorkingHeader) != "" {
@@ -65,7 +62,7 @@ func (c *call) sendKeepAlive() {
 
 // conclude ends an answer that was kept alive. It is reported with the status
 // that it would have had, so that a late failure counts as one.
-func (c *call) conclude(status int, document []byte) {
+func (c *exchange) conclude(status int, document []byte) {
 	n, _ := c.w.Write(protocol.LateDocument(status, document))
 	c.served.Status = status
 	c.served.BytesOut += int64(n)

@@ -11,7 +11,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
-	"mayfly/internal/s3api/kmscheck"
+	"mayfly/internal/s3api/kms"
 )
 
 func TestADownloadThatHasBegunEndsOnceItsKeyIsRefused(t *testing.T) {
@@ -26,7 +26,7 @@ func TestADownloadThatHasBegunEndsOnceItsKeyIsRefused(t *testing.T) {
 		defer download.Body.Close()
 
 		keys.allDisabled.Store(true)
-		for disabled := time.Now(); err == nil && time.Since(disabled) < 2*kmscheck.Bound; time.Sleep(time.Second) {
+		for disabled := time.Now(); err == nil && time.Since(disabled) < 2*kms.Bound; time.Sleep(time.Second) {
 			_, err = io.CopyN(io.Discard, download.Body, perSecond)
 		}
 		c.do("GET /bkt/k", "").is(denied)

@@ -15,7 +15,7 @@ import (
 const maxRulesBytes = 512 << 10
 
 // allRules returns the bucket's lifecycle rules, also if they were left out.
-func (c *call) allRules() ([]object.Rule, error) {
+func (c *ownHandler) allRules() ([]object.Rule, error) {
 	if !c.rulesLeftOut {
 		return c.bucket.Lifecycle, nil
 	}
@@ -26,7 +26,7 @@ func (c *call) allRules() ([]object.Rule, error) {
 	return now.Lifecycle, err
 }
 
-func (c *call) getLifecycle() error {
+func (c *ownHandler) getLifecycle() error {
 	all, err := c.allRules()
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (c *call) getLifecycle() error {
 	}{rules.String()})
 }
 
-func (c *call) putLifecycle() error {
+func (c *ownHandler) putLifecycle() error {
 	text, err := c.readDocument(maxRulesBytes)
 	if err != nil {
 		return err
@@ -55,12 +55,12 @@ func (c *call) putLifecycle() error {
 	return c.setBucket(object.Settings{Lifecycle: &rules}, http.StatusOK)
 }
 
-func (c *call) deleteLifecycle() error {
+func (c *ownHandler) deleteLifecycle() error {
 	return c.setBucket(object.Settings{Lifecycle: &[]object.Rule{}}, http.StatusNoContent)
 }
 
 // setExpiration tells when the rules will expire v.
-func (c *call) setExpiration(rules []object.Rule, v object.Version) {
+func (c *exchange) setExpiration(rules []object.Rule, v object.Version) {
 	for _, rule := range lifecycle.SoonestRule(rules, v) {
 		id := strings.ReplaceAll(strings.ReplaceAll(rule.ID, "%", "%25"), `"`, "%22") // S3 documents it as URL-encoded
 		c.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, syntax.HTTPTime(lifecycle.Expiry(rule, v)), id))
@@ -69,7 +69,7 @@ func (c *call) setExpiration(rules []object.Rule, v object.Version) {
 
 // setExpirationOfWritten is for a copy or a Complete, whose commit does not tell the version's tags. The write has succeeded,
 // so it is answered without the header if the catalog fails now, or the key has been written again.
-func (c *call) setExpirationOfWritten(v object.Version) {
+func (c *ownHandler) setExpirationOfWritten(v object.Version) {
 	rules, _ := c.allRules()
 	if slices.ContainsFunc(rules, func(r object.Rule) bool { return len(r.Tags) > 0 }) {
 		now, err := c.store.Head(c.ctx, c.bucket.BucketRef, c.key)
@@ -82,7 +82,7 @@ func (c *call) setExpirationOfWritten(v object.Version) {
 }
 
 // setAbortDate tells when the rules will abort an upload.
-func (c *call) setAbortDate(u object.Upload) {
+func (c *ownHandler) setAbortDate(u object.Upload) {
 	rules, _ := c.allRules() // the request is answered without them if need be
 	if id, at := lifecycle.Abort(rules, u); !at.IsZero() {
 		c.set("x-amz-abort-date", syntax.HTTPTime(at))

@@ -1,25 +1,24 @@
 package s3api
 
-// This file and linkedwrite.go serve linked buckets (package linked). The last column of routes says how each operation does.
+// The files whose names begin with "linked" serve linked buckets (package linked).
+// The last column of routes says how each operation does.
 //
 // A request for one is parsed, verified and authorised like any other. Reads of an object's bytes then
-// take the usual way, through resolve. Other operations on objects are passed on to the bucket, under
+// take the usual way, through linkedSource. Other operations on objects are passed on to the bucket, under
 // the link's credentials. Those may have more rights than the link's users should, so only listed
 // operations, parameters and headers are passed on, and nothing that configures the bucket or grants access.
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 )
 
@@ -62,22 +61,56 @@ func bucketOf(link *linked.Bucket) object.Bucket {
 	return object.Bucket{BucketRef: object.BucketRef{Name: link.Bucket}}
 }
 
-// serveLinked settles access to a linked bucket, within the limits on the caller's key, and runs the operation.
-func (c *call) serveLinked(r route) error {
+// linkedHandler serves a request for a linked bucket.
+type linkedHandler struct {
+	*call
+	link   *linked.Bucket
+	source *linkedSource  // the same bucket
+	passed linked.Request // the change that is being passed on, if one is
+	places int64          // that it holds of Server.passing
+}
+
+func (c *linkedHandler) judgesHeader(name string) bool { return c.linkedHeaders.judged.has(name) }
+
+func (*linkedHandler) mayBeRepeated() bool { return false }
+
+func (c *linkedHandler) beginChange(route) error {
+	c.change = c.newWrite(writer{c.call})
+	if c.header(protocol.AskHeader) != "" {
+		c.set(protocol.LinkedHeader, "1")
+	}
+	if c.header(protocol.RepeatHeader) != "" {
+		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
+	}
+	return c.shedWrite()
+}
+
+// checkAllowed leaves the link to checkStillLinked, which is asked under the key's lock.
+func (*linkedHandler) checkAllowed() error { return nil }
+
+func (c *linkedHandler) isCallers() (bool, error) {
+	return c.link.Admits(c.caller.User.Name, true), c.source.checkName()
+}
+
+func (c *linkedHandler) tellLocation(route) error { return c.getBucketLocation() }
+
+// serve settles access to a linked bucket, within the limits on the caller's key, and runs the operation.
+func (c *linkedHandler) serve(r route) error {
+	defer c.releasePlaces()
 	c.bucket = bucketOf(c.link)
-	if r.name == "CreateBucket" && !c.link.Admits(c.user.Name, false) {
+	if r.name == "CreateBucket" && !c.link.Admits(c.caller.User.Name, false) {
 		return object.ErrBucketExists
 	}
-	if !c.link.Admits(c.user.Name, r.changes()) {
+	if !c.link.Admits(c.caller.User.Name, r.changes()) {
 		return apierr.AccessDenied()
 	}
-	if err := c.checkLinkedOwner(c.link, expectedOwner); err != nil {
+	if err := c.source.checkOwner(expectedOwner); err != nil {
 		return err
 	}
 	if c.query.Has("versionId") {
 		return errLinkedVersions()
 	}
-	if err := c.checkLinkedName(c.bucketName); err != nil {
+	if err := c.source.checkName(); err != nil {
 		return err
 	}
 	if r.name == "UploadPart" || c.query.Has("partNumber") { // without one, a server might act on the object instead
@@ -90,65 +123,27 @@ func (c *call) serveLinked(r route) error {
 			return err
 		}
 	}
-	return r.inLinked(c, r)
+	return r.linked(c, r)
 }
 
-// checkLinkedOwner is expected for a linked bucket. It tells nothing to a caller who may not read that.
-func (c *call) checkLinkedOwner(link *linked.Bucket, header string) error {
-	want := c.header(header)
-	if want == "" {
-		return nil
+// passChange is for an operation that reads and checks its request, and then sends c.passed to the bucket.
+func passChange(send func(*linkedHandler) error) func(*linkedHandler, route) error {
+	return func(c *linkedHandler, r route) (err error) {
+		if c.passed, err = c.beginPassing(r); err != nil {
+			return err
+		}
+		return send(c)
 	}
-	if !link.Admits(c.user.Name, false) {
-		return apierr.AccessDenied()
-	}
-	return link.CheckOwner(c.ctx, want)
 }
 
-// alike is the route's inLinked for an operation whose handler serves both kinds of bucket.
-func alike(c *call, r route) error { return r.serve(c) }
-
-// passedOn is for a change whose handler reads and checks the request as usual, and then sends c.passed to the bucket in place of calling the store.
-func passedOn(c *call, r route) (err error) {
-	if c.passed, err = c.beginPassing(r); err != nil {
-		return err
-	}
-	return r.serve(c)
-}
-
-func refusedWith(err error) func(*call, route) error {
-	return func(*call, route) error { return err }
-}
-
-var errLinkIsGone = fmt.Errorf("%w: this gateway links a name that a bucket has taken", object.ErrUnavailable)
-
-// checkLinkedName fails if one of the store's own buckets has a link's name. That can happen if this gateway was paused
-// or cut off for so long that the others freed the name. See
-// journal/bugs/linked-name-is-reused-beside-an-absent-gateway.md.
-func (c *call) checkLinkedName(name string) error {
-	_, err := c.store.Bucket(c.ctx, name)
-	if errors.Is(err, object.ErrNoSuchBucket) {
-		return nil
-	}
-	return cmp.Or(err, errLinkIsGone)
+func refusedWith(err error) func(*linkedHandler, route) error {
+	return func(*linkedHandler, route) error { return err }
 }
 
 func errLinkedVersions() error { return apierr.NotImplemented("versions in a linked bucket") }
 
-// linkedBuckets are those that the caller may use.
-func (c *call) linkedBuckets() (buckets []object.Bucket) {
-	for _, link := range c.links {
-		if link.Admits(c.user.Name, false) && c.mayReach(link.Bucket) {
-			b := bucketOf(link)
-			b.Created = time.Unix(0, 0) // S3 tells only a bucket's owner
-			buckets = append(buckets, b)
-		}
-	}
-	return buckets
-}
-
-// linkedRequest is the client's request, less all that is not listed.
-func (c *call) linkedRequest(r route) (linked.Request, error) {
+// requestToPass is the client's request, less all that is not listed.
+func (c *linkedHandler) requestToPass(r route) (linked.Request, error) {
 	request := linked.Request{Method: c.r.Method, Key: c.key, Subresource: r.subresource, Query: url.Values{}, Header: http.Header{}}
 	for name := range c.query {
 		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
@@ -172,12 +167,12 @@ func (c *call) linkedRequest(r route) (linked.Request, error) {
 	return request, nil
 }
 
-// beginPassing is linkedRequest for a request that holds a place until it ends.
-func (c *call) beginPassing(r route) (linked.Request, error) {
+// beginPassing is requestToPass for a request that holds a place until it ends.
+func (c *linkedHandler) beginPassing(r route) (linked.Request, error) {
 	if err := c.takePlaces(1); err != nil {
 		return linked.Request{}, err
 	}
-	request, err := c.linkedRequest(r)
+	request, err := c.requestToPass(r)
 	if err == nil && r.changes() {
 		err = c.change.ExpectLinked(c.ctx, c.link.Names(request))
 	}
@@ -185,7 +180,7 @@ func (c *call) beginPassing(r route) (linked.Request, error) {
 }
 
 // takePlaces takes count of the places for requests that are passed on, after releasing any that an earlier try holds.
-func (c *call) takePlaces(count int) error {
+func (c *linkedHandler) takePlaces(count int) error {
 	c.releasePlaces()
 	taken := c.passing.TryAcquire(int64(count))
 	if !taken {
@@ -195,12 +190,12 @@ func (c *call) takePlaces(count int) error {
 	return nil
 }
 
-func (c *call) releasePlaces() {
+func (c *linkedHandler) releasePlaces() {
 	c.passing.Release(c.places)
 	c.places = 0
 }
 
-func (c *call) passRead(r route) error {
+func (c *linkedHandler) passRead(r route) error {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return err
@@ -220,7 +215,7 @@ func (c *call) passRead(r route) error {
 }
 
 // relay sends a bucket's answer on as it comes.
-func (c *call) relay(answer *http.Response) error {
+func (c *linkedHandler) relay(answer *http.Response) error {
 	defer answer.Body.Close()
 	c.releaseDocuments()
 	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
@@ -242,7 +237,7 @@ func (c *call) relay(answer *http.Response) error {
 }
 
 // relayBytes reports whether the client took them. It flushes, because S3 keeps a slow answer alive with spaces.
-func (c *call) relayBytes(bytes []byte) bool {
+func (c *linkedHandler) relayBytes(bytes []byte) bool {
 	c.link.Pace(c.ctx, len(bytes))
 	n, err := c.w.Write(bytes)
 	c.served.BytesOut += int64(n)
@@ -250,7 +245,7 @@ func (c *call) relayBytes(bytes []byte) bool {
 }
 
 // returnHeaders spells them as S3 does, which net/http has not kept.
-func (c *call) returnHeaders(from http.Header, listed names) {
+func (c *exchange) returnHeaders(from http.Header, listed names) {
 	for name, values := range from {
 		lower := strings.ToLower(name)
 		switch {

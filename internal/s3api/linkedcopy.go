@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,10 +24,22 @@ import (
 // smallCopy takes about half a second to read and write.
 const smallCopy = 16 << 20
 
-// copyObjectToLinked first copies without holding anybody up. A copy onto itself that then loses to another write reads
+// copyObject first copies without holding anybody up. A copy onto itself that then loses to another write reads
 // its source again under the key's lock, or it could lose to each of a queue of writes in turn. Those wait
 // for it, so a large one does that only after a second loss.
-func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm) error {
+func (c *linkedHandler) copyObject() error {
+	from, err := c.findCopied()
+	if err != nil {
+		return err
+	}
+	order, err := c.copyOrder(from) // without attributes, which the bucket judges itself
+	if err != nil {
+		return err
+	}
+	algorithm, _, err := c.copyAlgorithm(order)
+	if err != nil {
+		return err
+	}
 	asked := c.passed.Header
 	var size int64
 	try := func(client linked.Client) error {
@@ -39,26 +50,26 @@ func (c *call) copyObjectToLinked(order object.Copy, algorithm payload.Algorithm
 		defer source.Close()
 		size = wanted.length
 		c.passed.Header = asked.Clone()
-		return c.copyVersionToLinked(source, wanted, order, algorithm, client)
+		return c.copyVersion(source, wanted, order, algorithm, client)
 	}
-	err := try(c.linkedClient())
+	err = try(c.client())
 	ontoItself := order.From.Name == c.bucketName && order.FromKey == c.key
 	lost := func() bool { return errors.Is(err, object.ErrChanged) && ontoItself && size <= linked.MaxInTurn }
 	if lost() && size > smallCopy {
-		err = try(c.linkedClient())
+		err = try(c.client())
 	}
 	if !lost() {
 		return err
 	}
-	stop := sync.OnceFunc(c.keepAlive())
+	stop := sync.OnceFunc(c.keepAlive(time.Now()))
 	defer stop()
-	return c.link.InTurn(c.ctx, c.passed, c.linkedClient(), func(client linked.Client) error {
+	return c.link.InTurn(c.ctx, c.passed, c.client(), func(client linked.Client) error {
 		stop()
 		return try(client)
 	})
 }
 
-func (c *call) copyVersionToLinked(source *store.Reading, wanted span, order object.Copy, algorithm payload.Algorithm, client linked.Client) error {
+func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order object.Copy, algorithm payload.Algorithm, client linked.Client) error {
 	if c.isOwnKey(source) { // it writes back what it read, which must not undo a write made meanwhile
 		if err := c.writeCondition().Check(&source.Version); err != nil {
 			return err
@@ -73,18 +84,18 @@ func (c *call) copyVersionToLinked(source *store.Reading, wanted span, order obj
 		setTags(c.passed.Header, source.Version.Tags)
 	}
 	algorithm = cmp.Or(algorithm, algorithmOf(source.Version))
-	return c.copyToLinked(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
+	return c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
 		return c.link.DateOfWritten(c.ctx, c.key, answer), nil
 	})
 }
 
-func (c *call) copyPartToLinked(number int) error {
+func (c *linkedHandler) copyPart(number int) error {
 	source, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	algorithm, err := c.algorithmOfLinkedUpload()
+	algorithm, err := c.algorithmOfUpload()
 	if err != nil {
 		return err
 	}
@@ -97,11 +108,11 @@ func (c *call) copyPartToLinked(number int) error {
 	if c.isOwnKey(source) {
 		part.OwnKey = source.Version.ETag
 	}
-	if err := notes.BeforePart(c.ctx, part, c.linkedKeyState); err != nil {
+	if err := notes.BeforePart(c.ctx, part, c.keyState); err != nil {
 		return err
 	}
-	client, stored := notes.Follow(c.ctx, part, c.linkedClient())
-	err = c.copyToLinked(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
+	client, stored := notes.Follow(c.ctx, part, c.client())
+	err = c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
 		return time.Now(), stored(answer) // no condition goes by a part's date
 	})
 	if linked.IsNoSuchUpload(err) {
@@ -110,10 +121,10 @@ func (c *call) copyPartToLinked(number int) error {
 	return err
 }
 
-// copyToLinked reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
+// copyBytes reads the source as a GET would, and writes it as a PUT or a part would. The bucket is
 // never asked to copy, since it would judge the source by the link's rights and not by the caller's.
 // stored is called once the bucket has the bytes, and returns their date if that is known.
-func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client,
+func (c *linkedHandler) copyBytes(source *store.Reading, wanted span, algorithm payload.Algorithm, client linked.Client,
 	stored func(answer http.Header) (time.Time, error)) error {
 
 	c.passed.Header.Del("Content-Md5") // it is that of the copy's own, empty body
@@ -124,8 +135,8 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	closeStream := sync.OnceFunc(func() { stream.Close() })
 	defer closeStream()
 	client.Since = time.Now() // the wait for the source is not one for the bucket
-	stop := c.keepAlive()
-	answer, err := c.sendToLinked(c.passed, payload.Promise{Size: wanted.length, Algorithm: algorithm}, stream, client)
+	stop := c.keepAlive(time.Now())
+	answer, err := c.sendBytes(c.passed, payload.Promise{Size: wanted.length, Algorithm: algorithm}, stream, client)
 	closeStream()
 	var modified time.Time
 	if err == nil {
@@ -149,16 +160,12 @@ func (c *call) copyToLinked(source *store.Reading, wanted span, algorithm payloa
 	return c.replyXML(root, result)
 }
 
-func (c *call) isOwnKey(source *store.Reading) bool {
-	return source.Bucket.Name == c.bucketName && source.Version.Key == c.key
-}
-
 // whileUnchanged has a copy onto itself look at its key once more, under the lock. If-Match does not cover
 // tags or metadata.
-func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
+func (c *linkedHandler) whileUnchanged(client linked.Client, seen object.Version) linked.Client {
 	check := client.Check
 	client.Check = func() error {
-		now, err := c.resolveLinked(c.link, c.key)
+		now, err := c.source.resolve(c.key)
 		if err != nil {
 			return err
 		}
@@ -171,14 +178,8 @@ func (c *call) whileUnchanged(client linked.Client, seen object.Version) linked.
 	return client
 }
 
-// algorithmOf is that of a version's checksum, if it has one that we can compute.
-func algorithmOf(v object.Version) payload.Algorithm {
-	algorithm, _ := payload.ParseAlgorithm(v.Checksum.Algorithm)
-	return algorithm
-}
-
-// algorithmOfLinkedUpload is that of the checksum which the bucket wants with each part, if any.
-func (c *call) algorithmOfLinkedUpload() (payload.Algorithm, error) {
+// algorithmOfUpload is that of the checksum which the bucket wants with each part, if any.
+func (c *linkedHandler) algorithmOfUpload() (payload.Algorithm, error) {
 	name, err := c.link.UploadAlgorithm(c.ctx, c.key, c.query.Get("uploadId"))
 	algorithm, _ := payload.ParseAlgorithm(name) // an unknown one is left to the bucket
 	return algorithm, err
@@ -209,15 +210,4 @@ func setTags(h http.Header, tags map[string]string) {
 	if len(encoded) > 0 {
 		h.Set("X-Amz-Tagging", strings.ReplaceAll(encoded.Encode(), "+", "%20"))
 	}
-}
-
-// echoesEmptyETag reports whether a header, named in lower case, asks for a source without an ETag. Servers
-// other than S3 list plain files so, and `aws s3 sync` sends back what it was told.
-func (c *call) echoesEmptyETag(name string) bool {
-	if name != "x-amz-copy-source-if-match" || !slices.Equal(c.r.Header.Values(name), []string{""}) {
-		return false
-	}
-	bucket, _, _ := parseCopySource(c.header(copySourceHeader)) // one that cannot be read is no link
-	link := c.links.Find(bucket)
-	return link != nil && link.MayLackETags() && link.Admits(c.user.Name, false)
 }

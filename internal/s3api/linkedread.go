@@ -3,30 +3,26 @@ package s3api
 // This file reads objects of linked buckets. See linked.go.
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
-	"mayfly/internal/s3api/apierr"
-	"mayfly/internal/s3api/ticket"
-	"mayfly/internal/store"
 )
 
-// readLinked serves an object through the data path. If the object is young, or changes before the first
+func (c *linkedHandler) getObject(r route) error { return c.read(r, c.sendObject) }
+
+func (c *linkedHandler) headObject(r route) error { return c.read(r, c.describeObject) }
+
+// read serves an object through the data path. If the object is young, or changes before the first
 // byte is in hand, the request is passed on instead, which succeeds however often the key is written.
-func (c *call) readLinked(r route) error {
+func (c *linkedHandler) read(r route, serve func(source) error) error {
 	if c.query.Has("partNumber") {
 		whole, err := c.asksForOnlyPart()
 		if err != nil {
@@ -37,7 +33,7 @@ func (c *call) readLinked(r route) error {
 		}
 	}
 	before := c.w.Header().Clone()
-	err := r.serve(c)
+	err := serve(c.source)
 	_, unexplained := errors.AsType[linked.Refusal](err) // the answer to a HEAD does not say why
 	if !unexplained && !errors.Is(err, object.ErrChanged) {
 		return err
@@ -51,7 +47,7 @@ func (c *call) readLinked(r route) error {
 }
 
 // asksForOnlyPart reports whether a partNumber means all of an immutable object. It fails only if the bucket gives no answer.
-func (c *call) asksForOnlyPart() (bool, error) {
+func (c *linkedHandler) asksForOnlyPart() (bool, error) {
 	if c.query.Get("partNumber") != "1" || !c.link.Immutable(c.key) {
 		return false, nil
 	}
@@ -63,7 +59,7 @@ func (c *call) asksForOnlyPart() (bool, error) {
 }
 
 // passObject passes on a GET or a HEAD of an object. Its conditions are judged here, as for any other read.
-func (c *call) passObject(r route) error {
+func (c *linkedHandler) passObject(r route) error {
 	answer, err := c.askForObject(r)
 	if err != nil {
 		return err
@@ -91,9 +87,9 @@ func (c *call) passObject(r route) error {
 	if c.r.Method == http.MethodGet && v.ETag != "" && len(v.Blobs) > 0 { // an agent can finish it through the data path
 		c.r.Header.Del(protocol.BlockHeader)
 		c.r.Header.Del(protocol.SpillHeader)
-		reading := c.linkedReading(c.link, found, v)
+		reading := c.source.readingOf(found, v)
 		defer reading.Close()
-		if _, err := c.offerTicket(reading, span{offset: first, length: answer.ContentLength}); err != nil {
+		if _, err := c.offerTicket(c.source, reading, span{offset: first, length: answer.ContentLength}); err != nil {
 			return err
 		}
 	}
@@ -106,7 +102,7 @@ func (c *call) passObject(r route) error {
 }
 
 // selectPassed is selectBytes, unless only the bucket can tell which bytes are meant.
-func (c *call) selectPassed(v object.Version) (part span, done bool, err error) {
+func (c *linkedHandler) selectPassed(v object.Version) (part span, done bool, err error) {
 	if c.query.Has("partNumber") || v.Size < 0 {
 		done, err = c.judgeRead(v)
 		return span{}, done, err
@@ -135,7 +131,7 @@ func cutTo(answer *http.Response, part span) error {
 
 // askForObject keeps conditions from the bucket, since servers judge them in different ways.
 // It asks for the whole object if the range may not apply, or cannot be judged without the size.
-func (c *call) askForObject(r route) (*http.Response, error) {
+func (c *linkedHandler) askForObject(r route) (*http.Response, error) {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return nil, err
@@ -166,7 +162,7 @@ func dropConditions(h http.Header) bool {
 }
 
 // passAttributes passes on a GetObjectAttributes. Its answer may lack the ETag, so conditions are judged by a HEAD.
-func (c *call) passAttributes(r route) error {
+func (c *linkedHandler) passAttributes(r route) error {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return err
@@ -188,181 +184,4 @@ func (c *call) passAttributes(r route) error {
 		return err
 	}
 	return c.relay(answer)
-}
-
-// resolveLinked is resolve for a linked bucket, which may be the source of a copy.
-func (c *call) resolveLinked(link *linked.Bucket, key string) (*store.Reading, error) {
-	if !link.Admits(c.user.Name, false) {
-		return nil, apierr.AccessDenied()
-	}
-	if err := link.CheckPayer(c.ctx, c.r.Header); err != nil {
-		return nil, err
-	}
-	copiesTags := c.served.Operation == "CopyObject" && c.header("X-Amz-Tagging-Directive") != "REPLACE"
-	found, opened, err := c.lookUpLinked(link, key, copiesTags)
-	if err != nil {
-		return nil, err
-	}
-	if found.Version.ETag != "" && c.isCopy() && c.echoesEmptyETag("x-amz-copy-source-if-match") {
-		return nil, object.ErrPreconditionFailed
-	}
-	wouldWait := c.r.Method == http.MethodGet && (found.Young || found.MaybeYoung)
-	if !c.isCopy() && (wouldWait || found.Version.ETag == "") {
-		return nil, object.ErrChanged
-	}
-	if found.Archived() && c.r.Method != http.MethodHead { // memory may still have its bytes
-		return nil, linked.Refusal{Status: http.StatusForbidden, Code: "InvalidObjectState", Message: "The operation is not valid for the object's storage class."}
-	}
-	v := found.Version
-	v.Headers = storedHeaders(found.Header)
-	v.Metadata, _ = metadataOf(found.Header)
-	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for checkKMS
-	c.reportLinkedHeaders(found)
-	if copiesTags && found.Header.Get(linked.TagCount) != "" {
-		v.Tags, err = tagsOfVersion(c.ctx, link, key, found)
-		if err != nil {
-			return nil, err
-		}
-	}
-	reading := c.linkedReading(link, found, v)
-	switch {
-	case opened != nil:
-		reading.Source = func(context.Context, int64, int64, store.Intent) (io.ReadCloser, error) { return opened, nil }
-	case found.Young, c.linkedLooks > 1 && !link.Immutable(key):
-		readDirectly(reading, link, found, copiesTags)
-	case c.r.Method == http.MethodGet && !link.Immutable(key):
-		if !c.agentSecures() {
-			c.r.Header.Del(protocol.BlockHeader)
-		}
-		reading.MayVanish = true
-		outlastOverwrite(reading, link, found.Origin)
-		giveUpIfReplaced(reading, link, found)
-	}
-	return reading, nil
-}
-
-// lookUpLinked also opens the bytes for a copy to another key that has lost its source before, and so cannot lose it again.
-// They are closed with the request, at the latest.
-func (c *call) lookUpLinked(link *linked.Bucket, key string, copiesTags bool) (found *linked.Object, opened io.ReadCloser, err error) {
-	if c.isCopy() && (link.Bucket != c.bucketName || key != c.key) {
-		c.linkedLooks++
-	}
-	if c.linkedLooks > 1 {
-		var wanted span
-		if asked := c.header(copySourceHeader + "-Range"); asked != "" {
-			wanted, _ = parseCopyRange(asked, math.MaxInt64) // readSourceRange refuses a bad one
-		}
-		if found, opened, err = link.OpenPresent(c.ctx, key, wanted.offset, wanted.length); found != nil || err != nil {
-			return found, opened, err
-		}
-	}
-	lookUp := link.Lookup
-	if copiesTags { // which may change even under an immutable prefix
-		lookUp = link.LookAfresh
-	}
-	found, err = lookUp(c.ctx, key)
-	return found, nil, err
-}
-
-// giveUpIfReplaced has a download that is slow to begin look whether it is waiting for a version that has gone. It looks only
-// while there is time to pass the request on, and to answer within 3 s.
-func giveUpIfReplaced(reading *store.Reading, link *linked.Bucket, found *linked.Object) {
-	const lookGap = 700 * time.Millisecond
-	open := reading.Source
-	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
-		ctx, giveUp := context.WithCancelCause(ctx) // the stream goes on using it, until the request ends
-		var decided atomic.Bool
-		look := func() {
-			if errors.Is(link.CheckUnchanged(ctx, found), object.ErrChanged) && !decided.Swap(true) {
-				giveUp(object.ErrChanged)
-			}
-		}
-		defer time.AfterFunc(lookGap, look).Stop()
-		defer time.AfterFunc(2*lookGap, look).Stop()
-		body, err := open(ctx, offset, length, intent)
-		if givenUp := decided.Swap(true); !givenUp {
-			return body, err
-		}
-		if err == nil {
-			body.Close()
-		}
-		return nil, object.ErrChanged
-	}
-}
-
-func (c *call) reportLinkedHeaders(found *linked.Object) {
-	if !c.isCopy() {
-		c.returnHeaders(found.Header, c.linkedHeaders.reported)
-	}
-	if found.Remembered() { // the bucket has not just reported its encryption
-		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool {
-			name = http.CanonicalHeaderKey(name)
-			explainsETag := name == object.EncryptionHeader && object.Encryption{Algorithm: found.Header.Get(name)}.UsesKMS() // which is then no MD5
-			return strings.HasPrefix(name, object.EncryptionHeader) && !explainsETag
-		})
-	}
-}
-
-// tagsOfVersion returns a key's tags, and fails unless they are those of the version that was found.
-func tagsOfVersion(ctx context.Context, link *linked.Bucket, key string, found *linked.Object) (map[string]string, error) {
-	tags, err := link.Tags(ctx, key)
-	if _, refused := errors.AsType[linked.Refusal](err); err == nil || refused {
-		err = cmp.Or(link.CheckUnchanged(ctx, found), err) // or the answer may be about a later version, or a delete marker
-	}
-	return tags, err
-}
-
-// readDirectly has a reading take its bytes from the linked bucket, and not through the data path.
-func readDirectly(reading *store.Reading, link *linked.Bucket, found *linked.Object, copiesTags bool) {
-	reading.Source = func(ctx context.Context, offset, length int64, _ store.Intent) (io.ReadCloser, error) {
-		body, err := link.ReadAtOnce(ctx, found, offset, length)
-		if err != nil || !copiesTags {
-			return body, err
-		}
-		if err := link.CheckUntagged(ctx, found); err != nil {
-			body.Close()
-			return nil, err
-		}
-		return body, nil
-	}
-}
-
-func (c *call) linkedReading(link *linked.Bucket, found *linked.Object, v object.Version) *store.Reading {
-	return c.store.ReadLinked(bucketOf(link), v, found.Origin, c.config.Linked.Hold(found.Origin))
-}
-
-// agentSecures reports whether this is a GET that may have a plan even if its object can be replaced.
-func (c *call) agentSecures() bool {
-	return c.r.Method == http.MethodGet && c.header(protocol.SecuredHeader) == protocol.ByAgent
-}
-
-// outlastOverwrite has a download secure all its bytes before it begins.
-func outlastOverwrite(reading *store.Reading, link *linked.Bucket, origin string) {
-	usual := *reading
-	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
-		return link.Outlast(ctx, origin, offset, length, func() (linked.Stream, error) { return usual.Open(ctx, offset, length, intent) })
-	}
-}
-
-// resumeLinked secures a ticket's bytes in the way that the agent asks for. See protocol.SecuredHeader.
-func (c *call) resumeLinked(reading *store.Reading, t ticket.Ticket) {
-	link, how := c.links.Find(t.Origin.Bucket), c.header(protocol.SecuredHeader)
-	if how == protocol.ByAgent || how == "" && link.Immutable(t.Origin.Key) {
-		return
-	}
-	usual, secured := *reading, *reading
-	outlastOverwrite(&secured, link, t.Linked)
-	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
-		if how == protocol.AsSpare {
-			return link.Spare(ctx, t.Linked, offset, length)
-		}
-		body, err := secured.Source(ctx, offset, length, intent)
-		if !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) {
-			return body, err
-		}
-		if how == protocol.ByGateway {
-			return nil, object.ErrChanged // so that the agent keeps what it has
-		}
-		return usual.Open(ctx, offset, length, intent) // memory, or a bucket with versions, may still have it
-	}
 }

@@ -15,8 +15,8 @@ import (
 // maxLinkedACL is far more than S3's 100 grants need. It fits in a request's place.
 const maxLinkedACL = 256 << 10
 
-// askLinked passes the request on, and returns the bucket's answer.
-func (c *call) askLinked(r route) (*http.Response, error) {
+// ask passes the request on, and returns the bucket's answer.
+func (c *linkedHandler) ask(r route) (*http.Response, error) {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return nil, err
@@ -25,8 +25,8 @@ func (c *call) askLinked(r route) (*http.Response, error) {
 }
 
 // passSetting leaves the document as it is. A rule's <ID> is no account, and must not be hidden as a listing's is.
-func (c *call) passSetting(r route) error {
-	answer, err := c.askLinked(r)
+func (c *linkedHandler) passSetting(r route) error {
+	answer, err := c.ask(r)
 	if err != nil {
 		return err
 	}
@@ -34,8 +34,8 @@ func (c *call) passSetting(r route) error {
 }
 
 // passACL adds a grant for the caller, whom the bucket does not know. Nextflow looks for that to see whether it may read or write.
-func (c *call) passACL(r route) error {
-	answer, err := c.askLinked(r)
+func (c *linkedHandler) passACL(r route) error {
+	answer, err := c.ask(r)
 	if err != nil {
 		return err
 	}
@@ -44,9 +44,9 @@ func (c *call) passACL(r route) error {
 	if err != nil {
 		return err
 	}
-	own := acl.List{{Account: c.user.Name, Permission: acl.Read}}
-	if c.link.Admits(c.user.Name, true) && !c.user.ReadOnly && !c.link.Immutable(c.key) {
-		own = acl.Private(c.user.Name)
+	own := acl.List{{Account: c.caller.User.Name, Permission: acl.Read}}
+	if c.link.Admits(c.caller.User.Name, true) && !c.caller.User.ReadOnly && !c.link.Immutable(c.key) {
+		own = acl.Private(c.caller.User.Name)
 	}
 	const list = "<AccessControlList>"
 	grant := bytes.NewBufferString(list)

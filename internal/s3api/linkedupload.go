@@ -17,11 +17,11 @@ import (
 	"mayfly/internal/s3api/uploadnotes"
 )
 
-func (c *call) uploadNotes(id string) uploadnotes.Upload {
+func (c *linkedHandler) uploadNotes(id string) uploadnotes.Upload {
 	return uploadnotes.Upload{Store: c.store, Link: c.link, Bucket: c.bucketName, Key: c.key, ID: id}
 }
 
-func (c *call) linkedKeyState() (linked.KeyState, error) {
+func (c *linkedHandler) keyState() (linked.KeyState, error) {
 	content := contentHeaders()
 	return c.link.StateBefore(c.ctx, c.passed, func(name string) bool {
 		canonical := http.CanonicalHeaderKey(name)
@@ -30,9 +30,9 @@ func (c *call) linkedKeyState() (linked.KeyState, error) {
 	})
 }
 
-// beginLinkedUpload notes what the key holds, in case the upload turns out to copy it.
-func (c *call) beginLinkedUpload() error {
-	held, err := c.linkedKeyState()
+// createUpload notes what the key holds, in case the upload turns out to copy it.
+func (c *linkedHandler) createUpload() error {
+	held, err := c.keyState()
 	if _, refused := errors.AsType[linked.Refusal](err); err != nil && !refused { // if so, it cannot be copied either
 		return err
 	}
@@ -53,8 +53,12 @@ func (c *call) beginLinkedUpload() error {
 	return c.send(answer.StatusCode, document)
 }
 
-// completeLinked keeps its client waiting while the bucket joins the parts.
-func (c *call) completeLinked(parts []byte) error {
+// completeUpload keeps its client waiting while the bucket joins the parts.
+func (c *linkedHandler) completeUpload() error {
+	_, parts, err := c.readCompletion()
+	if err != nil {
+		return err
+	}
 	notes := c.uploadNotes(c.query.Get("uploadId"))
 	noted, err := notes.Read(c.ctx)
 	if err != nil {
@@ -62,14 +66,14 @@ func (c *call) completeLinked(parts []byte) error {
 	}
 	request := c.passed
 	request.LikelyAbsent = noted.Began.ETag == ""
-	client := c.linkedClient()
+	client := c.client()
 	if noted.HasCopies() {
 		client, err = c.guardCopies(client, noted, parts)
 		if err != nil {
 			return err
 		}
 	}
-	stop := c.keepAlive()
+	stop := c.keepAlive(time.Now())
 	answer, err := c.sendComplete(request, parts, client, noted)
 	stop()
 	c.forgetIfEnded(notes, err)
@@ -82,7 +86,7 @@ func (c *call) completeLinked(parts []byte) error {
 }
 
 // sendComplete sends a Complete again for as long as it fails because further parts have been replaced by their twins.
-func (c *call) sendComplete(request linked.Request, parts []byte, client linked.Client, noted uploadnotes.Noted) (*http.Response, error) {
+func (c *linkedHandler) sendComplete(request linked.Request, parts []byte, client linked.Client, noted uploadnotes.Noted) (*http.Response, error) {
 	for sent := parts; ; {
 		body := linked.DocumentBody(sent)
 		body.Chosen = func() ([]object.ChosenPart, error) { return parseChosenParts(sent) }
@@ -110,7 +114,7 @@ func (c *call) sendComplete(request linked.Request, parts []byte, client linked.
 
 // guardCopies judges the copied parts that a Complete chooses. If one is of the upload's own key, the Complete must
 // not undo a change since the upload began. That is checked under the key's lock, and If-Match stops direct writers.
-func (c *call) guardCopies(client linked.Client, noted uploadnotes.Noted, parts []byte) (linked.Client, error) {
+func (c *linkedHandler) guardCopies(client linked.Client, noted uploadnotes.Noted, parts []byte) (linked.Client, error) {
 	chosen, err := parseChosenParts(parts)
 	if err != nil {
 		return client, err
@@ -130,13 +134,13 @@ func (c *call) guardCopies(client linked.Client, noted uploadnotes.Noted, parts 
 	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: noted.Began.ETag}})
 }
 
-func (c *call) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
-	now, err := c.linkedKeyState()
+func (c *linkedHandler) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
+	now, err := c.keyState()
 	if err != nil || noted.BeganWith(now) {
 		return err
 	}
 	// The change may be an earlier try of this very Complete, whose client must not hear that nothing was done.
-	switch _, err := c.algorithmOfLinkedUpload(); {
+	switch _, err := c.algorithmOfUpload(); {
 	case linked.IsNoSuchUpload(err):
 		return nil // it can change nothing now, and the bucket knows the answer
 	case err != nil:
@@ -147,14 +151,14 @@ func (c *call) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
 	return object.ErrPreconditionFailed
 }
 
-func (c *call) abortLinked() error {
+func (c *linkedHandler) abortUpload() error {
 	answer, err := c.passDocument()
 	c.forgetIfEnded(c.uploadNotes(c.query.Get("uploadId")), err)
 	return c.relayChange(answer, err)
 }
 
 // forgetIfEnded is given the outcome of a Complete or an Abort.
-func (c *call) forgetIfEnded(notes uploadnotes.Upload, outcome error) {
+func (c *linkedHandler) forgetIfEnded(notes uploadnotes.Upload, outcome error) {
 	if outcome == nil {
 		notes.ForgetEnded(c.ctx)
 	} else if linked.IsNoSuchUpload(outcome) {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,11 +22,46 @@ import (
 	"mayfly/internal/s3api/uploadnotes"
 )
 
-// passUpload passes on the body of a PUT as it arrives.
-func (c *call) passUpload() error { return c.relayChange(c.passBody(c.linkedClient())) }
+func (c *linkedHandler) putOrCopyObject() error {
+	if c.isCopy() {
+		return c.copyObject()
+	}
+	return c.relayChange(c.passBody(c.client()))
+}
 
-func (c *call) passPart(number int) error {
-	client, stored := c.uploadNotes(c.query.Get("uploadId")).Follow(c.ctx, uploadnotes.Part{Number: number}, c.linkedClient())
+func (c *linkedHandler) putOrCopyPart() error {
+	number, err := c.partNumber()
+	if err != nil {
+		return err
+	}
+	if c.isCopy() {
+		return c.copyPart(number)
+	}
+	return c.passPart(number)
+}
+
+func (c *linkedHandler) deleteObject() error {
+	asked, err := c.askedDeleteCondition()
+	if err != nil {
+		return err
+	}
+	c.passed.Header = linked.DeleteHeader(asked) // a server may ignore a condition that it cannot read
+	return c.relayChange(c.passDocument())
+}
+
+func (c *linkedHandler) putObjectTags() error {
+	_, text, err := c.readTags()
+	if err != nil {
+		return err
+	}
+	c.passed.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
+	return c.relayChange(c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.client()))
+}
+
+func (c *linkedHandler) deleteObjectTags() error { return c.relayChange(c.passDocument()) }
+
+func (c *linkedHandler) passPart(number int) error {
+	client, stored := c.uploadNotes(c.query.Get("uploadId")).Follow(c.ctx, uploadnotes.Part{Number: number}, c.client())
 	answer, err := c.passBody(client)
 	if err == nil {
 		err = stored(answer.Header)
@@ -35,16 +69,16 @@ func (c *call) passPart(number int) error {
 	return c.relayChange(answer, err)
 }
 
-func (c *call) passBody(client linked.Client) (*http.Response, error) {
+func (c *linkedHandler) passBody(client linked.Client) (*http.Response, error) {
 	promise, from, err := c.uploadSource()
 	if err != nil {
 		return nil, err
 	}
-	return c.sendToLinked(c.passed, promise, from, client)
+	return c.sendBytes(c.passed, promise, from, client)
 }
 
-// sendToLinked has the bucket store bytes, if they keep the promise and the client still waits.
-func (c *call) sendToLinked(request linked.Request, promise payload.Promise, from io.Reader, client linked.Client) (*http.Response, error) {
+// sendBytes has the bucket store bytes, if they keep the promise and the client still waits.
+func (c *linkedHandler) sendBytes(request linked.Request, promise payload.Promise, from io.Reader, client linked.Client) (*http.Response, error) {
 	c.served.BytesStored = promise.Size
 	unchecked := promise.Size > 0 && promise.Algorithm == "" && promise.SHA256() == "" && request.Header.Get("Content-Md5") == ""
 	// Without one, the bucket could not tell a body that was damaged. If this is a part of an upload that was begun
@@ -78,8 +112,8 @@ func (c *call) sendToLinked(request linked.Request, promise payload.Promise, fro
 	return answer, err
 }
 
-// linkedClient is the caller, as one who may give a change up. An agent closes its connection before it answers a write with an error.
-func (c *call) linkedClient() linked.Client {
+// client is the caller, as one who may give a change up. An agent closes its connection before it answers a write with an error.
+func (c *linkedHandler) client() linked.Client {
 	socket := c.conn.Socket()
 	return linked.Client{
 		Waiting:   func() error { return unlessWanted(c.checkWaiting()) },
@@ -92,8 +126,8 @@ func (c *call) linkedClient() linked.Client {
 }
 
 // checkStillLinked fails if the link has dropped the caller, or has been removed or pointed elsewhere, since the request came.
-func (c *call) checkStillLinked() error {
-	if now := c.config.Linked.Find(c.bucketName); now == nil || !now.Admits(c.user.Name, true) {
+func (c *linkedHandler) checkStillLinked() error {
+	if now := c.config.Linked.Find(c.bucketName); now == nil || !now.Admits(c.caller.User.Name, true) {
 		return apierr.AccessDenied()
 	}
 	return c.link.CheckPlace()
@@ -109,16 +143,16 @@ func unlessWanted(doubt error) error {
 }
 
 // passDocument makes a change whose body the handler has no need to look at, and returns the bucket's answer.
-func (c *call) passDocument() (*http.Response, error) {
+func (c *linkedHandler) passDocument() (*http.Response, error) {
 	text, err := c.readDocument(maxDocument)
 	if err != nil {
 		return nil, err
 	}
-	return c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.linkedClient())
+	return c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.client())
 }
 
 // relayChange answers with the outcome of a change.
-func (c *call) relayChange(answer *http.Response, err error) error {
+func (c *linkedHandler) relayChange(answer *http.Response, err error) error {
 	if err != nil {
 		return err
 	}
@@ -130,17 +164,21 @@ func contentMD5(text []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
-// deleteMany deletes from the request's bucket, of either kind. If it fails halfway, it returns the outcomes too.
-func (c *call) deleteMany(ctx context.Context, deletions []object.Deletion) ([]error, error) {
-	if c.link == nil {
-		outcomes, err := c.change.DeleteMany(ctx, c.bucket.BucketRef, deletions)
-		if errors.Is(err, object.ErrNoSuchBucket) || errors.Is(err, object.ErrBucketReplaced) {
-			c.vouchUnmade()
-		}
-		return outcomes, err
+func (c *linkedHandler) deleteObjects(route) error { return c.deleteBatch(c) }
+
+// holdKeys holds nothing, because the bucket may be slow. A batch takes places instead.
+func (*linkedHandler) holdKeys([]byte, time.Time) (release func(), _ error) { return func() {}, nil }
+
+func (*linkedHandler) refuseDeletion(o objectToDelete) error {
+	if o.VersionID != "" {
+		return errLinkedVersions()
 	}
+	return nil
+}
+
+func (c *linkedHandler) deleteMany(_ context.Context, deletions []object.Deletion) ([]error, error) {
 	allowed := slices.DeleteFunc(slices.Clone(deletions), func(d object.Deletion) bool { return d.Refusal != nil })
-	outcomes, err := c.deleteManyLinked(allowed)
+	outcomes, err := c.deleteAllowed(allowed)
 	if outcomes == nil {
 		return nil, err
 	}
@@ -152,14 +190,14 @@ func (c *call) deleteMany(ctx context.Context, deletions []object.Deletion) ([]e
 	return outcomes, err
 }
 
-func (c *call) deleteManyLinked(deletions []object.Deletion) ([]error, error) {
+func (c *linkedHandler) deleteAllowed(deletions []object.Deletion) ([]error, error) {
 	if err := c.takePlaces(min(len(deletions), linked.ParallelKeys)); err != nil {
 		return nil, err
 	}
 	defer c.releasePlaces() // its answer may be long, and may never be read
 	c.releaseDocuments()
-	client := c.linkedClient()
+	client := c.client()
 	hungUp := client.Abandoned
 	client.Abandoned = func() bool { return hungUp() || c.checkRights() != nil || c.checkStillLinked() != nil } // all of them take seconds
-	return c.link.DeleteMany(c.ctx, deletions, client, time.Now().Add(c.config.StallLimit/2))
+	return c.link.DeleteMany(c.ctx, deletions, client, time.Now().Add(c.stallLimit/2))
 }

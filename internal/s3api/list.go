@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ type listing struct {
 	encoding string // "url", or empty
 }
 
-func (c *call) parseListing(limitName, after string) (l listing, err error) {
+func (c *ownHandler) parseListing(limitName, after string) (l listing, err error) {
 	l.asked, err = c.count(limitName, object.MaxPage)
 	if err != nil {
 		return l, err
@@ -44,7 +45,7 @@ func (c *call) parseListing(limitName, after string) (l listing, err error) {
 }
 
 // count reads a query parameter that is a natural number.
-func (c *call) count(name string, fallback int) (int, error) {
+func (c *ownHandler) count(name string, fallback int) (int, error) {
 	return parseCount(name, c.query.Get(name), fallback)
 }
 
@@ -113,7 +114,7 @@ func (l listing) objects(versions []object.Version, owner *account) []listedObje
 	return out
 }
 
-func (c *call) listKeys(after string) (listing, object.Page[object.Version], error) {
+func (c *ownHandler) listKeys(after string) (listing, object.Page[object.Version], error) {
 	arrived := c.scans.arrive()
 	l, err := c.parseListing("max-keys", after)
 	if err == nil {
@@ -145,7 +146,7 @@ type objectListing struct {
 	CommonPrefixes []commonPrefix
 }
 
-func (c *call) listObjects() error {
+func (c *ownHandler) listObjects() error {
 	if err := c.checkListType(); err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (c *call) listObjects() error {
 	return c.replyXML("ListBucketResult", out)
 }
 
-func (c *call) listObjectsV2() error {
+func (c *ownHandler) listObjectsV2() error {
 	c.served.Operation = "ListObjectsV2"
 	resume, err := c.continuation()
 	if err != nil {
@@ -202,7 +203,7 @@ func continuationToken(after string) string {
 	return tokenMark + base64.RawURLEncoding.EncodeToString([]byte(after))
 }
 
-func (c *call) continuation() (after string, err error) {
+func (c *ownHandler) continuation() (after string, err error) {
 	token := c.query.Get("continuation-token")
 	if token == "" {
 		return "", nil
@@ -226,7 +227,7 @@ type versionListing struct {
 	CommonPrefixes      []commonPrefix
 }
 
-func (c *call) listVersions() error {
+func (c *ownHandler) listVersions() error {
 	after := c.query.Get("key-marker")
 	afterVersion := c.query.Get("version-id-marker")
 	if afterVersion != "" && after == "" {
@@ -276,12 +277,12 @@ type listedUpload struct {
 	ChecksumType      string `xml:",omitempty"`
 }
 
-func (c *call) describeUpload(u object.Upload) listedUpload {
+func (c *ownHandler) describeUpload(u object.Upload) listedUpload {
 	return listedUpload{Key: c.echoedKey(), UploadID: u.ID, Initiator: accountOf(u.Initiator), Owner: accountOf(u.Initiator),
 		StorageClass: storageClass, ChecksumAlgorithm: u.Checksum.Algorithm, ChecksumType: u.Checksum.Type}
 }
 
-func (c *call) listUploads() error {
+func (c *ownHandler) listUploads() error {
 	l, err := c.parseListing("max-uploads", c.query.Get("key-marker"))
 	if err != nil {
 		return err
@@ -315,7 +316,7 @@ func (c *call) listUploads() error {
 
 // checkListType refuses a starting point of the other version of ListObjects. Ignoring it
 // would list keys that the client meant to skip, and give it the same page for ever.
-func (c *call) checkListType() error {
+func (c *ownHandler) checkListType() error {
 	var foreign []string
 	switch version := c.query.Get("list-type"); version {
 	case "", "1":
@@ -329,6 +330,20 @@ func (c *call) checkListType() error {
 		if value := c.query.Get(name); value != "" {
 			return apierr.InvalidArgument(name, value, "The parameter belongs to the other version of ListObjects")
 		}
+	}
+	return nil
+}
+
+// awaitListingTurn waits until a listing may be made. The turn lasts until its answer is ready.
+func (c *ownHandler) awaitListingTurn() error {
+	if c.endListing != nil { // it is served again, since its bucket was made anew
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, c.stallLimit*2/3)
+	defer cancel()
+	c.endListing = c.listings.enter(ctx.Done(), c.bucketName, c.query.Get("prefix"))
+	if c.endListing == nil {
+		return object.ErrBusy
 	}
 	return nil
 }

@@ -13,11 +13,8 @@ import (
 	"mayfly/internal/s3api/syntax"
 )
 
-func (c *call) createUpload() (err error) {
-	if c.link != nil {
-		return c.beginLinkedUpload()
-	}
-	u := object.Upload{Key: c.key, Initiator: c.user.Name}
+func (c *ownHandler) createUpload() (err error) {
+	u := object.Upload{Key: c.key, Initiator: c.caller.User.Name}
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
 	}
@@ -65,7 +62,7 @@ func uploadChecksum(name, kind string) (object.Checksum, error) {
 	return object.Checksum{Algorithm: string(algorithm), Type: kind}, err
 }
 
-func (c *call) partNumber() (int, error) {
+func (c *exchange) partNumber() (int, error) {
 	n, err := strconv.Atoi(c.query.Get("partNumber"))
 	if err != nil || n < 1 || n > object.MaxParts {
 		return 0, s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, c.query.Get("partNumber"))
@@ -73,16 +70,10 @@ func (c *call) partNumber() (int, error) {
 	return n, nil
 }
 
-func (c *call) putOrCopyPart() error {
+func (c *ownHandler) putOrCopyPart() error {
 	number, err := c.partNumber()
 	if err != nil {
 		return err
-	}
-	if c.link != nil && c.isCopy() {
-		return c.copyPartToLinked(number)
-	}
-	if c.link != nil {
-		return c.passPart(number)
 	}
 	u, err := c.store.Upload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
 	if err != nil && !c.tookEffectEarlier() { // the upload may have been closed since
@@ -94,7 +85,7 @@ func (c *call) putOrCopyPart() error {
 	return c.putPart(u, number)
 }
 
-func (c *call) putPart(u object.Upload, number int) error {
+func (c *ownHandler) putPart(u object.Upload, number int) error {
 	promise, from, err := c.uploadSource()
 	if err != nil {
 		return err
@@ -117,10 +108,7 @@ func (c *call) putPart(u object.Upload, number int) error {
 	return c.reply(http.StatusOK)
 }
 
-func (c *call) abortUpload() error {
-	if c.link != nil {
-		return c.abortLinked()
-	}
+func (c *ownHandler) abortUpload() error {
 	if err := c.change.Abort(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId")); err != nil {
 		return err
 	}
@@ -159,7 +147,7 @@ func (p *partPage) add(part listedPart) {
 	p.NextPartNumberMarker = part.PartNumber
 }
 
-func (c *call) listParts() error {
+func (c *ownHandler) listParts() error {
 	page, err := newPartPage(c.query.Get("part-number-marker"), c.query.Get("max-parts"))
 	if err != nil {
 		return err

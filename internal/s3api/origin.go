@@ -39,7 +39,7 @@ func (c *call) trackLag(signed int64, arrived time.Time) bool {
 // connection is.
 func (c *call) trackLagOfRefused() {
 	if signed := c.signedAt(); signed > 0 && !c.isRead() {
-		c.trackLag(signed, c.config.Clock.At(c.start))
+		c.trackLag(signed, c.clock.At(c.start))
 	}
 }
 
@@ -47,16 +47,16 @@ func (c *call) trackLagOfRefused() {
 func (c *call) newWrite(client store.Client) *store.Write {
 	var o catalog.Origin
 	if id := c.header("Amz-Sdk-Invocation-Id"); id != "" {
-		o.Call = hashOf(c.user.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
+		o.Call = hashOf(c.caller.User.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
 		o.Attempt = parseAttempt(c.header("Amz-Sdk-Request"))
 	}
 	held, _ := c.repeated()
-	arrived := c.config.Clock.At(c.start).Add(-held)
+	arrived := c.clock.At(c.start).Add(-held)
 	signed := c.signedAt()
 	if signed <= 0 {
 		return c.store.NewWrite(client, o, arrived)
 	}
-	o.Signer = hashOf(c.holder())
+	o.Signer = hashOf(c.caller.Holder())
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))

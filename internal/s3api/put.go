@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 const (
@@ -26,17 +27,14 @@ const (
 	composite  = "COMPOSITE" // a checksum of the parts' checksums
 )
 
-func (c *call) putOrCopyObject() error {
+func (c *ownHandler) putOrCopyObject() error {
 	if _, ok := c.r.Header[copySourceHeader]; ok {
 		return c.copyObject()
 	}
 	return c.putObject()
 }
 
-func (c *call) putObject() error {
-	if c.link != nil {
-		return c.passUpload()
-	}
+func (c *ownHandler) putObject() error {
 	attributes, err := c.attributes()
 	if err != nil {
 		return err
@@ -61,7 +59,7 @@ func (c *call) putObject() error {
 }
 
 // uploadSource returns a body that will be stored, and what was promised of it.
-func (c *call) uploadSource() (payload.Promise, io.Reader, error) {
+func (c *exchange) uploadSource() (payload.Promise, io.Reader, error) {
 	c.ctx = admission.WithSenderClock(c.ctx, &c.body.Clock)
 	p, err := c.promise()
 	switch {
@@ -78,7 +76,7 @@ func (c *call) uploadSource() (payload.Promise, io.Reader, error) {
 
 // measure finds the size of a body in HTTP's own chunks by holding it whole,
 // since the store needs a size before the first byte. Only a small one can be.
-func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
+func (c *exchange) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 	received, err := c.receiveWhole(&c.body, maxUnmeasured+1)
 	p.Size = received.Len()
 	if p.Size > maxUnmeasured {
@@ -89,7 +87,7 @@ func (c *call) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 
 // upload hands bytes to the store, which commits them only if they keep the promise,
 // and are encrypted as the attributes of their object say.
-func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
+func (c *ownHandler) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	c.served.BytesStored = promise.Size
 	body := promise.Open(from)
 	body.Share(c.hashing, &c.md5s, fair.UserOf(c.ctx))
@@ -105,6 +103,7 @@ func (c *call) upload(promise payload.Promise, of object.Attributes, from io.Rea
 	fromAgent := c.header(protocol.AskHeader) != ""
 	return store.Body{
 		Reader: body, Size: promise.Size, Spread: fromAgent, Finish: finish,
-		Encryption: of.Encryption(), UnderKMS: c.config.KMS.InUse(), CheckStored: c.checkBodyKMS,
+		Encryption: of.Encryption(), UnderKMS: c.kms.InUse(),
+		CheckStored: func(blob stripe.Blob) error { return c.kms.RequireBody(c.ctx, blob, c.start) },
 	}, body.Close
 }

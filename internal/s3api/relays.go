@@ -19,7 +19,7 @@ import (
 const referOperation = "ReferRead"
 
 // relayRequest reports whether the agent that asks for some of a ticket's bytes takes part in relays.
-func (c *call) relayRequest(reading *store.Reading, t ticket.Ticket, offset, length int64) (_ relay.Request, offers bool) {
+func (c agentCall) relayRequest(reading *store.Reading, t ticket.Ticket, offset, length int64) (_ relay.Request, offers bool) {
 	offer, offers := relay.ParseOffer(c.header(protocol.OfferHeader))
 	from, err := netip.ParseAddrPort(c.r.RemoteAddr)
 	if !offers || err != nil || offer.Had > offset { // a source's key opens the whole run, so the ticket must cover it
@@ -27,13 +27,13 @@ func (c *call) relayRequest(reading *store.Reading, t ticket.Ticket, offset, len
 	}
 	e := reading.Excerpt(t.Offset+offset-offer.Had, offer.Had+length)
 	return relay.Request{
-		Block: relay.Block{Account: c.user.Name, Zone: c.served.Zone, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
+		Block: relay.Block{Account: c.caller.User.Name, Zone: c.served.Zone, ID: store.IDOf(e.Blobs), Offset: e.Offset, Length: e.Length},
 		From:  from.Addr().Unmap(), Offer: offer, Failed: relay.ParseFailure(c.header(protocol.FailedHeader)), Small: t.Slack == 0,
 	}, true
 }
 
 // refer answers with another agent and the block's hashes, if there is one to name. The block ends at that offset of the reading.
-func (c *call) refer(r relay.Request, reading *store.Reading, end int64, intent store.Intent) (referred bool) {
+func (c agentCall) refer(r relay.Request, reading *store.Reading, end int64, intent store.Intent) (referred bool) {
 	source, hashes := c.relays.Refer(c.ctx, r)
 	if hashes == nil {
 		return false

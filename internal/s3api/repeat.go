@@ -4,42 +4,22 @@ package s3api
 
 import (
 	"errors"
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
-	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
-	"mayfly/internal/s3api/policy"
 )
 
 // mostEarlierTries bounds the commits that one request can ask for. An agent makes fewer tries.
 const mostEarlierTries = 4
 
-// repeated returns how long ago the agent got the request, and the ids of its earlier tries. Both are zero for a first one.
-func (c *call) repeated() (held time.Duration, ids []string) {
-	text, rest, _ := strings.Cut(c.header(protocol.RepeatHeader), " ")
-	milliseconds, _ := strconv.ParseUint(text, 10, 32) // a malformed number counts as 0
-	return time.Duration(milliseconds) * time.Millisecond, strings.Fields(rest)
-}
-
 // recallEarlierTry finds out whether an earlier try of a repeated write has taken effect. Call it before anything else
 // about the change is judged.
-func (c *call) recallEarlierTry(r route) error {
-	if c.link != nil && c.header(protocol.AskHeader) != "" {
-		c.set(protocol.LinkedHeader, "1")
-	}
-	if c.link == nil && c.header(protocol.KindHeader) != "" {
+func (c *ownHandler) recallEarlierTry(r route) error {
+	if c.header(protocol.KindHeader) != "" {
 		c.r.Header.Del(protocol.KindHeader) // a copy may begin again
 		c.sendInterim(protocol.StatusRepeatable, nil)
-	}
-	isRepeat := c.header(protocol.RepeatHeader) != ""
-	if isRepeat && c.link != nil {
-		return fmt.Errorf("%w: a change of a linked bucket cannot be repeated safely", object.ErrUnavailable)
 	}
 	_, texts := c.repeated()
 	var ids []catalog.CommandID
@@ -65,9 +45,8 @@ func (c *call) recallEarlierTry(r route) error {
 // checkMayRecall fails unless the caller may make the change that it says it repeats. A recall adds to the log, which a
 // request that is denied must not do. It cannot wait for the operation's own checks, since the earlier try may have
 // deleted what those look at.
-func (c *call) checkMayRecall(r route) error {
-	deletesNothing := func(p *policy.Policy) bool { return !p.About("DeleteObject").Concerns(c.bucketName) }
-	if c.scope != nil && !c.inScope(r) || r.name == "DeleteObjects" && slices.ContainsFunc(c.scope, deletesNothing) {
+func (c *ownHandler) checkMayRecall(r route) error {
+	if !c.caller.InScope(c.asked(r)) || r.name == "DeleteObjects" && !c.caller.MayDeleteSomething(c.bucketName) {
 		return apierr.AccessDenied()
 	}
 	if r.needs.noBucket {
@@ -76,19 +55,19 @@ func (c *call) checkMayRecall(r route) error {
 	b, err := c.store.Bucket(c.ctx, c.bucketName)
 	gone := errors.Is(err, object.ErrNoSuchBucket)
 	switch {
-	case gone && c.user.Name != "": // nothing says any more whose it was, and this caller could make it
+	case gone && !c.caller.IsStranger(): // nothing says any more whose it was, and this caller could make it
 		return nil
 	case gone:
 		return apierr.AccessDenied()
-	case err != nil || c.controls(b):
+	case err != nil || c.caller.Controls(b):
 		return err
 	case r.needs.ofObject:
-		reading, err := c.resolve(b, c.key, r.needs.permission)
+		reading, err := (&ownSource{call: c.call, name: b.Name, from: b}).resolveFor(c.key, r.needs.permission)
 		if err != nil {
 			return err
 		}
 		return reading.Close()
-	case !c.may(b, b.ACL, r.needs.permission):
+	case !c.caller.May(b, b.ACL, r.needs.permission):
 		return apierr.AccessDenied()
 	}
 	return nil
@@ -96,21 +75,21 @@ func (c *call) checkMayRecall(r route) error {
 
 // serveWithoutBucket refuses a request whose bucket does not exist, unless it is a repeat that must be told what an
 // earlier try did. Such a repeat is served with a reference that matches no bucket, so it can change nothing more.
-func (c *call) serveWithoutBucket(r route) error {
+func (c *ownHandler) serveWithoutBucket(r route) error {
 	_, ids := c.repeated()
 	mayHaveDeleted := len(ids) > 0 && r.name == "DeleteObjects" // which recalls each of its keys by itself
 	if !c.tookEffectEarlier() && !mayHaveDeleted {
 		return object.ErrNoSuchBucket
 	}
-	c.bucket = object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.user.Name}
-	return r.serve(c)
+	c.bucket = object.Bucket{BucketRef: object.BucketRef{Name: c.bucketName}, Owner: c.caller.User.Name}
+	return r.own(c)
 }
 
 func (c *call) tookEffectEarlier() bool { return c.change != nil && c.change.TookEffectEarlier() }
 
 // vouchUnmade tells the agent that no earlier try has taken effect, if that is so. Only then may the agent pass a
 // refusal on to its client. Call it after all earlier tries have been recalled.
-func (c *call) vouchUnmade() {
+func (c *ownHandler) vouchUnmade() {
 	if _, ids := c.repeated(); len(ids) > 0 && !c.tookEffectEarlier() {
 		c.set(protocol.UnmadeHeader, "1")
 	}

@@ -1,26 +1,18 @@
 package s3api
 
 import (
-	"errors"
-	"io"
-	"log/slog"
 	"maps"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/versity/versitygw/s3err"
-
 	"mayfly/internal/cluster/network"
-	"mayfly/internal/cluster/network/connlimit"
-	"mayfly/internal/object"
-	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/syntax"
 )
 
 // begin sends the status line. From here on an error cannot be reported.
-func (c *call) begin(status int) {
+func (c *exchange) begin(status int) {
 	c.served.Status = status
 	c.served.FirstByte = time.Since(c.start)
 	if c.r.ContentLength == 0 && strings.EqualFold(c.header("Expect"), "100-continue") {
@@ -30,7 +22,7 @@ func (c *call) begin(status int) {
 	}
 	if c.body.Err() == nil {
 		// net/http is about to read whatever is left of the body.
-		_ = c.body.Control.SetReadDeadline(time.Now().Add(c.config.StallLimit))
+		_ = c.body.Control.SetReadDeadline(time.Now().Add(c.stallLimit))
 	}
 	if status != http.StatusForbidden { // signatures are judged by this gateway's own clock
 		c.setDate()
@@ -42,9 +34,9 @@ func (c *call) begin(status int) {
 
 // setDate corrects the Date of a gateway whose clock is wrong. A client may quote it in If-Modified-Since,
 // where a time in the future would hide the next version. Or it may sign by it, and then look late to others.
-func (c *call) setDate() {
+func (c *exchange) setDate() {
 	now := time.Now()
-	if date := c.config.Clock.At(now); !date.Equal(now) {
+	if date := c.clock.At(now); !date.Equal(now) {
 		c.set("Date", syntax.HTTPTime(date))
 	}
 }
@@ -70,7 +62,7 @@ func blankControlCharacters(header http.Header) {
 	}
 }
 
-func (c *call) sendInterim(status int, header http.Header) {
+func (c *exchange) sendInterim(status int, header http.Header) {
 	final := c.w.Header().Clone()
 	clear(c.w.Header())
 	maps.Copy(c.w.Header(), header)
@@ -80,13 +72,13 @@ func (c *call) sendInterim(status int, header http.Header) {
 }
 
 // reply answers with a status alone.
-func (c *call) reply(status int) error {
+func (c *exchange) reply(status int) error {
 	c.begin(status)
 	return nil
 }
 
 // replyXML answers 200 with document as the element called root.
-func (c *call) replyXML(root string, document any) error {
+func (c *exchange) replyXML(root string, document any) error {
 	text, err := syntax.EncodeXML(root, document)
 	if err != nil {
 		return err
@@ -95,7 +87,7 @@ func (c *call) replyXML(root string, document any) error {
 }
 
 // send answers with a document. It fails only before the answer has begun.
-func (c *call) send(status int, document []byte) error {
+func (c *exchange) send(status int, document []byte) error {
 	if c.keptAlive {
 		c.releaseDocuments()
 		c.conclude(status, document)
@@ -117,77 +109,4 @@ func (c *call) send(status int, document []byte) error {
 		c.served.BytesOut, _ = body.WriteTo(c.w)
 	}
 	return nil
-}
-
-// smallRemainder is how much of an unwanted body net/http discards by itself.
-const smallRemainder = 256 << 10
-
-// fail answers with S3's form of err.
-func (c *call) fail(err error) {
-	answer := c.explainPrecondition(c.translate(err), err)
-	if c.speaksSTS {
-		answer = asSTSError(answer)
-	}
-	c.served.Code = answer.BaseError().Code
-	if status := answer.StatusCode(); status == http.StatusInternalServerError {
-		c.config.Logger.Error("S3 request failed", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
-	} else if status == http.StatusServiceUnavailable {
-		level := slog.LevelWarn
-		if c.user.Name == "" || errors.Is(err, errShed) {
-			level = slog.LevelDebug // or strangers and floods could crowd out the other lines
-		}
-		c.config.Logger.Log(c.ctx, level, "S3 request refused", "request", c.served.RequestID, "operation", c.served.Operation, "error", err)
-	}
-	if errors.Is(err, object.ErrNoSuchKey) {
-		c.set("x-amz-delete-marker", "false")
-	}
-	if errors.As(err, new(s3err.MalformedAuthError)) {
-		c.set("x-amz-bucket-region", c.config.Region) // lets an SDK correct its region
-	}
-	// Closing a socket with unread input resets it, and a client that sends its
-	// whole body before it reads would never see the answer. So answer first,
-	// for those that do listen, and then read on.
-	// net/http would wait for a small body before it answers. A stranger's may never come.
-	stranger := c.user.Name == ""
-	if stranger {
-		connlimit.Dismiss(c.r) // before the answer, which it may never read
-	}
-	unread := c.body.Err() == nil && (stranger || c.r.ContentLength < 0 || c.r.ContentLength-c.body.Total() > smallRemainder || c.header("Expect") != "")
-	if unread && errors.Is(err, object.ErrBusy) && c.header("Expect") == "" {
-		// This sender does not ask first, so each of its tries costs a body. Keep them few.
-		time.Sleep(time.Until(c.start.Add(c.config.StallLimit / 15)))
-	}
-	if unread {
-		_ = c.body.Control.EnableFullDuplex() // HTTP/1 always can
-	}
-	if unread || c.body.Err() != nil && c.body.Err() != io.EOF {
-		c.set("Connection", "close")
-	}
-	if err := c.send(answer.StatusCode(), errorDocument(answer, c.served.RequestID)); err != nil {
-		c.begin(answer.StatusCode()) // there is room for the status alone
-	}
-	if unread && c.body.Control.Flush() == nil {
-		c.body.Discard(c.drainDeadline())
-	}
-}
-
-// maxErrorDocument bounds what a stranger can make a gateway hold for a client that does not read.
-// See journal/understood-requests.md.
-const maxErrorDocument = 16 << 10
-
-// errorDocument is an error's XML. Many errors quote the request, and escaping can make
-// that several times larger, so a document that is too large keeps only its code.
-func errorDocument(answer s3err.S3Error, requestID string) []byte {
-	if document := answer.XMLBody(requestID, ""); len(document) <= maxErrorDocument {
-		return document
-	}
-	return apierr.New(answer.StatusCode(), answer.BaseError().Code, "The details are too long to repeat.").XMLBody(requestID, "")
-}
-
-// drainDeadline is until when a refused body is read. A stranger gets less of it.
-func (c *call) drainDeadline() time.Time {
-	if c.user.Name == "" {
-		return time.Now().Add(c.config.StallLimit / 3)
-	}
-	return time.Now().Add(10 * c.config.StallLimit)
 }

@@ -26,9 +26,8 @@ type route struct {
 	target      target
 	subresource string // the query parameter that selects it, if any
 	needs       need
-	serve       func(*call) error
-	// inLinked is how a linked bucket serves it. See linked.go.
-	inLinked func(*call, route) error
+	own         func(*ownHandler) error
+	linked      func(*linkedHandler, route) error
 }
 
 func (r route) changes() bool { return r.method != http.MethodGet && r.method != http.MethodHead }
@@ -60,42 +59,42 @@ func routes() []route {
 		noACL   = refusedWith(apierr.NotImplemented("PutObjectAcl on a linked bucket")) // s3cmd sends one after each copy, and fails on any refusal but 501
 	)
 	return append([]route{
-		{"GetObject", get, onObject, "", reader, (*call).getObject, (*call).readLinked},
-		{"HeadObject", head, onObject, "", reader, (*call).headObject, (*call).readLinked},
-		{"GetObjectAttributes", get, onObject, "attributes", reader, (*call).getObjectAttributes, (*call).passAttributes},
-		{"PutObject", put, onObject, "", writer, (*call).putOrCopyObject, passedOn},
-		{"DeleteObject", del, onObject, "", writer, (*call).deleteObject, passedOn},
-		{"DeleteObjects", post, onBucket, "delete", writer, (*call).deleteObjects, alike},
+		{"GetObject", get, onObject, "", reader, (*ownHandler).getObject, (*linkedHandler).getObject},
+		{"HeadObject", head, onObject, "", reader, (*ownHandler).headObject, (*linkedHandler).headObject},
+		{"GetObjectAttributes", get, onObject, "attributes", reader, (*ownHandler).getObjectAttributes, (*linkedHandler).passAttributes},
+		{"PutObject", put, onObject, "", writer, (*ownHandler).putOrCopyObject, passChange((*linkedHandler).putOrCopyObject)},
+		{"DeleteObject", del, onObject, "", writer, (*ownHandler).deleteObject, passChange((*linkedHandler).deleteObject)},
+		{"DeleteObjects", post, onBucket, "delete", writer, (*ownHandler).deleteObjects, (*linkedHandler).deleteObjects},
 
-		{"CreateMultipartUpload", post, onObject, "uploads", writer, (*call).createUpload, passedOn},
-		{"UploadPart", put, onObject, "uploadId", quickWriter, (*call).putOrCopyPart, passedOn},
-		{"CompleteMultipartUpload", post, onObject, "uploadId", writer, (*call).completeUpload, passedOn},
-		{"AbortMultipartUpload", del, onObject, "uploadId", writer, (*call).abortUpload, passedOn},
-		{"ListParts", get, onObject, "uploadId", writer, (*call).listParts, (*call).passRead},
-		{"ListMultipartUploads", get, onBucket, "uploads", lister, (*call).listUploads, (*call).passRead},
+		{"CreateMultipartUpload", post, onObject, "uploads", writer, (*ownHandler).createUpload, passChange((*linkedHandler).createUpload)},
+		{"UploadPart", put, onObject, "uploadId", quickWriter, (*ownHandler).putOrCopyPart, passChange((*linkedHandler).putOrCopyPart)},
+		{"CompleteMultipartUpload", post, onObject, "uploadId", writer, (*ownHandler).completeUpload, passChange((*linkedHandler).completeUpload)},
+		{"AbortMultipartUpload", del, onObject, "uploadId", writer, (*ownHandler).abortUpload, passChange((*linkedHandler).abortUpload)},
+		{"ListParts", get, onObject, "uploadId", writer, (*ownHandler).listParts, (*linkedHandler).passRead},
+		{"ListMultipartUploads", get, onBucket, "uploads", lister, (*ownHandler).listUploads, (*linkedHandler).passRead},
 
-		{"ListObjects", get, onBucket, "", quickLister, (*call).listObjects, (*call).passRead},
-		{"ListObjectVersions", get, onBucket, "versions", quickLister, (*call).listVersions, refusedWith(errLinkedVersions())},
+		{"ListObjects", get, onBucket, "", quickLister, (*ownHandler).listObjects, (*linkedHandler).passRead},
+		{"ListObjectVersions", get, onBucket, "versions", quickLister, (*ownHandler).listVersions, refusedWith(errLinkedVersions())},
 
-		{"GetObjectTagging", get, onObject, "tagging", reader, (*call).getObjectTags, (*call).passRead},
-		{"PutObjectTagging", put, onObject, "tagging", owner, (*call).putObjectTags, passedOn},
-		{"DeleteObjectTagging", del, onObject, "tagging", owner, (*call).deleteObjectTags, passedOn},
-		{"GetObjectAcl", get, onObject, "acl", need{permission: acl.ReadACP, ofObject: true}, (*call).getObjectACL, (*call).passACL},
-		{"PutObjectAcl", put, onObject, "acl", need{permission: acl.WriteACP, ofObject: true}, (*call).putObjectACL, noACL},
+		{"GetObjectTagging", get, onObject, "tagging", reader, (*ownHandler).getObjectTags, (*linkedHandler).passRead},
+		{"PutObjectTagging", put, onObject, "tagging", owner, (*ownHandler).putObjectTags, passChange((*linkedHandler).putObjectTags)},
+		{"DeleteObjectTagging", del, onObject, "tagging", owner, (*ownHandler).deleteObjectTags, passChange((*linkedHandler).deleteObjectTags)},
+		{"GetObjectAcl", get, onObject, "acl", need{permission: acl.ReadACP, ofObject: true}, (*ownHandler).getObjectACL, (*linkedHandler).passACL},
+		{"PutObjectAcl", put, onObject, "acl", need{permission: acl.WriteACP, ofObject: true}, (*ownHandler).putObjectACL, noACL},
 
-		{"ListBuckets", get, onService, "", signedIn, (*call).listBuckets, alike},
-		{"CreateBucket", put, onBucket, "", signedIn, (*call).createBucket, refusedWith(object.ErrBucketOwned)},
-		{"HeadBucket", head, onBucket, "", lister, (*call).headBucket, (*call).passRead},
-		{"DeleteBucket", del, onBucket, "", owner, (*call).deleteBucket, notHere},
-		{"GetBucketLocation", get, onBucket, "location", owner, (*call).getBucketLocation, alike},
-		{"GetBucketTagging", get, onBucket, "tagging", owner, (*call).getBucketTags, (*call).passSetting},
-		{"PutBucketTagging", put, onBucket, "tagging", owner, (*call).putBucketTags, notHere},
-		{"DeleteBucketTagging", del, onBucket, "tagging", owner, (*call).deleteBucketTags, notHere},
-		{"GetBucketAcl", get, onBucket, "acl", need{permission: acl.ReadACP}, (*call).getBucketACL, (*call).passACL},
-		{"PutBucketAcl", put, onBucket, "acl", need{permission: acl.WriteACP}, (*call).putBucketACL, notHere},
-		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*call).getLifecycle, (*call).passSetting},
-		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*call).putLifecycle, notHere},
-		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*call).deleteLifecycle, notHere},
+		{"ListBuckets", get, onService, "", signedIn, (*ownHandler).listBuckets, notHere},
+		{"CreateBucket", put, onBucket, "", signedIn, (*ownHandler).createBucket, refusedWith(object.ErrBucketOwned)},
+		{"HeadBucket", head, onBucket, "", lister, (*ownHandler).headBucket, (*linkedHandler).passRead},
+		{"DeleteBucket", del, onBucket, "", owner, (*ownHandler).deleteBucket, notHere},
+		{"GetBucketLocation", get, onBucket, "location", owner, (*ownHandler).getBucketLocation, (*linkedHandler).tellLocation},
+		{"GetBucketTagging", get, onBucket, "tagging", owner, (*ownHandler).getBucketTags, (*linkedHandler).passSetting},
+		{"PutBucketTagging", put, onBucket, "tagging", owner, (*ownHandler).putBucketTags, notHere},
+		{"DeleteBucketTagging", del, onBucket, "tagging", owner, (*ownHandler).deleteBucketTags, notHere},
+		{"GetBucketAcl", get, onBucket, "acl", need{permission: acl.ReadACP}, (*ownHandler).getBucketACL, (*linkedHandler).passACL},
+		{"PutBucketAcl", put, onBucket, "acl", need{permission: acl.WriteACP}, (*ownHandler).putBucketACL, notHere},
+		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*ownHandler).getLifecycle, (*linkedHandler).passSetting},
+		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*ownHandler).putLifecycle, notHere},
+		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*ownHandler).deleteLifecycle, notHere},
 	}, routesOfAbsentFeatures()...)
 }
 
@@ -136,4 +135,14 @@ func refusePreflight(r *http.Request) error {
 		return s3err.GetAPIError(s3err.ErrMissingCORSOrigin)
 	}
 	return s3err.GetAPIError(s3err.ErrCORSIsNotEnabled)
+}
+
+// need is what an operation asks of a caller who does not control the bucket.
+type need struct {
+	permission acl.Permission // none: only those who control the bucket
+	ofObject   bool           // the object's ACL decides, once the handler has read it
+	noBucket   bool           // any signed request will do
+	// mayCache marks a hot operation that passes the bucket's reference to the
+	// store before it reads the body or answers.
+	mayCache bool
 }

@@ -2,8 +2,8 @@
 //
 // It guarantees that:
 //   - a request reaches the store only if its signer may do it, judged on a
-//     bucket record that is still the current one (access.go), and within the
-//     policies of an expiring key (scope.go), which sts.go issues;
+//     bucket record that is still the current one (own.go), and within the
+//     policies of an expiring key (package access), which package sts issues;
 //   - nothing is committed from a body that differs from what was promised;
 //   - a write is committed only just after its client was seen to be waiting (waiting.go);
 //   - a GET by a bucket's owner costs one catalog read, and its bytes go from
@@ -12,6 +12,14 @@
 //   - a slow client holds no memory that others wait for; one that stalls is dropped
 //     in the end, and one that is refused gets to read why;
 //   - what is not supported, or not understood, answers NotImplemented (understood.go).
+//
+// A request passes through three layers, and each knows only those before it:
+//   - an exchange is the request and its answer on the connection (exchange.go);
+//   - a call adds who signed it and what it names, and call.run is the outline (call.go);
+//   - a handler, which the bucket's kind chooses once, runs the operation (handler.go). ownHandler calls the
+//     store, and linkedHandler passes the request on. routes.go names the method of each for every operation.
+//
+// The calls that only agents make go to agentCall instead of a handler (agents.go).
 //
 // docs/guide/s3-compatibility.md lists the operations.
 package s3api
@@ -30,7 +38,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
@@ -41,14 +48,15 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/relay"
+	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/clientconn"
-	"mayfly/internal/s3api/kmscheck"
+	"mayfly/internal/s3api/kms"
 	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/session"
+	"mayfly/internal/s3api/sts"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/s3api/users"
-	"mayfly/internal/s3api/webidentity"
 	"mayfly/internal/store"
 )
 
@@ -95,7 +103,7 @@ type Config struct {
 	// Without it such ACLs are refused, and those already stored are ignored.
 	AllowPublicACLs bool
 	TLS             *tls.Config // nil serves plain HTTP
-	KMS             KMS         // required
+	KMS             kms.Bucket  // required
 	// DefaultEncryption asks the backing bucket what it applies. If it is nil, no encryption is on offer.
 	DefaultEncryption func(context.Context) (object.Encryption, error)
 	// StallLimit is how long a sender may make no progress; 30 s if zero. A reader may
@@ -151,36 +159,36 @@ func (s Served) IsRead() bool { return s.Operation == "GetObject" || s.Operation
 
 // Server is an S3 endpoint.
 type Server struct {
-	config         Config
-	store          *store.Store
-	users          *users.File
-	routes         []route
-	vocabulary     vocabulary
-	buckets        *lru.Cache[string, object.Bucket] // each as it was last seen
-	documents      *semaphore.Weighted               // bytes of large XML bodies being held
-	replies        *semaphore.Weighted               // and of large answers
-	batchKeys      *semaphore.Weighted               // keys of the batches being deleted
-	listings       *listingTurns
-	scans          sharedScans
-	expensiveBatch sync.Mutex // only one at a time is served
+	config     Config
+	store      *store.Store
+	users      *users.File
+	access     *access.Rules
+	sts        *sts.Service
+	kms        *kms.Guard
+	encryption kms.Offer
+	routes     []route
+	vocabulary vocabulary
+	exchanges  commons
+
 	hashing        payload.Headroom
 	hashPlaces     payload.Headroom
 	md5s           md5lanes.Pool
 	downloads      atomic.Int64 // GETs under way
-	demand         demand
-	drafts         drafts
-	relays         *relay.Home
-	encryption     atomic.Pointer[seenEncryption]
-	ownKMS         *kmscheck.Checker
-	linkedKMS      sync.Map // of those, by bucket
+	expensiveBatch sync.Mutex   // only one at a time is served
 
-	agentKeys *lru.Cache[agentsRights, *session.Session] // see rights.go
+	// For the store's own buckets.
+	buckets   *lru.Cache[string, object.Bucket] // each as it was last seen
+	batchKeys *semaphore.Weighted               // keys of the batches being deleted
+	listings  *listingTurns
+	scans     sharedScans
 
+	// For linked buckets.
 	linkedHeaders linkedHeaders
-	passing       *semaphore.Weighted // requests being passed on to linked buckets
+	passing       *semaphore.Weighted // requests being passed on
 
-	webIdentities webidentity.Verifier
-	webRefusals   rate.Sometimes // strangers cause them, so only some are logged
+	// For agents.
+	demand demand
+	relays *relay.Home
 }
 
 // New checks the configuration and returns a server that is not yet serving.
@@ -205,14 +213,15 @@ func New(config Config) (*Server, error) {
 	shrunk := func(budget float64) int64 { return int64(budget * min(1, scale)) }
 	s := &Server{
 		buckets:    buckets,
-		ownKMS:     kmscheck.New(),
+		access:     access.NewRules(usersFile, config.Sessions, config.AllowPublicACLs),
+		sts:        sts.New(config.Sessions, config.Logger),
+		kms:        kms.NewGuard(config.KMS, config.Clock),
+		encryption: kms.Offer{Default: config.DefaultEncryption},
 		config:     config,
 		store:      config.Store,
 		users:      usersFile,
 		routes:     routes(),
 		vocabulary: newVocabulary(),
-		documents:  semaphore.NewWeighted(max(documentBudget/4, shrunk(documentBudget))),
-		replies:    semaphore.NewWeighted(max(replyBudget/4, shrunk(replyBudget))),
 		batchKeys:  semaphore.NewWeighted(max(batchKeysBudget/4, shrunk(batchKeysBudget))),
 		listings:   newListingTurns(),
 		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
@@ -223,8 +232,15 @@ func New(config Config) (*Server, error) {
 		linkedHeaders: newLinkedHeaders(),
 		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),
 	}
-	s.agentKeys, _ = lru.New[agentsRights, *session.Session](mostAgents)
-	s.webRefusals.Interval = time.Second
+	s.exchanges = commons{
+		stallLimit: config.StallLimit,
+		clock:      config.Clock,
+		memory:     config.Memory,
+		spool:      config.Spool,
+		documents:  semaphore.NewWeighted(max(documentBudget/4, shrunk(documentBudget))),
+		replies:    semaphore.NewWeighted(max(replyBudget/4, shrunk(replyBudget))),
+		drafts:     &drafts{audit: config.Audit},
+	}
 	return s, nil
 }
 
@@ -249,7 +265,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 	cutOff, err := connlimit.Run(ctx, server, l, maxConnections, memory, drainLimit)
-	s.logDrafts()
+	s.exchanges.drafts.logAll()
 	if cutOff {
 		s.config.Logger.Warn("S3 requests were still running at shutdown, and were cut off")
 	}
@@ -257,7 +273,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 }
 
 func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
-	c := s.newCall(w, r)
+	c := s.newCall(s.exchanges.newExchange(w, r))
 	c.draftLine()
 	defer c.leave()
 	defer c.report()

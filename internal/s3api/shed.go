@@ -3,7 +3,6 @@ package s3api
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -20,7 +19,7 @@ var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrS
 
 // enter waits for the request's turn, or answers SlowDown at once.
 func (c *call) enter() error {
-	if c.isAgentCall() {
+	if c.isAgentCall {
 		if c.r.URL.Path != protocol.ResumePath {
 			return nil // an agent must stay in touch with a full gateway
 		}
@@ -36,16 +35,14 @@ func (c *call) enter() error {
 	return nil
 }
 
-func (c *call) isRead() bool { return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead }
-
 // continuesWork reports whether a client's request is a part of work that has begun.
-func (c *call) continuesWork() bool {
+func (c *exchange) continuesWork() bool {
 	return c.query.Has("uploadId") || c.header(protocol.RepeatHeader) != ""
 }
 
 // takeMemory counts the request against the memory limit until leave, or answers SlowDown.
-func (c *call) takeMemory(begun bool) error {
-	memory := c.config.Memory
+func (c *exchange) takeMemory(begun bool) error {
+	memory := c.memory
 	if memory == nil {
 		return nil
 	}
@@ -58,11 +55,11 @@ func (c *call) takeMemory(begun bool) error {
 }
 
 // countTwice doubles the price of a client's request until it ends, or answers SlowDown.
-func (c *call) countTwice() error {
-	if c.counted == nil || c.isAgentCall() { // a resumed read long outlasts its ticket's bytes
+func (c *exchange) countTwice() error {
+	if c.counted == nil || c.isAgentCall { // a resumed read long outlasts its ticket's bytes
 		return nil
 	}
-	memory, user := c.config.Memory, *c.counted
+	memory, user := c.memory, *c.counted
 	if admitted := memory.Enter(user, c.continuesWork()); !admitted {
 		return c.refuseForMemory()
 	}
@@ -70,21 +67,21 @@ func (c *call) countTwice() error {
 	return nil
 }
 
-func (c *call) refuseForMemory() error {
+func (c *exchange) refuseForMemory() error {
 	connlimit.DropStalled(c.r)   // so that the retry finds room
 	c.set("Connection", "close") // which takes memory too
 	return errShed
 }
 
-func (c *call) leave() {
+func (c *exchange) leave() {
 	if c.counted != nil {
-		c.config.Memory.Leave(*c.counted)
+		c.memory.Leave(*c.counted)
 	}
 }
 
 // shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.
 func (c *call) shed(bytes int64, write, begun bool) error {
-	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.user.Name, write, begun) {
+	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.caller.User.Name, write, begun) {
 		return errShed
 	}
 	return nil

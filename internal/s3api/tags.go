@@ -8,7 +8,6 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/apierr"
@@ -23,7 +22,7 @@ type tagging struct {
 type tagSet struct{ Tag []syntax.Tag }
 
 // readTags also returns the document as it came.
-func (c *call) readTags() (_ []syntax.Tag, text []byte, err error) {
+func (c *exchange) readTags() (_ []syntax.Tag, text []byte, err error) {
 	if text, err = c.readDocument(4 * smallDocument); err != nil {
 		return nil, nil, err
 	}
@@ -37,7 +36,7 @@ func (c *call) readTags() (_ []syntax.Tag, text []byte, err error) {
 	return document.TagSet.Tag, text, nil
 }
 
-func (c *call) replyTags(tags map[string]string) error {
+func (c *ownHandler) replyTags(tags map[string]string) error {
 	var set tagSet
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
 		set.Tag = append(set.Tag, syntax.Tag{Key: key, Value: tags[key]})
@@ -47,7 +46,7 @@ func (c *call) replyTags(tags map[string]string) error {
 
 func noTags() object.Settings { return object.Settings{Tags: &map[string]string{}} }
 
-func (c *call) getObjectTags() error {
+func (c *ownHandler) getObjectTags() error {
 	v, err := c.lookUp(acl.Read)
 	if err != nil {
 		return err
@@ -55,14 +54,10 @@ func (c *call) getObjectTags() error {
 	return c.replyTags(v.Tags)
 }
 
-func (c *call) putObjectTags() error {
-	listed, text, err := c.readTags()
+func (c *ownHandler) putObjectTags() error {
+	listed, _, err := c.readTags()
 	if err != nil {
 		return err
-	}
-	if c.link != nil {
-		c.passed.Header = http.Header{"Content-Md5": {contentMD5(text)}} // S3 wants a checksum, and the client's may have come as a trailer
-		return c.relayChange(c.link.Change(c.ctx, c.passed, linked.DocumentBody(text), c.linkedClient()))
 	}
 	tags, err := syntax.TagMap(listed, syntax.MaxObjectTags)
 	if err != nil {
@@ -71,28 +66,25 @@ func (c *call) putObjectTags() error {
 	return c.setObject(object.Condition{}, object.Settings{Tags: &tags}, http.StatusOK)
 }
 
-func (c *call) deleteObjectTags() error {
-	if c.link != nil {
-		return c.relayChange(c.passDocument())
-	}
+func (c *ownHandler) deleteObjectTags() error {
 	return c.setObject(object.Condition{}, noTags(), http.StatusNoContent)
 }
 
-func (c *call) setObject(when object.Condition, s object.Settings, status int) error {
+func (c *ownHandler) setObject(when object.Condition, s object.Settings, status int) error {
 	if err := c.change.SetObject(c.ctx, c.bucket.BucketRef, c.key, when, s); err != nil {
 		return err
 	}
 	return c.reply(status)
 }
 
-func (c *call) getBucketTags() error {
+func (c *ownHandler) getBucketTags() error {
 	if len(c.bucket.Tags) == 0 {
 		return s3err.GetBucketErr(s3err.ErrBucketTaggingNotFound, c.bucketName)
 	}
 	return c.replyTags(c.bucket.Tags)
 }
 
-func (c *call) putBucketTags() error {
+func (c *ownHandler) putBucketTags() error {
 	listed, _, err := c.readTags()
 	if err != nil {
 		return err
@@ -104,4 +96,4 @@ func (c *call) putBucketTags() error {
 	return c.setBucket(object.Settings{Tags: &tags}, http.StatusNoContent)
 }
 
-func (c *call) deleteBucketTags() error { return c.setBucket(noTags(), http.StatusNoContent) }
+func (c *ownHandler) deleteBucketTags() error { return c.setBucket(noTags(), http.StatusNoContent) }

@@ -46,7 +46,7 @@ func (c *call) refuseUnknown(r route) error {
 }
 
 func (c *call) checkHeader(r route, name string, values []string) error {
-	if c.link != nil && r.changes() && len(values) == 1 && c.linkedHeaders.judged.has(name) {
+	if r.changes() && len(values) == 1 && c.handler.judgesHeader(name) {
 		return nil
 	}
 	words := &c.vocabulary

@@ -61,7 +61,8 @@ func TestAllThatTheSDKKnowsIsSorted(t *testing.T) {
 		if slices.Contains(otherServices, name) {
 			continue
 		}
-		c := &call{Server: server, r: r, query: r.URL.Query(), key: strings.TrimPrefix(r.URL.Path, "/")}
+		c := &call{Server: server, exchange: &exchange{r: r, query: r.URL.Query()}, key: strings.TrimPrefix(r.URL.Path, "/")}
+		c.handler = c.handlerFor("")
 		if name != "ListBuckets" {
 			c.bucketName = "bucket"
 		}

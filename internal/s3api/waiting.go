@@ -11,13 +11,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"mayfly/internal/cluster/network"
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/protocol"
-	"mayfly/internal/s3api/apierr"
 )
 
 var (
@@ -25,55 +22,20 @@ var (
 	errNoReply    = errors.New("its agent did not reply")
 )
 
-// writer is a call's client, as the store sees it.
-type writer struct{ *call }
-
-// Allowed implements store.Client.
-func (w writer) Allowed() error {
-	if err := w.checkRights(); err != nil {
-		return err
-	}
-	return w.checkWritable() // the answers to this write's own segments may have revealed a lifecycle rule
-}
-
-// Waiting implements store.Client.
-func (w writer) Waiting(id catalog.CommandID) error {
-	_, earlier := w.repeated()
-	return w.askClient(http.Header{protocol.WriteHeader: {strings.Join(append(earlier, id.String()), " ")}})
-}
-
-func (c *call) checkWaiting() error {
-	if err := (writer{c}).Allowed(); err != nil {
-		return err
-	}
-	return c.askClient(nil)
-}
-
 // askClient reads what is left of the request's body, so only call it once that is no longer needed.
 // An agent is sent the header with the question.
-func (c *call) askClient(header http.Header) error {
+func (c *exchange) askClient(header http.Header) error {
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(header)
 	}
 	if err := c.sendProbe(); err != nil {
 		return err
 	}
-	return network.AwaitAcknowledgement(c.conn.Socket(), c.config.StallLimit/3)
-}
-
-// checkWritable refuses a change that the store's bucket would not keep.
-func (c *call) checkWritable() error {
-	if c.link != nil {
-		return nil
-	}
-	if err := c.config.AllowWrite(); err != nil {
-		return apierr.New(http.StatusServiceUnavailable, "ServiceUnavailable", "Writes are refused, because "+err.Error()+".")
-	}
-	return nil
+	return network.AwaitAcknowledgement(c.conn.Socket(), c.stallLimit/3)
 }
 
 // sendProbe sends something for the client's TCP to acknowledge.
-func (c *call) sendProbe() error {
+func (c *exchange) sendProbe() error {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.keptAlive {
@@ -90,8 +52,8 @@ func (c *call) sendProbe() error {
 
 // finishBody reads the rest of the request's body, which must be done before its client is asked. Some handlers, such
 // as a DELETE's, never read it.
-func (c *call) finishBody() error {
-	c.body.Discard(time.Now().Add(c.config.StallLimit))
+func (c *exchange) finishBody() error {
+	c.body.Discard(time.Now().Add(c.stallLimit))
 	if c.body.Err() != io.EOF {
 		return errors.Join(errUnfinished, c.body.Err())
 	}
@@ -100,7 +62,7 @@ func (c *call) finishBody() error {
 
 // askAgent must not be called again for a request once it has failed, or the late reply to one
 // question could pass for the reply to the next. The store ends a write at that error.
-func (c *call) askAgent(header http.Header) error {
+func (c *exchange) askAgent(header http.Header) error {
 	replied, err := c.sendQuestion(header)
 	if err != nil {
 		return err
@@ -110,12 +72,12 @@ func (c *call) askAgent(header http.Header) error {
 		return nil
 	case <-c.ctx.Done():
 		return network.ErrHungUp
-	case <-time.After(c.config.StallLimit / 3):
+	case <-time.After(c.stallLimit / 3):
 		return errNoReply
 	}
 }
 
-func (c *call) sendQuestion(header http.Header) (replied <-chan struct{}, err error) {
+func (c *exchange) sendQuestion(header http.Header) (replied <-chan struct{}, err error) {
 	c.interim.Lock()
 	defer c.interim.Unlock()
 	if c.keptAlive {

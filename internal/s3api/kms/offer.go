@@ -1,4 +1,4 @@
-package s3api
+package kms
 
 // An answer claims an encryption only if the backing bucket has just reported it, so only the answer to a write does.
 // What a record says may have stopped being true: a move or a restore encrypts the bytes anew. This file decides what a
@@ -6,8 +6,10 @@ package s3api
 // (store.Body.Encryption). See journal/audit-and-encryption.md.
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/object"
@@ -24,9 +26,15 @@ type seenEncryption struct {
 	at time.Time
 }
 
-// settleEncryption returns what the new object will be encrypted with, if its writer asked for any.
-func (c *call) settleEncryption() (object.Encryption, error) {
-	asked := object.Encryption{Algorithm: c.header(object.EncryptionHeader), KeyID: c.header(object.EncryptionKeyHeader)}
+// Offer is the encryption that writers may ask for.
+type Offer struct {
+	// Default asks the backing bucket what it applies. If it is nil, no encryption is on offer.
+	Default func(context.Context) (object.Encryption, error)
+	seen    atomic.Pointer[seenEncryption]
+}
+
+// Settle returns what a new object will be encrypted with, if its writer asked for any.
+func (o *Offer) Settle(ctx context.Context, asked object.Encryption) (object.Encryption, error) {
 	switch {
 	case asked == object.Encryption{}:
 		return asked, nil
@@ -35,10 +43,10 @@ func (c *call) settleEncryption() (object.Encryption, error) {
 	case asked.Algorithm != "AES256" && asked.Algorithm != "aws:kms" && asked.Algorithm != "aws:kms:dsse":
 		return asked, errInvalidEncryption(asked, "The encryption method specified is not supported")
 	}
-	if seen := c.encryption.Load(); seen != nil && time.Since(seen.at) < encryptionMemory && satisfies(seen.Encryption, asked) {
+	if seen := o.seen.Load(); seen != nil && time.Since(seen.at) < encryptionMemory && satisfies(seen.Encryption, asked) {
 		return seen.Encryption, nil
 	}
-	applied, err := c.defaultEncryption()
+	applied, err := o.askBucket(ctx)
 	switch {
 	case err != nil:
 		return asked, err
@@ -51,15 +59,15 @@ func (c *call) settleEncryption() (object.Encryption, error) {
 	return applied, nil
 }
 
-func (c *call) defaultEncryption() (object.Encryption, error) {
-	if c.config.DefaultEncryption == nil {
+func (o *Offer) askBucket(ctx context.Context) (object.Encryption, error) {
+	if o.Default == nil {
 		return object.Encryption{}, nil
 	}
-	applied, err := c.config.DefaultEncryption(c.ctx)
+	applied, err := o.Default(ctx)
 	if err != nil {
 		return applied, fmt.Errorf("%w: asking the bucket for its encryption: %v", object.ErrUnavailable, err)
 	}
-	c.encryption.Store(&seenEncryption{Encryption: applied, at: time.Now()})
+	o.seen.Store(&seenEncryption{Encryption: applied, at: time.Now()})
 	return applied, nil
 }
 
@@ -72,10 +80,4 @@ func satisfies(applied, asked object.Encryption) bool {
 
 func errInvalidEncryption(asked object.Encryption, message string) error {
 	return apierr.InvalidArgument("x-amz-server-side-encryption", asked.Algorithm, message)
-}
-
-func (c *call) setEncryption(a object.Attributes) {
-	e := a.Encryption()
-	c.set("x-amz-server-side-encryption", e.Algorithm)
-	c.set("x-amz-server-side-encryption-aws-kms-key-id", e.KeyID)
 }

@@ -1,4 +1,4 @@
-package kmscheck_test
+package kms_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package kmscheck
+package kms
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package kmscheck_test
+package kms_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/kmscheck"
+	"mayfly/internal/s3api/kms"
 	"mayfly/internal/stripe"
 )
 
@@ -19,7 +19,7 @@ var errSilent = errors.New("no answer")
 
 // bucket answers each question after a trip, with whatever it has last been told to.
 type bucket struct {
-	*kmscheck.Checker
+	*kms.Checker
 	t       *testing.T
 	written time.Time
 	answer  atomic.Pointer[error]
@@ -28,7 +28,7 @@ type bucket struct {
 
 func run(t *testing.T, test func(*bucket)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &bucket{Checker: kmscheck.New(), t: t, written: time.Now()}
+		b := &bucket{Checker: kms.New(), t: t, written: time.Now()}
 		b.answer.Store(new(error))
 		test(b)
 		time.Sleep(time.Minute) // for the questions in the background
@@ -78,9 +78,9 @@ func TestNoReadIsServedOnceAKeyHasBeenDisabledForTheBound(t *testing.T) {
 			time.Sleep(time.Hour)
 			b.demand(1, trip, nil)
 			b.answer.Store(&object.ErrKeyRefused)
-			for disabled := time.Now(); time.Since(disabled) < 3*kmscheck.Bound; {
+			for disabled := time.Now(); time.Since(disabled) < 3*kms.Bound; {
 				time.Sleep(every)
-				if _, err := b.read(1); time.Since(disabled) >= kmscheck.Bound && err != object.ErrKeyRefused {
+				if _, err := b.read(1); time.Since(disabled) >= kms.Bound && err != object.ErrKeyRefused {
 					b.t.Fatalf("%v after the key was disabled, a read gets %v", time.Since(disabled), err)
 				}
 			}

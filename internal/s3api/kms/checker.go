@@ -1,4 +1,5 @@
-// Package kmscheck stops memory from serving bytes whose KMS key has been disabled.
+// Package kms holds writers to the encryption that the bucket applies (Offer), and stops memory
+// from serving bytes whose KMS key has been disabled (Guard).
 //
 // Memory holds plain bytes, and only the bucket can tell whether their key still works. So a read goes ahead
 // only if, within the last Bound, the bucket has stored those bytes or has let this gateway read one of them.
@@ -8,7 +9,7 @@
 // answer stands, since reads from memory must outlast an outage. A write has no such excuse (require.go).
 //
 // See journal/bugs/memory-outlasts-a-disabled-key.md.
-package kmscheck
+package kms
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package kmscheck
+package kms
 
 // Each segment is under the key that was the bucket's default when it arrived, and parts arrive in any order. So no
 // choice of segments can stand for a content until it is known which keys they have. A gateway therefore asks about each

@@ -1,0 +1,67 @@
+package s3api
+
+// This file adds to the answer of a GET what an agent needs in order to fetch its body from any gateway.
+
+import (
+	"strconv"
+	"strings"
+
+	"mayfly/internal/protocol"
+	"mayfly/internal/s3api/access"
+	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/store"
+)
+
+// ticketHolder names the agent that forwarded this GET, if one did.
+func (c *call) ticketHolder() string {
+	if c.config.Agents.Status == nil {
+		return ""
+	}
+	holder := c.header(protocol.HolderHeader)
+	if strings.HasPrefix(holder, access.SessionHolder) {
+		return holder
+	}
+	user, _ := c.caller.Keys.User(holder)
+	return user.AccessKey
+}
+
+// offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
+// it elsewhere. If it reports a plan, the agent fetches the whole body that way. It may instead
+// send the agent elsewhere at once.
+func (c *call) offerTicket(from source, reading *store.Reading, part span) (planned bool, err error) {
+	holder := c.ticketHolder()
+	if holder == "" || part.length <= protocol.SmallBody {
+		return false, nil
+	}
+	excerpt := reading.Excerpt(part.offset, part.length)
+	planned = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
+	if planned {
+		var plan protocol.Plan
+		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
+		c.set(protocol.PlanHeader, plan.String())
+		c.set(protocol.PositionsHeader, plan.EncodePositions())
+		place := protocol.Place{
+			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: holder == c.caller.Holder(),
+		}
+		c.set(protocol.PlaceHeader, place.String())
+	} else if err := c.turnAwayCrowd(excerpt); err != nil {
+		return false, err
+	}
+	origin := c.served.Origin
+	origin.ReadID = c.served.RequestID
+	now := c.clock.Later()
+	return planned, c.issueTicket(ticket.Ticket{
+		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
+		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
+		Grantor: c.caller.Grantor, Listed: c.caller.User.Buckets != nil, Grant: from.grantFor(reading),
+		NamesKMS: reading.Version.Encryption().UsesKMS(),
+	}, holder)
+}
+
+func (c *call) issueTicket(t ticket.Ticket, holder string) error {
+	c.store.Lease(c.agentName(), t.Excerpt, protocol.TicketLife(t.Length))
+	text, err := c.config.Agents.Tickets.Seal(t, holder)
+	c.set(protocol.TicketHeader, text)
+	c.set(protocol.SlackHeader, strconv.FormatInt(t.Slack.Milliseconds(), 10))
+	return err
+}
