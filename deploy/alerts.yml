@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: A catalog member does not answer, or cannot use the bucket.
 
+      - alert: MayflyLifecyclePaused
+        expr: max(mayfly_problem{problem="lifecycle-paused"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No lifecycle rule has run since a restore. Read them with `mayfly lifecycle`, and then resume them.
+
       - alert: MayflyGatewaysApart
         expr: max by (problem) (mayfly_problem{problem=~"gateway-unreachable|gateways-disagree"}) > 0
         for: 5m

@@ -2236,3 +2236,12 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | --- | --- | --- |
 | `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | awaits an independent check |
 | `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | awaits an independent check |
+
+## Nothing is erased that a command did not make
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestAConfigFileIsReadWholeOrRefused` | It demanded that `{"zone": null}` be accepted, which was [the bug](bugs/null-in-a-config-file.md). It now demands a refusal that names the setting and its line | awaits an independent check |
+| `TestAnExportWritesItsPrefixAndThenOnlyWhatHasChanged` | Its second export replaces a file that was edited, so it now passes `--overwrite`. Its assertions are the same. A new test demands that the file stay without the flag | awaits an independent check |
+| the tests of leases in `internal/metadata/gc` | Their gateways had names like `FIRST`, which now count as foreign keys. They have real, random ones. Their assertions are the same | awaits an independent check |
+| `pipeForDisk` in `internal/metadata/member` | The probe has moved under `etcd/`, so the pipe is put there. The two tests that use it are the same | awaits an independent check |

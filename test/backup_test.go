@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backup"
@@ -558,4 +559,44 @@ func BenchmarkExport(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnOpenedBackupExpiresNothingUntilItsRulesAreResumed(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), labtest.Start(t, "--max-instances=0", "--gateways=1", "--profile=brief")
+	o, e := newOperator(t, c, "backup"), gateway(c, 0)
+	e.makeBucket(t)
+	must(t, e.put(ctx, "k", randomBytes(100_000)))
+	o.run("backup --config gateway.json --to backup")
+	s, restored := o.restore(t, "backup")
+	_, err := restored.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: new(bucket), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			ID: new("too-wide"), Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{},
+			Expiration: &types.LifecycleExpiration{Date: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))},
+		}}},
+	})
+	must(t, err)
+	admin := " --admin-url " + s.url(9090)
+	status := func() string { said, _ := o.try("status --json" + admin); return said }
+	exists := func() bool {
+		_, err := restored.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new(bucket), Key: new("k")})
+		_, gone := errors.AsType[*types.NotFound](err)
+		return !gone
+	}
+	labtest.Eventually(t, patience, func() error {
+		if said := status(); !strings.Contains(said, "rules that wait: 1") {
+			return fmt.Errorf("status says %s", said)
+		}
+		return nil
+	})
+	if said := o.run("lifecycle" + admin); !exists() || !strings.Contains(said, "too-wide") || !strings.Contains(said, "paused") {
+		t.Fatalf("the object exists: %v; and the command says %s", exists(), said)
+	}
+	o.run("lifecycle resume" + admin)
+	labtest.Eventually(t, patience, func() error {
+		if said := status(); exists() || strings.Contains(said, "lifecycle-paused") {
+			return fmt.Errorf("the object exists: %v; and status says %s", exists(), said)
+		}
+		return nil
+	})
 }

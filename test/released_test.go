@@ -125,6 +125,9 @@ func expectBackupsToOpen(t *testing.T, release string) {
 			s.client(9000).eventuallyHolds(t, key, data)
 		}
 		held["later"] = later
+		if said, err := u.command("mayfly", "lifecycle --admin-url "+s.url(9090)).CombinedOutput(); !strings.Contains(string(said), "are paused") {
+			t.Errorf("of the lifecycle rules in %q, it says %s: %v", target, said, err)
+		}
 	}
 }
 

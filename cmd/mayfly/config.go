@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/go-json-experiment/json"
@@ -14,15 +17,18 @@ import (
 	"mayfly/internal/base/strictjson"
 )
 
-// configFile maps flag names to values. Unlike kong's own loader it rejects a
-// misspelt or repeated name, and yields to the environment.
-type configFile map[string]jsontext.Value
+// configFile gives flags their values. Unlike kong's own loader it rejects a
+// misspelt or repeated name and a null, and yields to the environment.
+type configFile struct {
+	text   []byte
+	values map[string]jsontext.Value // by the flag's name
+}
 
 func loadConfig(r io.Reader) (kong.Resolver, error) {
 	var file configFile
-	text, err := io.ReadAll(r)
-	if err == nil {
-		err = json.Unmarshal(strictjson.UTF8(text), &file)
+	var err error
+	if file.text, err = io.ReadAll(r); err == nil {
+		err = strictjson.Unmarshal(file.text, &file.values)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("config file: %w", err)
@@ -32,27 +38,39 @@ func loadConfig(r io.Reader) (kong.Resolver, error) {
 
 // Validate accepts the flags of every command, so that one file serves all roles.
 func (f configFile) Validate(app *kong.Application) error {
-	unknown := maps.Clone(f)
+	unknown := maps.Clone(f.values)
 	err := kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {
 			delete(unknown, flag.Name)
 		}
 		return next(nil)
 	})
-	if err == nil && len(unknown) > 0 {
-		err = fmt.Errorf("config file: unknown settings %q", slices.Sorted(maps.Keys(unknown)))
+	if err != nil || len(unknown) == 0 {
+		return err
 	}
-	return err
+	var named []string
+	for _, name := range slices.Sorted(maps.Keys(unknown)) {
+		named = append(named, fmt.Sprintf("%q in line %d", name, strictjson.Line(f.text, name)))
+	}
+	return fmt.Errorf("config file: unknown settings: %s", strings.Join(named, ", "))
 }
 
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, err error) {
-	text, given := f[flag.Name]
+	text, given := f.values[flag.Name]
 	if !given || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
 	if text.Kind() == '0' { // a float64 would round a long number
-		return string(text), nil
+		value = string(text)
+	} else {
+		err = json.Unmarshal(text, &value)
 	}
-	err = json.Unmarshal(text, &value)
-	return value, err
+	if err == nil { // kong parses the value too, but cannot name its line
+		trial := *flag.Value // since Parse marks it as set
+		err = errors.Unwrap(trial.Parse(kong.Scan().PushTyped(value, kong.FlagValueToken), reflect.New(flag.Target.Type()).Elem()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("config file, line %d: %w", strictjson.Line(f.text, flag.Name), err)
+	}
+	return value, nil
 }

@@ -27,6 +27,9 @@ type exportCommand struct {
 	// AcceptPresumed gains the exit status 0 for a store that has died amid writes. It is off because one that is only paused looks the same, and may
 	// yet cancel them. Turn it on if you know that all nodes have ended. See journal/bugs/export-takes-a-silent-store-for-stopped.md.
 	AcceptPresumed bool `help:"Exit with 0 even if the versions of some keys are only presumed, as when the store has died amid their writes."`
+	// Overwrite gains a destination that equals the store, whatever was there. It is off because what it replaces may be somebody's only
+	// copy. Turn it on for a destination that holds nothing else of value. See journal/bugs/commands-erase-what-they-did-not-make.md.
+	Overwrite bool `env:"-" help:"Also replace files and objects that no export has written, or that were changed since."`
 
 	Bucket backing.Flags `embed:""`
 	Target targetFlags   `embed:""`
@@ -37,8 +40,10 @@ func (*exportCommand) Help() string {
 	return `Needs only the right to list and read the bucket of a store or a backup, of any
 format. The store may be running.
 
-Each object becomes DESTINATION/KEY, and replaces what has that name. Every byte is
-checked. Run it again to go on: it skips what it has written. A key that cannot be
+Each object becomes DESTINATION/KEY, and replaces only what an export has written.
+Every byte is checked.
+
+Run it again to go on: it skips what is there already. A key that cannot be
 exported is reported, the rest go on, and the exit status is then 1. So it is if a
 key is written in a version that is only presumed.
 
@@ -89,6 +94,7 @@ func (c *exportCommand) exportToFolder(ctx context.Context, cfg export.Config, d
 	if err != nil {
 		return err
 	}
+	folder.Overwrite = c.Overwrite
 	cfg.Target = folder
 	err = errors.Join(c.export(ctx, cfg, out), folder.Close())
 	if err != nil && isNew {
@@ -114,6 +120,7 @@ func (c *exportCommand) openBucket(ctx context.Context) (export.Target, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the target, bucket %q: %w", name, err)
 	}
+	target.Overwrite = c.Overwrite
 	return target, nil
 }
 

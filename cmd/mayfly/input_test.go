@@ -11,6 +11,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/s3api/users"
 )
 
 // said returns all that a command printed, and whether it failed.
@@ -82,7 +85,16 @@ func TestAConfigFileIsReadWholeOrRefused(t *testing.T) {
 	for _, saved := range asSavedOnWindows("{\n\"log-level\": \"loud\"\n}\n") {
 		expectRefusal(t, "loud", "version", "--config", writeFile(t, saved))
 	}
-	expectOutput(t, "mayfly", "version", "--config", writeFile(t, `{"zone": null}`))
+	for text, want := range map[string]string{
+		"{\n\"function-budget\": null}":    `null within "/function-budget" in line 2`,
+		"{\"domain\": [\"a\",\n\nnull]}":   `null within "/domain/1" in line 3`,
+		"null":                             "null",
+		"{\n\n\"nmae\": 1}":                `"nmae" in line 3`,
+		"{\n\"log-level\": \"loud\"}":      "--log-level: config file, line 2",
+		"{\n\"zone\": \"a\"\n\"name\": 1}": "line 3",
+	} {
+		expectRefusal(t, want, "version", "--config", writeFile(t, text))
+	}
 	expectRefusal(t, "duplicate", "version", "--config", writeFile(t, `{"internal-tls": true, "internal-tls": false}`))
 	expectRefusal(t, "after top-level value", "version", "--config", writeFile(t, `{"region": "a"}, "internal-tls": true}`))
 }
@@ -111,6 +123,13 @@ func TestRestoreSaysWhatTheBucketHolds(t *testing.T) {
 		endpoint, _ := bucketWith(t, keys...)
 		expectRefusal(t, want, "restore", "--backing-bucket=b", "--backing-endpoint", endpoint)
 		expectOutput(t, want, "restore", "--backing-bucket=b", "--backing-endpoint", endpoint, "--accept-loss")
+	}
+	for want, keys := range map[int32][]string{1: nil, 2: {run, mark}} { // the record, and for an old state a pause of its rules
+		endpoint, puts := bucketWith(t, keys...)
+		text, _ := said(t.Context(), "restore", "--backing-bucket=b", "--backing-endpoint", endpoint, "--accept-loss")
+		if puts.Load() != want || strings.Contains(text, "paused") != (want == 2) {
+			t.Errorf("with %q it stores %d objects, and says %q", keys, puts.Load(), text)
+		}
 	}
 	unfinished, puts := bucketWith(t, run)
 	expectRefusal(t, "finish copying it or backing it up", "restore", "--backing-bucket=b", "--backing-endpoint", unfinished, "--accept-loss")
@@ -145,5 +164,19 @@ func TestACatalogThatDoesNotAnswerComesWithWhatToCheck(t *testing.T) {
 	text, _ := said(ctx, "fsck", "--backing-bucket=b", "--backing-endpoint", endpoint, "--etcd", endpoint)
 	if !strings.Contains(text, "--internal-tls") {
 		t.Errorf("it says %q", text)
+	}
+}
+
+func TestAFaultInTheUsersOrLinksFileComesWithItsLine(t *testing.T) {
+	const user, link = `{"name": "a", "access_key": "k", "secret_key": "s"}`, `{"bucket": "b", "readers": ["a"]}`
+	for _, second := range []string{user, `{"name": "b"}`, `{"name": 7}`, `{"name": null}`, `{"name" "b"}`} {
+		if _, err := users.Load(writeFile(t, "[\n"+user+",\n"+second+"]")); !strings.Contains(fmt.Sprint(err), "line 3") {
+			t.Errorf("the user %s: %v", second, err)
+		}
+	}
+	for _, second := range []string{link, `{"bucket": "c"}`, `{"bucket": "c", "users": "a"}`} {
+		if _, err := linked.Load(writeFile(t, "[\n"+link+",\n"+second+"]")); !strings.Contains(fmt.Sprint(err), "line 3") {
+			t.Errorf("the link %s: %v", second, err)
+		}
 	}
 }

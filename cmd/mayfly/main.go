@@ -36,6 +36,7 @@ type commands struct {
 	Warm      warmCommand      `cmd:"" group:"Operate a cluster" help:"Load a prefix into memory ahead of a run."`
 	Evict     evictCommand     `cmd:"" group:"Operate a cluster" help:"Drop a prefix from memory."`
 	Expire    expireCommand    `cmd:"" group:"Operate a cluster" help:"Show what expiring a prefix after some hours would delete, and set that rule."`
+	Lifecycle lifecycleCommand `cmd:"" group:"Operate a cluster" help:"Show the lifecycle rules, and resume them after a restore."`
 	Quota     quotaCommand     `cmd:"" group:"Operate a cluster" help:"Show what each bucket and user stores, and limit that."`
 	Usage     usageCommand     `cmd:"" group:"Operate a cluster" help:"Sum access logs into each user's bytes and estimated dollars."`
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`

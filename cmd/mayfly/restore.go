@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/export"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
 )
 
@@ -34,6 +35,7 @@ An empty bucket becomes a new store. The command copies nothing itself:
   2. Copy the backup into an empty bucket, and let the copy end.
   3. mayfly restore --backing-bucket restored --accept-loss
   4. Start the members and the gateways on that bucket.
+  5. Check the lifecycle rules, which are paused: see mayfly lifecycle --help.
 
 Members that are already waiting go on by themselves. Restart the gateways.`
 }
@@ -50,12 +52,18 @@ func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	bucket := backing.WithRetry(bare)
-	served, err := c.describe(ctx, bucket)
+	served, isNew, err := c.describe(ctx, bucket)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if !c.AcceptLoss {
 		return errors.New("nothing was changed: pass --accept-loss to have the members serve " + served)
+	}
+	if !isNew { // first, since waiting members go on as soon as the restore is recorded
+		if err := gc.PauseLifecycle(ctx, bucket); err != nil {
+			return err
+		}
+		served += ", with its lifecycle rules paused until `mayfly lifecycle resume`"
 	}
 	if err := identity.RecordRestore(ctx, bucket); err != nil {
 		return err
@@ -65,13 +73,13 @@ func (c *restoreCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 // describe says what members would serve. A backup has no id, so that alone would not tell it from an empty bucket.
-func (c *restoreCommand) describe(ctx context.Context, bucket backing.Bucket) (string, error) {
+func (c *restoreCommand) describe(ctx context.Context, bucket backing.Bucket) (_ string, isNew bool, _ error) {
 	store, err := identity.InBucket(ctx, bucket, identity.At(c.Bucket))
 	if err == nil && store.ID == "" {
 		err = export.CheckHasHistory(ctx, bucket)
 	}
 	if errors.Is(err, export.ErrNoStore) {
-		return fmt.Sprintf("a new, empty store, since bucket %q holds neither a store nor a backup", store.Bucket), nil
+		return fmt.Sprintf("a new, empty store, since bucket %q holds neither a store nor a backup", store.Bucket), true, nil
 	}
-	return fmt.Sprintf("the backup or store in %v, as it is", store), err
+	return fmt.Sprintf("the backup or store in %v, as it is", store), false, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,18 +13,18 @@ import (
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/member"
 	"mayfly/internal/metadata/migration"
 	"mayfly/internal/metadata/recovery/rebuild"
 )
-
-func (c *catalogCommand) migrationDir() string { return filepath.Join(c.Dir, "migration") }
 
 // rehearseMigration leaves an old store to its own release if this one could not open it whole. It waits out an outage.
 func (c *catalogCommand) rehearseMigration(ctx context.Context, bucket backing.Bucket, logger *slog.Logger) error {
 	logger.Info("the store has an earlier format, and is checked before it is upgraded")
 	for {
-		err := migration.Rehearse(ctx, bucket, c.migrationDir(), len(c.Bucket.BackingEndpoint) > 0) // AWS is one server
+		err := migration.Rehearse(ctx, bucket, member.NewScratch(c.Dir), len(c.Bucket.BackingEndpoint) > 0) // AWS is one server
 		if err == nil || errors.Is(err, identity.ErrMismatch) || errors.Is(err, rebuild.ErrIncomplete) {
 			return err
 		}
@@ -42,8 +41,10 @@ func (c *catalogCommand) rebuild(ctx context.Context, logger *slog.Logger, into 
 	if err == nil && head == (catalog.Head{}) { // otherwise an earlier call has got beyond this
 		var first errgroup.Group // no backup needs a migration, so at most one of the two has work to do
 		first.Go(func() error { return backup.StopBackups(ctx, history.Insistent{Bucket: bucket}) })
-		first.Go(func() error { return migration.Run(ctx, bucket, c.migrationDir(), epoch, notes...) })
-		err = first.Wait()
+		first.Go(func() error { return migration.Run(ctx, bucket, member.NewScratch(c.Dir), epoch, notes...) })
+		if err = first.Wait(); err == nil {
+			err = gc.PauseLifecycleOfBackup(ctx, history.Insistent{Bucket: bucket})
+		}
 	}
 	if errors.Is(err, rebuild.ErrIncomplete) {
 		return errors.Join(err, into.SetObstacle(ctx, head, err.Error()))

@@ -60,6 +60,7 @@ type Config struct {
 	Examine     func(ctx context.Context, bucket, key string) (health.Platform, error)
 	Residency   residency.Service
 	Quotas      Quotas
+	Lifecycle   Lifecycle
 	HasUser     func(name string) bool
 	Logger      *slog.Logger
 }
@@ -103,6 +104,8 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 	mux.HandleFunc("POST /api/v1/examine", c.examine)
 	mux.HandleFunc("GET "+quotasPath, c.listQuotas)
 	mux.HandleFunc("POST "+quotasPath, c.setQuota)
+	mux.HandleFunc("GET "+lifecyclePath, c.showLifecycle)
+	mux.HandleFunc("POST "+resumePath, c.resumeLifecycle)
 	if c.Lab != nil {
 		mux.Handle("/lab/", http.StripPrefix("/lab", &httputil.ReverseProxy{Rewrite: c.toLab}))
 	}

@@ -504,3 +504,19 @@ func TestABackupWhoseHoldHasRunOutTakesALaterMoment(t *testing.T) {
 		expectOneOf(t, to, s.written)
 	})
 }
+
+func TestABackupDeletesNoForeignObjectInItsTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, target := newSite(t, "a"), backingtest.New()
+		s.backUp(target)
+		foreign := []string{"-applied/notes", "backups/.keep", "checkpoints/.keep", "marks/exam.csv", "salvage-parts/.keep"}
+		for _, key := range foreign {
+			must(t, target.Put(t.Context(), key, backing.AnyEncryption))
+		}
+		s.put("b")
+		s.backUp(target)
+		if gone := slices.DeleteFunc(foreign, func(key string) bool { return slices.Contains(target.Keys(), key) }); len(gone) > 0 {
+			t.Errorf("it has deleted %q", gone)
+		}
+	})
+}

@@ -96,7 +96,7 @@ func discardStrays(ctx context.Context, bucket backing.Bucket) error {
 // discardNotesBeyond deletes the notes that would keep a run's backup from opening. While no later run has begun, they are strays.
 func (t target) discardNotesBeyond(ctx context.Context, m checkpoint.Manifest) error {
 	own := history.Numbered(history.AppliedPrefix, m.Position.Number)
-	notes, err := keysUnder(ctx, t, history.AppliedPrefix, func(key string) bool { return key > own })
+	notes, err := keysUnder(ctx, t, history.AppliedPrefix, func(key string) bool { return key > own && history.IsOwn(key) })
 	if err != nil {
 		return err
 	}

@@ -243,13 +243,15 @@ func (t target) discardEarlier(ctx context.Context, m checkpoint.Manifest) error
 	for prefix, kept := range map[string]uint64{
 		history.ManifestPrefix: m.Position.Number, history.AppliedPrefix: m.Position.Number, identity.BackupPrefix: t.run,
 	} {
-		keys, err := keysUnder(ctx, t, prefix, func(key string) bool { return key < history.Numbered(prefix, kept) })
+		keys, err := keysUnder(ctx, t, prefix, func(key string) bool {
+			return key < history.Numbered(prefix, kept) && (history.IsOwn(key) || isRun(key))
+		})
 		if err != nil {
 			return err
 		}
 		garbage = append(garbage, keys...)
 	}
-	marks, err := keysUnder(ctx, t, history.MarkPrefix, func(key string) bool { return key > copyOfMark(m) }) // they count down
+	marks, err := keysUnder(ctx, t, history.MarkPrefix, func(key string) bool { return key > copyOfMark(m) && history.IsOwn(key) }) // they count down
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ const (
 
 // Bucket is a Target that gives each object the key PREFIX/KEY.
 type Bucket struct {
+	// Overwrite lets it replace objects that no export has written.
+	Overwrite bool
+
 	client       *s3.Client
 	reader       backing.Bucket // the same bucket, whose downloads end if they stall
 	uplink       *backing.Uplink
@@ -61,7 +65,7 @@ func OpenBucket(ctx context.Context, bare backing.Bucket, name, prefix string) (
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
-	return &Bucket{backing.ClientOf(bare), bucket, backing.NewUplink(), name, prefix}, nil
+	return &Bucket{client: backing.ClientOf(bare), reader: bucket, uplink: backing.NewUplink(), name: name, prefix: prefix}, nil
 }
 
 // originOf includes the stamp, which changes with an object's tags too.
@@ -99,20 +103,41 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 		return false, fmt.Errorf(`%w: only S3 itself is trusted with ".", ".." or an empty name in a key`, ErrKey)
 	}
 	found, err := send(ctx, "head", key, func() (*s3.HeadObjectOutput, error) {
-		return b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
+		found, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
+		if answer, is := errors.AsType[*smithyhttp.ResponseError](err); is && answer.HTTPStatusCode() == http.StatusNotFound {
+			return nil, nil
+		}
+		return found, err
 	})
-	if errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotFound) { // it is absent, or we may only write
+	switch {
+	case found == nil && err == nil, errors.Is(err, backing.ErrRejected) && b.Overwrite: // it is absent, or we may only write
 		return false, nil
-	}
-	if err != nil || found.Metadata[originName] != originOf(v) || aws.ToInt64(found.ContentLength) != v.Size {
+	case errors.Is(err, backing.ErrRejected):
+		return false, fmt.Errorf("cannot see what has its name: grant the right to read, or pass --overwrite: %w", err)
+	case err != nil:
 		return false, err
+	}
+	origin, isExported := found.Metadata[originName]
+	if isExported || b.Overwrite {
+		return origin == originOf(v) && b.holds(ctx, key, found, v), ctx.Err()
+	}
+	if b.holds(ctx, key, found, v) {
+		return true, nil
+	}
+	return false, cmp.Or(ctx.Err(), errOccupied)
+}
+
+// holds reports whether an object has a version's bytes.
+func (b *Bucket) holds(ctx context.Context, key string, found *s3.HeadObjectOutput, v object.Version) bool {
+	if aws.ToInt64(found.ContentLength) != v.Size {
+		return false
 	}
 	etag := strings.Trim(aws.ToString(found.ETag), `"`)
 	underKMS := object.Encryption{Algorithm: string(found.ServerSideEncryption)}.UsesKMS()
 	if areHashes := !strings.Contains(etag+v.ETag, "-") && !underKMS; areHashes || etag == v.ETag {
-		return etag == v.ETag, nil
+		return etag == v.ETag
 	}
-	return b.readsAs(ctx, key, v), ctx.Err()
+	return b.readsAs(ctx, key, v)
 }
 
 // readsAs downloads an object whose ETag says nothing, since it is under KMS or in other parts than the version.
@@ -177,7 +202,7 @@ func (w *objectWriter) withAttributes(o *s3.Options) {
 	}
 }
 
-// metadataOf leaves the origin out if there is no room for it. Each export then writes the object again.
+// metadataOf leaves the origin out if there is no room for it. A later version then needs --overwrite.
 func metadataOf(v object.Version) map[string]string {
 	all := map[string]string{}
 	maps.Copy(all, v.Metadata)

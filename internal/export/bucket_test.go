@@ -103,3 +103,26 @@ func TestOtherBytesOfTheSameSizeDoNotPassForAnObjectInParts(t *testing.T) {
 	v.ETag = fmt.Sprintf("%x-2", md5.Sum(append(first[:], second[:]...)))
 	expectHas(t, v, map[[2]string]bool{{"abc", "other-2"}: true, {"abc", "other"}: true, {"abd", "other-2"}: false, {"xbc", "other"}: false})
 }
+
+func TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest(t *testing.T) {
+	v := object.Version{Key: "k", Size: 1, Digest: object.Digest{ETag: "ours"}}
+	for _, c := range []struct {
+		status         int
+		etag           string
+		has, isRefused bool
+	}{{200, "theirs", false, true}, {403, "", false, true}, {200, "ours", true, false}, {404, "", false, false}} {
+		b := plainBucket(t, func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("ETag", `"`+c.etag+`"`)
+			w.Header().Set("Content-Length", "1")
+			w.WriteHeader(c.status)
+			return true
+		})
+		if has, err := b.Has(t.Context(), v); has != c.has || (err != nil) != c.isRefused {
+			t.Errorf("%+v: %v, %v", c, has, err)
+		}
+		b.Overwrite = true
+		if has, err := b.Has(t.Context(), v); has || err != nil {
+			t.Errorf("%+v, with Overwrite: %v, %v", c, has, err)
+		}
+	}
+}

@@ -47,7 +47,7 @@ var errCorrupt = fmt.Errorf("%w: its bytes fail their checksums", ErrKey)
 
 // Target takes the objects of one export, many at once.
 type Target interface {
-	// Has reports whether an earlier export has written this very version.
+	// Has reports whether the version is there already. It, or else Create, fails if the name is taken by what no export has written.
 	Has(ctx context.Context, v object.Version) (bool, error)
 	// HasFolders reports whether the keys a and a/b exclude each other.
 	HasFolders() bool

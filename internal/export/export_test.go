@@ -12,6 +12,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
@@ -32,6 +35,7 @@ func must(t *testing.T, err error) {
 // rig is a store with the bucket "b", and a folder to export to, which is alone in its parent.
 type rig struct {
 	knownDead bool
+	overwrite bool
 	wantedEnd error
 	*storetest.Rig
 	t   *testing.T
@@ -69,6 +73,7 @@ func (r rig) export(prefix string) (_ *Progress, reported []string) {
 	r.t.Helper()
 	folder, err := OpenFolder(r.dir, prefix)
 	must(r.t, err)
+	folder.Overwrite = r.overwrite
 	cfg := Config{Store: r.source, Bucket: "b", Prefix: prefix, Target: folder, Progress: &Progress{}, Report: func(key string, reason error) {
 		if !errors.Is(reason, ErrKey) {
 			r.t.Errorf("%q counts as a failure of the whole export: %v", key, reason)
@@ -117,6 +122,7 @@ func TestAnExportWritesItsPrefixAndThenOnlyWhatHasChanged(t *testing.T) {
 
 	want["p/inline"], _ = r.put("p/inline", 100) // of the same size, and most likely the same second
 	must(t, os.WriteFile(r.dir+"/prefix", make([]byte, 9000), 0o600))
+	r.overwrite = true
 	if p, _ := r.export("p"); p.Written.Load() != 2 || p.Unchanged.Load() != 4 {
 		t.Errorf("the second export wrote %d, and skipped %d", p.Written.Load(), p.Unchanged.Load())
 	}
@@ -246,4 +252,47 @@ func TestAFileThatHasKeptOnlyItsSizeAndDateIsWrittenAgain(t *testing.T) {
 	must(t, errors.Join(os.WriteFile(r.dir+"/k", make([]byte, 100), 0o600), os.Chtimes(r.dir+"/k", dateOf(v), dateOf(v))))
 	r.export("")
 	r.expectFiles(map[string][]byte{"k": data})
+}
+
+func TestAnExportReplacesOnlyWhatAnExportHasWritten(t *testing.T) {
+	r, want, theirs := newRig(t), map[string][]byte{}, []byte("somebody's only copy")
+	r.put("edited", 10)
+	r.put("exported", 10)
+	r.export("")
+	earlier, v := r.put("unmarked", 10) // as an earlier release has written it
+	must(t, errors.Join(os.WriteFile(r.dir+"/unmarked", earlier, 0o600), os.Chtimes(r.dir+"/unmarked", dateOf(v), dateOf(v))))
+	for _, key := range []string{"edited", "exported", "foreign", "same", "unmarked"} {
+		want[key], _ = r.put(key, 20)
+	}
+	want["edited"] = theirs
+	want["foreign"] = theirs
+	for _, key := range []string{"edited", "foreign", "same"} {
+		must(t, os.WriteFile(r.dir+"/"+key, want[key], 0o600))
+	}
+	if p, reported := r.export(""); !slices.Equal(reported, []string{"edited", "foreign"}) || p.Unchanged.Load() != 1 {
+		t.Errorf("reported %q, and skipped %d", reported, p.Unchanged.Load())
+	}
+	r.expectFiles(want)
+}
+
+func TestAFileInPartsIsKnownByItsMarkButNotOneThatCameMeanwhile(t *testing.T) {
+	folder, err := OpenFolder(t.TempDir(), "")
+	must(t, err)
+	defer folder.Close()
+	write := func(key, etag string, meanwhile func()) error {
+		w, err := folder.Create(t.Context(), object.Version{Key: key, Modified: time.Now(), Digest: object.Digest{ETag: etag}})
+		if err != nil {
+			return err
+		}
+		meanwhile()
+		return w.Finish(t.Context())
+	}
+	must(t, write("k", "first-2", func() {}))
+	hasMarks := !errors.Is(unix.Setxattr(folder.root.Name(), markName, nil, 0), errors.ErrUnsupported)
+	if err := write("k", "second-2", func() {}); (err == nil) != hasMarks {
+		t.Errorf("where files take a mark (%v), the next version gives %v", hasMarks, err)
+	}
+	if err := write("new", "first-2", func() { must(t, folder.root.WriteFile("new", []byte("theirs"), 0o600)) }); !errors.Is(err, errOccupied) {
+		t.Errorf("over a file that came meanwhile: %v", err)
+	}
 }

@@ -33,6 +33,9 @@ const mostUnsynced = 1 << 16
 
 // Folder is a Target that gives each object the file DIR/KEY.
 type Folder struct {
+	// Overwrite lets it replace files that no export has written, or that were changed since.
+	Overwrite bool
+
 	root *os.Root
 	// partial holds the files that are being written.
 	partial string
@@ -185,8 +188,11 @@ func (f *Folder) look(v object.Version) (info fs.FileInfo, _ error) {
 // Has implements Target.
 func (f *Folder) Has(ctx context.Context, v object.Version) (bool, error) {
 	info, err := f.look(v)
-	if has := info != nil && (isMarker(v) || info.Size() == v.Size && info.ModTime().Equal(dateOf(v)) && f.readsAs(ctx, v)); !has {
+	if info == nil {
 		return false, err
+	}
+	if !isMarker(v) && (info.Size() != v.Size || !f.readsAs(ctx, v)) {
+		return false, nil
 	}
 	f.placing.Lock()
 	defer f.placing.Unlock()
@@ -213,6 +219,12 @@ func (*Folder) LeastPart(object.Version) int64 { return 1 }
 func (f *Folder) Create(_ context.Context, v object.Version) (Writer, error) {
 	w := &fileWriter{folder: f, version: v, name: path.Join(f.partial, rand.Text())}
 	var err error
+	if w.replaces, err = f.look(v); w.replaces != nil && !isMarker(v) {
+		err = f.checkOwn(v, w.replaces)
+	}
+	if err != nil {
+		return nil, err
+	}
 	w.file, err = f.root.OpenFile(w.name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	return w, err
 }
@@ -222,6 +234,8 @@ type fileWriter struct {
 	version object.Version
 	name    string
 	file    *os.File
+	// replaces is what had the name at the start, and may be replaced. It is nil if nothing had.
+	replaces fs.FileInfo
 }
 
 func (w *fileWriter) Write(_ context.Context, p Part) error {
@@ -245,13 +259,17 @@ func (w *fileWriter) Write(_ context.Context, p Part) error {
 
 // Finish syncs first, or after a loss of power a file could have its name, size and date, and not its bytes.
 func (w *fileWriter) Finish(context.Context) error {
-	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
+	if err := w.file.Sync(); err != nil {
 		return err
 	}
 	if err := w.folder.root.Chtimes(w.name, time.Time{}, dateOf(w.version)); err != nil {
 		return err
 	}
-	return w.folder.place(w.name, w.version)
+	mark(w.file)
+	if err := w.file.Close(); err != nil {
+		return err
+	}
+	return w.folder.place(w.name, w.version, w.replaces)
 }
 
 func (w *fileWriter) Abort(context.Context) {
@@ -260,7 +278,7 @@ func (w *fileWriter) Abort(context.Context) {
 }
 
 // place gives a whole file its name.
-func (f *Folder) place(partial string, v object.Version) error {
+func (f *Folder) place(partial string, v object.Version, replaces fs.FileInfo) error {
 	f.placing.Lock()
 	defer f.placing.Unlock()
 	old, err := f.look(v)
@@ -278,6 +296,9 @@ func (f *Folder) place(partial string, v object.Version) error {
 	}
 	if old != nil && f.isSpeltOtherwise(v.Key, old) {
 		return fmt.Errorf("%w: this file system takes its name for that of another file", ErrKey)
+	}
+	if old != nil && !f.Overwrite && (replaces == nil || markOf(old) != markOf(replaces)) { // somebody has written it meanwhile
+		return errOccupied
 	}
 	return ofName(f.root.Rename(partial, v.Key))
 }

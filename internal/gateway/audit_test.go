@@ -119,3 +119,19 @@ func TestNeitherATornLineNorALargeBatchCostsTheLogAnotherLine(t *testing.T) {
 		t.Errorf("%d of %d lines are whole", whole, count)
 	}
 }
+
+func TestTheAccessLogTakesOverNoOtherFile(t *testing.T) {
+	for text, isALog := range map[string]bool{
+		"": true, "\x00\x00": true, "torn\n" + `{"time":"2027`: true, `{"name": "users"}`: false, "notes\n": false,
+	} {
+		path := filepath.Join(t.TempDir(), "file")
+		writing := os.WriteFile(path, []byte(text), 0o600)
+		file, err := openLogFile(path, 2*smallestLogMiB)
+		if (err == nil) != isALog || writing != nil {
+			t.Errorf("with %q: %v, %v", text, err, writing)
+		}
+		if err == nil {
+			file.Close()
+		}
+	}
+}

@@ -127,6 +127,7 @@ func (g *gateway) observations() health.Observations {
 		},
 	}
 	o.GarbageAwaitsBackup = g.collector.AwaitsBackup()
+	o.LifecyclePaused, o.PausedRules = g.collector.LifecyclePause()
 	o.Catalog.Silence = g.etcd.Silence()
 	o.Catalog.Slow = g.etcd.SlowMembers()
 	if err := g.ready(); err != nil && !g.draining.Load() {

@@ -15,10 +15,26 @@ func openLogFile(path string, limitMiB int) (*lumberjack.Logger, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a file, and rotation would rename it; give - for standard output", path)
 	}
+	if !mayBeALog(path) {
+		return nil, fmt.Errorf("%s is not an access log, and rotation would delete it: name another file", path)
+	}
 	fileMiB := min(max(limitMiB/2, smallestLogMiB), largestLogMiB)
 	file := &lumberjack.Logger{Filename: path, MaxSize: fileMiB, MaxBackups: max(1, limitMiB/fileMiB-1)}
 	_, err := file.Write(endOfTornLine(path)) // which opens it
 	return file, err
+}
+
+// mayBeALog is false of a file that has no line of the log near its start. A loss of power, or logrotate, may have left only zeros there.
+func mayBeALog(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return true // it is new, or cannot be written either
+	}
+	defer file.Close()
+	start, _ := io.ReadAll(io.LimitReader(file, 64<<10))
+	start = bytes.Trim(start, "\x00\n")
+	isOneTornLine := bytes.HasPrefix([]byte(`{"`), start[:min(len(start), 2)]) && !bytes.ContainsAny(start, "}\n")
+	return isOneTornLine || bytes.Contains(start, []byte(`{"time":"`))
 }
 
 // endOfTornLine returns a line break if the file's last writer was killed in mid-line, which would spoil the next.

@@ -126,7 +126,7 @@ func (g *gateway) adminConfig() admin.Config {
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: allMemory{g.keeper, g}}, Logger: g.logger,
 		Ready: g.readyAndQuick, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
-		Quotas: g.store, HasUser: g.s3.Users().HasAccount,
+		Quotas: g.store, Lifecycle: g.collector, HasUser: g.s3.Users().HasAccount,
 	}
 }
 

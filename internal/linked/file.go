@@ -4,6 +4,7 @@ package linked
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"reflect"
 	"slices"
@@ -48,8 +49,25 @@ func Load(file string) (links []Link, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = strictjson.Unmarshal(text, &links)
-	return links, err
+	if err := strictjson.Unmarshal(text, &links); err != nil {
+		return nil, err
+	}
+	for i, l := range links { // New would find these too, but cannot name their lines
+		err := l.check()
+		if slices.ContainsFunc(links[:i], func(earlier Link) bool { return earlier.Bucket == l.Bucket }) {
+			err = errListedTwice
+		}
+		if err != nil {
+			return nil, strictjson.WithLine(text, l.fault(i, err))
+		}
+	}
+	return links, nil
+}
+
+var errListedTwice = errors.New("it is listed twice")
+
+func (l Link) fault(index int, err error) error {
+	return strictjson.EntryError{Index: index, Err: fmt.Errorf("linked bucket %q: %w", l.Bucket, err)}
 }
 
 // ID returns the field that no two entries share.

@@ -114,13 +114,13 @@ func (b *Bucket) CheckPlace() error {
 // replace changes nothing if it fails.
 func (s *Set) replace(ctx context.Context, links []Link) error {
 	var buckets Buckets
-	for _, l := range links {
+	for i, l := range links {
 		if buckets.Find(l.Bucket) != nil {
-			return fmt.Errorf("linked bucket %q: it is listed twice", l.Bucket)
+			return l.fault(i, errListedTwice)
 		}
 		b, err := s.bucketFor(ctx, l)
 		if err != nil {
-			return fmt.Errorf("linked bucket %q: %w", l.Bucket, err)
+			return l.fault(i, err)
 		}
 		buckets = append(buckets, b)
 	}

@@ -25,6 +25,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
+- [Opening a backup could erase the only copy of its objects](opened-backup-expires-its-objects.md)
+- [Commands erased or overwrote files and objects that they had not made](commands-erase-what-they-did-not-make.md)
+- [A null in a config file meant the default, in silence](null-in-a-config-file.md)
 - [A finished backup could be of no use](backup-is-finished-but-does-not-open.md)
 - [A backup, or another store, could be linked for writing](backup-is-linked-for-writing.md)
 - [A store that had lost data replaced the backup that still had it](backup-is-replaced-by-a-store-that-lost-data.md)

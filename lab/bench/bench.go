@@ -18,6 +18,7 @@ import (
 
 	"mayfly/internal/base/bytesize"
 	"mayfly/lab/bench/load"
+	"mayfly/lab/bench/outfile"
 	"mayfly/lab/bench/report"
 )
 
@@ -129,7 +130,7 @@ func saveFile(dir, name string, content func(io.Writer) error) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	file, err := os.Create(filepath.Join(dir, name))
+	file, err := outfile.Create(filepath.Join(dir, name))
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ type Command struct {
 	Scenario string `arg:"" default:"pipelines" help:"One of the scenarios above."`
 
 	Against []string `placeholder:"RIVAL" help:"What to compare with: direct (the bare bucket), no-fleet (Mayfly with no instances), ram, relay, splice, nginx, or none."`
-	Out     string   `placeholder:"DIR" help:"Write SCENARIO.json, .csv (every operation) and .png (the timeline) here."`
+	Out     string   `placeholder:"DIR" help:"Write SCENARIO.json, .csv (every operation) and .png (the timeline) here. Earlier files are kept as NAME.~N~."`
 	// JSON gains a report that a script can read. It is off because people read tables more easily. Turn it on to compare runs. Nothing was
 	// measured, and no journal entry is about it.
 	JSON bool `help:"Print the report as JSON, in place of tables."`

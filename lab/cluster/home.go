@@ -51,7 +51,34 @@ func newKeyPair() keyPair {
 	return keyPair{AccessKey: "MF" + rand.Text()[:18], SecretKey: (rand.Text() + rand.Text())[:40]}
 }
 
+// checkOwn fails if a folder in which no cluster has run holds something that a cluster would erase or overwrite.
+func checkOwn(dir string) error {
+	var drawn secrets
+	if data, err := os.ReadFile(filepath.Join(dir, secretsFile)); err == nil && json.Unmarshal(data, &drawn) == nil && drawn.Cluster != "" {
+		return nil
+	}
+	entries, _ := os.ReadDir(dir) // a new folder has none, and a broken one fails the next step
+	for _, e := range entries {
+		inside, _ := os.ReadDir(filepath.Join(dir, e.Name()))
+		if !replaced.MatchString(e.Name()) || e.IsDir() && len(inside) == 0 || e.Name() == labapi.ClusterFile && describesACluster(dir) {
+			continue
+		}
+		return fmt.Errorf("--dir: no cluster has made %s, and one would replace it: choose another folder", filepath.Join(dir, e.Name()))
+	}
+	return nil
+}
+
+var replaced = regexp.MustCompile(`^((secrets|cluster|linked|subnet)\.json|env\.sh|backing\.panel|tls|copies|catalog-[0-9]+)$`)
+
+func describesACluster(dir string) bool {
+	c, err := labapi.ReadCluster(dir)
+	return err == nil && len(c.S3) > 0
+}
+
 func openHome(dir string) (*home, error) {
+	if err := checkOwn(dir); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o700); err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
 	}

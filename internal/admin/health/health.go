@@ -60,6 +60,9 @@ type Observations struct {
 	// GarbageAwaits names the silent gateways that may still be reading garbage.
 	GarbageAwaits       []string
 	GarbageAwaitsBackup bool
+	// LifecyclePaused is set from a restore until the operator resumes the rules, of which there are PausedRules.
+	LifecyclePaused bool
+	PausedRules     int
 }
 
 // Catalog is the catalog as one gateway sees it.
@@ -173,6 +176,10 @@ func Judge(o Observations) []Problem {
 	l.addIf(len(o.GarbageAwaits) > 0, GarbageAwaitsGateway, "Deleted bytes stay in the bucket and are billed, because a silent gateway may still be reading them: %s",
 		strings.Join(o.GarbageAwaits, ", "))
 	l.addIf(o.GarbageAwaitsBackup, GarbageAwaitsBackup, "Deleted bytes stay in the bucket until a backup has finished")
+	l.addIf(o.LifecyclePaused, LifecyclePaused, "Lifecycle rules are paused since a restore, so nothing expires; rules that wait: %d", o.PausedRules)
+	if o.LifecyclePaused && o.PausedRules == 0 { // nothing is held back so far
+		l[len(l)-1].Severity = Notice
+	}
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 

@@ -10,7 +10,7 @@ const (
 	Critical Severity = "critical"
 	// Warning means that the store is slower, dearer or frailer than it should be.
 	Warning Severity = "warning"
-	// Notice means that the store is mending something by itself.
+	// Notice means that the store is mending something by itself, or that nothing is amiss so far.
 	Notice Severity = "notice"
 )
 
@@ -52,6 +52,7 @@ const (
 	GarbageStays         Kind = "garbage-stays"
 	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
 	GarbageAwaitsBackup  Kind = "garbage-awaits-backup"
+	LifecyclePaused      Kind = "lifecycle-paused"
 	TrafficCrossesZones  Kind = "traffic-crosses-zones"
 	RequestsFailing      Kind = "requests-failing"
 	Recovering           Kind = "recovering"
@@ -63,7 +64,7 @@ func Watched() []Kind {
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, CatalogDamaged, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
 		GatewayUnreachable, GatewaysDisagree,
-		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, RequestsFailing, Recovering,
+		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, LifecyclePaused, RequestsFailing, Recovering,
 	}
 }
 
@@ -147,6 +148,8 @@ func (k Kind) advice() (Severity, string) {
 		return Warning, "Bring that gateway back. If its machine is gone for good, delete the named object from the bucket, or wait six hours."
 	case GarbageAwaitsBackup:
 		return Notice, "Nothing. If the backup was killed, this ends ten minutes later."
+	case LifecyclePaused:
+		return Warning, "Read the rules with `mayfly lifecycle`, and change any that would delete too much. Then run `mayfly lifecycle resume`."
 	case RequestsFailing:
 		return Critical, "Mend any other problem first. If there is none, the gateway's log has each failure, and SlowDown means that it or the bucket is overloaded."
 	case Recovering:

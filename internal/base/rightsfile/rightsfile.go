@@ -118,7 +118,7 @@ func (f *Follower[E]) replace(ctx context.Context, text []byte) error {
 		return err
 	}
 	if err := f.rights.Replace(ctx, entries); err != nil {
-		return err
+		return strictjson.WithLine(text, err)
 	}
 	f.sound = entries
 	f.inForce = &version{text: text, sound: true}

@@ -7,6 +7,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -22,9 +23,14 @@ const (
 	pinCopyTimeout = 2 * time.Second
 )
 
+// pinCopyName tells a copy from whatever else somebody has put beside it.
+var pinCopyName = regexp.MustCompile(`/[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{8}$`)
+
 func listPinCopies(ctx context.Context, bucket backing.Bucket, shard int) (copies []backing.Entry, err error) {
 	err = backing.Walk(ctx, bucket, key(pinFolder, shard)+"/", "", func(e backing.Entry) error {
-		copies = append(copies, e)
+		if pinCopyName.MatchString(e.Key) {
+			copies = append(copies, e)
+		}
 		return nil
 	})
 	return copies, err

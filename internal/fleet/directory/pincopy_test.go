@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 )
 
@@ -140,4 +142,23 @@ func TestTheCopyFollowsAnEarlierReleaseThatEndedAllPins(t *testing.T) {
 		}
 	}, a, b)
 	c.eventually("the bucket has no pins", func() bool { return !c.bucketHasPins() })
+}
+
+func TestAForeignObjectBesideTheCopiesOfThePinsIsLeftAlone(t *testing.T) {
+	c, a, b := pinnedCluster(t)
+	var foreign []string
+	for _, key := range c.bucket.Keys() {
+		if strings.HasPrefix(key, "pins/") {
+			foreign = append(foreign, path.Dir(key)+"/.keep")
+			c.must(c.bucket.Put(t.Context(), path.Dir(key)+"/.keep", backing.AnyEncryption))
+		}
+	}
+	for i := range c.blob.Stripes() {
+		c.must(a.Pin(t.Context(), c.blob.Stripe(i), 0))
+	}
+	c.awaitSaved(a, b)
+	c.eventually("the bucket has no pins", func() bool { return !c.bucketHasPins() })
+	if len(foreign) == 0 || slices.ContainsFunc(foreign, func(key string) bool { return !slices.Contains(c.bucket.Keys(), key) }) {
+		t.Errorf("of %q, the bucket has %q", foreign, c.bucket.Keys())
+	}
 }

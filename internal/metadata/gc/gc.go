@@ -114,6 +114,7 @@ type Collector struct {
 	horizon     horizon
 	lastSweep   lastSweep
 	expiries    map[ruleSet]expiry // the last of each large bucket
+	pause       pauseWatch
 	reservation reservation
 	holes       holes
 	standstill  standstill
@@ -160,6 +161,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		{name: "condemn", run: c.condemnAbandoned, pause: c.scaled(time.Second, 500*time.Millisecond), everywhere: true},
 		{name: "sweep", run: c.sweep, pause: c.scaled(5*time.Minute, 5*time.Second), scans: true},
 		{name: "holes", run: c.findHoles, pause: holesEvery},
+		{name: "pause", run: c.watchPause, pause: time.Second},
 		{name: "expire", run: c.expire, pause: c.scaled(20*time.Second, time.Second)},
 	} {
 		passes.Go(func() { c.repeat(ctx, p) })

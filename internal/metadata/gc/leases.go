@@ -21,6 +21,7 @@ import (
 const (
 	leasePrefix = "leases/"
 	bootLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" // as in rand.Text
+	bootLength  = 26
 	// leaseCheck is how often the leases are looked at, and leaseRest how long they are left after a write.
 	leaseCheck = 100 * time.Millisecond
 	leaseRest  = time.Second
@@ -78,7 +79,7 @@ func (c *Collector) inherit(ctx context.Context, count *contentsInUse, silent []
 	var left []string
 	err := backing.Walk(ctx, c.cfg.Bucket, leasePrefix, "", func(e backing.Entry) error {
 		boot := strings.TrimPrefix(e.Key, leasePrefix)
-		stray := boot == "" || strings.Trim(boot, bootLetters) != ""
+		stray := len(boot) != bootLength || strings.Trim(boot, bootLetters) != ""
 		if stray || boot == c.cfg.Self.Boot || count.answered[boot] || slices.Contains(silent, boot) {
 			return nil
 		}

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
@@ -25,12 +26,13 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 	leases := store.New(store.Config{})
 	leases.Lease("paused", store.Excerpt{Blobs: leased.Blobs}, time.Hour)
 	first := &Collector{cfg: Config{Bucket: r.Backing, Leases: leases}}
-	first.cfg.Self.Boot = "FIRST"
+	first.cfg.Self.Boot = rand.Text()
 	ended, end := context.WithCancel(t.Context())
 	end()
 	first.keepLeasesSaved(ended)
 
-	for _, boot := range []string{"SECOND", "THIRD"} {
+	second, third := rand.Text(), rand.Text()
+	for _, boot := range []string{second, third} {
 		r.collector.cfg.Self.Boot = boot
 		r.collector.cfg.Leases = store.New(store.Config{})
 		r.collector.leaseRecord = leaseRecord{}
@@ -47,7 +49,7 @@ func TestALeaseOutlastsARestartWhileItsAgentIsPaused(t *testing.T) {
 	r.must(err)
 	r.collect()
 	r.expectSegments(0)
-	if slices.Contains(r.Backing.Keys(), leasePrefix+"THIRD") {
+	if slices.Contains(r.Backing.Keys(), leasePrefix+third) {
 		t.Error("a record of no leases is left")
 	}
 }
@@ -56,7 +58,7 @@ func TestLeasesUnderADisabledKeyStopNoCollection(t *testing.T) {
 	r := newRig(t)
 	r.put("k", nil)
 	r.delete("k")
-	r.must(r.Backing.Put(t.Context(), leasePrefix+"ENDED", backing.AnyEncryption, []byte("leases")))
+	r.must(r.Backing.Put(t.Context(), leasePrefix+rand.Text(), backing.AnyEncryption, []byte("leases")))
 	refuse := func(prefixes ...string) {
 		r.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
 			if c.Op == "get" && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }) {

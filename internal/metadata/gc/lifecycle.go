@@ -61,7 +61,7 @@ func expiringPrefixes(rules []object.Rule) []string {
 	return disjoint
 }
 
-// expire applies every bucket's lifecycle rules, and drops the uploads of deleted buckets.
+// expire applies every bucket's lifecycle rules, unless they are paused (pause.go), and drops the uploads of deleted buckets.
 //
 // It works in rounds, in which each set of rules has one short turn. So millions of objects that fall due in one bucket hold up no other.
 func (c *Collector) expire(ctx context.Context) error {
@@ -79,6 +79,9 @@ func (c *Collector) expireRound(ctx context.Context) (unfinished bool, _ error) 
 		return false, err
 	}
 	if err := c.dropAbandoned(ctx, snapshot); err != nil {
+		return false, err
+	}
+	if paused, err := c.isPaused(ctx, snapshot.Head.Opening); paused {
 		return false, err
 	}
 	today := calendar{now: c.cfg.Clock.Earlier(), day: c.scaled(24*time.Hour, time.Second)}

@@ -9,6 +9,7 @@ package gc
 
 import (
 	"context"
+	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -93,7 +94,8 @@ func readRegister(ctx context.Context, bucket backing.Bucket) (all []registratio
 		name, cutOff := strings.CutSuffix(strings.TrimPrefix(e.Key, registerPrefix), cutOffSuffix)
 		boot, escaped, found := strings.Cut(name, "-")
 		peer, malformed := url.QueryUnescape(escaped)
-		if found && malformed == nil {
+		_, _, noAddress := net.SplitHostPort(peer)
+		if found && malformed == nil && noAddress == nil {
 			all = append(all, registration{e.Key, boot, peer, e.Modified, cutOff})
 		}
 		return nil

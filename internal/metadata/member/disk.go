@@ -29,7 +29,7 @@ func (m *Member) watchDisk(ctx context.Context) {
 
 // touchDisk is called only to be timed. Tables that get an error from the disk fail by themselves.
 func (m *Member) touchDisk() {
-	if probe, err := os.OpenFile(filepath.Join(m.cfg.Dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+	if probe, err := os.OpenFile(filepath.Join(m.scratch, "probe"), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = probe.Write([]byte{0})
 		probe.Close()
 	}

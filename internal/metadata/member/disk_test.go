@@ -11,7 +11,12 @@ import (
 
 // pipeForDisk has the first member probe a pipe. Opening that hangs while nobody reads it, as any write to a frozen disk does.
 func (c *cluster) pipeForDisk() string {
-	pipe, probe := filepath.Join(c.dir, "pipe"), filepath.Join(c.nodes[0].Dir, "probe")
+	var probes []string
+	c.await("it has probed its disk", func() bool {
+		probes, _ = filepath.Glob(filepath.Join(c.nodes[0].Dir, "etcd", "*", "probe"))
+		return len(probes) == 1
+	})
+	pipe, probe := filepath.Join(c.dir, "pipe"), probes[0]
 	c.must(syscall.Mkfifo(pipe, 0o600))
 	c.must(os.Link(pipe, probe+".new"))
 	c.must(os.Rename(probe+".new", probe))

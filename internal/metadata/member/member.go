@@ -30,14 +30,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage"
 
@@ -48,7 +45,6 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/cluster/slowness"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/identity/lineage"
 	"mayfly/internal/metadata/member/handover"
@@ -110,6 +106,7 @@ type Config struct {
 type Member struct {
 	cfg         Config
 	boot        string
+	scratch     string // this process's folder for small files
 	files       network.Files
 	polls       *http.Client
 	calls       *rpc.Client
@@ -350,23 +347,4 @@ func (m *Member) retire() {
 	if l != nil {
 		l.stop()
 	}
-}
-
-// dataDir holds one directory for each incarnation.
-func (m *Member) dataDir() string { return filepath.Join(m.cfg.Dir, "etcd") }
-
-// prepareDir locks the directory, and discards what an earlier process left.
-func (m *Member) prepareDir() (unlock func() error, err error) {
-	if err := os.MkdirAll(m.cfg.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := fileutil.TryLockFile(filepath.Join(m.cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("--dir %s is in use: %w", m.cfg.Dir, err)
-	}
-	m.files, err = m.cfg.Network.WriteFiles(filepath.Join(m.cfg.Dir, "tls"))
-	if err := errors.Join(err, os.RemoveAll(m.dataDir()), tables.CheckDir(m.cfg.Dir)); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock.Close, nil
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
+
+	"mayfly/internal/base/strictjson"
 )
 
 // knownActions are those that a pattern must match one of, so that a misspelt Deny is refused
@@ -71,6 +73,9 @@ func decode(text []byte, into any) error {
 func Parse(text string) (*Policy, error) {
 	var document documentJSON
 	if err := decode([]byte(text), &document); err != nil {
+		return nil, err
+	}
+	if err := strictjson.Unmarshal([]byte(text), new(any)); err != nil { // a null for a Condition would lift it
 		return nil, err
 	}
 	if !slices.Contains([]string{"", "2008-10-17", "2012-10-17"}, document.Version) {

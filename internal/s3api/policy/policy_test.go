@@ -34,6 +34,7 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 		of(all + `, "NotResource": "*"`),
 		of(all + `, "NotAction": []`),
 		of(all + `, "Principal": "*"`),
+		of(all + `, "Condition": null`),
 		of(all + `, "Condition": {"IpAddress": {"aws:SourceIp": "10.0.0.0/8"}}`),
 		of(all + `, "Condition": {"StringLike": {"aws:UserAgent": "a"}}`),
 		of(all + `, "Condition": {"ForAllValues:StringLike": {"s3:prefix": "a"}}`),

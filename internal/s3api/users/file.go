@@ -28,7 +28,7 @@ func Load(path string) ([]User, error) {
 		_, err = firstKeyring(users)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("users file %s: %w", path, err)
+		return nil, fmt.Errorf("users file %s: %w", path, strictjson.WithLine(text, err))
 	}
 	return users, nil
 }

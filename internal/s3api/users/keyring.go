@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"mayfly/internal/base/strictjson"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/webidentity"
 	"mayfly/internal/stripe"
@@ -118,26 +119,8 @@ func (k *Keyring) RoleTrusting(token string, wanted Role) Role {
 func newKeyring(users []User) (*Keyring, error) {
 	k := &Keyring{users: map[string]User{}, weights: map[string]float64{}, tenants: map[stripe.Tenant]string{}, roles: map[string]Grantor{}, grantors: map[Fingerprint]Grantor{}}
 	for i, u := range users {
-		_, taken := k.users[u.AccessKey]
-		switch {
-		case u.Name == "" || u.AccessKey == "" || u.SecretKey == "":
-			return nil, fmt.Errorf("user %d needs a name, an access_key and a secret_key", i+1)
-		case strings.ContainsAny(u.AccessKey, "/:,= "):
-			return nil, fmt.Errorf("user %q: an access key cannot hold a space or any of / : , =", u.Name)
-		case taken:
-			return nil, fmt.Errorf("user %q: the access key is already taken", u.Name)
-		case u.Buckets != nil && len(u.Buckets) == 0:
-			return nil, fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
-		}
-		k.users[u.AccessKey] = u
-		if err := k.addWeight(u); err != nil {
-			return nil, fmt.Errorf("user %q: %w", u.Name, err)
-		}
-		k.grantors[u.Fingerprint()] = Grantor{Fingerprint: u.Fingerprint(), User: u}
-		for _, r := range u.Roles {
-			if err := k.addRole(u, r); err != nil {
-				return nil, fmt.Errorf("user %q, role %q: %w", u.Name, r.Name, err)
-			}
+		if err := k.add(i, u); err != nil {
+			return nil, strictjson.EntryError{Index: i, Err: err}
 		}
 	}
 	for _, u := range users {
@@ -145,6 +128,31 @@ func newKeyring(users []User) (*Keyring, error) {
 		k.tenants[stripe.TenantOf(u.Name)] = u.Name
 	}
 	return k, nil
+}
+
+func (k *Keyring) add(i int, u User) error {
+	_, taken := k.users[u.AccessKey]
+	switch {
+	case u.Name == "" || u.AccessKey == "" || u.SecretKey == "":
+		return fmt.Errorf("user %d needs a name, an access_key and a secret_key", i+1)
+	case strings.ContainsAny(u.AccessKey, "/:,= "):
+		return fmt.Errorf("user %q: an access key cannot hold a space or any of / : , =", u.Name)
+	case taken:
+		return fmt.Errorf("user %q: the access key is already taken", u.Name)
+	case u.Buckets != nil && len(u.Buckets) == 0:
+		return fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
+	}
+	k.users[u.AccessKey] = u
+	if err := k.addWeight(u); err != nil {
+		return fmt.Errorf("user %q: %w", u.Name, err)
+	}
+	k.grantors[u.Fingerprint()] = Grantor{Fingerprint: u.Fingerprint(), User: u}
+	for _, r := range u.Roles {
+		if err := k.addRole(u, r); err != nil {
+			return fmt.Errorf("user %q, role %q: %w", u.Name, r.Name, err)
+		}
+	}
+	return nil
 }
 
 func (k *Keyring) addWeight(u User) error {

@@ -202,6 +202,13 @@ func (m machine) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := os.Lstat(m.path("node.log")); err != nil { // no node has run here
+		for _, name := range []string{"users.json", "pid"} {
+			if _, err := os.Lstat(m.path(name)); err == nil {
+				return fmt.Errorf("%s would be overwritten: give --dir a folder of its own", m.path(name))
+			}
+		}
+	}
 	users, err := json.Marshal([]map[string]string{{"name": "peak", "access_key": m.AccessKey, "secret_key": m.SecretKey}})
 	if err := errors.Join(err, m.stop(), os.MkdirAll(m.Dir, 0o700), os.WriteFile(m.path("users.json"), users, 0o600)); err != nil {
 		return err

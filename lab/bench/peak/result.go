@@ -3,6 +3,7 @@ package peak
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/lab/bench/outfile"
 	"mayfly/lab/bench/peak/traffic"
 )
 
@@ -38,7 +40,12 @@ func (r result) save(file string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(file, text, 0o644)
+	out, err := outfile.Create(file)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(text)
+	return errors.Join(err, out.Close())
 }
 
 func readResult(file string) (r result, err error) {

@@ -23,6 +23,9 @@ func Open[T any](path string) (*T, error) {
 
 	// Every opener sets the same size, so racing openers cannot hurt each other.
 	size := int(unsafe.Sizeof(*new(T)))
+	if info, err := file.Stat(); err == nil && info.Size() != 0 && info.Size() != int64(size) {
+		return nil, fmt.Errorf("%s is not a file of these counters, and would be overwritten: remove it, or name another", path)
+	}
 	if err := file.Truncate(int64(size)); err != nil {
 		return nil, err
 	}

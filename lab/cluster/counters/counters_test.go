@@ -1,6 +1,7 @@
 package counters_test
 
 import (
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -33,5 +34,13 @@ func TestCountsAreSharedAndOutliveTheirWriter(t *testing.T) {
 	}
 	if later := open(t, path); later.Bytes.Load() != 7 || later.Requests.Load() != 0 {
 		t.Fatalf("reopened: %d bytes and %d requests, want 7 and 0", later.Bytes.Load(), later.Requests.Load())
+	}
+}
+
+func TestAnotherFileIsNotTakenForCounters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "notes")
+	writing := os.WriteFile(path, []byte("somebody's only copy"), 0o600)
+	if _, err := counters.Open[tally](path); err == nil || writing != nil {
+		t.Error(err, writing)
 	}
 }

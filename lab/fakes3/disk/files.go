@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -109,11 +110,14 @@ func (f *files) sync(file *os.File, number int64) error {
 	return err
 }
 
+// bodyName tells a body from whatever else somebody keeps in the folder.
+var bodyName = regexp.MustCompile(`^[A-Z2-7]{10}-[0-9]+$`)
+
 // sweep removes the files of earlier boots that are not named.
 func (f *files) sweep(named map[string]bool) {
 	entries, _ := os.ReadDir(f.dir.Name()) // what is missed now is swept at the next boot
 	for _, entry := range entries {
-		if name := entry.Name(); !named[name] && !strings.HasPrefix(name, f.boot) {
+		if name := entry.Name(); bodyName.MatchString(name) && !named[name] && !strings.HasPrefix(name, f.boot) {
 			os.Remove(f.path(name))
 		}
 	}

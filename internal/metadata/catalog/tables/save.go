@@ -201,11 +201,10 @@ func checkManifest(data []byte) error {
 	}
 }
 
-// CheckDir fails unless tables can be frozen under dir. Without hard links, Pebble would copy them all for each
+// CheckDir fails unless tables can be frozen under dir, which is new. Without hard links, Pebble would copy them all for each
 // checkpoint, and could not copy those that have yet to be downloaded.
 func CheckDir(dir string) error {
 	file, link := filepath.Join(dir, "link-test"), filepath.Join(dir, "link-test.2")
-	_ = os.Remove(link) // which a process that was killed here has left
 	defer os.Remove(file)
 	defer os.Remove(link)
 	if err := os.WriteFile(file, nil, 0o600); err != nil {

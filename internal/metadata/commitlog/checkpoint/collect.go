@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"regexp"
 
 	"mayfly/internal/backing"
 )
@@ -29,7 +30,7 @@ func (m Manifest) Garbage(ctx context.Context, bucket backing.Bucket) (keys []st
 	for _, prefix := range []string{PartPrefix, SalvagePrefix} {
 		end := numbered(prefix, m.Position.Number)
 		err := backing.Walk(ctx, bucket, prefix, "", func(e backing.Entry) error {
-			if table, _ := path.Split(e.Key); e.Key < end && !needed[table] {
+			if table, _ := path.Split(e.Key); e.Key < end && !needed[table] && ownPart.MatchString(e.Key) {
 				keys = append(keys, e.Key)
 			}
 			return nil
@@ -40,6 +41,9 @@ func (m Manifest) Garbage(ctx context.Context, bucket backing.Bucket) (keys []st
 	}
 	return keys, nil
 }
+
+// ownPart matches the tokens and all in the folders of checkpoints, also those of earlier formats. Any other key is somebody else's.
+var ownPart = regexp.MustCompile(`^[a-z-]+/[0-9]{20}/[A-Z2-7]+($|/)`)
 
 // needed is rule 2. It returns the prefixes of tables. If they are not known, a later checkpoint's collector will know.
 func (m Manifest) needed(ctx context.Context, bucket backing.Bucket) (needed map[string]bool, known bool, err error) {

@@ -12,6 +12,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -63,4 +64,14 @@ func NumberIn(key, prefix string) (uint64, bool) {
 		return number, ok && (rest == "" || rest == checkpoint.CopySuffix)
 	}
 	return number, ok && rest == ""
+}
+
+// IsOwn reports whether a key has exactly the form of an entry, a mark, a start or a piece of a checkpoint. No other may be deleted in their name.
+func IsOwn(key string) bool {
+	if _, isMark := NumberOfMark(key); isMark {
+		return true
+	}
+	folder, _, _ := strings.Cut(key, "/")
+	_, numbered := NumberIn(key, folder+"/")
+	return numbered && slices.Contains([]string{LogPrefix, CopyPrefix, StartPrefix, ManifestPrefix, PartPrefix, SalvagePrefix, AppliedPrefix}, folder+"/")
 }

@@ -166,7 +166,7 @@ func deleteSlowly(ctx context.Context, bucket backing.Bucket, keys []string) err
 	return nil
 }
 
-// deleteRange deletes the keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.
+// deleteRange deletes the log's own keys under prefix that lie strictly between after and end. Those that are spared are emptied instead.
 func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end string, spared map[string]bool) error {
 	for entries, err := range backing.Pages(ctx, bucket, prefix, after) {
 		if err != nil {
@@ -176,7 +176,7 @@ func deleteRange(ctx context.Context, bucket backing.Bucket, prefix, after, end 
 		for _, e := range entries {
 			after = e.Key
 			switch {
-			case e.Key >= end:
+			case e.Key >= end, !history.IsOwn(e.Key):
 			case !spared[e.Key]:
 				keys = append(keys, e.Key)
 			case e.Size > 0:

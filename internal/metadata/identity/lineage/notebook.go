@@ -35,6 +35,7 @@ import (
 
 const (
 	latestSuffix = ".latest"
+	draftSuffix  = ".new"
 	// slotSize keeps the slots on different pages, and holds a note that lists a thousand restores.
 	slotSize = 64 << 10
 )
@@ -77,6 +78,18 @@ func NewNotebook(dir string) *Notebook {
 		path: filepath.Join(dir, "history"), saved: new(Note), Begun: make(chan struct{}, 1),
 		syncing: make(chan struct{}, 1), SyncFile: fileutil.Fdatasync,
 	}
+}
+
+// CheckOwn fails if a file that the notebook would overwrite holds anything but a note.
+func (b *Notebook) CheckOwn() error {
+	for _, path := range []string{b.path, b.path + draftSuffix, b.path + latestSuffix} {
+		info, err := os.Lstat(path)
+		if err != nil || info.Size() == 0 || readFile(path, new(Note)) == nil || readLatest(path).Write > 0 {
+			continue
+		}
+		return fmt.Errorf("%s is not a member's note, and would be overwritten", path)
+	}
+	return nil
 }
 
 // Open takes up the note that an earlier process has left. A damaged one counts as none.
@@ -273,7 +286,7 @@ func (b *Notebook) Save() error {
 	if note == nil || note == saved {
 		return failure
 	}
-	draft := b.path + ".new"
+	draft := b.path + draftSuffix
 	if err := ioutil.WriteAndSyncFile(draft, marshal(note), 0o600); err != nil {
 		return err
 	}

@@ -181,7 +181,7 @@ func (w *Watch) Try(ctx context.Context) error {
 func (w *Watch) tidy(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, othersLimit)
 	defer cancel()
-	_ = w.Delete(ctx, folders()[0]+trialName, folders()[1]+trialName) // or else the next trial or truncation does
+	_ = w.Delete(ctx, folders()[0]+trialName, folders()[1]+trialName) // or else the next trial does
 }
 
 // firstToPass begins n trials, so far apart, and returns the number of the first that passes within limit.

@@ -1,0 +1,72 @@
+package gc
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/metadata/commitlog/history"
+	"mayfly/internal/object"
+)
+
+func TestNoRuleRunsUntilThePauseIsEnded(t *testing.T) {
+	r := newRig(t)
+	r.put("k", nil)
+	r.setRules(object.Rule{ExpireOn: time.Unix(1, 0)}, object.Rule{ExpireAfterDays: 1, Disabled: true})
+	r.must(PauseLifecycle(t.Context(), r.Backing))
+	r.must(PauseLifecycle(t.Context(), r.Backing)) // as a second restore does
+
+	r.collector.cfg.Bucket = backingtest.New()
+	if r.collector.expire(t.Context()) == nil {
+		t.Error("an empty server is believed")
+	}
+	r.collector.cfg.Bucket = r.Backing
+	r.expire()
+	r.expectKeys("k")
+	if paused, rules := r.collector.LifecyclePause(); !paused || rules != 1 {
+		t.Errorf("paused is %v, for %d rules", paused, rules)
+	}
+
+	r.must(New(Config{Catalog: r.Catalog, Bucket: r.Backing, Server: rpc.NewServer(secret)}).ResumeLifecycle(t.Context())) // on another gateway
+	r.expire()
+	r.expectKeys()
+	if paused, _ := r.collector.LifecyclePause(); paused {
+		t.Error("the pause is still shown")
+	}
+}
+
+func TestOnlyTheFirstOpeningOfABackupPauses(t *testing.T) {
+	checkpoint, start := history.Numbered(history.ManifestPrefix, 7), history.Numbered(history.StartPrefix, 8)
+	for _, c := range []struct {
+		keys   []string
+		pauses bool
+	}{{nil, false}, {[]string{checkpoint}, true}, {[]string{checkpoint, start}, false}} {
+		bucket := backingtest.New()
+		for _, key := range c.keys {
+			if err := bucket.Put(t.Context(), key, backing.AnyEncryption, []byte("{}")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := PauseLifecycleOfBackup(t.Context(), bucket); err != nil || (len(bucket.Keys()) > len(c.keys)) != c.pauses {
+			t.Errorf("%q has become %q: %v", c.keys, bucket.Keys(), err)
+		}
+	}
+}
+
+func TestTheCollectorDeletesNoForeignObject(t *testing.T) {
+	r := newRig(t)
+	foreign := []string{"gateways/site-plan.pdf", "leases/README"}
+	for _, key := range foreign {
+		r.must(r.Backing.Put(t.Context(), key, backing.AnyEncryption))
+	}
+	r.put("k", nil)
+	r.delete("k")
+	r.collect()
+	r.expectSegments(0) // nor does it wait for a gateway of that name
+	if gone := slices.DeleteFunc(foreign, func(key string) bool { return slices.Contains(r.Backing.Keys(), key) }); len(gone) > 0 {
+		t.Errorf("it has deleted %q", gone)
+	}
+}
