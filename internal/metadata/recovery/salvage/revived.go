@@ -134,10 +134,15 @@ func (r *salvager) divideClaimed(ctx context.Context, bucket backing.Bucket, lef
 		err = r.catalog.Versions(ctx, name, "", func(v object.Version) error {
 			record := catalog.VersionRecord(name, v)
 			found, _, err := certain.Get(ctx, record.Key)
-			if err == nil && slices.Equal(found[0], record.Value) {
-				begins = min(begins, max(v.Stamp, recorded))
+			if err != nil || found[0] == nil {
+				return err
 			}
-			return err
+			return catalog.AsVersions(name, func(stored object.Version) error { // whose record may be of an earlier format
+				if slices.Equal(catalog.VersionRecord(name, stored).Value, record.Value) {
+					begins = min(begins, max(v.Stamp, recorded))
+				}
+				return nil
+			})(catalog.Pair{Key: record.Key, Value: found[0]})
 		})
 		if err != nil {
 			return err

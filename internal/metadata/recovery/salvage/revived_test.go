@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/commitlog/checkpoint"
 	"mayfly/internal/metadata/recovery/salvage"
+	"mayfly/internal/object"
 )
 
 // layers makes a checkpoint as a member does, of tables that each hold the changes since the one before.
@@ -20,6 +22,8 @@ type layers struct {
 	stored   *backingtest.Fake
 	manifest checkpoint.Manifest
 	records  map[string]string
+	// formatSeven gives the versions the records that format 7 wrote.
+	formatSeven bool
 }
 
 func newLayers(t *testing.T) *layers {
@@ -34,6 +38,12 @@ func (l *layers) flush() string {
 	var changes catalog.Batch
 	now := map[string]string{}
 	must(l.t, snapshot.Records(ctx, func(p catalog.Pair) error {
+		if l.formatSeven && catalog.VersionRecords("a", "").Contains(p.Key) {
+			must(l.t, catalog.AsVersions("a", func(v object.Version) error {
+				p.Value = recordOfFormatSeven(v)
+				return nil
+			})(p))
+		}
 		if now[p.Key] = string(p.Value); l.records[p.Key] != now[p.Key] {
 			changes.Writes = append(changes.Writes, p)
 		}
@@ -50,6 +60,13 @@ func (l *layers) flush() string {
 	l.manifest, err = kv.SaveAs(ctx, l.stored, checkpoint.New(checkpoint.PartPrefix, l.head.Position), l.manifest.Tables)
 	must(l.t, errors.Join(err, kv.Close()))
 	return l.manifest.Tables[len(l.manifest.Tables)-1].Prefix
+}
+
+// recordOfFormatSeven keeps only a version's stamp and ETag.
+func recordOfFormatSeven(v object.Version) []byte {
+	const emptyFields = 12 // from the ETag's suffix to the parts
+	start := binary.AppendUvarint(append([]byte{1}, v.Content[:]...), 2*v.Stamp)
+	return slices.Concat(start, []byte{0, 0, byte(4 * len(v.ETag))}, []byte(v.ETag), make([]byte, emptyFields))
 }
 
 func (l *layers) create(owner string) {
@@ -109,8 +126,9 @@ func TestALostTableGivesNobodyWhatAnotherHadUnderTheSameName(t *testing.T) {
 }
 
 // handOver returns the table in which a name has changed hands. Each owner has put one object, of the same size.
-func handOver(t *testing.T) (*layers, string) {
-	l := newLayers(t)
+func handOver(t *testing.T) (*layers, string) { return handOverIn(newLayers(t)) }
+
+func handOverIn(l *layers) (*layers, string) {
 	l.create("former")
 	l.commit("old", l.put("old"))
 	l.flush()
@@ -163,6 +181,15 @@ func TestAnOpenIntentDoesNotGiveUncertainObjectsToTheFormerOwner(t *testing.T) {
 	must(t, err)
 	l.head = applied.Head
 	l.flush()
+	if got := l.holders(lost, "heir"); got["old"] != "operator" || got["new"] != "heir" {
+		t.Errorf("the keys have gone to %v", got)
+	}
+}
+
+func TestAVersionOfFormatSevenThatIsCertainlyTheHeirsGoesToTheHeir(t *testing.T) {
+	l := newLayers(t)
+	l.formatSeven = true
+	l, lost := handOverIn(l)
 	if got := l.holders(lost, "heir"); got["old"] != "operator" || got["new"] != "heir" {
 		t.Errorf("the keys have gone to %v", got)
 	}
