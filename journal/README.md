@@ -19,7 +19,7 @@ Read these in order, and the rest when you need them.
 6. [A checkpoint is Pebble's own files](checkpoints-of-tables.md), and serves before it has been downloaded.
 7. [A member never trusts its old disk](catalog-members.md).
 8. [A write's commit runs beside its bytes](staged-writes.md), so it waits for the bucket once. A version of over 4 KiB [needs a second trip](bugs/one-trip-trusts-the-bucket.md).
-9. [Only S3 itself needs no witness](direct-writes.md) that a write is in the right bucket.
+9. [Only S3 itself needs no witness](direct-writes.md) that a write is in the right bucket. Elsewhere [a majority of the members must find it](majority-of-witnesses.md).
 10. [A write that was given up undoes no later one](abandoned-writes.md).
 11. [References go before bytes](garbage.md).
 12. [Stripes are dealt in cells](stripe-layout.md), each with its own check.
@@ -74,6 +74,7 @@ Read these in order, and the rest when you need them.
 | entry | the question |
 | --- | --- |
 | [metadata-and-commits](metadata-and-commits.md) | Where does metadata live, and how does a write commit? |
+| [majority-of-witnesses](majority-of-witnesses.md) | Why two members must find each write on a server other than S3, why no setting turns that off, and what it costs |
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |

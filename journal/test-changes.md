@@ -2245,3 +2245,20 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | `TestAnExportWritesItsPrefixAndThenOnlyWhatHasChanged` | Its second export replaces a file that was edited, so it now passes `--overwrite`. Its assertions are the same. A new test demands that the file stay without the flag | awaits an independent check |
 | the tests of leases in `internal/metadata/gc` | Their gateways had names like `FIRST`, which now count as foreign keys. They have real, random ones. Their assertions are the same | awaits an independent check |
 | `pipeForDisk` in `internal/metadata/member` | The probe has moved under `etcd/`, so the pipe is put there. The two tests that use it are the same | awaits an independent check |
+
+## A majority of witnesses
+
+All of these belong to [the decision](majority-of-witnesses.md) that the store's bucket is the one that a majority of the members sees.
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` | It was expected to fail, and now passes. It demands that each of the two looks refuses, where one would have done | awaiting an independent check |
+| the other tests on the rig of `identity/confirm_test.go` | The rig has two followers. A missing segment gives `witness.ErrMissing`, where it gave `identity.ErrUnseen` | awaiting an independent check |
+| `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` | It was expected to fail, and made its leader direct by a field, which no code can make safe. It has moved to `identity`, starts its node from the flag, and moves its address from the lab's server to a copy on another. A copy on a second lab server would still pass for S3 | awaiting an independent check |
+| `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` | The members use the proxy too, since a new test shares the rig. The demand is the same | awaiting an independent check |
+| `TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds` | One member is cut off, and another has lost the bucket for 6 s. Witnessed writes may now stop for that time, by the decision, and they stalled for 6.1 to 7.4 s. They get those 6 s on top of the 3, and those of the first 2 s may be refused. Direct writes keep the old limits, at all seven rates where they had three | awaiting an independent check |
+| the simulation's world | Gateways no longer look for their own segments: the three members run the product's witnesses, and their calls meet the faults too. So a seed gives another history than before. The seeds and limits are the same | awaiting an independent check |
+| `TestUploadSeeds` | It keeps the earlier world, in which a gateway looks for its own segments, and so its workload and guard. With the members' looks only 0.63 to 0.76 parts succeeded for each that failed, depending on the rate of faults for those calls, where the guard wants 0.75 and the earlier world gives 0.79. Most of the difference is parts that find no leader to ask for 8 s. `TestWitnessedUploadSeeds` is new, and makes the same checks with the members' looks at the full rates | awaiting an independent check |
+| `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` | Removed. It was expected to fail, and demanded what is now [a limit](bugs/restore-under-running-members.md) | awaiting an independent check |
+| `TestClients/htslib-refused` | Its two expected failures are now plain demands that the clients behave as the guide warns. It also runs `bcftools view` on `/dev/full` | awaiting an independent check |
+| `TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog` | It was expected to fail, and demanded an answer that would lose the write of another history with the same log. `TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged` plays both, and demands the doubt | awaiting an independent check |

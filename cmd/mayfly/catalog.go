@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/member"
 	"mayfly/internal/metadata/member/handover"
+	"mayfly/internal/metadata/witness"
 )
 
 type catalogCommand struct {
@@ -72,7 +73,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer exit(nil)
 	way := identity.NewWay(opened, identity.At(c.Bucket), exit)
 	bucket := handover.NewWatch(way.Bucket, logger)
-	bucket.TrySegmentsWith(func(ctx context.Context) error { return identity.LookForSegments(ctx, way.Bucket) })
+	bucket.TrySegmentsWith(func(ctx context.Context) error { return witness.TrySegments(ctx, way.Bucket) })
 	vetted := backing.WithVetting(backing.WithRetry(bucket), opened)
 	calls := rpc.NewClient(nw, c.Network.ClusterSecret)
 	defer calls.Close()
@@ -84,7 +85,7 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,
-		Network: nw, Bucket: bucket, Servers: way.Bucket, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
+		Network: nw, Bucket: bucket, Servers: way.Bucket, Unguarded: opened, Direct: direct, Store: identity.At(c.Bucket), Secret: c.Network.ClusterSecret,
 		UsesKMS:  func() bool { return backing.SawKMS(opened) },
 		TakeOver: c.OldCatalogStopped, Logger: logger, Appender: c.appender(host, vetted, logger), Sweep: keylock.Sweep,
 		TakeBill: func() bill.Counts { return backing.TakeBill(opened) },

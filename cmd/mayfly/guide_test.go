@@ -41,7 +41,7 @@ func TestTheGuideListsEveryFlag(t *testing.T) {
 func flagTables(flags []*kong.Flag) string {
 	var b strings.Builder
 	previous := ""
-	for i, f := range flags {
+	for i, f := range slices.DeleteFunc(slices.Clone(flags), func(f *kong.Flag) bool { return f.Hidden }) {
 		group := ""
 		if f.Group != nil {
 			group = f.Group.Title

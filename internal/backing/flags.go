@@ -18,9 +18,9 @@ type Flags struct {
 	BackingBucket   string   `required:"" help:"Bucket that holds everything durable. Nothing else may write to it." placeholder:"NAME"`
 	BackingEndpoint []string `help:"S3 endpoint of that bucket, if not AWS. Segments are dealt over several separate servers, whose list must then never change." placeholder:"URL"`
 	BackingOwner    string   `help:"AWS account that must own that bucket. S3 refuses every request if another does." placeholder:"ACCOUNT"`
-	// BackingIsS3 saves parts, deletes and tiny PUTs one of two trips. It is off because no node can check it. Give it only for a stand-in, or
-	// where something else makes sure that the endpoint is S3 itself. See journal/direct-writes.md.
-	BackingIsS3 bool   `name:"backing-is-s3" env:"MAYFLY_BACKING_IS_S3" help:"You guarantee that the bucket's address leads to S3 itself, and can never lead to a copy of the bucket."`
+	// BackingIsS3 has a node treat the lab's object server as S3 itself, where writes need no witnesses and so are quicker. It is for
+	// measuring and testing that way, and is refused at any other server (lab.go). See journal/majority-of-witnesses.md.
+	BackingIsS3 bool   `name:"backing-is-s3" env:"MAYFLY_BACKING_IS_S3" hidden:"" help:"For the lab alone: its object server stands for S3 itself."`
 	Region      string `default:"us-east-1" help:"AWS region."`
 }
 
@@ -43,11 +43,14 @@ func (f Flags) OpenAs(ctx context.Context, dial dialFunc, profile string) (Bucke
 	if strings.HasSuffix(f.BackingBucket, "--x-s3") || strings.HasSuffix(f.BackingBucket, "--xa-s3") { // the latter is an access point of one
 		return nil, fmt.Errorf("%s is a directory bucket, which cannot list keys in order as the commit log needs: use a general purpose bucket", f.BackingBucket)
 	}
+	if f.BackingIsS3 && len(f.BackingEndpoint) == 0 {
+		return nil, ErrNotTheLab
+	}
 	found, err := awsconfig.Load(ctx, config.WithRegion(f.Region), config.WithSharedConfigProfile(profile))
 	if err != nil {
 		return nil, err
 	}
-	c := Config{Region: f.Region, Bucket: f.BackingBucket, Owner: f.BackingOwner, Credentials: found.Credentials, Dial: dial}
+	c := Config{Region: f.Region, Bucket: f.BackingBucket, Owner: f.BackingOwner, Credentials: found.Credentials, Dial: dial, LabOnly: f.BackingIsS3}
 	if len(f.BackingEndpoint) == 0 {
 		return NewS3(c), nil
 	}

@@ -163,6 +163,7 @@ func (c *storeChecker) newClient() {
 	c.client = NewS3(c.server.config)
 	c.client.transport.breaks = c.server.transport.breaks // this client may have the only open connection
 	c.client.transport.bill = c.server.transport.bill
+	c.client.transport.labOnly = c.server.config.LabOnly
 	c.clientMade = time.Now()
 }
 

@@ -29,6 +29,8 @@ type Config struct {
 	Bucket      string
 	Owner       string // if set, the account that must own the bucket
 	Credentials aws.CredentialsProvider
+	// LabOnly has the guard refuse any server but the lab's.
+	LabOnly bool
 	// Dial is optional.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Stall is how long a request may go without progress; 4 s if zero.

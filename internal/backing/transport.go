@@ -36,7 +36,8 @@ type transport struct {
 	clock  clock.Clock
 	bill   *bill.Tally
 
-	breaks *breaks
+	breaks  *breaks
+	labOnly bool // see checkLab
 
 	mu          sync.Mutex
 	lastDialled time.Time
@@ -95,6 +96,11 @@ func (t *transport) send(request *http.Request, checks ...connectionCheck) (*htt
 	t.clock.Note(sent, response)
 	watchdog := owntime.NewTimer(func() { abandon(ErrStalled) })
 	response.Body = &receivedBody{response.Body, watchdog, t.stall, cancel}
+	if t.labOnly {
+		if err := checkLab(response); err != nil {
+			return nil, errors.Join(err, response.Body.Close())
+		}
+	}
 	if err := s3answer.Correct(response, true); err != nil { // this client's HEADs and PUTs are all of keys
 		return nil, err
 	}

@@ -7,9 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/stripe"
+	"mayfly/internal/metadata/witness"
 )
 
 const (
@@ -73,9 +74,8 @@ func (g *gateway) verifyStore(ctx context.Context) error {
 	return g.inquiry().Watch(ctx, inBucket)
 }
 
-// confirm asks the leader whether it finds the segments that this gateway has stored.
-func (g *gateway) confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
-	return identity.Node{Bucket: g.way.Bucket, Direct: g.direct && !witnessed}.Confirm(ctx, blob, g.etcd.Witness)
+func (g *gateway) witnesses() witness.Gateway {
+	return witness.Gateway{Leader: g.etcd.Witness, Servers: len(backing.Servers(g.way.Bucket)), AtS3: g.direct}
 }
 
 // keepProving repeats the proof until ctx ends.

@@ -171,7 +171,7 @@ func (c *commit) withdraw() {
 }
 
 // finish makes op take effect, now that the bucket has its bytes. It resolves the intent if there is one, and otherwise
-// commits plainly. askWitness has the leader look in the bucket for the bytes that this write stored.
+// commits plainly. askWitness has the members look in the bucket for the bytes that this write stored.
 func (c *commit) finish(ctx context.Context, op catalog.Op, askWitness func() error) (_ catalog.Result, err error) {
 	askWitness = sync.OnceValue(askWitness)
 	resolved := false

@@ -75,7 +75,7 @@ func (f fixture) withRestarts() (fixture, *restarting) {
 	f.t.Cleanup(func() { m.stop() })
 	c := catalog.New(m)
 	c.Expect(f.Catalog.Store())
-	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Direct: f.direct, Members: m})
+	log := commitlog.New(commitlog.Config{Catalog: c, Bucket: f.Backing, Direct: f.direct, Members: m, Witnesses: storetest.OneMember()})
 	s := storetest.NewGateway(store.Config{Catalog: c, CommitLog: log, Tier: storetest.Tier{Bucket: f.Backing, Direct: f.direct}})
 	return fixture{&storetest.Rig{Gateway: s, Backing: f.Backing, Catalog: c, CommitLog: log}, f.t, f.b, f.direct}, m
 }

@@ -8,6 +8,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/writing"
+	"mayfly/internal/metadata/witness"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -28,13 +29,12 @@ func IntentOf(objectSize, length int64, skim bool) Intent {
 type MemoryTier struct {
 	*writing.Writer
 	*reading.Reader
-	// AskLeader returns nil if the catalog's leader finds a blob's segments, or need not look. See identity.Node.Confirm.
-	AskLeader func(ctx context.Context, blob stripe.Blob, witnessed bool) error
+	Witnesses witness.Gateway
 }
 
 // Confirm implements Tier.
 func (m MemoryTier) Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
-	err := m.AskLeader(ctx, blob, witnessed)
+	err := m.Witnesses.ConfirmSegments(ctx, blob, witnessed)
 	if errors.Is(err, backing.ErrThrottled) {
 		return fmt.Errorf("%w: %w", object.ErrBusy, err)
 	}

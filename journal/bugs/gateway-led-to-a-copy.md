@@ -1,6 +1,6 @@
 # If a proxy sent one running node to a copy of the bucket, writes were acknowledged there for up to 10 s
 
-**State:** fixed for one node. Open if a gateway and the leader are led to the copy together. **Found by:** review of the fixes.
+**State:** fixed. A gateway and a majority of the members that are all led to the copy are [a limit](../../docs/limits.md#the-bucket). **Found by:** review of the fixes.
 
 **How it showed.** The proxy keeps its connections open while it changes their target. If it did so for a gateway, the segments of its writes were in the copy only, and nobody else could read them.
 If it did so for the catalog's leader, the entries were.
@@ -31,6 +31,8 @@ The answer to a commit has a new field, and members ask each other their questio
 | an upload of one such part, all three calls | 279 ms | 444 ms |
 | the longest of eight such PUTs after the leader is cut from the bucket | 1.27 s | 1.40 s |
 
-**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That is not built. `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` is expected to fail. Its rig has no third node.
+**Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if all nodes are led to the copy. For these two, a third node's look would tell. That was not built then, and `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` was expected to fail.
 
 That look was weighed again, and not built. To be safe it must refuse a write when no third node answers, so writes would stop if one member were down and another had lost the bucket, which the store survives today. And the bug would remain for three nodes.
+
+**How it ended.** That price was accepted, since a lost write is worse than a refused one. [A majority of the members now finds each write](../majority-of-witnesses.md), and that test passes.

@@ -1,6 +1,6 @@
 # A direct write trusts the bucket in two ways
 
-**State:** the second is fixed. Of the first, a remainder is open. **Found by:** the project's own page of limits.
+**State:** fixed. **Found by:** the project's own page of limits.
 
 **How it showed.**
 
@@ -34,7 +34,7 @@ By arithmetic, the gateways' reads add at most $2.30 an hour at the peak: 16 gat
 | answer only once the settling entry is applied | A witnessed write would take three trips. |
 | stage Completes and copies as claimed, since their bytes were stored before | It was built, and kept their one trip. But they are staged beside the look that may refuse them. A tester showed that copies of a damaged source, which only ever got 503, then put their sound targets in doubt at a rebuild. |
 
-**What is left.** It takes an operator's false word: `--backing-is-s3` says that the address can never lead to a copy. If it does, and the copy has the log's very last entry, the writes that are under way with the first entry after the move are acknowledged there.
+**What was left at b4d63ebe.** It took an operator's false word: `--backing-is-s3` says that the address can never lead to a copy. If it does, and the copy has the log's very last entry, the writes that are under way with the first entry after the move are acknowledged there.
 Those are parts if the gateway was moved, and parts, deletes, tiny PUTs and changes of settings if the leader was. So is any write whose intent was declined or cancelled, as a tester showed, though its segments are then in the real bucket. The catalog has the leader's, and the gateways' repair puts them into the real bucket by a checkpoint. They are lost if the catalog is lost before that.
 
 No write of one trip can end that. Take the run in which a node's address moves just before its request, and the run in which it does not. That node gets the same answers in both. So does every other node, until it sends a request that must arrive after the first one has, which is a second trip.
@@ -50,8 +50,11 @@ Three more ways were weighed later, and none was built.
 | compare the date of the store's own record beside each entry | A copy by `aws s3 sync` has another, but a disk's snapshot and a replica do not. |
 
 **Tests.** In `internal/metadata/commitlog/onetrip_test.go`. Each case of these fails without the fix: `TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack`,
-`TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt` fails with the early claim. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` shows what is left, and is expected to fail.
+`TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` and `TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite`. `TestACopyThatFailsForItsLostSourceLeavesItsTargetOutOfDoubt` fails with the early claim. `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` showed what was left, and was expected to fail.
 
 The claim hid three planted bugs from the simulation, whose scripts use direct PUTs. Gateways of 505ead59 still send those, so the simulation got a way in which claims are left out.
 
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible in one trip, but one exists: witness every write under `--backing-is-s3`, and keep the direct way for `--backing-owner`. Its cost is no reason to leave the bug. That the operator's word was false may be.
+
+**How it ended.** The flag is now [the lab's alone](../majority-of-witnesses.md#the-flag). A node that is given it exits unless the lab's object server answers, so no user's node is direct except at Amazon S3 with the owner pinned.
+`TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` is now in `internal/metadata/identity`, starts its node from the flags, and passes. `TestNoUsersSettingTurnsTheWitnessesOff` runs the real programs on versitygw.

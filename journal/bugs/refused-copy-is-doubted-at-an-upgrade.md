@@ -1,6 +1,6 @@
 # A copy that 505ead59 had refused puts its sound target in doubt at a rebuild
 
-**State:** open. No bytes are lost. **Found by:** a tester of the core, who did not write the code.
+**State:** no bug: doubt is the only right answer, and [the upgrade's step](../../docs/guide/deploy.md#from-505ead59) says so. No bytes are lost. **Found by:** a tester of the core, who did not write the code.
 
 **How it shows.** Under 505ead59 a copy runs beside a delete of its source, and gets 404. If this release rebuilds the catalog before the next checkpoint, the target gets 403, and its version is under `.salvaged/`.
 
@@ -24,4 +24,5 @@ In one, the copy is cancelled and then refused. In the other, a second judge ack
 
 The guide now has the gateways of a single member replaced first, since the leading one saves the tables at once. That leaves the copies of the seconds in between.
 
-**Test.** `TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog` in `internal/metadata/commitlog` is expected to fail.
+**Test.** `TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged` in `internal/metadata/commitlog` confirms the argument. It plays both histories on two catalogs. The target ends with its old version in one and with the copy in the other, and yet the two logs end in the same hash.
+The rebuild puts the key in doubt, and keeps the old version.

@@ -1,6 +1,6 @@
 # samtools and bcftools exited 0 when their last part or their Complete was refused
 
-**State:** fixed for samtools and most of bcftools. Open for `bcftools view` and `annotate` 1.16, and for a proxy's own refusals, which no server can mend. **Found by:** a tester of clients, who did not write the code.
+**State:** fixed for samtools and most of bcftools. No server can mend it for `bcftools view` and `annotate` 1.16, or for a proxy's own refusals, so [the guide to clients](../../docs/guide/s3-compatibility.md#clients) warns of those. **Found by:** a tester of clients, who did not write the code.
 
 **How it showed.** Over a quota, or in an outage of the bucket, they wrote no object and exited with 0.
 
@@ -26,7 +26,7 @@ An earlier trial of `view` alone led to the wrong guess that all of bcftools was
 
 A tester of this fix found that samtools also exits with 0 behind nginx if the gateway dies. Both the part and the Abort then get nginx's own 502, in which no node has a say.
 
-**Tests.** `TestClients/htslib-refused` in `test/clients` runs the real programs behind a proxy, and fails without the fix. Its parts `bcftools_view` and `dead_gateway` are expected to fail. `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` is in `internal/agent`.
+**Tests.** `TestClients/htslib-refused` in `test/clients` runs the real programs behind a proxy, and fails without the fix. It also shows that `bcftools view` exits with 0 on `/dev/full`, and fails if that or samtools behind a dead gateway stops hiding the refusal, so that the guide's warning stays true. `TestHtslibMustConnectAgainAfterARefusedPartOrComplete` is in `internal/agent`.
 
 **Cost.** None: htslib is done with the connection after a Complete.
 

@@ -70,7 +70,7 @@ type Command struct {
 	Versitygw string `type:"existingfile" placeholder:"PROGRAM" help:"Run this build of versitygw in place of the lab's object server. It can only be killed and paused, and counts nothing."`
 	// Witnessed gains a store that behaves as on any server but S3. It is off because the object server stands for S3. Turn it on to see what
 	// writes cost elsewhere. See journal/direct-writes.md.
-	Witnessed bool `help:"Do not vouch to the nodes that the object server stands for S3 itself, so that a second node must see each write in the bucket. --versitygw implies it."`
+	Witnessed bool `help:"Do not vouch to the nodes that the object server stands for S3 itself, so that a majority of the members must see each write in the bucket. --versitygw implies it."`
 	// TLS and HTTPS gain a cluster whose links are encrypted as a real one's are. They are off because every link here is on loopback: the first
 	// added 17 % to the gateways' processor time, and the second 12 to 63 ms to a median read. Turn them on to test those paths. See
 	// journal/internal-tls.md.

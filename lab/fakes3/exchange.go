@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mayfly/internal/backing"
 )
 
 const (
@@ -63,6 +65,7 @@ type exchange struct {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{Server: s, w: w, r: r, query: r.URL.Query()}
 	w.Header().Set("Server", "AmazonS3") // a link is wary of any other
+	w.Header().Set(backing.LabHeader, "objectserver")
 	x.bucket, x.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if source, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
 		x.source = sourceNumber(source.Addr())

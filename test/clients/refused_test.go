@@ -1,7 +1,6 @@
 package clients
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,9 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"testing"
-
-	"mayfly/internal/base/knownissue"
 )
 
 // refusedHtslib has the store refuse the end of each output, behind a proxy that keeps its own connections.
@@ -32,14 +28,10 @@ func refusedHtslib(d *desk) {
 			}
 		}
 	}
-	for name, hidden := range map[string]bool{
-		"bcftools view": succeeds("bcftools view -Oz a.vcf", part), "dead gateway": succeeds("samtools view -b a.sam", deadGateway),
-	} {
-		var failure error
-		if hidden {
-			failure = errors.New("it exits with 0, though its only part was refused")
-		}
-		d.Run(name, func(t *testing.T) { knownissue.Expect(t, "bugs/samtools-hides-a-refused-write.md", failure) })
+	// docs/guide/s3-compatibility.md warns of these, which no server can mend.
+	d.shell("bcftools view -Oz a.vcf -o /dev/full")
+	if !succeeds("bcftools view -Oz a.vcf", part) || !succeeds("samtools view -b a.sam", deadGateway) {
+		d.Error("a client now reports a refusal that the guide says it hides")
 	}
 }
 

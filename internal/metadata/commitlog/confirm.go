@@ -5,7 +5,8 @@ package commitlog
 //
 // The witnessed way takes a second trip. The leader's address for the bucket can come to lead to a copy, which has the
 // store's id and takes its entries, and the leader cannot tell. So the gateway reads the entry by its own address, and
-// searches for a gap meanwhile. If the two addresses lead to different places, the client gets 503.
+// searches for a gap meanwhile. Beside it, a majority of the members reads the entry too (package witness), since the
+// gateway may be led to the same copy. If any of these looks fails, the client gets 503.
 //
 // The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
 // The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
@@ -22,7 +23,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,11 +30,16 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/continuity"
-	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/object"
 )
 
 var errNotInBucket = errors.New("this gateway does not find the entry, so either it or the catalog's leader is led to a copy of the bucket")
+
+// Witnesses is how a gateway has the catalog's members look for its entries.
+type Witnesses interface {
+	// ConfirmCommands returns nil if the entries that the gateway can read for these commands are in the store's bucket.
+	ConfirmCommands(ctx context.Context, commands []continuity.Command) error
+}
 
 // noteEntry records, for each of the flight's requests that has been applied, the number of its entry.
 func (f *flight) noteEntry(applied catalog.Applied) {
@@ -49,8 +54,8 @@ func awaitsClaim(c catalog.Command) bool { return c.Stage && catalog.NeedsClaim(
 
 // deliverDirect is deliver in the direct way.
 //
-// A node may be direct only by its operator's word. So the gateway meanwhile reads the last entry that it has heard
-// of. If it and the leader are led to different buckets, that ends the direct way as soon as one entry has parted them.
+// The gateway meanwhile reads the last entry that it has heard of. If its bucket lacks that, as after a restore, it takes
+// the witnessed way.
 func (l *Log) deliverDirect(ctx context.Context, offer Offer, bytes BytesCheck) (catalog.Outcome, error) {
 	looking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -104,19 +109,25 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome catalog.Outcome) error {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit) // longer than one read, whose own error says more
 	defer cancel()
-	sought := map[catalog.CommandID]uint64{}
+	var sought []continuity.Command
 	for i, c := range commands {
 		if outcome.Results[i].Refusal != object.ErrOvertaken { // an overtaken command is sent again, and no client hears of it
-			sought[c.ID] = cmp.Or(outcome.Entries[i], outcome.Results[i].Entry)
+			sought = append(sought, continuity.Command{ID: c.ID, Entry: cmp.Or(outcome.Entries[i], outcome.Results[i].Entry)})
 		}
 	}
-	numbers := slices.Compact(slices.Sorted(maps.Values(sought)))
-	if len(numbers) == 0 {
+	if len(sought) == 0 {
 		return nil
 	}
 	searches, ctx := errgroup.WithContext(ctx)
-	searches.Go(func() error { return l.find(ctx, sought, numbers) })
-	searches.Go(func() error { return l.gaps.CheckNew(ctx, slices.Max(numbers)) })
+	searches.Go(func() error {
+		found, err := l.gaps.Find(ctx, sought)
+		if err == nil && !found {
+			return errNotInBucket
+		}
+		return err
+	})
+	searches.Go(func() error { return l.gaps.CheckNew(ctx, slices.Max(continuity.EntriesOf(sought))) })
+	searches.Go(func() error { return l.cfg.Witnesses.ConfirmCommands(ctx, sought) })
 	return searches.Wait()
 }
 
@@ -127,46 +138,4 @@ func (l *Log) CheckUnbroken(ctx context.Context) error {
 		return err
 	}
 	return l.gaps.CheckAll(ctx, head.Number)
-}
-
-// find returns nil if the entries of those numbers hold all the commands that are sought.
-func (l *Log) find(ctx context.Context, sought map[catalog.CommandID]uint64, numbers []uint64) error {
-	for some := range slices.Chunk(numbers, continuity.MaxReads) {
-		found, err := l.verdictsIn(ctx, some)
-		if err != nil {
-			return err
-		}
-		for _, c := range found {
-			delete(sought, c.ID)
-		}
-		if len(sought) == 0 {
-			return nil
-		}
-	}
-	return l.checkTruncated(ctx, slices.Max(numbers))
-}
-
-// checkTruncated returns nil if a checkpoint has taken the place of an entry.
-func (l *Log) checkTruncated(ctx context.Context, number uint64) error {
-	newest, err := history.NewestKey(ctx, history.Insistent{Bucket: l.cfg.Bucket})
-	if err == nil && newest < history.Numbered(history.ManifestPrefix, number) {
-		return errNotInBucket
-	}
-	return err
-}
-
-func (l *Log) verdictsIn(ctx context.Context, numbers []uint64) ([]catalog.Verdict, error) {
-	found := make([][]catalog.Verdict, len(numbers))
-	var reads errgroup.Group
-	for i, number := range numbers {
-		reads.Go(func() error {
-			e, err := l.gaps.ReadEntry(ctx, number)
-			if e != nil {
-				found[i] = e.Verdicts
-			}
-			return err
-		})
-	}
-	err := reads.Wait()
-	return slices.Concat(found...), err
 }

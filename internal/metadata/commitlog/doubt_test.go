@@ -53,7 +53,7 @@ func TestAWriteThatWasPutInDoubtIsNotCommittedAgain(t *testing.T) {
 		}
 		replaceCatalog()
 		gateway := catalog.New(kv)
-		log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: beforeResolution{members, replaceCatalog}})
+		log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: beforeResolution{members, replaceCatalog}, Witnesses: storetest.OneMember()})
 		w.Gateway = storetest.NewGateway(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
 
 		_, answer := w.put("k")

@@ -49,7 +49,7 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // Resolve makes the write take effect, and must be called only once all its bytes are in the bucket. If it returns
 // false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
 //
-// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the leader
+// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the members
 // find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored.
 func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
@@ -78,8 +78,8 @@ func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) er
 		_, err := l.Commit(ctx, catalog.Claim{Intent: s.command.ID})
 		return err
 	}
-	// If bytes are claimed and a rebuild does not find them, their key is put in doubt. So if the leader did not find
-	// this gateway's last write, which may have gone to a copy of the bucket, the claim waits until it has found this
+	// If bytes are claimed and a rebuild does not find them, their key is put in doubt. So if the members did not find
+	// this gateway's last write, which may have gone to a copy of the bucket, the claim waits until they have found this
 	// one.
 	doubtful := l.unwitnessed.Load()
 	if !doubtful {

@@ -61,6 +61,8 @@ type Config struct {
 	Trip func() time.Duration
 	// Members run the appender.
 	Members Members
+	// Witnesses are required for the commits of clients.
+	Witnesses Witnesses
 	// OnRelease, if set, hears of some of the blobs that the log has released. Each is
 	// told to one gateway at most. It must not block.
 	OnRelease func([]stripe.Blob)
@@ -74,7 +76,7 @@ type Log struct {
 	gaps        continuity.Checker
 	searches    *backing.Searches
 
-	unwitnessed atomic.Bool // the leader did not find the bytes of the last staged write
+	unwitnessed atomic.Bool // the members did not find the bytes of the last staged write
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op

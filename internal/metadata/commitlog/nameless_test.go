@@ -16,7 +16,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/backup"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog/history"
@@ -436,21 +435,62 @@ func TestAStaleIntentThatIsDatedAheadDoesNotPassForWithdrawn(t *testing.T) {
 	})
 }
 
-func TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog(t *testing.T) {
-	var failure error
+// twin returns a store with the same log and catalog, but no segments.
+func (s *oldStore) twin() *oldStore {
+	twin := &oldStore{t: s.t, catalog: catalog.New(memkv.New()), bucket: backingtest.New(), ref: s.ref}
+	must(s.t, rebuild.Recover(s.t.Context(), quiet, twin.catalog, twin.bucket, 1))
+	for number := range s.head().Number {
+		data, err := s.bucket.Get(s.t.Context(), entryKey(number+1))
+		must(s.t, err)
+		e, err := catalog.DecodeEntry(data)
+		must(s.t, err)
+		twin.store(e)
+	}
+	return twin
+}
+
+// A delete of a copy's source cancels the copy's intent. In one history the copy is then sent again, and refused. In the
+// other a second judge has acknowledged it, and another client's copy is refused. So doubt is the only right answer.
+func TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newOldStore(t)
-		s.commit(s.put("copy", 7000))
-		s.cancel(s.copyOfSource(), false, func(e *catalog.Entry) { e.Buckets = []object.BucketRef{s.ref} })
-		s.commit(catalog.Delete{Bucket: s.ref, Key: "source"})
-		refusal, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{s.plain(s.copyOfSource())})
+		refused := newOldStore(t)
+		refused.commit(refused.put("copy", 7000))
+		acknowledged := refused.twin()
+
+		staged := refused.plain(refused.copyOfSource())
+		staged.First = staged.ID
+		staged.Stage = true
+		staged.Fence = &catalog.Fence{Began: refused.head().Number, Wanted: refused.head().Number}
+		judge, rival := refused.catalog.NewJudge(refused.head()), acknowledged.catalog.NewJudge(acknowledged.head())
+		staging := refused.decide(judge, staged)
+		deletion := refused.decide(judge, refused.plain(catalog.Delete{Bucket: refused.ref, Key: "source"}))
+		acknowledged.decide(rival, staged)
+		lastCopy := refused.plain(refused.copyOfSource())
+		for _, s := range []*oldStore{refused, acknowledged} {
+			s.log(staging)
+			if s == acknowledged {
+				resolution, _ := rival.Resolve(staged.ID, staging.Number)
+				must(t, s.catalog.PublishResolutions(t.Context(), s.head(), []catalog.Resolution{resolution}))
+			}
+			s.log(deletion)
+			refusal, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{lastCopy})
+			must(t, err)
+			s.log(refusal)
+		}
+
+		if old, copied := refused.sizeOf(refused.catalog, "copy"), acknowledged.sizeOf(acknowledged.catalog, "copy"); old != 7000 || copied != 6000 {
+			t.Fatalf("the two histories leave the target with %d and %d bytes", old, copied)
+		}
+		if refused.head().Hash != acknowledged.head().Hash { // each entry holds the hash of the one before
+			t.Fatal("the logs differ, so a rebuild could tell the histories apart")
+		}
+		c := rebuilt(t, refused.bucket)
+		found, err := c.Lookup(t.Context(), refused.ref, "copy")
 		must(t, err)
-		s.log(refusal)
-		if s.sizeOf(rebuilt(t, s.bucket), "copy") != 7000 {
-			failure = errors.New("the target of a refused copy is in doubt")
+		if !found.Version.InDoubt() || refused.sizeOf(c, ".salvaged/copy/1") != 7000 {
+			t.Error("the target is not in doubt, or its version was not kept")
 		}
 	})
-	knownissue.Expect(t, "bugs/refused-copy-is-doubted-at-an-upgrade.md", failure)
 }
 
 func TestAStaleOrMetIntentDoesNotPassForWithdrawn(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
@@ -14,25 +13,12 @@ import (
 	"mayfly/internal/stripe"
 )
 
-func TestADirectLeaderThatIsLedToACopyAcknowledgesNothing(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		w, members, _ := newDirect(t)
-		must(t, w.commitForAClient())
-		members.elect(without(t, &storetest.Rig{Backing: w.bucket}), true)
-		if w.commitForAClient() == nil {
-			failure = errors.New("a write is acknowledged in the copy")
-		}
-	})
-	knownissue.Expect(t, "bugs/one-trip-trusts-the-bucket.md", failure)
-}
-
 func TestADirectLeaderThatIsLedToACopyAcknowledgesNoSecondWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, members, _ := newDirect(t)
 		must(t, w.commitForAClient())
 		members.elect(without(t, &storetest.Rig{Backing: w.bucket}), true)
-		_ = w.commitForAClient() // see the test above
+		_ = w.commitForAClient() // one trip cannot tell, which is why only S3 itself and the lab are direct
 		if err := w.commitForAClient(); !errors.Is(err, object.ErrUnavailable) {
 			t.Errorf("got %v", err)
 		}
@@ -116,7 +102,7 @@ func TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere(t *testing.T) {
 	withEach(t, map[string]write{"a PUT": writer.put, "an upload": writer.upload}, func(t *testing.T, write write) {
 		r, w := newDirectWriter(t)
 		twin := without(t, r)
-		log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: twin, Direct: true, Members: r.Leader})
+		log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: twin, Direct: true, Members: r.Leader, Witnesses: storetest.OneMember()})
 		tier := astrayTier{storetest.Tier{Bucket: twin, Direct: true}, storetest.Tier{Bucket: r.Backing, Direct: true}}
 		w.Gateway = storetest.NewGateway(store.Config{Catalog: r.Catalog, CommitLog: log, Tier: tier})
 		if _, err := write(w, "k"); !errors.Is(err, object.ErrUnavailable) {

@@ -339,7 +339,7 @@ func rebuiltAtItsCommit(t *testing.T, r *storetest.Rig, restored bool) (*catalog
 		go host.Lead(ctx, c)
 		return host
 	})
-	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: switching{rebuild}})
+	log := commitlog.New(commitlog.Config{Catalog: gateway, Bucket: bucket, Members: switching{rebuild}, Witnesses: storetest.OneMember()})
 	return gateway, storetest.NewGateway(store.Config{Catalog: gateway, CommitLog: log, Tier: storetest.Tier{Bucket: bucket}})
 }
 

@@ -220,14 +220,6 @@ func TestAGatewayThatDoesNotLeadSoonFindsAGapBehindIt(t *testing.T) {
 	})
 }
 
-func TestAGapBehindTheLastEntryFoundStopsWritesAtOnce(t *testing.T) {
-	var failure error
-	if gapBehind(t, false).commitForAClient() == nil {
-		failure = errors.New("a write is acknowledged beyond the gap")
-	}
-	knownissue.Expect(t, "bugs/restore-under-running-members.md", failure)
-}
-
 // A gateway does not look again at the entries that it has found, so it may acknowledge a write beyond a gap that
 // opens among them (see docs/limits.md). But no rebuild passes over that write, and a salvage keeps its bytes.
 func TestAWriteThatIsAcknowledgedBeyondAGapIsNeverLostInSilence(t *testing.T) {

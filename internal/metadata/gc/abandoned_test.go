@@ -55,7 +55,7 @@ func TestAFailedWriteThatWasCommittedKeepsItsBytes(t *testing.T) {
 		return err == nil && len(parts) == 2
 	}
 	ctx, leave := context.WithCancel(t.Context())
-	log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing, Members: loseResolution{r.Leader, leave}})
+	log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: r.Backing, Members: loseResolution{r.Leader, leave}, Witnesses: storetest.OneMember()})
 	writer := storetest.NewGateway(store.Config{Catalog: r.Catalog, CommitLog: log, Tier: storetest.Tier{Bucket: r.Backing}})
 	r.collector.cfg.Abandoned = writer.Abandoned()
 	if _, err := writer.PutPart(ctx, r.bucket, "open", id, 2, storetest.Body(data())); err == nil || len(writer.Abandoned()) != 1 {

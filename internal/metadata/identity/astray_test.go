@@ -2,24 +2,68 @@ package identity_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"mayfly/internal/base/knownissue"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/witness"
+	"mayfly/internal/object"
 )
 
-// Only a third node could tell, and none is asked. A fix must add one, on the true bucket, to this rig.
+// leadToACopy leads all those proxies to one copy of the bucket.
+func leadToACopy(t *testing.T, proxies ...*server) {
+	replica := copyOf(t, proxies[0].disk.Load())
+	for _, proxy := range proxies {
+		proxy.disk.Store(replica)
+	}
+}
+
 func TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite(t *testing.T) {
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		w := newWriter(t)
 		must(t, w.store(t))
 		must(t, w.commit(t))
-		w.leaderProxy.switchToACopy(t)
-		w.gatewayProxy.disk.Store(w.leaderProxy.disk.Load())
-		if w.store(t) == nil && w.commit(t) == nil {
-			failure = errors.New("a write is acknowledged whose segment and entry only the copy holds")
+		leadToACopy(t, w.gatewayProxy, w.leaderProxy)
+		if err := w.store(t); !errors.Is(err, witness.ErrMissing) {
+			t.Errorf("a segment that only the copy holds: %v", err)
+		}
+		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("an entry that only the copy holds: %v", err)
 		}
 	})
-	knownissue.Expect(t, "bugs/gateway-led-to-a-copy.md", failure)
+}
+
+func TestARepairWaitsForNoWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		w.silentUntil = time.Now().Add(time.Hour)
+		_, err := w.log.Commit(t.Context(), catalog.Collected{})
+		must(t, err)
+		must(t, w.log.Repair(t.Context()))
+	})
+}
+
+func TestAFollowerThatIsLedToACopyStopsNoWrite(t *testing.T) {
+	for follower := range 2 {
+		t.Run(fmt.Sprint(follower), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWriter(t)
+				leadToACopy(t, w.followerProxies[follower])
+				must(t, w.commit(t))
+				must(t, w.store(t))
+			})
+		})
+	}
+}
+
+// This is the limit in docs/limits.md: the copy has become the store's bucket.
+func TestWritesGoOnInTheBucketThatAGatewayAndAMajorityAreLedTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		leadToACopy(t, w.gatewayProxy, w.leaderProxy, w.followerProxies[1])
+		must(t, w.store(t))
+		must(t, w.commit(t))
+	})
 }

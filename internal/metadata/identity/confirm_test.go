@@ -14,18 +14,20 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/commitlog/upkeep"
-	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/metadata/witness"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
 
-// writer is a gateway and the catalog's leader. Each has a proxy of its own in front of one store.
+// writer is a gateway and the catalog's three members. Each has a proxy of its own in front of one store.
 type writer struct {
 	gateway, leader           *node
 	gatewayProxy, leaderProxy *server
+	followerProxies           [2]*server
+	witnesses                 witness.Gateway
 	silentUntil               time.Time // the leader answers no question before
 
 	direct  direct
@@ -58,12 +60,24 @@ func newWriterWith(t *testing.T, d direct) *writer {
 	w := &writer{direct: d, catalog: c, gatewayProxy: startServer(t, disk), leaderProxy: startServer(t, disk)}
 	w.gateway = startNode(t, addressOf(w.gatewayProxy))
 	w.leader = startNode(t, addressOf(w.leaderProxy))
+	panel := &witness.Panel{Own: witness.NewMember(w.leader.Bucket, w.leader.Bare, d.leader).Look}
+	for i := range w.followerProxies {
+		w.followerProxies[i] = startServer(t, disk)
+		follower := startNode(t, addressOf(w.followerProxies[i]))
+		panel.Followers = append(panel.Followers, storetest.Ask(witness.NewMember(follower.Bucket, follower.Bare, false).Look))
+	}
+	w.witnesses = witness.Gateway{Servers: 1, AtS3: d.gateway, Leader: func(ctx context.Context, question []byte) ([]byte, error) {
+		if time.Now().Before(w.silentUntil) {
+			return nil, errors.New("no leader")
+		}
+		return storetest.Ask(panel.Decide)(ctx, question)
+	}}
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	w.host = commitlog.NewHost(commitlog.HostConfig{Bucket: w.leader.Bucket, Direct: d.leader, Others: alone})
 	w.host.Admit(c.Store())
 	go w.host.Lead(t.Context(), c)
 	time.Sleep(time.Second)
-	w.log = storetest.NewLog(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Direct: d.gateway, Trip: w.gateway.Trip, Members: w}, upkeep.Config{})
+	w.log = storetest.NewLog(commitlog.Config{Catalog: c, Bucket: w.gateway.Bucket, Unguarded: w.gateway.Bare, Direct: d.gateway, Trip: w.gateway.Trip, Members: w, Witnesses: w.witnesses}, upkeep.Config{})
 	return w
 }
 
@@ -81,12 +95,7 @@ func (w *writer) store(t *testing.T) error {
 	blob := storetest.Tier{}.NewBlob(stripe.NewContentID(), 1)
 	segment := blob.Segments()[0]
 	must(t, w.gateway.Bucket.Put(t.Context(), segment.Key, backing.AnyEncryption, make([]byte, segment.Size)))
-	return identity.Node{Bucket: w.gateway.Bucket, Direct: w.direct.gateway}.Confirm(t.Context(), blob, func(ctx context.Context, question []byte) ([]byte, error) {
-		if time.Now().Before(w.silentUntil) {
-			return nil, errors.New("no leader")
-		}
-		return identity.Node{Bucket: w.leader.Bucket, Direct: w.direct.leader}.Testify(ctx, question)
-	})
+	return w.witnesses.ConfirmSegments(t.Context(), blob, false)
 }
 
 // commit is a client's.
@@ -101,7 +110,7 @@ func TestARunningGatewayIsNotLedToACopyOfItsBucket(t *testing.T) {
 	unlessBothAreDirect(t, func(t *testing.T, w *writer) {
 		must(t, w.store(t))
 		w.gatewayProxy.switchToACopy(t)
-		if err := w.store(t); !errors.Is(err, identity.ErrUnseen) {
+		if err := w.store(t); !errors.Is(err, witness.ErrMissing) {
 			t.Errorf("a segment that only the copy holds: %v", err)
 		}
 	})
@@ -116,7 +125,7 @@ func TestNoSegmentCountsOverANewConnectionToACopy(t *testing.T) {
 		name.Store(startServer(t, copyOf(t, w.gatewayProxy.disk.Load())))
 		time.Sleep(time.Minute) // the connections are closed
 		for _, which := range []string{"the first segment", "the second"} {
-			if err := w.store(t); !errors.Is(err, identity.ErrUnseen) {
+			if err := w.store(t); !errors.Is(err, witness.ErrMissing) {
 				t.Errorf("%s, which only the copy holds: %v", which, err)
 			}
 		}
@@ -216,11 +225,11 @@ func TestALeaderThatIsRefusedOnlyTheSegmentsThatExistFailsItsLook(t *testing.T) 
 		if w.store(t) == nil {
 			t.Fatal("the segment was confirmed")
 		}
-		if identity.LookForSegments(t.Context(), w.leader.Bucket) == nil {
+		if witness.TrySegments(t.Context(), w.leader.Bucket) == nil {
 			t.Error("the leader passes its look")
 		}
 		w.leaderProxy.hidesSegments.Store(false)
-		must(t, identity.LookForSegments(t.Context(), w.leader.Bucket))
+		must(t, witness.TrySegments(t.Context(), w.leader.Bucket))
 	})
 }
 

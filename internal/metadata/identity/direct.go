@@ -1,13 +1,12 @@
 package identity
 
-// Most addresses can come to lead to a copy of the bucket at any time, even behind an open connection. So no write
-// is acknowledged on one node's word. The leader must find the segments that a gateway has stored (Node.Confirm), and
-// the gateway must find the entry that the leader has stored (commitlog/confirm.go). That is the witnessed way, and
-// each of the two looks costs a trip to the bucket.
+// Most addresses can come to lead to a copy of the bucket at any time. So a write is acknowledged only once a majority of
+// the members has found it (package witness). That is the witnessed way, and its looks cost a trip to the bucket.
 //
 // At S3 itself, a bucket's name and its owner lead to one bucket, and the certificate shows that S3 is who answers.
-// A node that reaches it so is direct. If the gateway and the leader both are, a write needs neither look.
-// A write that makes a version with segments is witnessed all the same: it must wait for its catalog.Claim, and the looks run beside that.
+// A node that reaches it so is direct. If the gateway and the leader both are, a write needs no look. No user's setting
+// makes a node direct. The lab's flag does, but only at the lab's own server (backing/lab.go).
+// A write that makes a version with segments must wait for its catalog.Claim, so the gateway and the leader look beside that.
 // The proof at the start, the guard and the search for gaps stay in both ways.
 //
 // See journal/direct-writes.md.
@@ -22,23 +21,16 @@ import (
 	"mayfly/internal/base/awsendpoint"
 )
 
-// Node is how a gateway or a member reaches the bucket.
-type Node struct {
-	Bucket backing.Bucket
-	// Direct is what Way.Qualify has found. The zero value asks for every look.
-	Direct bool
-}
-
 // accessPoint matches the names that S3 takes in place of a bucket's. They can be pointed at another, or lead to a replica.
 var accessPoint = regexp.MustCompile(`^arn:|(-s3alias|--ol-s3|--op-s3|\.mrap)$`)
 
 // Qualify reports whether the flags that w was opened with make its node direct, and logs what follows.
 func (w *Way) Qualify(flags backing.Flags, logger *slog.Logger) bool {
 	if err := CheckDirect(flags); err != nil {
-		logger.Info("a second node must see each write in the bucket, which makes writes slower", "because", err)
+		logger.Info("a majority of the members must see each write in the bucket, which makes writes slower", "because", err)
 		return false
 	}
-	logger.Info("the bucket is at S3 itself, so parts, deletes and tiny objects need no second node to see them there", "vouched_for", flags.BackingIsS3)
+	logger.Info("the bucket is at S3 itself, so parts, deletes and tiny objects need no second node to see them there", "lab", flags.BackingIsS3)
 	backing.TrustAddress(w.Bucket)
 	return true
 }
@@ -50,7 +42,7 @@ func CheckDirect(flags backing.Flags) error {
 		endpoint = flags.BackingEndpoint[0]
 	}
 	switch err := awsendpoint.CheckS3(endpoint); {
-	case flags.BackingIsS3:
+	case flags.BackingIsS3: // the guard then lets no request reach any server but the lab's
 		return nil
 	case err != nil:
 		return err

@@ -26,7 +26,7 @@ func TestOnlyTheCatalogsVeryServersPassTheProof(t *testing.T) {
 		"another order":     {backing.Spread(b, a), backing.Spread(a, b), identity.ErrUnseen},
 	} {
 		err := identity.Prove(t.Context(), c.node, func(ctx context.Context, question []byte) ([]byte, error) {
-			return identity.Node{Bucket: c.catalog}.Testify(ctx, question)
+			return identity.Testify(ctx, c.catalog, question)
 		})
 		if left := len(a.Keys()) + len(b.Keys()) + len(replica.Keys()); !errors.Is(err, c.want) || left > 0 {
 			t.Errorf("%s: %v, and %d objects are left", name, err, left)
@@ -40,7 +40,7 @@ func TestARestoreThatTakesTheTokenDoesNotFailTheProof(t *testing.T) {
 	putBack := sync.OnceFunc(bucket.Snapshot())
 	err := identity.Prove(t.Context(), bucket, func(ctx context.Context, question []byte) ([]byte, error) {
 		putBack()
-		return identity.Node{Bucket: bucket}.Testify(ctx, question)
+		return identity.Testify(ctx, bucket, question)
 	})
 	must(t, err)
 }

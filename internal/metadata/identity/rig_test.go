@@ -34,8 +34,10 @@ type server struct {
 	hidesSegments atomic.Bool
 	// hangsOnce leaves the next HEAD without an answer.
 	hangsOnce atomic.Bool
-	listener  *backingtest.Listener
-	web       *http.Server
+	// isLab has the server answer as the lab's does.
+	isLab    atomic.Bool
+	listener *backingtest.Listener
+	web      *http.Server
 }
 
 func startServer(t *testing.T, disk *backingtest.Fake) *server {
@@ -53,6 +55,9 @@ func startServer(t *testing.T, disk *backingtest.Fake) *server {
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	time.Sleep(trip + time.Duration(s.delay.Load()))
+	if s.isLab.Load() {
+		w.Header().Set(backing.LabHeader, "objectserver")
+	}
 	disk := s.disk.Load()
 	key := strings.TrimPrefix(r.URL.Path, "/bucket/")
 	switch limit := s.limit.Load(); {

@@ -29,7 +29,8 @@ type Way struct {
 // sighted is a store's id, and an epoch record that has it.
 type sighted struct{ id, key string }
 
-// NewWay guards the bucket that at names. If it comes to hold another store, exit is told.
+// NewWay guards the bucket that at names. If it comes to hold another store, or is not the lab's
+// though the flags say so, exit is told.
 // If it holds none, the node stays: were its members to restart, they would open a new store there.
 func NewWay(bare backing.Bucket, at Store, exit func(error)) *Way {
 	w := &Way{Bare: bare, at: at, exit: exit}
@@ -41,6 +42,14 @@ func NewWay(bare backing.Bucket, at Store, exit func(error)) *Way {
 func (w *Way) Trip() time.Duration { return backing.Trip(w.Bucket) }
 
 func (w *Way) recognise(ctx context.Context, place int, server backing.Bucket) error {
+	err := w.findStore(ctx, place, server)
+	if errors.Is(err, backing.ErrNotTheLab) {
+		w.exit(backing.ErrNotTheLab)
+	}
+	return err
+}
+
+func (w *Way) findStore(ctx context.Context, place int, server backing.Bucket) error {
 	if place > 0 && !w.labelled.Load() {
 		return nil
 	}

@@ -48,6 +48,7 @@ import (
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/identity/lineage"
 	"mayfly/internal/metadata/member/handover"
+	"mayfly/internal/metadata/witness"
 )
 
 const (
@@ -77,9 +78,11 @@ type Config struct {
 	Bucket *handover.Watch
 	// Servers is Bucket without its wrappers, so that backing.Servers can tell its servers apart. It is required.
 	Servers backing.Bucket
+	// Unguarded is Servers without its guard, if it has one.
+	Unguarded backing.Bucket
 	// UsesKMS is backing.SawKMS for the bucket. Nil means that it uses none.
 	UsesKMS func() bool
-	// Direct is as in identity.Node.
+	// Direct says that the bucket is reached at S3 itself. See identity/direct.go.
 	Direct bool
 	// Store says where Bucket is. Its id is left empty.
 	Store identity.Store
@@ -111,6 +114,8 @@ type Member struct {
 	polls       *http.Client
 	calls       *rpc.Client
 	peerCalls   *rpc.Server
+	witness     *witness.Member
+	panel       *witness.Panel
 	incarnation atomic.Pointer[incarnation] // nil between two incarnations
 	highest     atomic.Uint64
 	store       atomic.Pointer[identity.Store]
@@ -164,6 +169,8 @@ func New(cfg Config) (*Member, error) {
 	m := &Member{cfg: cfg, boot: rand.Text(), polls: &http.Client{Transport: polls, Timeout: pollTimeout}}
 	m.notebook = lineage.NewNotebook(cfg.Dir)
 	m.calls = rpc.NewClient(cfg.Network, cfg.Secret)
+	m.witness = witness.NewMember(cfg.Servers, cmp.Or(cfg.Unguarded, cfg.Servers), cfg.Direct)
+	m.panel = m.newPanel()
 	m.peerCalls = m.newPeerCalls()
 	copyCall.Handle(m.peerCalls, m.sendTables)
 	saveCall.Handle(m.peerCalls, m.saveForPeer)

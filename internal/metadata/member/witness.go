@@ -1,13 +1,14 @@
 package member
 
-// This file is a member's part in identity.Prove. It is the witness for gateways, and for other
-// members. It also proves its own way to each member that was given the bucket in other words,
-// before it joins that one or founds an epoch with it.
+// This file is a member's part in identity.Prove and in package witness, whose questions share their calls. The member
+// answers for gateways, and for other members. It also proves its own way to each member that was given the bucket in
+// other words, before it joins that one or founds an epoch with it.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,31 +16,70 @@ import (
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
+	"mayfly/internal/metadata/witness"
 )
 
 const (
+	// witnessCall asks one member what it sees itself.
 	witnessCall rpc.Method[[]byte, []byte] = "Witness"
-	// leaderCall is witnessCall for a question that only the leader may answer.
+	// leaderCall passes on a gateway's question, which only the leader may answer.
 	leaderCall rpc.Method[[]byte, []byte] = "WitnessAsLeader"
 	// proofTimeout allows for several requests in a row.
 	proofTimeout = 6 * history.RequestLimit
 )
 
-var errNotLeading = errors.New("this member does not lead the catalog")
+var (
+	errNotLeading = errors.New("this member does not lead the catalog")
+	errNotVoting  = errors.New("this member does not vote in the catalog yet")
+)
+
+// newPanel lets this member ask each of the others, for the time when it leads.
+func (m *Member) newPanel() *witness.Panel {
+	panel := &witness.Panel{Own: m.look}
+	for _, name := range slices.Sorted(maps.Keys(m.cfg.Members)) {
+		if name != m.cfg.Name {
+			panel.Followers = append(panel.Followers, func(ctx context.Context, question []byte) ([]byte, error) {
+				return m.askWitness(ctx, witnessCall, m.cfg.Members[name], question)
+			})
+		}
+	}
+	return panel
+}
 
 // witnessForGateway leaves the answer to the leader, whose bucket takes the log.
 func (m *Member) witnessForGateway(ctx context.Context, question []byte) ([]byte, error) {
 	if leader, known := m.OtherLeader(); known {
 		return m.askWitness(ctx, leaderCall, leader, question)
 	}
-	return m.testify(ctx, question)
+	return m.testify(ctx, question, m.panel.Decide)
 }
 
-// testify is watched, because writes wait for it before they commit. A leader that
-// has lost the bucket would otherwise see no reason to hand the leadership on.
-func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, err error) {
+// testify answers a question of identity.Prove itself, and leaves one about a write to decide.
+//
+// Looks for tokens and segments are watched, because gateways wait for them before they commit. A leader that has lost
+// the bucket would otherwise see no reason to hand the leadership on.
+func (m *Member) testify(ctx context.Context, question []byte, decide func(context.Context, witness.Question) (witness.Answer, error)) (answer []byte, err error) {
+	if q, aboutAWrite := witness.Parse(question); aboutAWrite {
+		decision, err := decide(ctx, q)
+		return []byte(decision), err
+	}
 	err = m.cfg.Bucket.ObserveSearch(ctx, func() error {
-		answer, err = identity.Node{Bucket: m.cfg.Servers, Direct: m.cfg.Direct}.Testify(ctx, question)
+		answer, err = identity.Testify(ctx, m.cfg.Servers, question)
+		return err
+	})
+	return answer, err
+}
+
+// look is this member's vote on a write. A process that does not vote in raft may yet find that it has the wrong bucket.
+func (m *Member) look(ctx context.Context, q witness.Question) (answer witness.Answer, err error) {
+	if s := m.incarnation.Load().running(); s == nil || !s.open.Load() {
+		return "", errNotVoting
+	}
+	if len(q.Commands) > 0 {
+		return m.witness.Look(ctx, q)
+	}
+	err = m.cfg.Bucket.ObserveSearch(ctx, func() error {
+		answer, err = m.witness.Look(ctx, q)
 		return err
 	})
 	return answer, err
@@ -47,17 +87,17 @@ func (m *Member) testify(ctx context.Context, question []byte) (answer []byte, e
 
 func (m *Member) newPeerCalls() *rpc.Server {
 	server := rpc.NewServer(m.cfg.Secret)
-	testify := func(ctx context.Context, question *[]byte) (*[]byte, error) {
-		answer, err := m.testify(ctx, *question)
+	witnessCall.Handle(server, func(ctx context.Context, question *[]byte) (*[]byte, error) {
+		answer, err := m.testify(ctx, *question, m.look)
 		return &answer, err
-	}
-	witnessCall.Handle(server, testify)
+	})
 	// Until the next election, the others call whatever process has the last leader's address. That may have any bucket.
 	leaderCall.Handle(server, func(ctx context.Context, question *[]byte) (*[]byte, error) {
 		if s := m.incarnation.Load().running(); s == nil || !s.leads() {
 			return nil, errNotLeading
 		}
-		return testify(ctx, question)
+		answer, err := m.testify(ctx, *question, m.panel.Decide)
+		return &answer, err
 	})
 	return server
 }

@@ -23,8 +23,8 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/commitlog/upkeep"
-	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/metadata/witness"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
@@ -102,8 +102,11 @@ type Log struct {
 	*upkeep.Keeper
 }
 
-// NewLog fills in what the upkeep has in common with the log.
+// NewLog fills in what the upkeep has in common with the log. Unless cfg has witnesses, the catalog has one member.
 func NewLog(cfg commitlog.Config, keeping upkeep.Config) Log {
+	if cfg.Witnesses == nil {
+		cfg.Witnesses = OneMember()
+	}
 	keeping.Log = commitlog.New(cfg)
 	keeping.Catalog = cfg.Catalog
 	keeping.Bucket = cfg.Bucket
@@ -156,7 +159,7 @@ func StoreZeros(bucket *backingtest.Fake, blob stripe.Blob) {
 // Tier stores a blob's segments as the real one does, and has no memory. The same bucket stands for the leader's.
 type Tier struct {
 	Bucket backing.Bucket
-	Direct bool // as in identity.Node, for both the gateway and the leader
+	Direct bool // both the gateway and the leader talk to S3 itself
 }
 
 // NewBlob implements store.Tier.
@@ -190,8 +193,23 @@ func (t Tier) Write(ctx context.Context, blob stripe.Blob, _ writing.Options, bo
 
 // Confirm implements store.Tier.
 func (t Tier) Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error {
-	node := identity.Node{Bucket: t.Bucket, Direct: t.Direct && !witnessed}
-	return unavailable(node.Confirm(ctx, blob, node.Testify))
+	panel := witness.Panel{Own: witness.NewMember(t.Bucket, t.Bucket, t.Direct).Look}
+	gateway := witness.Gateway{Leader: Ask(panel.Decide), Servers: len(backing.Servers(t.Bucket)), AtS3: t.Direct}
+	return unavailable(gateway.ConfirmSegments(ctx, blob, witnessed))
+}
+
+// Ask returns the call that reaches a member's panel, or its own look.
+func Ask(decide func(context.Context, witness.Question) (witness.Answer, error)) witness.Call {
+	return func(ctx context.Context, question []byte) ([]byte, error) {
+		q, _ := witness.Parse(question)
+		answer, err := decide(ctx, q)
+		return []byte(answer), err
+	}
+}
+
+// OneMember is the witnesses of the log in a catalog of one member, which has stored each entry itself.
+func OneMember() commitlog.Witnesses {
+	return witness.Gateway{Leader: Ask(new(witness.Panel).Decide)}
 }
 
 func unavailable(err error) error {

@@ -73,6 +73,7 @@ func (w *world) startMember(i int) {
 	p := w.newProcess(fmt.Sprint("member-", i), func() { w.startMember(i) })
 	p.watch = handover.NewWatch(remoteBucket{w.bucket, p}, slog.New(slog.DiscardHandler))
 	p.host = commitlog.NewHost(commitlog.HostConfig{Bucket: p.watch, Others: otherMembers{p, i}, Depth: w.tuning.Depth, Direct: w.tuning.Way.isDirect(i)})
+	p.startWitness(i)
 	p.host.Admit(simulatedStore)
 	w.council.mu.Lock()
 	defer w.council.mu.Unlock()

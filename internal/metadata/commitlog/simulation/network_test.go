@@ -35,26 +35,30 @@ func (b remoteBucket) do(ctx context.Context, verb, key string, perform func(con
 }
 
 func (b remoteBucket) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
-	return b.do(ctx, "put", key, func(ctx context.Context) error { return b.Bucket.Put(ctx, key, required, body...) })
+	return b.do(ctx, "put", key, func(ctx context.Context) error {
+		return b.from.bucketFor(b.Bucket, key).Put(ctx, key, required, body...)
+	})
 }
 
 func (b remoteBucket) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.do(ctx, "create", key, func(ctx context.Context) error { return b.Bucket.Create(ctx, key, body...) })
+	return b.do(ctx, "create", key, func(ctx context.Context) error { return b.from.bucketFor(b.Bucket, key).Create(ctx, key, body...) })
 }
 
 func (b remoteBucket) Delete(ctx context.Context, keys ...string) error {
-	return b.do(ctx, "delete", keys[0], func(ctx context.Context) error { return b.Bucket.Delete(ctx, keys...) })
+	return b.do(ctx, "delete", keys[0], func(ctx context.Context) error { return b.from.bucketFor(b.Bucket, keys[0]).Delete(ctx, keys...) })
 }
 
 func (b remoteBucket) Get(ctx context.Context, key string) ([]byte, error) {
-	return viaBucket(ctx, b, "get", key, func(ctx context.Context) ([]byte, error) { return b.Bucket.Get(ctx, key) })
+	return viaBucket(ctx, b, "get", key, func(ctx context.Context) ([]byte, error) { return b.from.bucketFor(b.Bucket, key).Get(ctx, key) })
 }
 
 // Head insists, as a guarded bucket's does.
 func (b remoteBucket) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
 	const missing = -1
 	size, err := backing.Insist(ctx, 250*time.Millisecond, func(ctx context.Context) (int64, error) {
-		size, err := viaBucket(ctx, b, "head", key, func(ctx context.Context) (int64, error) { return b.Bucket.Head(ctx, key, required) })
+		size, err := viaBucket(ctx, b, "head", key, func(ctx context.Context) (int64, error) {
+			return b.from.bucketFor(b.Bucket, key).Head(ctx, key, required)
+		})
 		if errors.Is(err, backing.ErrNotFound) {
 			return missing, nil
 		}
@@ -67,7 +71,9 @@ func (b remoteBucket) Head(ctx context.Context, key string, required object.Encr
 }
 
 func (b remoteBucket) List(ctx context.Context, prefix, after string) (backing.Page, error) {
-	return viaBucket(ctx, b, "list", prefix, func(ctx context.Context) (backing.Page, error) { return b.Bucket.List(ctx, prefix, after) })
+	return viaBucket(ctx, b, "list", prefix, func(ctx context.Context) (backing.Page, error) {
+		return b.from.bucketFor(b.Bucket, prefix).List(ctx, prefix, after)
+	})
 }
 
 // remoteKV reaches one epoch's KV, or if that is nil, whichever is current when a request arrives.

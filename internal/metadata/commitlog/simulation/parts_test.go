@@ -46,10 +46,10 @@ func TestAStagedPartNeverArrives(t *testing.T) {
 
 // randomUploads has clients race on the parts of a few uploads, one upload after another, while
 // garbage is collected and under a mix of faults that the seed picks.
-func randomUploads(seed uint64) (*uploadHistory, error) {
+func randomUploads(seed uint64, noPanel bool) (*uploadHistory, error) {
 	const clients, uploads, requests = 3, 3, 3
 	dice := rand.New(rand.NewPCG(seed, 0))
-	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40), Way: wayOf(seed)}
+	tuning := settings{Depth: 1 + dice.IntN(4), CheckpointEvery: 1 + dice.Uint64N(40), Way: wayOf(seed), NoPanel: noPanel}
 	rate, kinds := dice.Float64()*0.12, dice.Perm(int(faultKinds))[:2+dice.IntN(4)]
 	think := between(dice, time.Millisecond, 300*time.Millisecond)
 
@@ -127,7 +127,7 @@ func (c *uploadTally) add(h *uploadHistory) {
 func TestUploadSeeds(t *testing.T) {
 	run := func(t *testing.T, seed uint64) (h *uploadHistory) {
 		var err error
-		replay.Run(t, func(*testing.T) { h, err = randomUploads(seed) })
+		replay.Run(t, func(*testing.T) { h, err = randomUploads(seed, true) })
 		if err != nil {
 			t.Fatalf("violation at seed %d: %v\n%v", seed, err, h)
 		}

@@ -102,6 +102,20 @@ var plantedCheckpointBugs = []plantedBug{
 		"append(folders, m.Folder)", "append(folders[:0], m.Folder)"},
 }
 
+var plantedWitnessBugs = []plantedBug{
+	{"ask no member for the entry", "../confirm.go",
+		"return l.cfg.Witnesses.ConfirmCommands(ctx, sought)", "return nil"},
+	{"take the leader's word for the segments", "../../witness/panel.go",
+		"case alone, q.AtS3:", "case alone, q.AtS3, len(q.Commands) == 0:"},
+	{"take one follower's word for the entry", "../../witness/panel.go",
+		"needsLeader := len(q.Commands) == 0", "needsLeader := len(q.Commands) == 0; if !needsLeader { a, err := p.Followers[1](ctx, q.encoded); return Answer(a), err }"},
+	{"never ask the other follower", "../../witness/panel.go", "spare.Reset(wait)", "_ = wait"},
+}
+
+func TestPlantedWitnessBugsAreCaught(t *testing.T) {
+	expectCaught(t, plantedWitnessBugs, "^(TestAGatewayAndOneMemberThatAreLedToACopyAcknowledgeNothing|TestOneFollowersFaultStallsNoWitnessedWrite)$")
+}
+
 func TestPlantedCheckpointBugsAreCaught(t *testing.T) {
 	expectCaught(t, plantedCheckpointBugs, "^TestRivalCheckpointsKeepEachOthersTables$")
 }

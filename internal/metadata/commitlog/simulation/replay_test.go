@@ -16,7 +16,7 @@ func TestASeedGivesOneTrace(t *testing.T) {
 	}
 	runs := map[string]func(seed uint64) fmt.Stringer{
 		"TestSeeds":       func(seed uint64) fmt.Stringer { h, _ := randomRun(seed); return h },
-		"TestUploadSeeds": func(seed uint64) fmt.Stringer { h, _ := randomUploads(seed); return h },
+		"TestUploadSeeds": func(seed uint64) fmt.Stringer { h, _ := randomUploads(seed, true); return h },
 	}
 	for test, run := range runs {
 		traceOf := func(seed uint64) (trace string) {

@@ -57,18 +57,26 @@ func TestARivalBehindASlowCatalogStallsNobodyForThreeSeconds(t *testing.T) {
 	}
 }
 
-// The leader is cut from the other members, and its successor has lost the bucket.
+// The leader is cut from the other members, and its successor has lost the bucket for 6 s. Only one member is then left
+// to witness a write, so witnessed writes wait until the bucket is back.
 func TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for name, hang := range map[string]time.Duration{"refused by the bucket": 0, "cut from the bucket": 10 * time.Second} {
-		for i, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
-			w := load(t, settings{Way: inTurn(i)}, rate, 12, 0, func(w *world) {
-				time.Sleep(time.Second)
-				w.leader().estrange(10 * time.Second)
-				only("member-1", "bucket", hang)(w)
-			})
-			if t.Logf("%s, at %d a second: %v", name, rate, w); w.failed > 0 || w.quantile(1) > 3*time.Second {
-				t.Errorf("%s: too slow", name)
+		for _, rate := range []int{15, 20, 30, 35, 60, 75, 140} {
+			for _, way := range []way{direct, witnessed} {
+				w := load(t, settings{Way: way}, rate, 12, 0, func(w *world) {
+					time.Sleep(time.Second)
+					w.leader().estrange(10 * time.Second)
+					only("member-1", "bucket", hang)(w)
+				})
+				limit, mayFail := 3*time.Second, 0
+				if way == witnessed {
+					limit += 6 * time.Second
+					mayFail = 2 * rate // those of the fault's first seconds, for which it outlasts a commit's own limit
+				}
+				if t.Logf("%s, %v, at %d a second: %v", name, way, rate, w); w.failed > mayFail || w.quantile(1) > limit {
+					t.Errorf("%s: too slow", name)
+				}
 			}
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/member/handover"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/metadata/witness"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -63,6 +64,8 @@ type settings struct {
 	CheckpointEvery uint64
 	OnRelease       func([]stripe.Blob)
 	Way             way
+	// NoPanel has each gateway look for its own segments, and no member for anything. Fewer writes then fail under faults.
+	NoPanel bool
 	// HangUps lets a member notice at once that a gateway has died. Otherwise it waits, as after a loss of power.
 	HangUps bool
 }
@@ -195,9 +198,16 @@ func (w *world) startGateway(i int) {
 	cfg := commitlog.Config{OnRelease: w.tuning.OnRelease, Direct: w.tuning.Way.isDirect(i)}
 	cfg.Catalog, cfg.Bucket = catalog.New(remoteKV{p, nil}), remoteBucket{w.bucket, p}
 	cfg.Members = catalogMembers{p, i}
+	witnesses := witness.Gateway{Leader: catalogMembers{p, i}.witness, Servers: 1, AtS3: cfg.Direct}
+	cfg.Witnesses = witnesses
+	var tier store.Tier = witnessedTier{storetest.Tier{Bucket: cfg.Bucket}, witnesses}
+	if w.tuning.NoPanel {
+		cfg.Witnesses = storetest.OneMember()
+		tier = storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}
+	}
 	leads := func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = storetest.NewLog(cfg, upkeep.Config{CheckpointEvery: w.tuning.CheckpointEvery, Leads: leads})
-	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log.Log, Tier: storetest.Tier{Bucket: cfg.Bucket, Direct: cfg.Direct}})
+	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log.Log, Tier: tier})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()
@@ -236,10 +246,13 @@ type process struct {
 	ctx     context.Context
 	crash   func()
 	resumes moment // the end of its pause
+	astray  atomic.Pointer[detour]
 
 	// Of a member.
 	host         *commitlog.Host
 	watch        *handover.Watch
+	witness      *witness.Member
+	panel        *witness.Panel
 	rejoins      moment // the end of its cut from the other members
 	deludedUntil moment // it believes that it leads, though another does
 

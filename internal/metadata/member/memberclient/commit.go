@@ -32,7 +32,7 @@ func HandleCommits(server *grpc.Server, handler Handler) {
 	handle(server, commitService, commitMethod, handler)
 }
 
-// Witness asks the catalog what it sees in its bucket. Package identity knows the question.
+// Witness asks the catalog what it sees in its bucket. Packages identity and witness know the questions.
 func (c *Client) Witness(ctx context.Context, request []byte) ([]byte, error) {
 	return call(ctx, c.router, witnessService, witnessMethod, request)
 }
