@@ -2,6 +2,8 @@ Stands
 
 # Plans for linked objects that can change
 
+A fresh object is no longer sealed, but passed on for 2 s: [no read waits for a date](one-rule-for-dates.md).
+
 ## The problem
 
 Since [downloads outlast overwrites](bugs/linked-overwrite-breaks-download.md), such an object came whole from the one gateway that had secured it. So it used neither the agent's table nor relays, and one under 2 s old was passed to the bucket for every reader.

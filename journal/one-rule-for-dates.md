@@ -26,7 +26,7 @@ A linked version outside an immutable prefix has the end of time as its `Rival`,
 
 ## The options
 
-These were weighed on paper. Only the chosen ones were built.
+These were weighed on paper, unless a row says otherwise.
 
 | question | options | choice |
 | --- | --- | --- |
@@ -34,7 +34,7 @@ These were weighed on paper. Only the chosen ones were built.
 | What does a deleted key keep? | One date for its whole slot, as before; a date for each of the slot's four names | **One for each name**, and one for all that the slot has forgotten. Dates by the start lie in the past, and no `Redate` clears a needless doubt now. By calculation, at 100 deletes a second an upload of 30 s would meet a later date in its slot about every second time. With names it takes five deletes in the slot, which is one time in 1,000. |
 | Is an upload `First` since its start? | Keep the log's position in the upload's record; count only from the Complete | **From the Complete.** It needs no field. A client's own time that falls within the upload is doubted. |
 | Who judges a copy's dates? | The gateway, in a loop that pinned a stamp; the catalog | **The catalog.** The loop dated from when old logs were replayed as commands. The log holds outcomes now. |
-| What is a write told that gives way to a later one? | A second before its successor's date, as before; its own | **Its own**, which becomes the successor's `Rival`. |
+| What is a write told that gives way to a later one? | A second before its successor's date, as before; its own | **A date before its successor's.** Its own was built first, as the successor's `Rival`. `TestAnAbandonedWriteUndoesNoLaterOne` failed for that, rightly: a write that was given up put an acknowledged version's date in doubt for good. No reader ever sees the date that gives way. |
 | What is a linked copy told whose object is replaced before its HEAD? | A made-up earlier date, as before; none; the `Date` of the bucket's answer | **That `Date`**, since some clients need one. |
 | Does `Clock.Steady` stay? | It is a second rule; but without it a leap dates a running gateway's writes ahead, as on S3 | **It stays.** It moves no date, and only decides which of the bucket's readings to believe. |
 
@@ -52,6 +52,7 @@ The agent, the caches, the fences, salvage and export were read, and do not: the
 
 ## What it costs
 
+- A version's record has 2 bytes more, and 7 for an upload in parts.
 - The holder of a key's second version in one second cannot go on by date. It needs the ETag.
 - `If-Unmodified-Since`, and a delete by date, never pass on a link outside an immutable prefix.
 - An agent's read of a linked object that is under 2 s old is passed on as one GET. It used to wait for the second to end, and then [come from memory](linked-plans.md). So a crowd that reads such an object at once now loads its bucket. That was not measured.

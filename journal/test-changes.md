@@ -2262,3 +2262,27 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` | Removed. It was expected to fail, and demanded what is now [a limit](bugs/restore-under-running-members.md) | awaiting an independent check |
 | `TestClients/htslib-refused` | Its two expected failures are now plain demands that the clients behave as the guide warns. It also runs `bcftools view` on `/dev/full` | awaiting an independent check |
 | `TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog` | It was expected to fail, and demanded an answer that would lose the write of another history with the same log. `TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged` plays both, and demands the doubt | awaiting an independent check |
+
+## One rule for dates
+
+[The rule](one-rule-for-dates.md) gives up two promises: that a date never goes back, and that it names a linked version.
+
+| test | change | checked |
+| --- | --- | --- |
+| `linked-copy-tells-an-early-date`, a tester's reproduction | It demands that a linked copy tell its object's date, and that `If-Unmodified-Since` with that date get 200. The first still holds (`TestASlowLinkedCopyTellsItsObjectsDate`). The second now gets 501, so the reproduction fails at its control | awaiting an independent check |
+| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It was expected to fail, and now must pass | awaiting an independent check |
+| `TestAGatewayThatStartsInALeapDatesNothingByIt` | It was expected to fail. Such a gateway dates as the bucket does, so `…DatesByItOnlyWhileItLasts` and `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` replace it | awaiting an independent check |
+| `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` | It was expected to fail, by breaking what a prefix now declares. `TestAnImmutablePrefixCoversTags` replaces it. The tests of the renewal are unchanged | awaiting an independent check |
+| `TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore`, `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` | They were expected to fail. `…IsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` and `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` demand that no condition pass on the shared date | awaiting an independent check |
+| `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | They demanded 412 for a shared date, and then its move. They now demand 501 for as long as the version lasts, and that a version with a second of its own passes. The first two are merged as `TestAConditionByDateTakesNoLaterVersion` | awaiting an independent check |
+| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | It demanded that dates never go back. It now demands the writer's date exactly, and tries three conditions with each earlier date, where it tried one. Its check of the next second is left to `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | awaiting an independent check |
+| `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething` | Their upload now begins just before its Complete, so that it has the date that the test is about. Their demands are unchanged | awaiting an independent check |
+| `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas`, `TestALinkedListingTellsNoDateThatALaterVersionHas`, `TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas`, `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` | Removed, since they demanded the waits. `TestNoLinkedRequestWaitsForADate` and `TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix` are new | awaiting an independent check |
+| `TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded` | Nothing is sealed. `TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept` demands that memory get no byte for 2 s | awaiting an independent check |
+| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt`, `TestTheDateOfALinkedCopyIsNotThatOfALaterVersion` | A copy is told its date at once, and a condition on that gets 501 in place of 412. They are now `TestAWrittenVersionIsToldItsDateAtOnce` and `…PassesForNoLaterVersion` | awaiting an independent check |
+| `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart`, `TestALinkedDeleteWhoseSizeOrDateDiffersGets412`, `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | A linked object's own date gets 501 where it passed, and a time an hour ahead gets the object where it got 304 | awaiting an independent check |
+| `TestAReaderSeesAllThatTheWriterWasTold`, `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, the migration's comparison, the pinned bytes | They know the new fields. The migration must turn each old mark into a `Rival` | awaiting an independent check |
+| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | awaiting an independent check |
+| The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | awaiting an independent check |
+| The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | awaiting an independent check |
+| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule | awaiting an independent check |

@@ -1,7 +1,6 @@
 package backing_test
 
 import (
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/clock"
-	"mayfly/internal/base/knownissue"
 )
 
 func TestTheClockFollowsTheBucketsBothWays(t *testing.T) {
@@ -94,15 +92,18 @@ func TestAShortLeapOfTheBucketsClockDatesNothing(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatStartsInALeapDatesNothingByIt(t *testing.T) {
-	var c clock.Clock
-	date := time.Now().Add(14 * time.Minute).UTC().Format(http.TimeFormat)
-	c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
-	var failure error
-	if ahead := time.Until(c.Steady()); ahead > time.Second {
-		failure = fmt.Errorf("a write is dated %v ahead", ahead)
-	}
-	knownissue.Expect(t, "bugs/short-leap-of-the-buckets-clock.md", failure)
+// It has heard nothing else, so it dates as the bucket does for its direct clients.
+func TestAGatewayThatStartsInALeapDatesByItOnlyWhileItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c clock.Clock
+		for _, ahead := range []time.Duration{14 * time.Minute, 0} {
+			date := time.Now().Add(ahead).UTC().Format(http.TimeFormat)
+			c.Note(time.Now(), &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Date": {date}}})
+			if got := time.Until(c.Steady()); got != ahead {
+				t.Errorf("the bucket is %v ahead, and a write is dated %v ahead", ahead, got)
+			}
+		}
+	})
 }
 
 func TestEveryGatewayTellsTheBucketsTime(t *testing.T) {

@@ -96,6 +96,57 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 	}
 }
 
+// beginAnew gives the scene an upload that begins now, and so will be dated now.
+func (s *scene) beginAnew(t *testing.T) {
+	var err error
+	s.upload, err = s.CreateUpload(t.Context(), s.full, object.Upload{Key: "k"})
+	must(t, err)
+	_, err = s.PutPart(t.Context(), s.full, "k", s.upload, 1, storetest.Body([]byte("part")))
+	must(t, err)
+}
+
+func TestAnUploadInPartsIsDatedByItsStart(t *testing.T) {
+	const uncertain, failed = object.ErrDateUncertain, object.ErrPreconditionFailed
+	for name, c := range map[string]struct {
+		meanwhile []write
+		atStart   error
+	}{
+		"left alone":          {nil, nil},
+		"written":             {[]write{putting("k", 3)}, uncertain},
+		"written and deleted": {[]write{putting("k", 3), deleting("k")}, uncertain},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			time.Sleep(time.Minute)
+			began := time.Now().Truncate(time.Second)
+			s.beginAnew(t)
+			time.Sleep(time.Hour)
+			during := time.Now()
+			for _, change := range c.meanwhile {
+				must(t, change(s.Write, s))
+			}
+			time.Sleep(time.Hour)
+			must(t, completing(s.Write, s))
+			v, err := s.Head(t.Context(), s.full, "k")
+			must(t, err)
+			if !dateOf(t, s).Equal(began) || time.Since(v.Written()) > time.Second {
+				t.Errorf("%s: begun at %v, it is dated %v, and its age counts from %v", name, began, v.Modified, v.Written())
+			}
+			for since, want := range map[time.Time]error{began.Add(-time.Second): failed, began: c.atStart, during: uncertain} {
+				if err := byDate(t, s)["copy"](since); err != want {
+					t.Errorf("%s: unmodified since %v gets %v, want %v", name, since, err, want)
+				}
+			}
+			time.Sleep(time.Hour)
+			_, err = s.Copy(t.Context(), s.full, "copy", object.Condition{}, object.Copy{From: s.full, FromKey: "k"})
+			must(t, err)
+			if v, err = s.Head(t.Context(), s.full, "copy"); err != nil || time.Since(v.Written()) > time.Second || v.SharesDate() {
+				t.Errorf("%s: its copy is %+v: %v", name, v, err)
+			}
+		})
+	}
+}
+
 func writesOfK() map[string]write {
 	return map[string]write{"put": putting("k", 3), "copy": copying, "complete": completing}
 }
@@ -108,6 +159,7 @@ func TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile(t *te
 				s := newScene(t)
 				time.Sleep(time.Minute)
 				before := dateOf(t, s)
+				s.beginAnew(t)
 				downloaded := time.Now().Add(3 * time.Second)
 				holdBucket(s, time.Now().Add(pause))
 				err := replace(s.Write, s)
@@ -145,6 +197,7 @@ func TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
 			time.Sleep(time.Minute)
+			s.beginAnew(t)
 			must(t, deleting("k")(s.Write, s))
 			must(t, again(s.Write, s))
 			own := dateOf(t, s)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +82,7 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	id := u.ID
 	content, _ := object.UploadContent(id)
 	v := object.Version{
-		Key: key, Attributes: u.Attributes, Parts: parts,
+		Key: key, Modified: u.Initiated, Attributes: u.Attributes, Parts: parts,
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,
 	}
 	var ranges []object.CopiedRange
@@ -157,11 +156,11 @@ func requireSource(c object.Condition, u object.Upload, parts []object.Part) (ob
 	return c, nil
 }
 
-// commitComplete gives v the date that the catalog settles on.
+// commitComplete gives v the time of the try that took effect.
 func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
 	look := func(ctx context.Context) error { return w.store.checkParts(ctx, b, v.Key, id, v.Parts) }
 	result, err := w.commitBesideLook(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, len(v.Blobs) > 0, look)
-	v.Modified = cmp.Or(result.Modified, w.store.now()) // a repeated Complete has none
+	v.Completed = result.Modified
 	return err
 }
 

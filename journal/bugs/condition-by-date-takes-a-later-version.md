@@ -1,6 +1,6 @@
 # A condition by date matched a later version
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed. [One rule for dates](../one-rule-for-dates.md) has since replaced the fix below. **Found by:** review of ced245f.
 
 **How it showed.** A key was written twice within a second, or first through a gateway whose clock was fast. A delete with the first version's date took the second, and a download that was
 resumed with `If-Unmodified-Since` mixed the two.

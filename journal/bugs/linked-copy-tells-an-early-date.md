@@ -1,6 +1,6 @@
 # A slow linked copy told a date that its object did not have
 
-**State:** fixed. **Found by:** a tester who did not write the code; [the earlier fix](linked-copy-tells-an-open-date.md) had admitted it.
+**State:** fixed. [One rule for dates](../one-rule-for-dates.md) has since replaced the fix below. **Found by:** a tester who did not write the code; [the earlier fix](linked-copy-tells-an-open-date.md) had admitted it.
 
 **How it showed.** A copy that took 1 to 3 s told a date a second or two early. `If-Unmodified-Since` with that got 412.
 

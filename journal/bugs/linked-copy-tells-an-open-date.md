@@ -1,6 +1,6 @@
 # A linked copy told a date that a later version could get
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. [One rule for dates](../one-rule-for-dates.md) has since replaced the fix below. **Found by:** a tester.
 
 **How it showed.** With no fault. A key was written again in the second of a CopyObject. A read with the copy's `LastModified` in `If-Unmodified-Since` got the later bytes.
 With a gateway whose clock is ahead of the bucket's, `If-Modified-Since` got a stale 304 too.

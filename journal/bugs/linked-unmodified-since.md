@@ -1,6 +1,6 @@
 # `If-Unmodified-Since` let a later linked version of the same second pass
 
-**State:** fixed. **Found by:** review of ced245f.
+**State:** fixed. [One rule for dates](../one-rule-for-dates.md) has since replaced the fix below. **Found by:** review of ced245f.
 
 **How it showed.** A client read a linked object and its date, and the key was written again within that second. A read with that date in
 `If-Unmodified-Since` got the new bytes, and not 412. The recorder met it in nearly every run.

@@ -1,6 +1,6 @@
 # A short leap of the bucket's clock dates later versions ahead
 
-**State:** fixed for running gateways, and open for one that starts in the leap. **Found by:** a tester of [the fix for longer leaps](buckets-clock-leaps.md), who did not write it.
+**State:** fixed. By [one rule for dates](../one-rule-for-dates.md), a gateway that starts in the leap dates by it as S3 would, and no later version keeps that date. **Found by:** a tester of [the fix for longer leaps](buckets-clock-leaps.md), who did not write it.
 
 **How it shows.** The bucket's clock is 14 minutes ahead for 2 s, and a key is written meanwhile. Its later versions are dated no earlier, so for 14 minutes `aws s3 sync` skips an edit of the same size, and exits with 0.
 By reading, a leap back lets a rule in hours expire the objects of that moment up to 15 minutes early.
@@ -15,9 +15,9 @@ Answers' `Date` still follows at once. So if one gateway's machine leaps ahead w
 | Believe any leap after a minute | A server that waits for its first NTP answer is wrong for longer, and a step of 3 s needs no minute. |
 | Never follow a leap away from the machine's clock | A gateway that starts later would date differently for good. |
 
-A gateway that starts during a leap has heard nothing else, and dates by it as the bucket does for its direct clients. The keys that it writes then keep that date.
+A gateway that starts during a leap has heard nothing else, and dates by it as the bucket does for its direct clients. The keys that it wrote then kept that date, until the rule.
 By itself it cannot tell that from a machine whose own clock is wrong, which is the commoner fault and needs the opposite choice. The members' clocks could outvote one of the two, but not where all nodes share a machine or a wrong source of time. That is not built.
 
-**Test.** `TestAShortLeapOfTheBucketsClockDatesNothing` in `internal/backing` fails without the fix. `TestAGatewayThatStartsInALeapDatesNothingByIt` is expected to fail.
+**Test.** `TestAShortLeapOfTheBucketsClockDatesNothing` in `internal/backing` fails without the fix. So does `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` in `internal/metadata/catalog` without the rule.
 
 **Cost.** After a lasting leap back, new dates stay ahead of the bucket's clock for the leap's width.

@@ -5,8 +5,8 @@ import "time"
 // These are set by the promises: a stall of 3 s at most, 503 within 10 s when no
 // gateway can be reached, and no hang of 30 s. See journal/agent.md.
 const (
-	// HedgeReadyAfter is when a second gateway is asked although the first seems fit. It leaves room for a linked
-	// read, which may wait 1.2 s there. Any sooner, and a cluster that is merely busy would be given twice the work.
+	// HedgeReadyAfter is when a second gateway is asked although the first seems fit. It leaves that one half
+	// of a stall. Any sooner, and a cluster that is merely busy would be given twice the work.
 	HedgeReadyAfter = 1500 * time.Millisecond
 	// hedgeAfter takes its place if no other gateway is ready, as in an election.
 	hedgeAfter = 2 * time.Second

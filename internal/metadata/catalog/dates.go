@@ -9,29 +9,23 @@ import (
 	"mayfly/internal/object"
 )
 
-// A writer proposes a version's date from its own clock, which may be behind the
-// clock that dated the version before. If the proposal stood, Last-Modified would go
-// back, and If-Modified-Since would call a stale copy current. So the catalog settles
-// the date, in log order, from the proposal and the key's previous date:
+// A version keeps the date that its writer gave it (object/date.go). The catalog only notes, in log order, which dates
+// could also mean an earlier version of the key:
 //
-//	previous    proposed    settled
-//	12:00:05.3  12:00:07.1  12:00:07.1    a later second stands
-//	12:00:05.3  12:00:05.8  12:00:05.999  the same second: marked as shared
-//	12:00:05.3  11:50:00.0  12:00:05.999  a slow clock: likewise
+//	latest so far   new version   its Rival
+//	12:00:05.3      12:00:07.1    none
+//	12:00:05.3      12:00:05.8    12:00:05.3    the same second
+//	12:00:05.3      11:50:00.0    12:00:05.3    an upload that began earlier, or a clock that went back
 //
-// So a version is never dated in a second that no writer's clock has reached, and a tool that compares dates does not take it
-// for newer than a later edit of its file. A marked version has a Rival.
+// A deleted key has no record, so its latest date is kept in one of a fixed number of slots, chosen by a hash of the key.
+// A slot names its last few deleted keys, and has one date for all those that it has forgotten. That can give a version
+// a Rival needlessly, which costs a reader a download or a refusal, and never a wrong answer.
 //
-// A deleted key has no record, so its date is kept in one of a fixed number of slots,
-// chosen by a hash of the key. A slot holds the latest date of all its keys. That can
-// mark a version needlessly, which costs a reader a download and never a wrong answer.
+// The catalog also decides whether a version is First. That the key is absent does not prove it: its last version may have
+// been deleted while this write was on its way. So a slot has the entry of each deletion, and a command says after which
+// entry it was dated.
 //
-// The catalog also decides whether a version is First (see object.Condition.Judge). That the key
-// is absent does not prove it: its last version may have been deleted while this write was on its
-// way. So a slot names its last few deleted keys, each with its entry, and a command says after
-// which entry it was dated.
-//
-// See journal/last-modified.md.
+// See journal/one-rule-for-dates.md.
 
 // These are part of the format. See journal/last-modified.md.
 const (
@@ -41,11 +35,11 @@ const (
 
 // datable is an op that makes a version.
 type datable interface {
-	// dated returns the op with a proposal for that version's date.
+	// dated returns the op with the time at which that version is written.
 	dated(now time.Time) Op
 }
 
-// Date proposes now as the date of the version that the command makes, if it makes one.
+// Date gives the command the time at which its version is written, if it makes one.
 // The sender must have seen the given entry applied before it read the clock.
 func (c *Command) Date(applied uint64, now time.Time) {
 	if op, makesVersion := c.Op.(datable); makesVersion {
@@ -62,13 +56,14 @@ func deletedKey(bucket, key string) string {
 
 // deletions is the record of a slot.
 type deletions struct {
-	latest time.Time  // of the dates of all versions that were deleted
+	latest time.Time  // of the deleted versions whose dates recent does not have
 	recent []deletion // the oldest first
 }
 
 type deletion struct {
 	name  [8]byte // a hash of the key
 	entry uint64
+	date  time.Time // the latest that the key may have had. Format 7 has it in the slot's latest
 }
 
 func deletedName(bucket, key string) [8]byte {
@@ -84,6 +79,9 @@ func codeDeletions(c *codec.Coder, d *deletions) {
 func codeDeletion(c *codec.Coder, d *deletion) {
 	c.Fixed(d.name[:])
 	codec.Number(c, &d.entry)
+	if c.Since(8) {
+		c.Time(&d.date)
+	}
 }
 
 // mayInclude reports whether a key may have been deleted after an entry. That is so if the slot names the key, or if it
@@ -93,33 +91,33 @@ func (d deletions) mayInclude(name [8]byte, after uint64) bool {
 	return forgetsTooSoon || slices.ContainsFunc(d.recent, func(d deletion) bool { return d.name == name })
 }
 
-// lastDateOf returns the latest date that an absent key may have had. If that is in the present second, its deletion was
-// made just now, and so by a release that notes names. A slot that has forgotten none then shows whether it was this key's.
-func (d deletions) lastDateOf(name [8]byte, now time.Time) time.Time {
-	if d.latest.Unix() == now.Unix() && d.excludes(name) {
-		return time.Time{}
+// latestDateOf returns the latest date that an absent key may have had.
+func (d deletions) latestDateOf(name [8]byte) time.Time {
+	latest := d.latest
+	for _, deleted := range d.recent {
+		if deleted.name == name && deleted.date.After(latest) {
+			latest = deleted.date
+		}
 	}
-	return d.latest
+	return latest
 }
 
-// excludes is false of a slot without names, which an earlier format has left.
-func (d deletions) excludes(name [8]byte) bool { return len(d.recent) > 0 && !d.mayInclude(name, 0) }
-
-// date settles the date of next, which replaces old, or remembers old's if next is nil.
+// date notes in next what its date could be taken for, or remembers old's dates if next is nil.
 func (s *state) date(bucket, key string, old, next *object.Version) {
-	switch {
-	case next == nil:
-		s.noteDeletion(bucket, key, old.Modified)
+	if next == nil {
+		s.noteDeletion(bucket, key, old.LatestDate())
 		return
-	case old == nil:
-		deleted := s.deletions(bucket, key)
-		next.Modified = dateAfter(deleted.lastDateOf(deletedName(bucket, key), next.Modified), next.Modified)
-		next.First = s.datedAfter != 0 && !deleted.mayInclude(deletedName(bucket, key), s.datedAfter)
-	default:
-		next.Modified = dateAfter(old.Modified, next.Modified)
-		next.First = false // a copy has its source's
 	}
-	s.dated = next.Modified
+	next.Rival = time.Time{} // a copy has its source's
+	next.First = false
+	if old != nil {
+		next.NoteRival(old.LatestDate())
+	} else {
+		deleted, name := s.deletions(bucket, key), deletedName(bucket, key)
+		next.NoteRival(deleted.latestDateOf(name))
+		next.First = s.datedAfter != 0 && !deleted.mayInclude(name, s.datedAfter)
+	}
+	s.dated = next.Written()
 }
 
 func (s *state) deletions(bucket, key string) deletions {
@@ -131,52 +129,52 @@ func (s *state) deletions(bucket, key string) deletions {
 
 func (s *state) noteDeletion(bucket, key string, date time.Time) {
 	d := s.deletions(bucket, key)
-	if date.Unix() > d.latest.Unix() {
-		d.latest = date
-	}
-	next := deletion{name: deletedName(bucket, key), entry: s.head.Number + 1}
+	next := deletion{name: deletedName(bucket, key), entry: s.head.Number + 1, date: date}
 	s.filterDeletion(bucket, key, next)
+	if len(d.recent) == namesPerSlot {
+		if forgotten := d.recent[0].date; forgotten.After(d.latest) {
+			d.latest = forgotten
+		}
+		d.recent = d.recent[1:]
+	}
 	d.recent = append(d.recent, next)
-	d.recent = d.recent[max(0, len(d.recent)-namesPerSlot):]
 	s.put(deletedKey(bucket, key), codec.Encode(d, codeDeletions))
 }
 
-// dateReplaced dates a Put that gave way to a later write (fence.go). Its writer may quote that date in a condition, so
-// the key's present and future versions must all count as modified since then.
+// dateReplaced dates a Put that gave way to a later write (fence.go). No reader sees its version, but its writer may quote
+// its date in a condition. So it is dated before the key's present version, whose own date then still names it.
 func (s *state) dateReplaced(o Put) {
-	now := load(s, versionKey(o.Bucket.Name, o.Version.Key), codeVersion)
-	switch {
-	case now == nil:
-		s.date(o.Bucket.Name, o.Version.Key, nil, &o.Version)
-		s.date(o.Bucket.Name, o.Version.Key, &o.Version, nil)
-	case now.SharesDate():
-		s.dated = now.Modified
-	default:
-		s.dated = now.Modified.Add(-time.Second)
+	bucket, key := o.Bucket.Name, o.Version.Key
+	s.dated = o.Version.Modified
+	present := load(s, versionKey(bucket, key), codeVersion)
+	if present == nil {
+		s.noteDeletion(bucket, key, o.Version.Modified)
+		return
+	}
+	if s.dated.Unix() >= present.Modified.Unix() {
+		s.dated = present.Modified.Add(-time.Second)
+	}
+	if present.First {
+		present.First = false
+		s.put(versionKey(bucket, key), codec.Encode(*present, codeVersion))
 	}
 }
 
-// notePredecessor records that a key's version, if it has one, has replaced another.
-func (s *state) notePredecessor(bucket, key string) {
-	if v := load(s, versionKey(bucket, key), codeVersion); v != nil && v.First {
-		v.Key = key
-		v.First = false
-		record := VersionRecord(bucket, *v)
-		s.put(record.Key, record.Value)
+// codeDates codes what a listing does not show of a version's dates. Modified has been read by then.
+func codeDates(c *codec.Coder, v *object.Version) {
+	if c.Since(8) {
+		c.Time(&v.Completed)
+		c.Time(&v.Rival)
+	} else {
+		v.Rival = MarkedRival(v.Modified)
 	}
 }
 
-// dateAfter returns the date of a version whose writer proposed one, given the date of the key's previous version.
-func dateAfter(previous, proposed time.Time) time.Time {
-	if proposed.Unix() <= previous.Unix() {
-		return previous.Truncate(time.Second).Add(sharedSecond)
+// MarkedRival returns the Rival of a version that format 7 or an earlier one has dated. Their dates never went back, and a
+// version that shared its second was dated at that second's last millisecond.
+func MarkedRival(modified time.Time) time.Time {
+	if time.Duration(modified.Nanosecond()) < 999*time.Millisecond {
+		return time.Time{}
 	}
-	if marked(proposed) {
-		return proposed.Add(-time.Millisecond)
-	}
-	return proposed
+	return modified
 }
-
-const sharedSecond = 999 * time.Millisecond
-
-func marked(date time.Time) bool { return time.Duration(date.Nanosecond()) >= sharedSecond }

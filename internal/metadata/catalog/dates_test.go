@@ -59,22 +59,21 @@ func TestNoEarlierDateOfAKeyPassesForItsCurrentOne(t *testing.T) {
 			if told := applied.Results[last.ID].Modified; !told.Equal(v.Modified) {
 				t.Fatalf("%s: the writer was told %v, and a reader %v", name, told, v.Modified)
 			}
-			if second := v.Modified.Unix(); second < clock.Unix() || second > now.Add(skews[min(1, len(skews)-1)]).Unix() {
-				t.Fatalf("%s: dated %v at %v: before its writer's clock, or after the fastest", name, v.Modified, now)
+			if !v.Modified.Equal(clock) {
+				t.Fatalf("%s: written at %v, and dated %v", name, clock, v.Modified)
 			}
+			own, alone := v.Modified.Truncate(time.Second), true
 			for _, earlier := range dates[key] {
-				if v.Modified.Before(earlier) || (object.Condition{ModifiedSince: earlier}).Judge(v, now) == object.ErrPreconditionFailed {
-					t.Fatalf("%s: a version of %v is not modified since the one of %v", name, v.Modified, earlier)
+				alone = alone && earlier.Before(own)
+				modified := object.Condition{ModifiedSince: earlier}.Judge(v, time.Time{}) // so long ago that no client's own time counts
+				unmodified := object.Condition{UnmodifiedSince: earlier}.Judge(v, time.Time{})
+				if modified == object.ErrPreconditionFailed || unmodified == nil || (object.Condition{ModifiedAt: earlier}).Check(v) == nil {
+					t.Fatalf("%s: a version of %v passes for the one of %v", name, v.Modified, earlier)
 				}
 			}
-			own := v.Modified.Truncate(time.Second)
-			if (object.Condition{ModifiedSince: own.Add(time.Second)}).Check(v) == nil {
-				t.Fatalf("%s: a version of %v is modified since the next second", name, v.Modified)
-			}
-			alone := len(dates[key]) == 0 || own.After(dates[key][len(dates[key])-1])
 			if alone {
 				current++
-				if (object.Condition{ModifiedSince: own}).Check(v) == nil {
+				if (object.Condition{ModifiedSince: own}).Judge(v, now) != object.ErrPreconditionFailed {
 					t.Fatalf("%s: the only version of %v is modified since its own date", name, v.Modified)
 				}
 			}
@@ -155,9 +154,42 @@ func TestAFirstVersionIsNotDatedAheadForAnotherKeysDeletion(t *testing.T) {
 	_, err := c.Apply(t.Context(), head, log.entries)
 	must(t, err)
 	must(t, c.Versions(t.Context(), bucket.Name, "", func(v object.Version) error {
-		if !v.Modified.Equal(now) {
-			t.Errorf("%s is dated %v late", v.Key, v.Modified.Sub(now))
+		if !v.Modified.Equal(now) || v.SharesDate() {
+			t.Errorf("%s is dated %v late, and has the rival %v", v.Key, v.Modified.Sub(now), v.Rival)
 		}
 		return nil
 	}))
+}
+
+// The writer's gateway has started while the bucket's clock was 14 minutes ahead. The other deletions push the key's name out of its slot.
+func TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	leap := now.Add(14 * time.Minute)
+	for _, deleted := range [][]string{nil, {"k"}, append([]string{"k"}, catalog.KeysInTheDeletionSlotOf(bucket.Name, "k", 5)...)} {
+		log := newChain(t)
+		c, head := readyCatalog(t, memkv.New())
+		put := func(key string, date time.Time) {
+			log.add(log.command(catalog.Put{Bucket: bucket, Version: object.Version{Key: key, Modified: date}}))
+		}
+		put("k", leap)
+		for _, key := range deleted {
+			put(key, now)
+			log.add(log.command(catalog.Delete{Bucket: bucket, Key: key}))
+		}
+		for _, date := range []time.Time{now.Add(time.Second), leap.Add(-time.Second), leap, leap.Add(time.Second)} {
+			put("k", date)
+			applied, err := c.Apply(t.Context(), head, log.entries[head.Number:])
+			must(t, err)
+			head = applied.Head
+			found, err := c.Lookup(t.Context(), bucket, "k")
+			must(t, err)
+			want := object.ErrDateUncertain
+			if date.After(leap) {
+				want = object.ErrPreconditionFailed
+			}
+			if err := (object.Condition{ModifiedAt: leap}).Check(found.Version); err != want || !found.Version.Modified.Equal(date) {
+				t.Errorf("after %d deletions, a write of %v is dated %v, and the leap's date gets %v", len(deleted), date, found.Version.Modified, err)
+			}
+		}
+	}
 }

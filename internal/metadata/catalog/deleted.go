@@ -39,7 +39,8 @@ func (f deletedFilter) with(name [8]byte) deletedFilter {
 }
 
 func (f deletedFilter) covers(d deletions) bool {
-	return len(d.recent) > 0 && f.last == d.recent[len(d.recent)-1]
+	last := len(d.recent) - 1
+	return last >= 0 && f.last.name == d.recent[last].name && f.last.entry == d.recent[last].entry
 }
 
 // filterDeletion is called before a deletion is added to its slot.
@@ -71,3 +72,6 @@ func (c *Catalog) NeverDeleted(ctx context.Context, bucket, key string) (bool, e
 	f, err := codec.Decode(records[1], codeFilter)
 	return err == nil && (slot.excludes(name) || f.covers(slot) && f.with(name) != f), err
 }
+
+// excludes reports whether a slot has forgotten no deletion, and does not name a key. A slot without names is of an earlier format.
+func (d deletions) excludes(name [8]byte) bool { return len(d.recent) > 0 && !d.mayInclude(name, 0) }

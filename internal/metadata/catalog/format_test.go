@@ -48,6 +48,8 @@ func everyOp() (commands []Command) {
 		v.Parts[i].Checksum = object.Checksum{Algorithm: "CRC32", Value: "3q2+7w=="}
 	}
 	v.First = true
+	v.Completed = at
+	v.Rival = at.Add(time.Second)
 	gappy := v
 	gappy.Parts = slices.Clone(v.Parts)
 	gappy.Parts[len(v.Parts)-1].Number = 700
@@ -88,7 +90,7 @@ func everyRecord() Entry {
 			{releaseKey(1), codec.Encode(Release{1, uploaded().Blobs}, codeRelease)},
 			{beganKey(2000, "subject"), codec.Encode(recent{2000, 1999}, codeRecent)},
 			{placeOf(signedKeys, 3, "subject").slot, codec.Encode([]ranked{{[8]byte{1}, 2}}, codeSlot)},
-			{deletedKey("b", "k"), codec.Encode(deletions{at, []deletion{{deletedName("b", "k"), 9}}}, codeDeletions)},
+			{deletedKey("b", "k"), codec.Encode(deletions{at, []deletion{{deletedName("b", "k"), 9, at.Add(time.Second)}}}, codeDeletions)},
 			Account{Holder{User: "u"}, Amount{1, 300}, Quota{new(int64(0)), new(int64(1 << 50))}}.record(),
 		},
 	}
@@ -208,8 +210,26 @@ func golden(t *testing.T, file string, data []byte) []byte {
 	return data
 }
 
+func TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor(t *testing.T) {
+	for milliseconds, shares := range map[int64]bool{998: false, 999: true} {
+		modified := time.UnixMilli(1_800_000_000_000 + milliseconds)
+		record := codec.Encode(object.Version{Modified: modified}, codeVersion)
+		record = record[:len(record)-2] // of all the zeros that follow its date, format 7 had two fewer
+		record[0] = 1
+		v, err := codec.Decode(record, codeVersion)
+		if err != nil || v.SharesDate() != shares || !v.Written().Equal(modified) {
+			t.Errorf("read as %+v: %v", v, err)
+		}
+		if again, _ := codec.Decode(codec.Encode(v, codeVersion), codeVersion); !reflect.DeepEqual(again, v) {
+			t.Errorf("stored again, it is %+v", again)
+		}
+	}
+}
+
 func TestAnAverageObjectHasASmallRecord(t *testing.T) {
-	if size := len(codec.Encode(uploaded(), codeVersion)); size > 200 {
+	v := uploaded()
+	v.Completed = v.Modified.Add(time.Minute)
+	if size := len(codec.Encode(v, codeVersion)); size > 207 {
 		t.Fatalf("the record takes %d bytes", size)
 	}
 }

@@ -198,7 +198,7 @@ func (o Complete) scope() scope {
 }
 
 func (o Complete) dated(now time.Time) Op {
-	o.Version.Modified = now
+	o.Version.Completed = now
 	return o
 }
 
@@ -209,6 +209,7 @@ func (o Complete) apply(s *state) error {
 		return err
 	}
 	if old != nil && old.Content == v.Content && old.ETag == v.ETag {
+		s.dated = old.Written()
 		return nil
 	}
 	content, err := s.openUpload(o.Bucket, v.Key, o.ID)

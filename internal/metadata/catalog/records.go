@@ -149,14 +149,12 @@ func codeUpToAttributes(c *codec.Coder, v *object.Version) {
 	codeUpToSize(c, v)
 	codec.Number(c, &v.Size)
 	c.Time(&v.Modified)
-	if marked(v.Modified) {
-		codec.Set(c, &v.Rival, v.Modified)
-	}
 	codeDigest(c, &v.Digest)
 }
 
 func codeUpToParts(c *codec.Coder, v *object.Version) {
 	codeUpToAttributes(c, v)
+	codeDates(c, v)
 	codeAttributes(c, &v.Attributes)
 	c.Bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)

@@ -422,7 +422,7 @@ func (s *oldStore) datedPut() catalog.Put {
 	return put
 }
 
-// A key's date never goes back, so after a leap of the bucket's clock its versions are dated ahead.
+// In format 7 a key's date never went back, so after a leap of the bucket's clock its versions were dated ahead.
 func TestAStaleIntentThatIsDatedAheadDoesNotPassForWithdrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newOldStore(t)

@@ -56,6 +56,20 @@ func TestHoursAreExactAndCountOnlyIfTheDaysAgree(t *testing.T) {
 	}
 }
 
+func TestAnUploadInPartsExpiresFromItsComplete(t *testing.T) {
+	completed := time.Date(2014, 1, 15, 10, 30, 0, 0, time.UTC)
+	v := object.Version{Modified: completed.AddDate(0, 0, -9), Completed: completed}
+	for due, rule := range map[time.Time]object.Rule{
+		completed.Add(6 * time.Hour):                 {ID: "mayfly-hours=6", ExpireAfterDays: 1},
+		time.Date(2014, 1, 19, 0, 0, 0, 0, time.UTC): {ExpireAfterDays: 3},
+	} {
+		expires := func(now time.Time) bool { return calendar{now, 24 * time.Hour}.expires([]object.Rule{rule}, v) }
+		if told := lifecycle.Expiry(rule, v); expires(due.Add(-time.Second)) || !expires(due) || !told.Equal(due) {
+			t.Errorf("%+v does not expire it at %v, or tells %v", rule, due, told)
+		}
+	}
+}
+
 func TestPrefixesAreScannedOnce(t *testing.T) {
 	got := expiringPrefixes([]object.Rule{
 		{Prefix: "tmp/a", ExpireAfterDays: 1}, {Prefix: "tmp/", ExpireAfterDays: 9}, {Prefix: "log/", ExpireOn: time.Now()},

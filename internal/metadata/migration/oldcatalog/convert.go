@@ -89,6 +89,7 @@ func (s *state) convert(p pair) catalog.Pair {
 	case versionKeys:
 		v := parse(s, p, codeVersion)
 		v.Key = key
+		v.Rival = catalog.MarkedRival(v.Modified)
 		return catalog.VersionRecord(bucket, *v)
 	case uploadKeys:
 		return catalog.UploadRecord(bucket, *parse(s, p, codeUploadRecord))

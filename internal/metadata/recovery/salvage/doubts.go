@@ -250,7 +250,11 @@ func (r *salvager) putInDoubt(ctx context.Context, bucket backing.Bucket, now ti
 		left := slices.DeleteFunc(slices.Clone(k.candidates), func(v *object.Version) bool { return !whole[v] })
 		change := catalog.VersionChange{Bucket: name.bucket, Key: name.key}
 		if !k.deleted || len(left) > 0 { // or else there is nothing to pick but the deletion
-			change.Version = r.candidate(object.Placeholder(name.key, now))
+			placeholder := object.Placeholder(name.key, now)
+			for _, v := range k.candidates {
+				placeholder.NoteRival(v.LatestDate())
+			}
+			change.Version = r.candidate(placeholder)
 			if !k.deleted {
 				r.origins[name] = []uint64{k.origins[k.candidates[len(k.candidates)-1]]}
 			}
