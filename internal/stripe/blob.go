@@ -69,6 +69,9 @@ type Shape struct {
 	Data uint8  // data columns of a full stripe
 	Rows uint16 // rows of a full stripe
 	Key  KeyID  // of the tags in its segments
+	// LargeSegments makes a usual part one object in the bucket, and not two. That halves its fees, but it becomes durable
+	// about 40 ms later. So set it only where no client waits for that. See journal/segments-of-a-part.md.
+	LargeSegments bool
 }
 
 // StripeSize is the most object bytes that one stripe holds.
@@ -124,6 +127,8 @@ func (b Blob) Stripe(i int) Stripe {
 		Size: uint32(size),
 		Data: uint8(min(int64(b.Shape.Data), ceilDiv(size, minColumn))),
 		Key:  b.Shape.Key,
+
+		LargeSegments: b.Shape.LargeSegments,
 	}
 }
 

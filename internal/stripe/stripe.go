@@ -26,6 +26,8 @@ const (
 	// segmentSize is small enough that a stripe uploads over several connections
 	// and large enough that 6 GB/s fits one prefix's request limit.
 	segmentSize = 4 << 20
+	// largeSegmentSize is that of a usual stripe. See Shape.LargeSegments.
+	largeSegmentSize = 10 << 20
 )
 
 // Stripe is a run of a blob's bytes that is coded together.
@@ -33,7 +35,9 @@ type Stripe struct {
 	ID   ID
 	Size uint32 // object bytes
 	Data uint8  // data columns: any this many columns suffice
-	Key  KeyID  // as in its blob's Shape
+	// These are as in its blob's Shape.
+	LargeSegments bool
+	Key           KeyID
 }
 
 // Valid reports whether s could have come from a Blob. Check it on any stripe
@@ -121,7 +125,13 @@ type Segment struct {
 }
 
 // SegmentCount is the number of objects that the stripe has in the bucket.
-func (s Stripe) SegmentCount() int { return min(int(s.Data), ceilDiv(int(s.Size), segmentSize)) }
+func (s Stripe) SegmentCount() int {
+	size := segmentSize
+	if s.LargeSegments {
+		size = largeSegmentSize
+	}
+	return min(int(s.Data), ceilDiv(int(s.Size), size))
+}
 
 // Segments lists them, in column order.
 func (s Stripe) Segments() []Segment {

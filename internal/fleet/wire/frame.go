@@ -139,7 +139,9 @@ func (d *decoder) chunkID() stripe.ChunkID {
 func (d *decoder) chunk() stripe.Chunk {
 	id := d.chunkID()
 	c := stripe.Chunk{Stripe: stripe.Stripe{ID: id.Stripe, Size: d.u32(), Data: d.u8(), Key: stripe.KeyID(d.u16())}, Column: id.Column}
-	d.bad = d.bad || !c.Valid()
+	flags := d.u8()
+	c.Stripe.LargeSegments = flags == largeSegments
+	d.bad = d.bad || flags > largeSegments || !c.Valid()
 	return c
 }
 

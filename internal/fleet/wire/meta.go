@@ -77,10 +77,17 @@ func DecodeChunkIDs(b []byte) (ids []stripe.ChunkID, err error) {
 	return ids, d.end()
 }
 
+// largeSegments is the one flag of an encoded chunk.
+const largeSegments = 1
+
 // AppendChunk encodes a chunk's name and its stripe's shape.
 func AppendChunk(b []byte, c stripe.Chunk) []byte {
 	b = append(binary.BigEndian.AppendUint32(AppendChunkIDs(b, c.ID()), c.Stripe.Size), c.Stripe.Data)
-	return binary.BigEndian.AppendUint16(b, uint16(c.Stripe.Key))
+	var flags byte
+	if c.Stripe.LargeSegments {
+		flags = largeSegments
+	}
+	return append(binary.BigEndian.AppendUint16(b, uint16(c.Stripe.Key)), flags)
 }
 
 // DecodeChunks is the inverse of repeated AppendChunk.

@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // Version is the version of the payload and of the frames.
-const Version = 5
+const Version = 6
 
 // CallInterval is how often a function may be invoked in the long run. Lambda takes ten
 // calls a second for each unit of a function's reserved concurrency, and ours have one.

@@ -188,11 +188,22 @@ func codeBlobs(c *codec.Coder, content stripe.ContentID, p *[]stripe.Blob) {
 		func(_ int, b *stripe.Blob, v uint64) { b.Shape = shapeOf(uint8(v), v>>8) })
 }
 
-// rowsAndKey packs a shape's rows and its key into the one number that a record holds for them.
-func rowsAndKey(s stripe.Shape) uint64 { return uint64(s.Key)<<16 | uint64(s.Rows) }
+// largeSegments is set beside a shape's rows. No format before 8 has it.
+const largeSegments = 1 << 15
+
+// rowsAndKey packs all of a shape but its columns into the one number that a record holds for them.
+func rowsAndKey(s stripe.Shape) uint64 {
+	packed := uint64(s.Key)<<16 | uint64(s.Rows)
+	if s.LargeSegments {
+		packed |= largeSegments
+	}
+	return packed
+}
 
 func shapeOf(data uint8, rowsAndKey uint64) stripe.Shape {
-	return stripe.Shape{Data: data, Rows: uint16(rowsAndKey), Key: stripe.KeyID(rowsAndKey >> 16)}
+	return stripe.Shape{
+		Data: data, Rows: uint16(rowsAndKey &^ largeSegments), Key: stripe.KeyID(rowsAndKey >> 16), LargeSegments: rowsAndKey&largeSegments != 0,
+	}
 }
 
 func codeBlob(c *codec.Coder, b *stripe.Blob) {
