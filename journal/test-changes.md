@@ -2226,6 +2226,8 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | `TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce`, `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`, `TestNamelessEntriesAreFoundBehindNamedOnes` | Removed with the code: this build never meets the tables of a running 505ead59. The upgrade's step sends such a store through b4d63ebe | awaiting an independent check |
 | `TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes`, `TestARecountFindsNothingLackingWhileWritesAreUnsettled`, `TestACopyThatIsNotCountedYetOutlivesItsSource` | The rebuild now counts, before it serves and with no intent open. `TestARebuildCountsTheWritesThatOnlyACheckpointHas` has the first one's assertions, and an interruption in place of a second leader. `TestARebuildSparesTheBytesOfCopiesThatWereNotCountedWhenTheirSourcesWent` has the third's | awaiting an independent check |
 | `TestARebuildLeavesOtherCancellationsOfANamelessLogAlone` | One case leaves wrong totals, which a rebuild now mends and reports. Its log now has that recount already, so the assertions are the same | awaiting an independent check |
+| `TestABackupOfANamelessLogHasTheKeysOfCancelledWritesInDoubt` | Removed with the code. A backup needs members of format 8, whose rebuild has already put those keys in doubt, in the log | awaiting an independent check |
+| `TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost`, and one assertion of `TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease` | Removed: no gateway of 505ead59 reads those notes any more, so they are not written. The other assertions, of notes that it has left, stay under a new name | awaiting an independent check |
 | `TestNothingOfALaterLevelIsAppliedReadOrRaisedTo` | No command raises the level, so that assertion went. A new test demands the level in a leader's first entry | awaiting an independent check |
 | `TestTheStoredFormatIsUnchanged`, `TestTheHeadKeepsProgramsOfDifferentFormatsApart`, the refusal in `upgrade_test.go` | They pin format 8. The bytes of format 7 are kept, and `TestTheRecordsOfFormatSevenAreStillRead` reads each record | awaiting an independent check |
 | `mayfly check`, two of its runs in `promises_test.go` and one in the soak | `--first-hour` went with the state that it tested. The checker no longer raises the level, or checks that it stayed raised | awaiting an independent check |

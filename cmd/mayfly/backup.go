@@ -102,15 +102,11 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 		if err != nil {
 			return fmt.Errorf("the backup to %q is not finished: %w", name, err)
 		}
-		err = c.print(out, result, func(w io.Writer) {
+		return c.print(out, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Finished\t%d objects, %v, in bucket %s\n", result.Objects, bytesize.Size(result.Bytes), name)
 			fmt.Fprintf(w, "Copied\t%d segments, %v\n", result.Copied, bytesize.Size(result.CopiedBytes))
 			fmt.Fprintf(w, "Deleted\t%d segments that only earlier backups needed\n", result.Deleted)
 		})
-		if err == nil && result.InDoubt > 0 {
-			return fmt.Errorf("the backup to %q is finished, but has %d of its keys in doubt: write those again, or upgrade the store, and then repeat the backup", name, result.InDoubt)
-		}
-		return err
 	})
 }
 

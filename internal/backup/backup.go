@@ -3,8 +3,7 @@
 // A backup is a checkpoint, the segments that it names, and a mark. It has no log and no epoch record,
 // so members that open it draw a new store id. The package guarantees that
 //
-//   - a finished backup has all that was acknowledged before it began, and no write that the log has not made,
-//     or else has the key in doubt and says so (Result.InDoubt);
+//   - a finished backup has all that was acknowledged before it began, and no write that the log has not made;
 //   - every segment of a finished backup was found in it, and was sound when that run copied or read it;
 //   - an unfinished one never opens, and leaves the last finished one whole (target.go);
 //   - a store that has lost history or records does not replace its backup (source.go);
@@ -79,8 +78,6 @@ type Progress struct {
 type Result struct {
 	Objects int64 `json:"objects"`
 	Bytes   int64 `json:"bytes"`
-	// InDoubt counts the keys that only the backup has in doubt, since the log of 505ead59 may lack their last writes.
-	InDoubt int `json:"-"`
 	// The rest counts segments.
 	Copied      int64 `json:"copied_segments"`
 	CopiedBytes int64 `json:"copied_bytes"`
@@ -96,7 +93,6 @@ type run struct {
 	// missed are some segments that the last attempt could not get from the store's bucket.
 	missed      map[string]bool
 	blobsAtOnce int
-	inDoubt     int // of the last attempt
 	// viaClient is set once the server has refused to copy.
 	viaClient atomic.Bool
 }
@@ -129,7 +125,7 @@ func (r *run) run(ctx context.Context) (Result, error) {
 		r.Logger.Warn("the backup is finished, but leaves the rest of the earlier ones for the next to delete", "error", err)
 	}
 	at, p := d.manifest.Position, r.Progress
-	return Result{at.Objects, at.Bytes, r.inDoubt, p.Copied.Load(), p.CopiedBytes.Load(), p.Deleted.Load()}, nil
+	return Result{at.Objects, at.Bytes, p.Copied.Load(), p.CopiedBytes.Load(), p.Deleted.Load()}, nil
 }
 
 func (r *run) begin(ctx context.Context) (err error) {
@@ -203,9 +199,6 @@ func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 		return nil, err
 	}
 	defer view.Close()
-	if r.inDoubt, err = view.KeepAside(ctx, r.Logger); err != nil {
-		return nil, err
-	}
 	head, err := view.Head(ctx)
 	if err != nil {
 		return nil, err

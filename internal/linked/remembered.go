@@ -23,7 +23,7 @@ const recallTime = 400 * time.Millisecond
 // Recollection is one gateway's question to another. It is answered only for the same endpoint and the same declaration of prefixes.
 type Recollection struct {
 	Bucket, Place, Key, Declaration string
-	// AskedAs names the asker's credentials, which must be the same. Gateways of 505ead59 leave it out.
+	// AskedAs names the asker's credentials, which must be the same.
 	AskedAs string
 	// Signer, in place of the last three, asks whether the link is open under those credentials.
 	Signer string
@@ -141,7 +141,7 @@ func (s *Set) Recall(r Recollection) Recalled {
 		return Recalled{Open: b.isOpen() && r.Signer == b.signerName(), RequesterPays: b.requesterPays.Load()}
 	}
 	known, ok := b.remembered.Get(r.Key)
-	if !ok || known.under.ID != r.Declaration || r.AskedAs != "" && r.AskedAs != b.signerName() {
+	if !ok || known.under.ID != r.Declaration || r.AskedAs != b.signerName() {
 		return Recalled{}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), recallTime*3/4)

@@ -379,7 +379,7 @@ func TestAGatewayRenewsAnOldAnswerBeforeItTellsAnother(t *testing.T) {
 		}
 		time.Sleep(2 * inUseFor)
 		bucket.answer.Store("403 Forbidden")
-		if told := b.set.Recall(Recollection{Bucket: "refs", Place: b.root.String(), Key: "k", Declaration: b.declaration.Load().ID}); told.Header != "" {
+		if told := b.set.Recall(Recollection{Bucket: "refs", Place: b.root.String(), Key: "k", Declaration: b.declaration.Load().ID, AskedAs: b.signerName()}); told.Header != "" {
 			t.Errorf("it tells %q of a denied object", told.Header)
 		}
 	})

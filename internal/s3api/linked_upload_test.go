@@ -56,7 +56,7 @@ func TestARefusedPartLeavesNoNoteAndSpoilsNoUploadOfAnotherKey(t *testing.T) {
 	}
 }
 
-func TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease(t *testing.T) {
+func TestALinkedUploadThatTheEarlierReleaseBeganIsJudgedByItsNotes(t *testing.T) {
 	t.Parallel()
 	c := newLinkRig(t)
 	etag := strings.Trim(etagOf("old"), `"`)
@@ -72,11 +72,6 @@ func TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease(t *testing.T) {
 	c.do("PUT /refs/begun", "old").is("200")
 	p := beginEarlier("/refs/begun", map[string]string{"/start": etag})
 	p.copyRange(1, "/refs/begun", 0, 3).is("200")
-	for name, want := range map[string]string{"": etag, "/ranges": `"FromStart":true`} {
-		if got, err := c.site.store.LinkedSource(t.Context(), "refs/"+p.id()+name); !strings.Contains(got, want) {
-			t.Errorf("the earlier release would find the note %q (%v), which lacks %q", got, err, want)
-		}
-	}
 	p.complete("old").is("200")
 
 	c.do("PUT /refs/copied", "new").is("200")
@@ -129,18 +124,6 @@ func TestAPartThatWasSentBeforeACopyOfItsOwnKeyIsNotTakenForOne(t *testing.T) {
 	p.copyRange(2, "/refs/k", 0, 3).is("200")
 	c.do("PUT /refs/k", "new").is("200")
 	p.complete("sent").is("200")
-}
-
-func TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost(t *testing.T) {
-	t.Parallel()
-	c := newLinkRig(t)
-	c.do("PUT /refs/k", "old").is("200")
-	p := c.beginCopy("/refs/k")
-	c.holdBack(http.MethodPut)
-	p.copyRange(1, "/refs/k", 0, 3).is("503 ServiceUnavailable")
-	if got, err := c.site.store.LinkedSource(t.Context(), "refs/"+p.id()); `"`+got+`"` != etagOf("old") {
-		t.Errorf("its Complete would find the note %q (%v)", got, err)
-	}
 }
 
 func TestAnUploadThatEndsAtItsBucketLeavesNoNote(t *testing.T) {

@@ -221,7 +221,7 @@ func (o Complete) apply(s *state) error {
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
 		return object.ErrInvalidPart
 	}
-	if o.If.Stamp != 0 { // a copy onto itself, whose gateway may be of an earlier release
+	if o.If.Stamp != 0 { // a copy onto itself, whose parts an earlier release may have copied
 		o.If.Stamp = load(s, uploadKey(o.Bucket.Name, v.Key, o.ID), codeUploadRecord).RequiredStamp(o.If.Stamp)
 	}
 	if err := o.If.Check(old); err != nil {

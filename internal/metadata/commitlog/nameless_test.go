@@ -3,7 +3,6 @@ package commitlog_test
 // These tests build what 505ead59 left when a late entry cancelled an acknowledged write. See catalog/nameless.go.
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,11 +14,9 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
-	"mayfly/internal/backup"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
@@ -376,43 +373,6 @@ func TestAViewNamesTheWritesThatANamelessLogMayHaveLost(t *testing.T) {
 			s.commit(s.put("k", 8000))
 			must(t, view.Advance(t.Context()))
 		}
-	})
-}
-
-func TestABackupOfANamelessLogHasTheKeysOfCancelledWritesInDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, to := newOldStore(t), backingtest.New()
-		cancelled := s.put("k", 7000)
-		s.acknowledgeAndCancel(cancelled)
-		s.acknowledgeAndCancel(s.copyOfSource())
-		result, err := backup.Run(t.Context(), backup.Config{
-			Store: identity.Store{ID: "ID"}, Reached: s.head().Position, Source: s.bucket, Target: to, Progress: &backup.Progress{}, Logger: quiet,
-			Prepare: func(context.Context) error { return nil },
-			CopyOnServer: func(ctx context.Context, key string, _ uint32) error { // these segments have no true sums
-				data, err := s.bucket.Get(ctx, key)
-				return errors.Join(err, to.Put(ctx, key, backing.AnyEncryption, data))
-			},
-		})
-		if err != nil || result.InDoubt != 2 {
-			t.Errorf("the backup reports %d keys in doubt, want 2: %v", result.InDoubt, err)
-		}
-		restored := rebuilt(t, to)
-		for _, key := range []string{"k", "copy"} {
-			if found, err := restored.Lookup(t.Context(), s.ref, key); err != nil || found.Version == nil || !found.Version.InDoubt() {
-				t.Errorf("%s holds %+v (%v)", key, found.Version, err)
-			}
-		}
-		if before, after := s.sizeOf(restored, ".salvaged/k/1"), s.sizeOf(restored, ".salvaged/k/2"); before != 5000 || after != 7000 {
-			t.Errorf("the candidates have %d and %d bytes", before, after)
-		}
-		for _, segment := range cancelled.Version.Blobs[0].Segments() {
-			if !slices.Contains(to.Keys(), segment.Key) {
-				t.Errorf("the backup lacks %s", segment.Key)
-			}
-		}
-		snapshot, err := restored.Snapshot(t.Context())
-		must(t, err)
-		must(t, storetest.CheckAccounts(t.Context(), snapshot))
 	})
 }
 

@@ -72,7 +72,7 @@ func (u Upload) Begin(ctx context.Context, held linked.KeyState) error {
 	if held.ETag == "" {
 		return nil
 	}
-	return u.Store.SetNotes(ctx, map[string]string{u.beganNote(): encode(held), u.earlierBeganNote(): held.ETag, u.takenLabel(): u.labelText()})
+	return u.Store.SetNotes(ctx, map[string]string{u.beganNote(): encode(held), u.takenLabel(): u.labelText()})
 }
 
 // BeforePart is called before a part is sent, since the bucket may store it although its answer is lost. It refuses a
@@ -86,9 +86,6 @@ func (u Upload) BeforePart(ctx context.Context, p Part, look func() (linked.KeyS
 	}
 	if p.OwnKey != "" {
 		if err := u.checkOwnKey(ctx, p.OwnKey, look); err != nil {
-			return err
-		}
-		if err := u.beforeOwnKey(ctx, p.OwnKey); err != nil {
 			return err
 		}
 	}
@@ -132,12 +129,12 @@ func (u Upload) Follow(ctx context.Context, p Part, client linked.Client) (_ lin
 
 // afterPart puts an attempt with its answer in place of the one that BeforePart has noted, if any.
 func (u Upload) afterPart(ctx context.Context, p, stored Part) error {
-	told := make(chan error)
-	go func() { told <- errors.Join(u.label(ctx, u.takenLabel()), u.tellEarlier(ctx, p)) }()
+	labelled := make(chan error)
+	go func() { labelled <- u.label(ctx, u.takenLabel()) }()
 	err := edit(ctx, u.Store, u.partNote(p.Number), func(parts []Part) []Part {
 		return with(slices.DeleteFunc(parts, func(other Part) bool { return other == p }), stored)
 	})
-	if err := errors.Join(err, <-told); err != nil { // a refusal would say that the part is not stored
+	if err := errors.Join(err, <-labelled); err != nil { // a refusal would say that the part is not stored
 		return fmt.Errorf("%w: noting a part: %v", object.ErrUnavailable, err)
 	}
 	return nil

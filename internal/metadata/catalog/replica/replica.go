@@ -39,7 +39,6 @@ import (
 	"mayfly/internal/object"
 )
 
-// Earlier releases kept the records under "mf/". Their gateways find no head there, and so answer nothing.
 const (
 	headKey  = "mayfly/catalog/head"
 	batchKey = "mayfly/catalog/batch"

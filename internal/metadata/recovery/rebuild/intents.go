@@ -64,7 +64,7 @@ func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, f
 func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
 	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
 	if err == nil && data == nil {
-		_, data, err = r.keepAside(ctx, head, cancellations)
+		data, err = r.keepAside(ctx, head, cancellations)
 	}
 	if err == nil && data == nil {
 		data, err = r.mendCounts(ctx, head)

@@ -5,7 +5,6 @@ package rebuild
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -51,16 +50,16 @@ func dropWithdrawn(ctx context.Context, bucket backing.Bucket, found *catalog.Ca
 }
 
 // keepAside returns the bytes of the entry that deals with the next such write, if there is one.
-func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) (catalog.KeptAside, []byte, error) {
+func (r recovery) keepAside(ctx context.Context, head catalog.Head, found *catalog.Cancellations) ([]byte, error) {
 	if err := dropWithdrawn(ctx, r.bucket, found); err != nil {
-		return catalog.KeptAside{}, nil, err
+		return nil, err
 	}
 	kept, data, err := found.KeepAside(ctx, r.catalog, head, verdicts{bucket: r.bucket}.isWhole)
 	if data != nil {
 		r.logger.Error("an earlier release has cancelled a write that it may have acknowledged, so check its key",
 			"bucket", kept.Bucket, "key", kept.Key, "in_doubt", kept.InDoubt)
 	}
-	return kept, data, err
+	return data, err
 }
 
 // mendCounts returns the bytes of the next entry that counts what such writes have left uncounted, if one is needed.
@@ -71,36 +70,6 @@ func (r recovery) mendCounts(ctx context.Context, head catalog.Head) ([]byte, er
 			"objects", lacking.Head.Objects, "bytes", lacking.Head.Bytes, "copies", len(lacking.Copies))
 	}
 	return data, err
-}
-
-// KeepAside does to the view what a rebuild would do about such writes, and returns how many keys that puts in doubt.
-func (v *View) KeepAside(ctx context.Context, logger *slog.Logger) (inDoubt int, _ error) {
-	r := recovery{catalog: v.Catalog, bucket: v.bucket, logger: logger}
-	for {
-		head, err := v.Head(ctx)
-		if err != nil {
-			return 0, err
-		}
-		kept, data, err := r.keepAside(ctx, head, v.cancellations)
-		if err != nil || data == nil {
-			return inDoubt, err
-		}
-		entry, err := catalog.DecodeEntry(data)
-		if err != nil {
-			return 0, err
-		}
-		v.private = true
-		entries := []catalog.Entry{entry}
-		if err := v.cancellations.Note(head.Position, entries); err != nil {
-			return 0, err
-		}
-		if _, err := v.Apply(ctx, head, entries); err != nil {
-			return 0, err
-		}
-		if kept.InDoubt {
-			inDoubt++
-		}
-	}
 }
 
 // Cancelled returns the writes for which a rebuild would change or doubt what the view shows.
