@@ -217,8 +217,13 @@ func TestStoresOfEarlierFormatsAreExportedUnchanged(t *testing.T) {
 		o := newOperator(t, c, name)
 		plantFixture(t, c, name, path)
 		before := storedKeys(t, c, name, "")
-		o.run("export --backing-bucket " + name + " s3://" + bucket + " out")
-		for key, size := range map[string]int{"before/inline": 100, "before/striped": 40_000, "after/inline": 200, "after/striped": 50_000} {
+		flags, sizes := "", map[string]int{"before/inline": 100, "before/striped": 40_000, "after/inline": 200, "after/striped": 50_000}
+		if name == "bucket-b4d63ebe" { // whose members were killed before the log had settled this write
+			flags = " --accept-presumed"
+			sizes["last"] = 9000
+		}
+		o.run("export --backing-bucket " + name + flags + " s3://" + bucket + " out")
+		for key, size := range sizes {
 			if !bytes.Equal(o.file("out/"+key), fixtureBytes(size)) {
 				t.Errorf("%s: %s has wrong bytes", name, key)
 			}
