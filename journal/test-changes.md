@@ -2237,6 +2237,7 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | test | change | checked |
 | --- | --- | --- |
 | `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | awaits an independent check |
+| `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate`, `TestACrowdOutlastsABucketThatIsLateAndThrottles` | They were allowed or expected to fail, and must now pass | awaits an independent check |
 | `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | awaits an independent check |
 
 ## Nothing is erased that a command did not make

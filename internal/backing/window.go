@@ -26,6 +26,8 @@ const (
 	// widest. See mayPass.
 	passAfter   = 500 * time.Millisecond
 	mostPassing = 512
+	// mostWaiting is how many more requests a bucket that is late may be sent: see limit.
+	mostWaiting = 2048
 	// One that has passed, and has then waited yieldAfter for the bucket, may have to make room. See makeRoomFor.
 	yieldAfter = time.Second
 	// mostTried is more contents than a gateway has requests for, and triedFor outlasts a request.
@@ -252,7 +254,7 @@ func (w *window) ownLateness() time.Duration {
 // limit is the widest that the window gets. A request that only waits needs no core, so a late bucket is sent more.
 func (w *window) limit() float64 {
 	if w.lateness.own >= passAfter {
-		return w.widest + mostPassing
+		return w.widest + mostWaiting
 	}
 	return w.widest
 }

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
@@ -106,10 +105,14 @@ func TestACrowdOutlastsABucketThatIsSecondsLate(t *testing.T) {
 
 func TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate(t *testing.T) {
 	bucket := unevenBucket{least: 3500 * time.Millisecond, most: 3500 * time.Millisecond}
-	knownissue.Allow(t, "bugs/late-bucket-refuses-cold-reads.md", readByACrowd(t, bucket, 4000, 20_000)) // more cores have a wider window
+	if err := readByACrowd(t, bucket, 4000, 20_000); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestACrowdOutlastsABucketThatIsLateAndThrottles(t *testing.T) {
 	bucket := unevenBucket{least: 2 * time.Second, most: 2 * time.Second, throttled: 30}
-	knownissue.Expect(t, "bugs/late-and-throttling-bucket-fails-reads.md", readByACrowd(t, bucket, 200, 300_000))
+	if err := readByACrowd(t, bucket, 200, 300_000); err != nil {
+		t.Error(err)
+	}
 }

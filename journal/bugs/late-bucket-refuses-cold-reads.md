@@ -1,6 +1,6 @@
 # If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown
 
-**State:** fixed for up to about 1,500 cold reads at once on a gateway of eight cores, and open beyond that. **Found by:** a tester of overload, who did not write the code.
+**State:** fixed. **Found by:** a tester of overload, who did not write the code.
 
 **How it showed.** A proxy delayed each GET's answer, with no limit of rate. At 1 s all 800 reads passed, and at 1.5 s 393 got 503 after 28 s. 505ead59 does the same.
 
@@ -36,8 +36,19 @@ That alone failed `TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests`: ra
 
 **On the real programs,** in one run each: all 200 passed, with 18 s at most between bytes, and the slowest took 45 s where it had taken 81. At 3 s all 400 of 400 passed.
 
-**What is left.** A gateway sends at most 512 GETs at once beyond its cores' window, and learns the bucket's lateness only from the first answers. In a simulation at 3.5 s and eight cores, 1,500 reads that began together passed, and 2,000 did not.
+**What was left.** A gateway sent at most 512 GETs at once beyond its cores' window. In a simulation at 3.5 s and eight cores, 1,500 reads that began together passed, and 2,000 did not.
 
-**Tests.** In `internal/datapath`, `TestACrowdOutlastsABucketThatIsSecondsLate` fails without the fix. `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate` is expected to fail.
+**Test.** In `internal/datapath`, `TestACrowdOutlastsABucketThatIsSecondsLate` fails without the fix.
 
 **Cost.** A queue at the bucket passes for its lateness sooner, if it holds up one of the first ten GETs. Not measured.
+
+## Thousands at once
+
+**Cause.** After 2 s every reader gave up its GET and joined the line for turns, of which about 700 run at once. So the remedy for a slow bucket threw away the time that had been waited at a late one.
+
+**Fix.** A reader keeps its fetch unless others need the memory, or the bucket's bytes trickle in. That also replaces a special case for linked buckets.
+Alone, it passed 4,000 reads at 3.5 s on eight cores, but not on two. So a late bucket may also be sent 2,048 more GETs at once, where it was 512. That alone passed on neither.
+
+**What is left** is [the bound of any design](reads-beyond-a-very-slow-bucket.md): a bucket that answers too few GETs in 28 s for each reader to get one.
+
+**Test.** `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate` in `internal/datapath`.

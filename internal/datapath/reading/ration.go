@@ -43,9 +43,6 @@ import (
 const (
 	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
 	heldUpAfter = 2 * time.Second
-	// linkedRefusal is how long a read takes to fail if its linked bucket is gone. A reader that gave back its memory
-	// sooner would have to start that wait again, so it does so only if memory is scarce.
-	linkedRefusal = 10 * time.Second
 	// Rations are sized so that a turn takes turnLength. One stream in turnsPerRound has a turn: see turnsAtOnce.
 	turnLength             = 2 * time.Second
 	turnsPerRound          = 4
@@ -312,10 +309,10 @@ func (r *Reader) narrowIfCrowded(j *job, d demand, misses int64) hedge.Columns {
 	return d.enough
 }
 
-// awaitUnlessHeldUp waits for a piece. It returns ErrHeldUp if that takes too long, and it is
-// a bucket that must send it.
+// awaitUnlessHeldUp waits for a piece. It returns ErrHeldUp if that takes too long, it is a bucket that must send it,
+// and a turn would help: others need the memory, or the bucket is short of bandwidth and a ration would be smaller.
+// At a bucket that is only late, starting again would lose the time already waited.
 func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
-	began := time.Now()
 	for limit := heldUpAfter; !p.arrived(); limit = heldUpAfter / 4 {
 		waiting, cancel := context.WithTimeoutCause(ctx, limit, errOverdue)
 		err := p.await(waiting)
@@ -323,7 +320,7 @@ func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 		if err != errOverdue {
 			return err
 		}
-		mayWait := (p.origin.narrowed.Load() || p.span.Stripe.ID.Linked() && time.Since(began) < linkedRefusal) && !r.pieces.scarce()
+		mayWait := (p.origin.narrowed.Load() || !r.lineFor(p.span.Stripe).bucketIsSlow()) && !r.pieces.scarce()
 		if p.origin.needsBucket.Load() && !mayWait {
 			return ErrHeldUp
 		}
