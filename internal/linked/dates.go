@@ -26,6 +26,8 @@ func (b *Bucket) rivalOf(key string, h http.Header) time.Time {
 // DateOfWritten returns the date of the version that the bucket has just acknowledged with the given headers. If that has
 // been replaced already, the answer's own Date is all that is left of it. It is zero if the bucket does not tell.
 func (b *Bucket) DateOfWritten(ctx context.Context, key string, written http.Header) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, outageTime) // the write is done, so its answer does not wait long for a date
+	defer cancel()
 	now, err := b.head(ctx, Request{Method: http.MethodHead, Key: key})
 	if err == nil {
 		defer now.Body.Close()
