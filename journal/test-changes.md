@@ -2288,4 +2288,4 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | awaiting an independent check |
 | The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | awaiting an independent check |
 | The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | awaiting an independent check |
-| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule | awaiting an independent check |
+| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | awaiting an independent check |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,14 +93,16 @@ func TestAWrittenVersionIsToldItsDateAtOnce(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
+			var silent atomic.Bool
 			b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
 				defer conn.Close()
-				if r, err := http.ReadRequest(bufio.NewReader(conn)); err != nil || c.head == "" && r.URL.Path == "/refs/k" {
+				if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil || silent.Load() {
 					_, _ = io.Copy(io.Discard, conn)
 					return
 				}
 				fmt.Fprintf(conn, "HTTP/1.1 %s\r\nDate: %s\r\nConnection: close\r\n\r\n", cmp.Or(c.head, "200 OK\r\nETag: epoch"), answered.UTC().Format(http.TimeFormat))
 			}), nil)
+			silent.Store(c.head == "")
 			told := b.DateOfWritten(t.Context(), "k", http.Header{"Etag": {"ours"}, "Date": {answered.UTC().Format(http.TimeFormat)}})
 			if took := time.Since(start); !told.Equal(c.want) || took > outageTime || took > 0 && c.head != "" {
 				t.Errorf("%s: it was told %v, after %v", name, told, took)

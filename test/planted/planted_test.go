@@ -133,7 +133,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"c.dated = c.store.now()", "c.dated = time.Now()"},
 			"--clocks", validate.RuleBucketsClock},
 		{"a 304 for another version of the same second", bug{"internal/object/date.go",
-			"return v.mayMeanRival(v.Modified)", "return false"},
+			"return !v.Rival.IsZero() &&", "return false &&"},
 			"--clocks", validate.RuleLinearizable},
 		// It also claims to have reached every entry, or gateways that have seen the lost one would refuse it.
 		{"a rebuild that takes a lost entry for the end of the log", bug{"internal/metadata/recovery/rebuild/recover.go",
