@@ -21,9 +21,15 @@ const (
 
 // savedPin is a pin as it is stored. A wrong clock makes it last longer or shorter, which costs only time.
 type savedPin struct {
-	Stripe stripe.Stripe
-	Until  int64 // in Unix seconds
+	ID    stripe.ID
+	Size  uint32
+	Data  uint8 // with largeSegments
+	Key   stripe.KeyID
+	Until int64 // in Unix seconds
 }
+
+// largeSegments is set beside a saved stripe's columns. No format before 8 has it.
+const largeSegments = 1 << 7
 
 // pinsVersion changes whenever a shard's record of pins would.
 type pinsVersion struct {
@@ -101,7 +107,11 @@ func (s *shard) pinMayBeOnRecord(id stripe.ID) bool {
 func encodePins(pins []pool.Pin, now time.Time) []byte {
 	saved := make([]savedPin, len(pins))
 	for i, pin := range pins {
-		saved[i] = savedPin{pin.Stripe, now.Add(pin.For).Unix()}
+		s := pin.Stripe
+		saved[i] = savedPin{s.ID, s.Size, s.Data, s.Key, now.Add(pin.For).Unix()}
+		if s.LargeSegments {
+			saved[i].Data |= largeSegments
+		}
 	}
 	record, _ := binary.Append(nil, binary.BigEndian, saved) // its fields have fixed sizes
 	return record
@@ -114,7 +124,8 @@ func decodePins(record []byte, now time.Time) (pins []pool.Pin) {
 		return nil
 	}
 	for _, pin := range saved {
-		pins = append(pins, pool.Pin{Stripe: pin.Stripe, For: time.Unix(pin.Until, 0).Sub(now)})
+		s := stripe.Stripe{ID: pin.ID, Size: pin.Size, Data: pin.Data &^ largeSegments, Key: pin.Key, LargeSegments: pin.Data&largeSegments != 0}
+		pins = append(pins, pool.Pin{Stripe: s, For: time.Unix(pin.Until, 0).Sub(now)})
 	}
 	return pins
 }
