@@ -41,3 +41,33 @@ That is a property of one design, so the floor now counts one median trip. It do
 
 The measurement says that half of the 300 MiB comes back after a rest, but not which half is spent first. The lab takes the unkinder reading: one credit, which starts at 300 MiB and is refilled only up to 150.
 The limit for a VPC counts both directions together, for the same reason. An older build's instances have no such card, so `--product` with b4d63ebe runs as under `aws`.
+
+## Release b4d63ebe
+
+These are three seeds, through agents, in real time, on 32 cores that did nothing else, with up to 0.6 % withheld. No operation failed.
+
+    bin/mayfly bench writes --product OLD/bin --ways agents --scratch /dev/shm --duration 2s --seed N --rows put,cli,htslib,handoff.x1,whole,task
+
+| row | n | the bucket, ms | floor | goal | median over the bucket's | p99 over the bucket's | $ a million: the bucket, Mayfly |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a PUT of 1 kB | 68 | 57 | 0.96 | 1.35 | 1.41, 1.61, 1.31 | 1.19, 1.16, 1.25 | 5, 15 |
+| 12 kB | 68 | 54 | 1.02 | 1.4 | 3.03, 2.89, 3.05 | 2.44, 2.27, 2.37 | 5, 27 |
+| 1 MB | 68 | 72 | 0.92 | 1.15 | 2.48, 2.34, 2.35 | 2.12, 2.06, 2.13 | 5, 27 |
+| 10 MB | 20 | 163 | 0.62 | 0.7 | 1.36, 1.32, 1.26 | 1.26, 1.22, 1.23 | 8, 53 |
+| the CLI, 32 MB | 12 | 277 | 0.56 | 0.8 | 1.43, 1.42, 1.43 | 1.28, 1.30, 1.35 | 32, 120 |
+| 430 MB and 1.2 GB | 2 | 981 | 0.68 | 0.9 | 1.14, 1.14, 1.05 | 1.08, 0.98, 1.03 | 522, 1,804 |
+| htslib | 12 | 658 | 0.83 | 0.9 | 1.20, 1.26, 1.18 | 1.12, 1.21, 1.19 | 43, 195 |
+| a hand-off to one stream | 18 | 708 | 0.23 | 0.45 | 0.60, 0.58, 0.58 | 0.74, 0.72, 0.74 | 29, 132 |
+| whole pipelines by s5cmd | 6 | 2,462 | 0.15 | 0.35 | 0.44, 0.34, 0.42 | 0.36, 0.38, 0.42 | 343, 994 |
+| by the Common Runtime | 6 | 1,626 | 0.31 | 0.6 | 0.85, 0.83, 0.75 | 0.93, 0.98, 0.88 | 532, 1,010 |
+| by all ranges at once | 6 | 1,310 | 0.39 | 0.75 | 0.98, 0.99, 1.03 | 1.37, 1.09, 1.23 | 539, 957 |
+| with the sizes of test data | 6 | 716 | 0.39 | | 1.20, 1.04, 0.95 | 1.17, 0.97, 1.16 | 368, 652 |
+| 100 tasks a second | 200 | 1,799 | 0.37 | 0.6 | 0.82, 0.80, 0.80 | 0.78, 0.77, 0.75 | 73, 29 |
+| 200 a second | 400 | 1,798 | 0.37 | 0.6 | 0.85, 0.84, 0.84 | 0.82, 0.81, 0.80 | 73, 23 |
+
+The peak's uploads would cost $32 an hour in requests, and $16 on the bare bucket. At these low rates most of a row's fees are the log's, which a busy store shares between many writes.
+
+The goals were set beside other measurements of this release, which had 0.45, 1.0 and 1.15 for the three whole pipelines, 0.7 for the hand-off, and 1.1 for a task. **So these rows are about a seventh kinder, and the task's a quarter.**
+The traffic was not tuned to match. Compare a gain with this table, and not with those figures. The bucket's median of 68 small PUTs moves by a tenth between seeds, so give those rows a longer `--duration`.
+
+On four shared cores, with a quarter withheld, the same rows took two to six times the bucket's time. That measures the machine: Mayfly needs several core-seconds for each GB, and the stand-in bucket almost none.
