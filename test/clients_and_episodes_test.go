@@ -27,6 +27,10 @@ func TestThePromisesHoldForRetriesThroughAgentsAndProxies(t *testing.T) {
 	checkBriefly(t, "--only=^(agent|gateway)-(kill|pause)$ --retries --late --parts --up=--agents=2 --min-faults=4 --time-scale=120"+lightLoad)
 }
 
+func TestEarlyPartsAreLostOnlyWithTheirAgent(t *testing.T) {
+	checkBriefly(t, "--only=^(agent-kill|gateway-(kill|pause)|backing-cut)$ --early-parts --up=--agents=2 --min-faults=4 --time-scale=120"+lightLoad)
+}
+
 // Chores and transfers list a lot, so these two need more racers for half of all reads to be striped.
 func TestChoresAndYoungObjectsOutliveAClockThatIsDaysFast(t *testing.T) {
 	skipUnlessClocksCanBeSet(t)

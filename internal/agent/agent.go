@@ -13,6 +13,7 @@
 //   - a download is spread over its zone's gateways (download.go), and a crowd's over its own agents (relayed.go);
 //   - a request that may change something takes effect once, even if it is sent again (repeat.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
+//   - it acknowledges nothing before a gateway has, apart from parts with --early-parts (early.go);
 //   - its memory is bounded, and no client ever waits for memory that another holds.
 //
 // Package route makes the decisions, package protocol is what it says to gateways,
@@ -36,6 +37,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/uploader"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
@@ -78,6 +80,7 @@ type Agent struct {
 	relayBackoff relayBackoff
 	buckets      bucketKinds
 	parts        partsUnderWay
+	uploader     *uploader.Uploader
 	cores        turns.Line // in which large writes to clients take turns
 	renewals     *semaphore.Weighted
 	connections  int // the most that clients may have
@@ -125,7 +128,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(),
+		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
@@ -165,7 +168,10 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
 		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
-	cutOff, err := connlimit.RunAlone(ctx, server, clientListener{l, &a.cores}, a.connections, drainLimit)
+	defer a.finishEarlyParts()
+	open, shut := a.afterEarlyParts(ctx)
+	defer shut()
+	cutOff, err := connlimit.RunAlone(open, server, clientListener{l, &a.cores}, a.connections, drainLimit)
 	if cutOff {
 		a.logger.Warn("requests were still running at shutdown, and were cut off")
 	}
@@ -191,6 +197,14 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	if a.config.EarlyParts && r.URL.Query().Has("uploadId") {
+		a.serveUpload(w, r, request, r.URL.Query().Get("uploadId"))
+	} else {
+		a.forward(w, r, request)
+	}
+}
+
+func (a *Agent) forward(w http.ResponseWriter, r *http.Request, request request) {
 	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.ContentLength == 0 {
 		a.read(w, r, request)
 	} else {

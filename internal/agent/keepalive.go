@@ -27,6 +27,9 @@ func (a *begunAnswer) WriteHeader(status int) { a.status = status }
 
 // showLife passes a gateway's StatusWorking on to the client.
 func (u *upload) showLife(working *http.Response) error {
+	if u.outcome != nil {
+		return nil
+	}
 	if u.begun != nil {
 		return u.sendFiller(" ")
 	}

@@ -60,6 +60,8 @@ type repeatingTier struct {
 	opened atomic.Int64                  // bytes of all streams
 	rests  atomic.Int64                  // streams that begin in mid-object, and are longer than several blocks
 	linked linkedKey
+	// afterBody, if set, decides when and how a write ends whose body has been read.
+	afterBody atomic.Pointer[func(stripe.Blob) error]
 }
 
 func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ store.Writer, body io.Reader) error {
@@ -75,6 +77,9 @@ func (t *repeatingTier) Write(_ context.Context, blob stripe.Blob, _ store.Write
 	t.blocks.Store(blob, block)
 	storetest.StoreZeros(t.Bucket.(*backingtest.Fake), blob)
 	_, err := io.CopyN(io.Discard, body, blob.Size-int64(len(block)))
+	if after := t.afterBody.Load(); after != nil && err == nil {
+		return (*after)(blob)
+	}
 	return err
 }
 

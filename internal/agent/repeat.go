@@ -42,9 +42,7 @@ func (u *upload) mayRepeat(failed string, view route.View) bool {
 	if !another || u.tries == mostTries || u.unrepeatable.Load() || u.overdue() || u.r.Context().Err() != nil {
 		return false
 	}
-	if u.sending != nil {
-		<-u.sending // its connection is closed, so it ends with the client's next bytes
-	}
+	u.awaitSender() // its connection is closed, so it ends with the client's next bytes
 	return u.clientErr == nil && !u.unrepeatable.Load()
 }
 
@@ -86,6 +84,11 @@ func (b bucketKinds) leaves(u *upload, view route.View, address string) bool {
 }
 
 func (b bucketKinds) knows(r *http.Request) bool { return b.linked.Contains(hashOfBucket(r)) }
+
+func (b bucketKinds) knowsAsOwn(r *http.Request) bool {
+	linked, known := b.linked.Peek(hashOfBucket(r))
+	return known && !linked
+}
 
 // hashOfBucket covers both the host and the start of the path, since only a gateway knows which of them names the bucket.
 func hashOfBucket(r *http.Request) uint64 {

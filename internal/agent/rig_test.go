@@ -54,6 +54,7 @@ type gateway struct {
 	outOfTouch atomic.Bool
 	draining   atomic.Bool
 	slow       atomic.Bool
+	lostBucket atomic.Bool
 	cluster    atomic.Value
 
 	hidesHangUps atomic.Bool  // the relay keeps one end open when the other closes
@@ -75,9 +76,10 @@ type options struct {
 	// atOnce has the gateways take all reads for a crowd, however slowly this machine sends them.
 	atOnce bool
 	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
-	mayKeep bool
-	linked  bool   // see linkedKey
-	user    string // for whom the agent acts, if not ada
+	mayKeep    bool
+	earlyParts bool
+	linked     bool   // see linkedKey
+	user       string // for whom the agent acts, if not ada
 }
 
 func newSite(t *testing.T, o options) *site {
@@ -116,7 +118,7 @@ func startFrozenSite(t *testing.T, o options, data *pattern) *site {
 
 func startEmptySite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
-	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), BlockMemory: cmp.Or(o.memory/3, 512<<20), TrustLocal: o.trust}
+	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), BlockMemory: cmp.Or(o.memory/3, 512<<20), TrustLocal: o.trust, EarlyParts: o.earlyParts}
 	seed := &url.URL{Scheme: "http"}
 	var serverTLS *tls.Config
 	if o.tls {
@@ -166,6 +168,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	g.cluster.Store("ours")
 	close(g.running)
 	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }, MayKeep: o.mayKeep}
+	agents.ReachesBucket = func() bool { return !g.lostBucket.Load() }
 	if o.atOnce {
 		agents.DemandClock = sync.OnceValue(time.Now)
 	}

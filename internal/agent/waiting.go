@@ -39,6 +39,11 @@ func (u *upload) nextAnswer(c *conn) (*http.Response, error) {
 				u.unrepeatable.Store(true)
 			}
 			err = u.replyWaiting(c)
+			if err == nil && u.mayAnswerEarly(response) {
+				c.limitSilence()
+				u.answerEarly(c, response)
+				continue
+			}
 		case protocol.StatusWorking:
 			err = u.showLife(response)
 		case protocol.StatusRepeatable:
@@ -64,20 +69,23 @@ func (u *upload) sendProbe() error {
 	return u.client().headStart.SendAhead(u.r, u.client().write)
 }
 
-// replyWaiting passes the question on to the client's TCP.
+// replyWaiting says that the write is still wanted, if it is. A part that has been answered early always is.
 func (u *upload) replyWaiting(c *conn) error {
-	if u.sending != nil {
-		<-u.sending // a gateway asks only once it has had the whole body
+	u.awaitSender() // a gateway asks only once it has had the whole body
+	if u.outcome == nil {
+		if err := u.askClient(); err != nil {
+			u.unrepeatable.Store(true)
+			return fmt.Errorf("the client may have given up: %w", err)
+		}
 	}
-	// An agent that was paused may hold a write that its own client has given up.
-	err := u.sendProbe()
-	if err == nil {
-		err = network.AwaitAcknowledgement(u.client(), askLimit)
-	}
-	if err != nil {
-		u.unrepeatable.Store(true)
-		return fmt.Errorf("the client may have given up: %w", err)
-	}
-	_, err = c.Write([]byte{protocol.Waiting})
+	_, err := c.Write([]byte{protocol.Waiting})
 	return err
+}
+
+// askClient passes the question on to the client's TCP. An agent that was paused may hold a write that its own client has given up.
+func (u *upload) askClient() error {
+	if err := u.sendProbe(); err != nil {
+		return err
+	}
+	return network.AwaitAcknowledgement(u.client(), askLimit)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mayfly/internal/agent/route"
+	"mayfly/internal/agent/uploader"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/protocol"
@@ -22,6 +23,8 @@ import (
 const (
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second
+	// noticeableHold is a wait for early parts that a gateway could take for the client's own delay. Dates are whole seconds.
+	noticeableHold = 500 * time.Millisecond
 )
 
 // hostHeader is where S3 names the host that had a request. In a write's 503 it says which gateway failed.
@@ -33,31 +36,52 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 // another (repeat.go). Where that is not possible the client gets 503, and the write
 // may still take effect, but not after a later one (waiting.go).
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
+	u := a.beginWrite(w, r, request)
+	defer u.finish()
+	a.deliver(u)
+	if u.brokenAnswer != nil {
+		panic(u.brokenAnswer)
+	}
+}
+
+func (a *Agent) beginWrite(w http.ResponseWriter, r *http.Request, request request) *upload {
 	u := newUpload(w, r)
 	u.kept.table = a.table
-	defer u.kept.release()
-	defer u.discardRest()
-	defer u.conclude()
-	u.lag = cmp.Or(u.client().lag, "0")
-	u.client().lag = protocol.MaybeOnTime // unless a gateway answers
-	request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1").with(protocol.LagHeader, u.lag)
+	u.began = request.arrived
+	u.held = time.Since(request.arrived) > noticeableHold && a.buckets.knowsAsOwn(r)
+	u.clientLag = &u.client().lag
+	u.lag = cmp.Or(*u.clientLag, "0")
+	*u.clientLag = protocol.MaybeOnTime // unless a gateway answers
+	u.request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1").with(protocol.LagHeader, u.lag)
 	if !a.buckets.knows(r) {
-		request = request.with(protocol.KindHeader, "1")
+		u.request = u.request.with(protocol.KindHeader, "1")
 	}
+	return u
+}
+
+func (u *upload) finish() {
+	u.conclude()
+	u.discardRest()
+	u.kept.release()
+}
+
+// deliver tries one gateway after another, until the write has an answer.
+func (a *Agent) deliver(u *upload) {
 	for {
-		c, err := a.connect(r, u.failed)
+		c, err := a.connect(u.r, u.failed)
 		if err != nil {
 			a.failWrite(u, u.failed, err)
 			return
 		}
-		if u.tries > 0 { // only now, or the wait for a connection would count as the client's delay
+		request := u.request
+		if u.tries > 0 || u.held { // only now, or the wait for a connection would count as the client's delay
 			request = request.with(protocol.RepeatHeader, u.repeatHeader())
 		}
 		answered := a.tryWrite(u, c, a.signer.lend(request))
 		if answered {
 			return
 		}
-		a.logger.Debug("repeating a write", "failed", c.address, "path", r.URL.Path)
+		a.logger.Debug("repeating a write", "failed", c.address, "path", u.r.URL.Path)
 	}
 }
 
@@ -125,7 +149,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		return true
 	}
 	u.relay(c, response)
-	if u.sentAll() && keepOpen() {
+	if u.brokenAnswer == nil && u.sentAll() && keepOpen() {
 		a.pool.put(c)
 	}
 	return true
@@ -142,10 +166,8 @@ func misleads(response *http.Response, earlier string) bool {
 
 func (u *upload) relay(c *conn, response *http.Response) {
 	u.unrepeatable.Store(true)
-	u.arrived.Store(nil)                                                    // an answer that has begun has no deadline
-	u.client().lag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
-	u.prepareAnswer()
-	copyHeaders(u.w, response)
+	u.arrived.Store(nil) // an answer that has begun has no deadline
+	u.passOnHead(response)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		blamed := c.address
 		if u.failed != "" && response.Header.Get(protocol.ElsewhereHeader) == "" { // it only declines the repeat, as of a linked write
@@ -157,8 +179,15 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	u.w.WriteHeader(response.StatusCode)
 	if relayBody(u.w, promptBody{c, response.Body}) != nil {
 		c.close()
-		panic(http.ErrAbortHandler) // net/http's way to break the connection
+		u.brokenAnswer = http.ErrAbortHandler
 	}
+}
+
+// passOnHead gives the client's answer a gateway's headers.
+func (u *upload) passOnHead(response *http.Response) {
+	*u.clientLag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
+	u.prepareAnswer()
+	copyHeaders(u.w, response)
 }
 
 // connect returns a connection on which nothing of the request has been sent. It avoids the gateway at which the last
@@ -216,9 +245,18 @@ type upload struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	control *http.ResponseController
+	request request // for gateways
 
-	continued bool   // the client has been sent 100 Continue
-	lag       string // of the client, before this write
+	continued bool    // the client has been sent 100 Continue
+	lag       string  // of the client, before this write
+	clientLag *string // for the client's next write
+	// brokenAnswer, if set, is what the handler must panic with, which is net/http's way to break the connection.
+	brokenAnswer error
+
+	// These are for early parts.
+	early   *uploader.Sending // nil unless the write may be answered early
+	outcome *begunAnswer      // nil until it has been; it then takes the place of w
+	held    bool              // the agent has kept the request waiting, so even its first try says for how long
 
 	begun *begunAnswer // nil unless the client has been sent a 200 ahead of the outcome
 	long  atomic.Bool  // a gateway has worked on it for so long that one late probe is no reason to start again
@@ -245,7 +283,7 @@ func newUpload(w http.ResponseWriter, r *http.Request) *upload {
 	u := &upload{w: w, r: r, control: http.NewResponseController(w), ended: r.ContentLength == 0, began: time.Now()}
 	u.unrepeatable.Store(r.ContentLength > mostKept)
 	if u.ended {
-		u.arrived.Store(&u.began)
+		u.arrived.Store(new(u.began))
 	}
 	_ = u.control.EnableFullDuplex() // HTTP/1 always can
 	return u
@@ -283,8 +321,8 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 	for err == nil && response.StatusCode < http.StatusOK {
 		response, err = u.nextAnswer(c)
 	}
-	if err == nil && response.StatusCode/100 == 2 && u.sending != nil {
-		<-u.sending // the gateway has had it all, or is about to discard the rest
+	if err == nil && response.StatusCode/100 == 2 {
+		u.awaitSender() // the gateway has had it all, or is about to discard the rest
 	}
 	return response, err
 }
@@ -347,6 +385,13 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// awaitSender returns once no body is being sent.
+func (u *upload) awaitSender() {
+	if u.sending != nil {
+		<-u.sending
+	}
+}
+
 func (u *upload) stillSending() bool {
 	if u.sending == nil {
 		return false
@@ -383,9 +428,7 @@ func (u *upload) discardRest() {
 	}
 	_ = u.control.Flush() // a dead connection fails the reads below
 	connlimit.Dismiss(u.r)
-	if u.sending != nil {
-		<-u.sending
-	}
+	u.awaitSender()
 	if !u.ended && u.clientErr == nil {
 		_ = u.control.SetReadDeadline(time.Now().Add(discardLimit))
 		_, _ = io.Copy(io.Discard, u.r.Body) // the connection closes either way

@@ -50,7 +50,10 @@ func (g *gateway) inUse(ctx context.Context) ([]stripe.ContentID, error) {
 }
 
 func (g *gateway) agentConfig() s3api.AgentConfig {
-	return s3api.AgentConfig{Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, MayKeep: g.config.cacheSize() > 0}
+	return s3api.AgentConfig{
+		Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, MayKeep: g.config.cacheSize() > 0,
+		ReachesBucket: func() bool { return g.bucketWatch.Loss() == nil && !g.bucketWatch.Unheard() },
+	}
 }
 
 func (g *gateway) agentStatus() protocol.Status {

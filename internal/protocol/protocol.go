@@ -95,6 +95,9 @@ const (
 	// answer that has begun. The agent says yes by sending that byte after the request's
 	// body, and never does so once it has given up. A gateway may ask several times.
 	AskHeader = HeaderPrefix + "Ask"
+	// EarlyHeader says that the agent may answer a part before it is durable. The question of AskHeader then also has
+	// the headers of that answer, with its ETag, unless the gateway has lost the bucket.
+	EarlyHeader = HeaderPrefix + "Early"
 	// WorkingHeader forbids the gateway to begin an answer before it knows the outcome. It sends StatusWorking instead.
 	WorkingHeader = HeaderPrefix + "Working"
 	// KindHeader says that the agent does not know whether a write's bucket is linked.
@@ -108,6 +111,9 @@ const (
 	// answer on that client's connection had in this header, or else "0".
 	LagHeader = HeaderPrefix + "Lag"
 )
+
+// NotDurableHeader is in an agent's answer to a client whose part it has answered early.
+const NotDurableHeader = "X-Mayfly-Not-Yet-Durable"
 
 // The values of SecuredHeader.
 const (

@@ -32,6 +32,8 @@ type AgentConfig struct {
 	Tickets ticket.Sealer
 	// Status must answer from memory. If it is nil, agents are not served.
 	Status func() protocol.Status
+	// ReachesBucket must answer from memory too. Agents may answer parts early only while it reports true.
+	ReachesBucket func() bool
 	// MayKeep lets agents keep blocks for a moment after their last reader.
 	MayKeep bool
 	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.

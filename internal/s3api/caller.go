@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"errors"
+	"maps"
 	"net/http"
 	"strings"
 
@@ -91,7 +92,11 @@ func (w writer) Allowed() error { return w.checkRights() }
 // Waiting implements store.Client.
 func (w writer) Waiting(id catalog.CommandID) error {
 	_, earlier := w.repeated()
-	return w.askClient(http.Header{protocol.WriteHeader: {strings.Join(append(earlier, id.String()), " ")}})
+	question := http.Header{protocol.WriteHeader: {strings.Join(append(earlier, id.String()), " ")}}
+	if preview := w.preview.Load(); preview != nil {
+		maps.Copy(question, *preview)
+	}
+	return w.askClient(question)
 }
 
 func (c *call) checkWaiting() error {

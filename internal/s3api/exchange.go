@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/clock"
@@ -43,6 +44,8 @@ type exchange struct {
 	received   *spool.Buffer // the body, if it is needed whole
 	endListing func()        // set while it has a turn at making a listing
 	counted    *fair.User    // the user under whom the ledger counts the request, if it does
+
+	preview atomic.Pointer[http.Header] // of a part's answer: see protocol.EarlyHeader
 
 	// interim is held to send anything ahead of the outcome, which two goroutines may do.
 	interim     sync.Mutex

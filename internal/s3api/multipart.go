@@ -9,8 +9,10 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
+	"mayfly/internal/store"
 )
 
 func (c *ownHandler) createUpload() (err error) {
@@ -98,14 +100,38 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 	}
 	body, release := c.upload(promise, u.Attributes, from)
 	defer release()
+	if c.header(protocol.EarlyHeader) != "" {
+		c.previewPart(u, &body)
+	}
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	if err != nil {
 		return err
 	}
-	c.set("ETag", quoted(part.ETag))
 	c.setEncryption(u.Attributes)
-	c.setChecksum(object.Checksum{Algorithm: part.Checksum.Algorithm, Value: part.Checksum.Value})
+	describePart(c.w.Header(), part.Digest)
 	return c.reply(http.StatusOK)
+}
+
+func describePart(answer http.Header, d object.Digest) {
+	answer["ETag"] = []string{quoted(d.ETag)}
+	if d.Checksum.Value != "" {
+		answer[payload.Algorithm(d.Checksum.Algorithm).Header()] = []string{d.Checksum.Value}
+	}
+}
+
+// previewPart prepares the answer that an agent may give early, as soon as the body has passed its checks.
+func (c *ownHandler) previewPart(u object.Upload, body *store.Body) {
+	body.Unhurried = true
+	c.setEncryption(u.Attributes)
+	answer, finish := c.w.Header().Clone(), body.Finish
+	body.Finish = func() (object.Digest, error) {
+		digest, err := finish()
+		if err == nil && c.config.Agents.ReachesBucket != nil && c.config.Agents.ReachesBucket() {
+			describePart(answer, digest)
+			c.preview.Store(&answer)
+		}
+		return digest, err
+	}
 }
 
 func (c *ownHandler) abortUpload() error {

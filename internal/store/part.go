@@ -13,6 +13,10 @@ import (
 // the part would only be refused as too old that much sooner.
 const beganWithin = time.Second
 
+// packedAfter is how far into an upload its unhurried parts begin to take one PUT for each stripe, and not two. That halves
+// their fees, and delays only the Complete. An upload's first parts may be its last. See journal/early-parts.md.
+const packedAfter = 64e6
+
 // PutPart writes a part, in place of any earlier one of that number. The log judges whether
 // the upload is open, so a caller should look first if it wants to spare a body that is bound to fail.
 func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string, number int, body Body) (object.Part, error) {
@@ -34,7 +38,9 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	defer w.store.inUse.hold(content)()
-	blob := stripe.NewPart(content, number, body.Size, w.store.tier.PartShape(number, body.Size))
+	shape := w.store.tier.PartShape(number, body.Size)
+	shape.LargeSegments = shape.LargeSegments || body.Unhurried && int64(number)*body.Size > packedAfter
+	blob := stripe.NewPart(content, number, body.Size, shape)
 	part := object.Part{Number: number, Blob: blob, SourceStamp: body.SourceStamp, Copied: body.Copied}
 	opOf := func(part object.Part) catalog.Op {
 		return catalog.PutPart{Bucket: b, Key: key, ID: id, Part: part, Began: began}

@@ -24,6 +24,8 @@ type Body struct {
 	Size   int64
 	// Spread says that its sender spreads bodies evenly over the gateways, as an agent does.
 	Spread bool
+	// Unhurried says that the client of a part goes on before the part is durable.
+	Unhurried bool
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption

@@ -48,7 +48,7 @@ type pipelineFlags struct {
 }
 
 type writeFlags struct {
-	Ways     []string  `default:"gateways,agents" enum:"gateways,agents" help:"The ways into Mayfly to time."`
+	Ways     []string  `default:"gateways,agents" enum:"gateways,agents,early" help:"The ways into Mayfly to time: gateways, agents, or early, which is agents with --early-parts."`
 	TaskRate []float64 `default:"100,200" help:"Tasks that begin each second. Each rate is a row."`
 }
 

@@ -94,8 +94,10 @@ func (c *Command) playWritesOnOneSite(ctx context.Context, run writes.Run, rows 
 		where.Up = append(where.Up, "--gateways=1 --min-instances=0 --max-instances=0") // the least that a cluster can have; it stays idle
 	case writes.Agents:
 		where.Up = slices.Insert(where.Up, 0, "--agents=2")
+	case writes.Early:
+		where.Up = slices.Insert(where.Up, 0, "--agents=2 --early-parts")
 	}
-	where.NoAgents = way != writes.Agents
+	where.NoAgents = way == writes.Bare || way == writes.Gateways
 	site, err := where.open(ctx, nil, progress)
 	if err != nil {
 		return err
@@ -107,8 +109,10 @@ func (c *Command) playWritesOnOneSite(ctx context.Context, run writes.Run, rows 
 		return errors.New("it needs --direct-endpoint")
 	case way == writes.Bare:
 		service = site.backingService()
-	case way == writes.Agents && !site.throughAgents:
-		return errors.New("there are none here: give --ways gateways")
+	case way != writes.Gateways && !site.throughAgents:
+		return errors.New("there are no agents here: give --ways gateways")
+	case site.Flags != nil && site.throughAgents && (way == writes.Early) != (site.Flags["early-parts"] == "true"):
+		return errors.New("a cluster with --early-parts is the way early, and one without it the way agents")
 	}
 
 	if _, err := site.playWriteRow(ctx, service, way, writes.WarmUp(), c.Workload.Seed, warmUpDuration); err != nil {

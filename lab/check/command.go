@@ -65,6 +65,9 @@ type Command struct {
 	Parts        bool `help:"Add clients that send the parts of an upload at the same time, and repeat those that fail."`
 	Linked       bool `help:"Add clients of a linked bucket, some of which write and read it directly."`
 	ExpiringKeys bool `help:"Add clients that sign with expiring keys, also after those have expired or been revoked, and outside their policy."`
+	// EarlyParts gains a check of the agents' switch of that name. It is off because that switch is. Turn it on after a change to the agent's
+	// writes. It catches two planted bugs. See journal/early-parts.md.
+	EarlyParts bool `help:"Have the agents answer parts early, and add clients that replace, list and complete such parts. It needs agents."`
 	// Quitters gains a check that no kind of write undoes a later one after it was given up. It is off because each of its writes is a
 	// commit. Give it a few hundred after a change to the fence or to a linked key's lock. See journal/strict-checks.md.
 	Quitters int `placeholder:"N" help:"Add N clients that give up every kind of write, in both kinds of bucket, and then send one that it must not undo."`
@@ -109,6 +112,7 @@ func (*Command) Help() string {
     mayfly check --late --only instances-kill --duration 30s --up=--agents=1
     mayfly check --transfers --only 'garbled-bodies|denied-segments|cold-outage'
     mayfly check --linked --expiring-keys --parts --up=--agents=3
+    mayfly check --early-parts --up=--agents=2
     mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --relays --only '^(agent|gateway)-(kill|pause)$' --up=--agents=5
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
@@ -137,6 +141,12 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	if c.Days > 0 && (c.Days < 3 || c.day() < shortestDay || c.Chores) {
 		return errors.New("--days needs 3 or more, a --time-scale of 2880 at most, and no --chores, whose lifecycle rule would replace its own")
+	}
+	if c.EarlyParts && (c.Transfers || c.Parts || c.Retries || c.Quitters > 0) {
+		return errors.New("--early-parts cannot go with --transfers, --parts, --retries or --quitters, whose uploads do not keep to one agent")
+	}
+	if c.EarlyParts {
+		c.Up = append(c.Up, "--early-parts")
 	}
 	if c.Seed == 0 {
 		c.Seed = 1 + rand.Uint64N(1e9)
@@ -203,7 +213,7 @@ func (c *Command) load() traffic.Config {
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
 		Stream: c.Stream, Relays: c.Relays, Retries: c.Retries, Late: c.Late, Dates: c.Clocks, Aging: c.Days > 0,
-		Small: c.Small, WorkingSet: c.WorkingSet << 20, Quitters: c.Quitters, Parts: c.Parts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
+		Small: c.Small, WorkingSet: c.WorkingSet << 20, Quitters: c.Quitters, Parts: c.Parts, EarlyParts: c.EarlyParts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
 }
@@ -213,7 +223,7 @@ func (c *Command) demands() validate.Demands {
 	demands := validate.Demands{
 		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil || c.WorkingSet > 0, Chores: c.Chores, Dates: c.Clocks,
-		Transfers: c.Transfers, Stream: c.Stream, Retries: c.Retries, Late: c.Late, Parts: c.Parts, Linked: c.Linked,
+		Transfers: c.Transfers, Stream: c.Stream, Retries: c.Retries, Late: c.Late, Parts: c.Parts, EarlyParts: c.EarlyParts, Linked: c.Linked,
 		ExpiringKeys: c.ExpiringKeys, Revocations: !outside, Relays: c.Relays,
 	}
 	if c.Quitters > 0 {

@@ -41,6 +41,9 @@ func report(w io.Writer, h *history.History, v *validate.Verdict) {
 	if v.UploadsAtOnce > 0 {
 		fmt.Fprintln(w, v.UploadsAtOnce, "uploads had their parts sent at the same time")
 	}
+	if v.EarlyParts > 0 {
+		fmt.Fprintln(w, v.EarlyParts, "parts were answered early")
+	}
 	if v.Linked != (validate.Linked{}) {
 		fmt.Fprintln(w, v.Linked)
 	}

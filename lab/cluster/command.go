@@ -41,7 +41,9 @@ type Command struct {
 	Zones    int    `default:"1" help:"Zones, a round trip of 1 ms apart. The gateway, member or agent with the number i is in zone i mod N."`
 	// Agents gain reads that outlive a gateway and spread over all of them. There are none by default, because each is a process with a port of
 	// its own. Add some to try the way in that pipelines should use. journal/agent.md has the figures.
-	Agents       int  `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
+	Agents int `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
+	// EarlyParts is the agents' switch of that name: internal/agent/config.go explains it. See journal/early-parts.md.
+	EarlyParts   bool `help:"Agents answer an upload's parts before they are durable. A Complete still waits."`
 	MaxInstances *int `placeholder:"N" help:"Most function instances that the store may hold (default: what fits in half of this machine's memory)."`
 	// MinInstances is the gateways' switch of that name: internal/gateway/config.go explains it. See journal/bursts.md.
 	MinInstances   int     `default:"0" help:"A floor of warm instances, kept even when idle."`
@@ -130,6 +132,8 @@ func (c *Command) checkNumbers() error {
 		return fmt.Errorf("--zones must be from 1 to %d", zones.Most)
 	case c.Agents < 0 || c.Agents > maxAgents:
 		return fmt.Errorf("--agents must be from 0 to %d", maxAgents)
+	case c.EarlyParts && c.Agents == 0:
+		return errors.New("--early-parts needs --agents")
 	case c.MinInstances < 0:
 		return errors.New("--min-instances must not be negative")
 	case c.MaxInstances != nil && *c.MaxInstances < c.MinInstances:
@@ -180,6 +184,7 @@ func (c *Command) values() map[string]string {
 		"gateways":            strconv.Itoa(c.Gateways),
 		"zones":               strconv.Itoa(c.Zones),
 		"agents":              strconv.Itoa(c.Agents),
+		"early-parts":         strconv.FormatBool(c.EarlyParts),
 		"max-instances":       strconv.Itoa(*c.MaxInstances),
 		"min-instances":       strconv.Itoa(c.MinInstances),
 		"instance-memory":     c.InstanceMemory,

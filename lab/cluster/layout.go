@@ -216,7 +216,11 @@ func (l *layout) addAgent(i int) {
 	name := fmt.Sprintf("agent-%d", i)
 	address, user := l.public(name, agentOffset+i), l.home.secrets.User
 	l.description.Agents = append(l.description.Agents, url(address))
-	n := l.add(labapi.RoleAgent, name, follows(url(address)+agent.ReadyPath, l.flags.Gateways), l.flags.AgentFlag,
+	flags := l.flags.AgentFlag
+	if l.flags.EarlyParts { // only then, since an older product does not know the flag
+		flags = slices.Concat([]string{"--early-parts"}, flags)
+	}
+	n := l.add(labapi.RoleAgent, name, follows(url(address)+agent.ReadyPath, l.flags.Gateways), flags,
 		filepath.Join(l.product, "mayfly"), "agent", "--listen", address.String(), "--gateway", strings.Join(l.description.S3, ","),
 		"--region", region, "--ca="+l.description.CA)
 	n.env = slices.DeleteFunc(n.env, func(entry string) bool {

@@ -102,6 +102,9 @@ const AtOnce = "at-once/"
 // UploadMark joins a key and an upload's id into the name of a watched upload.
 const UploadMark = "?uploadId="
 
+// InvalidPart is the code of a request that finds a part of its upload missing.
+const InvalidPart = "InvalidPart"
+
 // StreamKey is the long object that one client reads without a break.
 const StreamKey = "stream"
 
@@ -155,6 +158,8 @@ type Op struct {
 	// versions stand for lists of parts, and Parts is the one that the op leaves.
 	Upload string  `json:"upload,omitempty"`
 	Parts  Version `json:"parts,omitzero"`
+	// Early marks a part whose answer said that it is not durable yet.
+	Early bool `json:"early,omitempty"`
 	// MayBeClosed marks a part that follows an Abort which was given up.
 	MayBeClosed bool `json:"may_be_closed,omitempty"`
 	// Expires marks a version that a lifecycle rule may delete at any time.

@@ -62,6 +62,7 @@ func (c *client) do(ctx context.Context, op history.Op, send func(context.Contex
 		op.Stall = w.longest
 		op.Status = w.status
 		op.Misdated = w.misdated
+		op.Early = w.early && op.Kind == history.Part && c.config.EarlyParts
 		op.RequestID = w.requestID
 		if op.Agent {
 			op.Via = c.target.gatewayAt(w.host)

@@ -55,6 +55,8 @@ type Config struct {
 	Late bool
 	// Parts adds clients that send the parts of an upload at the same time.
 	Parts bool
+	// EarlyParts adds clients that upload through agents which answer parts early. Without it, every 200 counts as an acknowledgement.
+	EarlyParts bool
 	// Linked adds clients of a linked bucket, some of which bypass Mayfly.
 	Linked bool
 	// ExpiringKeys adds clients that sign with expiring keys, and others that misuse such keys.
@@ -165,6 +167,9 @@ func (t *Traffic) startOthers(ctx context.Context) error {
 	for i := 0; config.Dates && i < 2*len(t.gateways); i++ {
 		c := t.newClient(i)
 		t.repeat(func() history.Op { return c.revalidate(ctx) })
+	}
+	if config.EarlyParts {
+		t.startEarly(ctx)
 	}
 	if config.Parts {
 		t.startParts(ctx)

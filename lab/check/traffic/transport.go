@@ -21,6 +21,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 
 	"mayfly/internal/base/s3answer"
+	"mayfly/internal/protocol"
 	"mayfly/lab/cluster/labapi"
 )
 
@@ -114,6 +115,7 @@ type watch struct {
 	sent      bool
 	status    int
 	misdated  bool
+	early     bool
 	// host and requestID are as the answer names them.
 	host, requestID string
 }
@@ -181,6 +183,7 @@ func (t watchedTransport) Do(request *http.Request) (*http.Response, error) {
 	w.locked(func() {
 		w.status = response.StatusCode
 		w.requestID = response.Header.Get("X-Amz-Request-Id")
+		w.early = response.Header.Get(protocol.NotDurableHeader) != ""
 		w.host = response.Header.Get("X-Amz-Id-2")
 	})
 	response.Body = watchedBody{response.Body, w}

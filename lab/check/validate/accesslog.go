@@ -22,6 +22,9 @@ func (v *Verdict) checkAccessLog(h *history.History) {
 	for i := range h.Ops {
 		op := &h.Ops[i]
 		refusedInBody := keptAlive(op) && refused(op)
+		if op.Early {
+			continue // the log has how its try ended, which was after the answer
+		}
 		if op.Bypass || op.RequestID == "" || !op.Outcome.Succeeded() && !refusedInBody {
 			continue
 		}

@@ -39,6 +39,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 	}
 	need(!demands.Late || v.Retries.Late > 0, "no write was delivered late")
 	need(!demands.Parts || v.UploadsAtOnce > 0, "no upload had its parts sent at the same time")
+	need(!demands.EarlyParts || v.EarlyParts > 0, "no part was answered early")
 	if demands.Linked {
 		l := countLinked(h.Ops)
 		need(min(l.Fresh, l.Plain, l.Large, l.Raced) > 0, "the linked bucket was not put to the test: %v", l)

@@ -22,6 +22,8 @@ type table struct {
 	failedChanges map[string][]history.Time
 	// spared has the Completes that were rightly kept from undoing a change.
 	spared map[*history.Op]bool
+	// bereft has the requests whose upload lost an early part with its agent.
+	bereft map[*history.Op]bool
 }
 
 func (v *Verdict) checkTable(h *history.History) {
@@ -29,6 +31,7 @@ func (v *Verdict) checkTable(h *history.History) {
 	t.locked = t.faults.lockedKeys(h.Ops)
 	t.failedChanges = h.FailedChanges
 	t.spared = overtakenCopies(h.Ops)
+	t.bereft = diedWithTheirAgent(h)
 	for _, op := range undoingCopies(h.Ops) {
 		v.breach(RuleLinearizable, &op, "a copy onto itself undid a write that came after its upload began")
 	}
@@ -71,7 +74,7 @@ func (t table) checkAnswer(op *history.Op, row Row) {
 		t.breach(RuleMemoryServes, op, "")
 	case op.Kind == history.AssumeRole && !op.Agent && row != Victim:
 		t.breach(RuleReadsSucceed, op, "issuing needs neither the catalog nor the bucket")
-	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), t.metFailure(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op]:
+	case t.replacedUnder(op), t.metLock(op), t.metConflict(op), t.metFailure(op), endedWithItsKey(op), outlivedItsKey(op), t.spared[op], t.bereft[op]:
 	case op.Status == http.StatusForbidden && t.faults.skewed.touch(op), t.faults.misled(op):
 	case row == Victim:
 		if !unavailable(op) {
@@ -158,7 +161,7 @@ func (t table) checkRefusal(op *history.Op, row Row) {
 		t.checkLinkedRead(op, row)
 		return
 	}
-	if op.Outcome == history.Done && t.faults.noBucketFor(op).cover(op) {
+	if op.Outcome == history.Done && t.faults.noBucketFor(op).cover(op) && !t.faults.earlyInTime(op) {
 		t.breach(RuleNoBucket, op, "")
 	}
 	outage, found := t.faults.noBucketFor(op).first(op.Call, op.Return)

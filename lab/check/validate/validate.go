@@ -74,7 +74,7 @@ type Demands struct {
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
 	// These are for a run with those clients. Revocations is for one that can change the users file.
-	Chores, Transfers, Stream, Relays, Retries, Late, Parts, Linked, ExpiringKeys, Revocations bool
+	Chores, Transfers, Stream, Relays, Retries, Late, Parts, EarlyParts, Linked, ExpiringKeys, Revocations bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.
@@ -135,6 +135,8 @@ type Verdict struct {
 	StruckDownloads, Logged int
 	// UploadsAtOnce counts the completed uploads whose parts were sent at the same time.
 	UploadsAtOnce int
+	// EarlyParts counts the parts that were answered before they were durable.
+	EarlyParts int
 }
 
 // Judge checks everything.
@@ -175,6 +177,9 @@ func (v *Verdict) checkAnswers(h *history.History) {
 		}
 		if op.Kind == history.Complete && op.Outcome == history.Done && strings.Contains(op.Key, history.AtOnce) {
 			v.UploadsAtOnce++
+		}
+		if op.Early {
+			v.EarlyParts++
 		}
 		if op.Kind != history.Get || op.Outcome != history.Done {
 			continue

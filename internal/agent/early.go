@@ -1,0 +1,152 @@
+package agent
+
+// How a part is answered before it is durable (--early-parts).
+//
+// The part goes to a gateway as any write does. The gateway judges the request and checks the body, and then asks whether
+// the write is still wanted. That question has the headers of the answer (protocol.EarlyHeader). If the agent has kept the whole
+// body, it gives the client that answer, and from then on takes the client's place: it wants the write, and it tries again.
+// So the agent hashes nothing, and a bad signature, checksum or upload id is still refused at once.
+//
+// Package uploader keeps the upload's later requests in order with such parts.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mayfly/internal/agent/uploader"
+	"mayfly/internal/protocol"
+)
+
+// handoverLimit is how long a stopping agent keeps its port for the sake of its early parts, whose Completes
+// its successor could not hold back. It is well under successionLimit.
+const handoverLimit = time.Second
+
+// earlyMemory is how many bytes early parts may hold. Of the half of the table that uploads can borrow, it leaves
+// enough for the parts that clients send next: by default twelve of 8 MiB.
+func earlyMemory(c Config) int64 { return int64(c.BlockMemory) / 2 * 5 / 8 }
+
+// serveUpload serves a request that names a multipart upload, if parts are answered early.
+func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request request, id string) {
+	var err error
+	switch number := partNumber(r); {
+	case r.Method == http.MethodDelete: // the gateways refuse any parts that are left
+		a.forward(w, r, request)
+	case r.Method == http.MethodPut && number > 0:
+		err = a.uploader.Send(r.Context(), uploader.Part{Upload: id, Number: int(number)}, func(ctx context.Context, sending *uploader.Sending) error {
+			return a.writePart(w, r.WithContext(ctx), request, sending)
+		})
+	default:
+		err = a.uploader.Settle(r.Context(), id)
+		if err == nil {
+			a.forward(w, r, request)
+		}
+	}
+	lost, isLost := errors.AsType[*uploader.LostPart](err)
+	switch {
+	case err == nil:
+	case errors.Is(err, http.ErrAbortHandler):
+		panic(http.ErrAbortHandler)
+	case isLost: // SDKs do not retry this status, so the upload stops now, and not at its Complete
+		message := fmt.Sprintf("The Mayfly agent answered a part of this upload early, but %v. Send that part again, or begin anew.", lost)
+		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", message) })
+	default:
+		ignoreBody(w, r, func() {
+			refuse(w, r, http.StatusServiceUnavailable, "SlowDown", "Earlier parts of this upload are still being stored. Please try again.")
+		})
+	}
+}
+
+// writePart is write for a part that may be answered early. If it was, the error says why it is not stored.
+func (a *Agent) writePart(w http.ResponseWriter, r *http.Request, request request, sending *uploader.Sending) error {
+	u := a.beginWrite(w, r, request.with(protocol.EarlyHeader, "1"))
+	defer u.finish()
+	u.early = sending
+	a.deliver(u)
+	if u.outcome == nil {
+		return u.brokenAnswer
+	}
+	isFirst := true
+	err := uploader.Insist(r.Context(), func() error {
+		if !isFirst {
+			u.beginAgain()
+			a.deliver(u)
+		}
+		isFirst = false
+		return u.judgeOutcome()
+	})
+	if err != nil {
+		a.logger.Warn("a part that was answered early is lost", "path", r.URL.Path, "part", sending.Number, "error", err)
+	}
+	return err
+}
+
+// mayAnswerEarly reports whether a gateway's question holds an answer that the agent could stand by.
+func (u *upload) mayAnswerEarly(question *http.Response) bool {
+	return u.early != nil && u.outcome == nil && u.begun == nil && question.Header.Get("Etag") != "" && u.sentAll() && !u.unrepeatable.Load()
+}
+
+// answerEarly waits for room, but only until the gateway has more to say. It returns then.
+func (u *upload) answerEarly(c *conn, question *http.Response) {
+	silence, endSilence := context.WithCancel(context.Background())
+	go func() {
+		defer endSilence()
+		_, _ = c.in.Peek(1) // the next read meets the same failure
+	}()
+	u.early.Release(silence, u.kept.size, func() {
+		u.passOnHead(question)
+		u.w.Header().Set(protocol.NotDurableHeader, "true")
+		u.w.WriteHeader(http.StatusOK)
+		// The client's connection now belongs to its next request.
+		u.outcome = &begunAnswer{}
+		u.w = u.outcome
+		u.clientLag = new(string)
+	})
+	<-silence.Done()
+}
+
+// judgeOutcome turns the answer that the client would have got into an error.
+func (u *upload) judgeOutcome() error {
+	u.awaitSender()
+	status, code := u.outcome.status, errorCode(u.outcome.Bytes())
+	switch {
+	case status == http.StatusOK:
+		return nil
+	case code == "NoSuchUpload": // it has been closed, as a gateway will tell any further request
+		return nil
+	case status >= http.StatusInternalServerError:
+		return fmt.Errorf("%w (%s)", uploader.ErrTryAgain, code)
+	}
+	return fmt.Errorf("it was refused with %d %s", status, code)
+}
+
+// beginAgain makes the part a new write, as its client's retry would be. If an earlier one has taken effect
+// after all, the same bytes replace it.
+func (u *upload) beginAgain() {
+	*u.outcome = begunAnswer{}
+	u.tries = 0
+	u.id = ""
+	u.failed = ""
+	u.held = true
+	u.unrepeatable.Store(false)
+	u.arrived.Store(new(time.Now()))
+}
+
+// afterEarlyParts returns a context that ends a moment after ctx, when the early parts are stored.
+func (a *Agent) afterEarlyParts(ctx context.Context) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		a.uploader.Drain(handoverLimit)
+		cancel()
+	})
+	return later, cancel
+}
+
+// finishEarlyParts is for an agent that has stopped serving.
+func (a *Agent) finishEarlyParts() {
+	for _, part := range a.uploader.Drain(drainLimit) {
+		part.Abandon()
+	}
+}
