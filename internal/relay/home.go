@@ -38,8 +38,8 @@ const (
 	recordLife = 1500 * time.Millisecond
 	// briefLife is how long an agent that may keep nothing probably still has a block.
 	briefLife = 50 * time.Millisecond
-	// excludeFor is how long nobody is sent to an agent that has failed another.
-	excludeFor = 30 * time.Second
+	// Nobody is sent to an agent for a while after it has failed another. See exclusion.
+	firstExclusion, longestExclusion = 125 * time.Millisecond, 30 * time.Second
 	// mostSent is how many readers of a block get it from the home before even excluded agents are tried.
 	// So many are excluded only if all were busy for a moment, and a try then costs less than the home's queue.
 	mostSent = 16
@@ -58,7 +58,7 @@ type Home struct {
 
 	mu       sync.Mutex
 	records  map[Block]*record
-	excluded *lru.Cache[exclusionKey, time.Time] // until when
+	excluded *lru.Cache[exclusionKey, *exclusion]
 }
 
 // Block names a run of stored bytes, as the agents of one account read it.
@@ -74,6 +74,25 @@ type Block struct {
 type exclusionKey struct {
 	account string
 	address netip.AddrPort
+}
+
+// exclusion is short at first, since on full cores every agent is late now and then, and without relays the cores would be
+// fuller still. It doubles for an agent that fails again as soon as it is tried. See journal/lateness-adds-no-work.md.
+type exclusion struct {
+	until  time.Time
+	length time.Duration
+	tries  int // readers that have been sent to the agent since it began
+}
+
+func (e *exclusion) blame(now time.Time) {
+	if now.Before(e.until) { // its other children were let down by the same failure
+		return
+	}
+	length := firstExclusion
+	if e.tries <= 1 || now.Sub(e.until) <= e.length {
+		length = min(max(length, 2*e.length), longestExclusion)
+	}
+	*e = exclusion{until: now.Add(length), length: length}
 }
 
 type record struct {
@@ -122,7 +141,7 @@ func (r Request) source() Source {
 
 // NewHome returns an empty home. agentsKeep says whether agents keep blocks after their last reader.
 func NewHome(agentsKeep bool, cores *turns.Line) *Home {
-	excluded, _ := lru.New[exclusionKey, time.Time](maxExcluded) // fails only for a size of 0
+	excluded, _ := lru.New[exclusionKey, *exclusion](maxExcluded) // fails only for a size of 0
 	return &Home{agentsKeep: agentsKeep, cores: cores, records: map[Block]*record{}, excluded: excluded}
 }
 
@@ -166,7 +185,10 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 	defer h.mu.Unlock()
 	now := time.Now()
 	if r.Failed.Blame {
-		h.excluded.Add(exclusionKey{r.Account, r.Failed.Address}, now.Add(excludeFor))
+		key := exclusionKey{r.Account, r.Failed.Address}
+		h.excluded.ContainsOrAdd(key, new(exclusion))
+		e, _ := h.excluded.Get(key)
+		e.blame(now)
 	}
 	rec := h.records[r.Block]
 	if rec == nil || r.Offer.Direct {
@@ -195,12 +217,15 @@ func (h *Home) place(r Request) (Source, *Hashes) {
 		if gone || !reachable || s.beyondRoom() > mostBeyondRoom || best != nil && !s.better(best) {
 			continue
 		}
-		if until, _ := h.excluded.Peek(exclusionKey{r.Account, s.Address}); !now.Before(until) || rec.sent >= mostSent {
+		if e, _ := h.excluded.Peek(exclusionKey{r.Account, s.Address}); e == nil || !now.Before(e.until) || rec.sent >= mostSent {
 			best = s
 		}
 	}
 	if best == nil {
 		return Source{}, nil
+	}
+	if e, known := h.excluded.Peek(exclusionKey{r.Account, best.Address}); known {
+		e.tries++
 	}
 	best.children++
 	rec.add(r, best)

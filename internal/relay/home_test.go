@@ -313,7 +313,7 @@ func TestAnAgentThatIsBlamedIsPassedOverForAWhile(t *testing.T) {
 			if from, _ := h.Refer(context.Background(), agent(2)); from != agent(want).source() {
 				t.Errorf("sent to %v, not to agent %d", from, want)
 			}
-			time.Sleep(excludeFor)
+			time.Sleep(longestExclusion)
 		}
 	})
 }
@@ -338,4 +338,27 @@ func TestACrowdWhoseAgentsAreAllShunnedStillRelays(t *testing.T) {
 			t.Errorf("the home sent the block %d times", sent)
 		}
 	})
+}
+
+func TestAnExclusionGrowsOnlyForAnAgentThatKeepsFailing(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap   time.Duration // from each exclusion's end to the next failure
+		tries int
+		want  time.Duration
+	}{
+		"it fails a crowd at once":     {50 * time.Millisecond, 100, longestExclusion},
+		"it fails each of few readers": {time.Minute, 1, longestExclusion},
+		"it is only late now and then": {time.Second, 10, firstExclusion},
+	} {
+		e := exclusion{until: time.Unix(1, 0)}
+		for range 10 {
+			e.tries = c.tries
+			now := e.until.Add(c.gap)
+			e.blame(now)
+			e.blame(now.Add(time.Millisecond))
+		}
+		if e.length != c.want {
+			t.Errorf("%s: it is excluded for %v, not %v", name, e.length, c.want)
+		}
+	}
 }
