@@ -66,6 +66,9 @@ Read these in order, and the rest when you need them.
 | [small-calls-first](small-calls-first.md) | How does a lookup get past downloads and uploads that fill the cores? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
+| [cold-reads](cold-reads.md) | How many bytes, requests and copies does a read of cold data need? |
+| [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
+| [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
 | [bucket-hedging](bucket-hedging.md) | When is a slow request to the bucket sent again? |

@@ -2238,6 +2238,9 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | --- | --- | --- |
 | `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | awaits an independent check |
 | `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate`, `TestACrowdOutlastsABucketThatIsLateAndThrottles` | They were allowed or expected to fail, and must now pass | awaits an independent check |
+| `TestALongReadLooksFurtherAheadIntoTheBucket` | It counts the stripes that were asked for, where it divided the requests by the columns. The bounds are the same | awaits an independent check |
+| the pool's transcripts `shares` and `window` | Three counts of hits changed. A scan that comes round again now finds 36 and 37 of its stripes, where it found none. A new hot set finds 2 at its second reading, where it found 4, and still all at its third | awaits an independent check |
+| the three tests of `stalled_test.go` | Unchanged, but their readers no longer join the line for turns. `TestStalledSegmentsWhoseReadersFillTheMemoryHoldUpNoReadOfOthers` now covers that | awaits an independent check |
 | `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | awaits an independent check |
 
 ## Nothing is erased that a command did not make

@@ -1,6 +1,7 @@
 package datapath_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -16,14 +17,18 @@ func TestALongReadLooksFurtherAheadIntoTheBucket(t *testing.T) {
 	r := newRig(t, o)
 	// Its bytes need not exist, since the bucket never answers.
 	blobs := []stripe.Blob{stripe.NewBlob(stripe.NewContentID(), 1<<30, o.shape)}
-	var asked atomic.Int64
-	r.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
-		asked.Add(1)
+	var asked sync.Map // the stripes
+	var stripes atomic.Int64
+	r.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		id, _ := stripe.ParseSegmentKey(call.Key)
+		if _, known := asked.LoadOrStore(id, true); !known {
+			stripes.Add(1)
+		}
 		return backingtest.Hang
 	})
 	go r.Reader.Open(t.Context(), blobs, 0, 1<<30, reading.Intent{})
 	r.eventually("it has asked for 300 MiB", func() bool {
-		return asked.Load()/int64(o.shape.Data)*o.shape.StripeSize() >= 300<<20
+		return stripes.Load()*o.shape.StripeSize() >= 300<<20
 	})
 	if held := r.Stats().ReadBuffers; held > 320<<20 {
 		t.Errorf("it holds %d bytes", held)

@@ -24,9 +24,9 @@ import (
 // countedLookups counts fetches, since each begins with a lookup.
 type countedLookups struct{ noInstances }
 
-func (d countedLookups) Locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Location, error) {
+func (d countedLookups) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
 	d.lookups.Add(1)
-	return d.noInstances.Locate(ctx, s, peek)
+	return d.noInstances.Locate(ctx, s, use)
 }
 
 // On a real clock, a busy machine makes these readers slow, and a slow crowd rightly gets less than stripes.

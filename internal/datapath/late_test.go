@@ -3,6 +3,7 @@ package datapath_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
@@ -50,13 +52,16 @@ func (b unevenBucket) GetRange(ctx context.Context, key string, offset, length i
 
 // readByACrowd has so many clients each read a cold object from a late bucket. It fails if a read does, or outlasts an
 // agent's patience.
-func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64) (failure error) {
+func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64, changes ...func(*datapath.Config)) (failure error) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newBucketRig(t, 1e10, func(cfg *datapath.Config) {
 			bucket.Bucket, bucket.asked = cfg.Bucket, new(atomic.Int64)
 			inTurn := backing.WithTurns(bucket)
 			cfg.Bucket, cfg.Lateness = backing.WithRetry(inTurn), inTurn.Lateness
 			cfg.Shape, cfg.MemoryLimit = stripe.Shape{Data: 10, Rows: 64}, 2<<30
+			for _, change := range changes {
+				change(cfg)
+			}
 		})
 		blobs := make([]stripe.Blob, readers)
 		for i := range blobs {
@@ -115,4 +120,13 @@ func TestACrowdOutlastsABucketThatIsLateAndThrottles(t *testing.T) {
 	if err := readByACrowd(t, bucket, 200, 300_000); err != nil {
 		t.Error(err)
 	}
+}
+
+func withLittleMemory(cfg *datapath.Config) { cfg.MemoryLimit = 128 << 20 }
+
+func TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate(t *testing.T) {
+	uneven := unevenBucket{least: 2050 * time.Millisecond, most: 4050 * time.Millisecond}
+	throttling := unevenBucket{least: 2 * time.Second, most: 2 * time.Second, throttled: 30}
+	failure := errors.Join(readByACrowd(t, uneven, 200, 200_000, withLittleMemory), readByACrowd(t, throttling, 200, 300_000, withLittleMemory))
+	knownissue.Allow(t, "bugs/late-bucket-fails-a-crowd-that-fills-memory.md", failure)
 }

@@ -17,7 +17,7 @@ import (
 // headersOnly is a linked bucket whose bodies stall until they are given up.
 type headersOnly struct{ requests atomic.Int64 }
 
-func (h *headersOnly) ReadSpan(context.Context, stripe.Span) (io.ReadCloser, error) {
+func (h *headersOnly) ReadStripe(context.Context, stripe.Stripe, int, int) (io.ReadCloser, error) {
 	h.requests.Add(1)
 	time.Sleep(3 * time.Second)
 	return io.NopCloser(iotest.ErrReader(object.ErrUnavailable)), nil

@@ -9,6 +9,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/writing"
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -38,7 +39,7 @@ func TestAnotherZoneLoadsANewStripeAndSendsItToInstances(t *testing.T) {
 			reader.blobs = writer.blobs
 			reader.data = writer.data
 			reader.eventually("it is in instances before any read", func() bool {
-				location, _ := reader.directory.Locate(t.Context(), writer.blobs[0].Stripe(0), true)
+				location, _ := reader.directory.Locate(t.Context(), writer.blobs[0].Stripe(0), fleet.Use{})
 				return location.Holders != nil
 			})
 			if stats := reader.Stats(); stats.MissedBytes[reading.Loaded] < sharedSize || stats.PeerBytes > 0 || gets.Load() != c.gets {
@@ -112,7 +113,7 @@ func partInAnotherZone(t *testing.T, number int, cache int64, told bool) (reader
 	writer.random.Read(reader.data)
 	writer.must(writer.Writer.Write(t.Context(), part, writing.Options{}, bytes.NewReader(reader.data)))
 	return reader, func() bool {
-		location, _ := reader.directory.Locate(t.Context(), part.Stripe(0), true)
+		location, _ := reader.directory.Locate(t.Context(), part.Stripe(0), fleet.Use{})
 		return location.Holders != nil
 	}
 }

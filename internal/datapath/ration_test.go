@@ -124,17 +124,17 @@ func (zeros) BucketOf(content stripe.ContentID) string {
 	return "narrow"
 }
 
-func (z zeros) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error) {
-	if span.Stripe.ID.Content == inSoundBucket() {
-		return io.NopCloser(bytes.NewReader(make([]byte, span.Size()))), nil
+func (z zeros) ReadStripe(ctx context.Context, s stripe.Stripe, from, to int) (io.ReadCloser, error) {
+	if s.ID.Content == inSoundBucket() {
+		return io.NopCloser(bytes.NewReader(make([]byte, to-from))), nil
 	}
-	return narrowBody{io.NopCloser(bytes.NewReader(make([]byte, span.Size()))), ctx, z.narrowBucket}, nil
+	return narrowBody{io.NopCloser(bytes.NewReader(make([]byte, to-from))), ctx, z.narrowBucket}, nil
 }
 
 // noInstances is a directory of a fleet that has lost them all.
 type noInstances struct{ *directory }
 
-func (noInstances) Locate(context.Context, stripe.Stripe, bool) (fleet.Location, error) {
+func (noInstances) Locate(context.Context, stripe.Stripe, fleet.Use) (fleet.Location, error) {
 	return fleet.Location{}, nil
 }
 

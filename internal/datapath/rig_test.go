@@ -48,14 +48,14 @@ func (d *directory) holders(s stripe.Stripe) (holders []fleet.Holder) {
 	return holders
 }
 
-func (d *directory) Locate(_ context.Context, s stripe.Stripe, peek bool) (fleet.Location, error) {
+func (d *directory) Locate(_ context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
 	d.lookups.Add(1)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.placed[s.ID] {
 		return fleet.Location{Holders: d.holders(s)}, nil
 	}
-	refill := !peek && !d.refilling[s.ID]
+	refill := use != (fleet.Use{}) && !d.refilling[s.ID]
 	d.refilling[s.ID] = d.refilling[s.ID] || refill
 	return fleet.Location{Refill: refill}, nil
 }

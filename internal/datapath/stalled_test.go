@@ -9,7 +9,7 @@ import (
 
 // readBesideStalled reads sound objects, one a second, beside the readers of so many whose segments
 // the bucket never sends. It returns the longest that one took.
-func readBesideStalled(t *testing.T, stalled int64, midAnswer bool) (longest time.Duration) {
+func readBesideStalled(t *testing.T, stalled, each int64, midAnswer bool) (longest time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		r, bucket := newBucketRig(t, 1e9)
 		bucket.midAnswer = midAnswer
@@ -22,7 +22,7 @@ func readBesideStalled(t *testing.T, stalled int64, midAnswer bool) (longest tim
 		}
 		var readers sync.WaitGroup
 		for i := range stalled {
-			readers.Go(func() { _ = r.readWithoutHanging(i*coldSize, 1000) })
+			readers.Go(func() { _ = r.readWithoutHanging(i*coldSize, each) })
 		}
 		time.Sleep(1500 * time.Millisecond)
 		for i := stalled; i < coldReaders; i++ {
@@ -40,21 +40,27 @@ func readBesideStalled(t *testing.T, stalled int64, midAnswer bool) (longest tim
 }
 
 func TestSegmentsThatStallHoldUpNoReadOfOthers(t *testing.T) {
-	if took := readBesideStalled(t, 10, false); took > 3*time.Second {
+	if took := readBesideStalled(t, 10, 1000, false); took > 3*time.Second {
 		t.Errorf("a read took %v", took)
 	}
 }
 
 func TestSegmentsThatStallInMidAnswerHoldUpNoReadOfOthers(t *testing.T) {
-	if took := readBesideStalled(t, 10, true); took > 3*time.Second {
+	if took := readBesideStalled(t, 10, 1000, true); took > 3*time.Second {
 		t.Errorf("a read took %v", took)
 	}
 }
 
 func TestNoNumberOfStalledSegmentsHoldsUpOtherReads(t *testing.T) {
 	for _, midAnswer := range []bool{false, true} {
-		if took := readBesideStalled(t, 30, midAnswer); took > 3*time.Second {
+		if took := readBesideStalled(t, 30, 1000, midAnswer); took > 3*time.Second {
 			t.Errorf("a read took %v", took)
 		}
+	}
+}
+
+func TestStalledSegmentsWhoseReadersFillTheMemoryHoldUpNoReadOfOthers(t *testing.T) {
+	if took := readBesideStalled(t, 20, coldSize, false); took > 3*time.Second {
+		t.Errorf("a read took %v", took)
 	}
 }

@@ -115,7 +115,7 @@ func TestAMissComesBackIntoMemory(t *testing.T) {
 	r.Writer.Forget(r.blobs)
 	r.must(r.readAll())
 	r.eventually("the stripe is placed", func() bool {
-		location, _ := r.directory.Locate(t.Context(), r.blobs[0].Stripe(0), true)
+		location, _ := r.directory.Locate(t.Context(), r.blobs[0].Stripe(0), fleet.Use{})
 		return location.Holders != nil
 	})
 	r.breakBucket()

@@ -23,8 +23,8 @@ type Directory interface {
 	// OtherHomes returns those of its homes in the other zones. It does not block.
 	OtherHomes(id stripe.ID) (addresses []string)
 	// Locate returns a stripe's holders, those whose puts are still under way
-	// included, and counts as a use of the stripe unless it is only a peek.
-	Locate(ctx context.Context, s stripe.Stripe, peek bool) (Location, error)
+	// included, and takes note of the use.
+	Locate(ctx context.Context, s stripe.Stripe, use Use) (Location, error)
 	// Guard runs a call to the gateway at a peer address, and ends it early if that gateway has stopped answering.
 	Guard(ctx context.Context, peerAddress string, call func(context.Context) error) error
 	// Expect says that a stripe is durable, and will be placed in a moment. It returns false,
@@ -42,6 +42,16 @@ type Directory interface {
 	// Forget says that these blobs have left the catalog. It does not block.
 	Forget(blobs []stripe.Blob)
 }
+
+// Use says how much of a stripe a client is reading. The zero value is a peek, which does not count as a use.
+type Use struct {
+	Bytes int
+	// Loaded says that the gateway has the stripe, which is new data of another zone.
+	Loaded bool
+}
+
+// WholeRead is the use of all of a stripe.
+func WholeRead(s stripe.Stripe) Use { return Use{Bytes: int(s.Size)} }
 
 // Holder is an instance and the column that it holds.
 type Holder struct {

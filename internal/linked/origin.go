@@ -141,10 +141,10 @@ func (s *Set) findOrigin(ctx context.Context, content stripe.ContentID) (o origi
 	return o, err
 }
 
-// ReadSpan streams the object bytes of a span from the bucket. It fails with object.ErrChanged
-// if the bucket no longer gives out the version that the span belongs to.
-func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, error) {
-	id := span.Stripe.ID
+// ReadStripe streams the object bytes [from, to) of a stripe from the bucket. It fails with object.ErrChanged
+// if the bucket no longer gives out the version that the stripe belongs to.
+func (s *Set) ReadStripe(ctx context.Context, st stripe.Stripe, from, to int) (io.ReadCloser, error) {
+	id := st.ID
 	o, err := s.findOrigin(ctx, id.Content)
 	if err != nil {
 		return nil, err
@@ -153,8 +153,8 @@ func (s *Set) ReadSpan(ctx context.Context, span stripe.Span) (io.ReadCloser, er
 	if b == nil || b.root.String() != o.Place {
 		return nil, fmt.Errorf("%s is not linked on this gateway", o.Place)
 	}
-	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(span.Start())
-	return b.readVersion(ctx, o, first, int64(span.Size()))
+	first := int64(id.Index)*stripe.LinkedBlob(id.Content, o.Size, o.Shape).Stride() + int64(from)
+	return b.readVersion(ctx, o, first, int64(to-from))
 }
 
 // readVersion streams a range of one version, for as long as the bucket has that.

@@ -139,7 +139,7 @@ func TestMemoryGetsNoBytesOfAnObjectUntilItsSecondHasPassed(t *testing.T) {
 	found, err := c.links.Find("refs").Lookup(t.Context(), "k")
 	must(t, err)
 	defer c.links.Hold(found.Origin)()
-	body, err := c.links.ReadSpan(t.Context(), found.Version.Blobs[0].Stripe(0).Whole())
+	body, err := c.links.ReadStripe(t.Context(), found.Version.Blobs[0].Stripe(0), 0, int(found.Version.Blobs[0].Stripe(0).Size))
 	must(t, err)
 	defer body.Close()
 	if got, _ := io.ReadAll(body); string(got) != "new" {

@@ -680,7 +680,7 @@ func TestAnObjectIsTheSameOnceItsBucketHasVersions(t *testing.T) {
 		w.Header().Set("X-Amz-Version-Id", "null")
 		return false
 	})
-	rest, err := c.links.ReadSpan(t.Context(), found.Version.Blobs[0].Stripe(0).Whole())
+	rest, err := c.links.ReadStripe(t.Context(), found.Version.Blobs[0].Stripe(0), 0, int(found.Version.Blobs[0].Stripe(0).Size))
 	must(t, err)
 	rest.Close()
 }

@@ -58,7 +58,9 @@ func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, lengt
 	if !first.ID.Linked() {
 		return t.Tier.Open(ctx, blobs, offset, length, intent)
 	}
-	rest := &stripeReader{open: func(i int) (io.ReadCloser, error) { return t.links.ReadSpan(ctx, blobs[0].Stripe(i).Whole()) }}
+	rest := &stripeReader{open: func(i int) (io.ReadCloser, error) {
+		return t.links.ReadStripe(ctx, blobs[0].Stripe(i), 0, int(blobs[0].Stripe(i).Size))
+	}}
 	stream := bufferedStream{bufio.NewReader(io.LimitReader(rest, length)), rest}
 	_, err := io.CopyN(io.Discard, rest, offset)
 	if err == nil && length > 0 {

@@ -196,6 +196,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Of three members that are given another number of servers, the last does not exit](last-member-with-a-wrong-list-stays.md)
 - [A failed linked Complete came back after an acknowledged PUT, if a delete landed and its abort did not](late-abort-revives-a-failed-complete.md)
 - [At a bucket that is 2 s late and refuses 30 % of GETs, a crowd of cold reads fails](late-and-throttling-bucket-fails-reads.md)
+- [At a bucket that is seconds late, a crowd of cold reads that fills the gateway's memory can fail](late-bucket-fails-a-crowd-that-fills-memory.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)

@@ -49,6 +49,6 @@ That alone failed `TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests`: ra
 **Fix.** A reader keeps its fetch unless others need the memory, or the bucket's bytes trickle in. That also replaces a special case for linked buckets.
 Alone, it passed 4,000 reads at 3.5 s on eight cores, but not on two. So a late bucket may also be sent 2,048 more GETs at once, where it was 512. That alone passed on neither.
 
-**What is left** is [the bound of any design](reads-beyond-a-very-slow-bucket.md): a bucket that answers too few GETs in 28 s for each reader to get one.
+**What is left** is [a crowd that fills the memory](late-bucket-fails-a-crowd-that-fills-memory.md), and [the bound of any design](reads-beyond-a-very-slow-bucket.md): a bucket that answers too few GETs in 28 s for each reader to get one.
 
 **Test.** `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate` in `internal/datapath`.

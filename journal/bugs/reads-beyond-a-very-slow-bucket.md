@@ -8,10 +8,10 @@ about 1,700 cold reads at once at 10 MB/s, or 1,500 at 550 GETs a second. No ans
 **Cause.** The least that a read fetched was a row: ten GETs, and 160 kB. And turns took 2 s each however many waited, so a round of over 3,500 readers was too long at any speed.
 
 **What was fixed.** A piece may now have only some of its columns. [Rations](cold-reads-fail-hot-ones.md) start at one cell, which is one GET of 16 kB, and turns get shorter as the line grows beyond 1,024.
-That alone did not mend the first case: each reader had asked for its whole row before the bucket was known to be slow. So beside eight other misses, a short range asks only for its own cells from the start.
+That alone did not mend the first case: each reader had asked for its whole row before the bucket was known to be slow. So a short range asks only for its own cells from the start.
 
 **What is left.** Two promises meet: losing instances fails no read, and no request hangs for 30 s. A cell is the least that can be verified, so a bucket that cannot send each reader one in that time
-breaks one of them, and the store keeps the second. Linked buckets are still read by the row. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
+breaks one of them, and the store keeps the second. A linked bucket's rations are still whole rows. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
 
 **Why no fix can be whole.** If N readers want different bytes from a bucket that sends B a second, one of them waits at least N × u / B for its first, where u is the least that can be verified.
 Stored checksums fix u at a cell, and in any design it is at least a byte. Once that wait passes 30 s, the read must fail or hang. This does not cover linked buckets, whose u could be lowered. Nobody else has checked this argument.
@@ -21,4 +21,4 @@ Stored checksums fix u at a cell, and in any design it is at least a byte. Once 
 
 **What a user can do.** Leave the SDK's retries on, which repeat a SlowDown.
 
-**Cost.** A piece with only some columns is not cached, and is shared only with readers of the same cells. After a slow spell, rations need one or two more turns to grow. Not measured.
+**Cost.** After a slow spell, rations need one or two more turns to grow. Not measured.

@@ -1,5 +1,5 @@
 // Package hedge decides where the pieces of one stripe come from. A piece needs
-// any k of the stripe's columns; instances hold them, and the bucket holds the k
+// the data columns that are wanted, or any k columns to rebuild those from. Instances hold them, and the bucket holds the k
 // data columns.
 //
 // It guarantees that a race ends with every piece assembled unless the bucket
@@ -8,6 +8,7 @@
 package hedge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -16,6 +17,14 @@ import (
 // well. It is about twice what an instance needs to send a piece's column. A
 // fetch with slack is put off by its holders on purpose, and waits a thirty-second of that longer.
 const overdue = 7 * time.Millisecond
+
+// If holders usually take longer than that, it is this gateway or its link that is full, and asking more of them would
+// add to the load. So an answer may also take usualAnswers times as long as usual. See journal/lateness-adds-no-work.md.
+const usualAnswers = 4
+
+// A fetch of up to fewWanted columns wakes only their holders at first. For more, the last of those
+// would wake later than any k of all holders do. See journal/small-reads.md.
+const fewWanted = 2
 
 // never is longer than any fetch.
 const never = 24 * time.Hour
@@ -48,6 +57,7 @@ type Action struct {
 // Race is the state of one fetch.
 type Race struct {
 	need    int
+	wanted  Columns
 	overdue time.Duration
 	pieces  []piece
 
@@ -60,6 +70,7 @@ type Race struct {
 	progress   time.Time
 	hedgeDelay time.Duration
 	late       bool
+	sparing    bool // the holders of the other columns are left asleep
 }
 
 type piece struct {
@@ -74,40 +85,53 @@ type Plan struct {
 	Need   int // columns for each piece
 	Pieces int
 	Held   Columns // those that have a holder
-	// Only, if set, are the only data columns that are wanted. Nothing is rebuilt from the others.
+	// Only, if set, are the only data columns that are wanted.
 	Only Columns
 	// Due is when the pieces are wanted. Holders put off a fetch that is not due yet.
 	Due time.Time
 	// HedgeDelay is how long instances may deliver nothing before the bucket joins the race.
 	// With 0 both start at once.
 	HedgeDelay time.Duration
+	// UsualAnswer is how long holders have lately taken over fetches like this one.
+	UsualAnswer time.Duration
 }
 
 // New starts a race.
 func New(now time.Time, plan Plan) *Race {
 	slack := max(0, plan.Due.Sub(now))
-	r := &Race{
-		need: plan.Need, pieces: make([]piece, plan.Pieces), live: plan.Held,
-		progress: now, hedgeDelay: plan.HedgeDelay, overdue: overdue + slack/32,
+	wanted := cmp.Or(plan.Only, First(plan.Need))
+	return &Race{
+		need: plan.Need, wanted: wanted, pieces: make([]piece, plan.Pieces), live: plan.Held,
+		progress: now, hedgeDelay: plan.HedgeDelay, overdue: max(overdue+slack/32, usualAnswers*plan.UsualAnswer),
+		sparing: plan.Only != 0 && wanted.Count() <= fewWanted,
 	}
-	if plan.Only != 0 {
-		r.live &= plan.Only
-		for i := range r.pieces {
-			r.pieces[i].have = (Columns(1)<<r.need - 1) &^ plan.Only
-		}
-	}
-	return r
 }
+
+// enough reports whether some columns make a piece.
+func (r *Race) enough(c Columns) bool { return c.Covers(r.wanted) || c.Count() >= r.need }
+
+// helpers returns the holders that are worth asking.
+func (r *Race) helpers() Columns {
+	cannotRebuild := r.wanted.Count() < r.need && r.live.Count() < r.need
+	if cannotRebuild || r.sparing && r.live.Covers(r.wanted) {
+		return r.live & r.wanted
+	}
+	return r.live
+}
+
+// sparingEnds is halfway to the bucket's joining, which leaves the other holders time to wake.
+func (r *Race) sparingEnds() time.Time { return r.progress.Add(r.hedgeDelay / 2) }
 
 // Step returns what to do now.
 func (r *Race) Step(now time.Time) (actions []Action) {
+	r.sparing = r.sparing && now.Before(r.sparingEnds())
 	if !now.Before(r.progress.Add(r.hedgeDelay)) {
 		r.late = true
 		r.hedgeDelay = never // the bucket stays in the race
 		actions = append(actions, Action{Kind: Late})
 	}
 	for i := range r.pieces {
-		if p := &r.pieces[i]; p.open() && p.have.count() >= r.need {
+		if p := &r.pieces[i]; p.open() && r.enough(p.have) {
 			p.assembling = true
 			actions = append(actions, Action{Kind: Assemble, Piece: i})
 		}
@@ -119,18 +143,19 @@ func (r *Race) Step(now time.Time) (actions []Action) {
 // one the earliest piece that is short of columns. So the first to wake, and the
 // least busy, send the most, and no column is sent for nothing.
 func (r *Race) useInstances(now time.Time, actions []Action) []Action {
-	for column := range r.live.all() {
+	helpers := r.helpers()
+	for column := range r.live.All() {
 		useful := false
-		idle := r.awake.has(column)
+		idle := r.awake.Has(column)
 		for _, p := range r.pieces {
-			useful = useful || p.open() && !p.have.has(column)
-			idle = idle && !p.asked.has(column)
+			useful = useful || helpers.Has(column) && p.open() && !p.have.Has(column)
+			idle = idle && !p.asked.Has(column)
 		}
 		switch {
-		case useful && !r.woken.has(column):
+		case useful && !r.woken.Has(column):
 			r.woken = r.woken.With(column)
 			actions = append(actions, Action{Kind: Wake, Column: column})
-		case !useful && r.awake.has(column):
+		case !useful && r.awake.Has(column):
 			r.woken = r.woken.without(column)
 			r.awake = r.awake.without(column)
 			for i := range r.pieces { // what it still owes may never come
@@ -152,13 +177,13 @@ func (r *Race) useInstances(now time.Time, actions []Action) []Action {
 // overdue is not counted on.
 func (r *Race) shortOf(now time.Time, column int) int {
 	prompt := r.live
-	for other := range r.live.all() {
+	for other := range r.live.All() {
 		if !now.Before(r.askedAt[other].Add(r.overdue)) {
 			prompt = prompt.without(other)
 		}
 	}
 	for i, p := range r.pieces {
-		if p.open() && !p.have.has(column) && (p.have|p.asked&prompt).count() < r.need {
+		if p.open() && !p.have.Has(column) && !r.enough(p.have|p.asked&prompt) {
 			return i
 		}
 	}
@@ -171,18 +196,17 @@ func (r *Race) useBucket(actions []Action) []Action {
 	if r.broken {
 		return actions
 	}
-	data := Columns(1)<<r.need - 1
 	first := len(actions)
 	for i := range r.pieces {
 		p := &r.pieces[i]
 		expected := p.have | p.bucket
 		if !r.late {
-			expected |= r.live
+			expected |= r.helpers()
 		}
 		// Columns that no awake instance has come first.
-		for _, candidates := range []Columns{data &^ r.awake, data & r.awake} {
-			for column := range (candidates &^ expected).all() {
-				if !p.open() || expected.count() >= r.need {
+		for _, candidates := range []Columns{r.wanted &^ r.awake, r.wanted & r.awake} {
+			for column := range (candidates &^ expected).All() {
+				if !p.open() || r.enough(expected) {
 					break
 				}
 				expected = expected.With(column)
@@ -207,7 +231,10 @@ func extend(actions []Action, first, column, piece int) []Action {
 // Deadline is when to call Step again if nothing happens.
 func (r *Race) Deadline(now time.Time) time.Time {
 	deadline := r.progress.Add(r.hedgeDelay)
-	for column := range r.awake.all() {
+	if r.sparing {
+		deadline = r.sparingEnds()
+	}
+	for column := range r.awake.All() {
 		if t := r.askedAt[column].Add(r.overdue); t.After(now) && t.Before(deadline) {
 			deadline = t
 		}
@@ -218,7 +245,7 @@ func (r *Race) Deadline(now time.Time) time.Time {
 // Over reports whether every piece is assembled, or can no longer be.
 func (r *Race) Over() bool {
 	for _, p := range r.pieces {
-		if p.assembling || !p.done && (!r.broken || (p.have|p.bucket|r.live).count() >= r.need) {
+		if p.assembling || !p.done && (!r.broken || r.enough(p.have|p.bucket|r.helpers())) {
 			return false
 		}
 	}
@@ -227,18 +254,18 @@ func (r *Race) Over() bool {
 
 // NeedsBucket reports whether some piece has too few holders left to do without the bucket.
 func (r *Race) NeedsBucket() bool {
-	return slices.ContainsFunc(r.pieces, func(p piece) bool { return p.open() && (p.have|r.live).count() < r.need })
+	return slices.ContainsFunc(r.pieces, func(p piece) bool { return p.open() && !r.enough(p.have|r.helpers()) })
 }
 
 // Awake reports that a holder is listening.
 func (r *Race) Awake(column int) { r.awake = r.awake.With(column) }
 
 // EnoughAwake reports whether as many holders are listening as a piece needs.
-func (r *Race) EnoughAwake() bool { return r.awake.count() >= r.need }
+func (r *Race) EnoughAwake() bool { return r.enough(r.awake) }
 
 // Lost reports that a holder has failed, and returns whether that is news.
 func (r *Race) Lost(column int) bool {
-	was := r.live.has(column)
+	was := r.live.Has(column)
 	r.live = r.live.without(column)
 	r.awake = r.awake.without(column)
 	return was
@@ -247,13 +274,13 @@ func (r *Race) Lost(column int) bool {
 // Answered reports a column from its holder, and returns whether to keep it.
 func (r *Race) Answered(now time.Time, piece, column int) bool {
 	r.pieces[piece].asked = r.pieces[piece].asked.without(column)
-	return r.live.has(column) && r.Delivered(now, piece, column)
+	return r.live.Has(column) && r.Delivered(now, piece, column)
 }
 
 // Delivered reports a column from the bucket, and returns whether to keep it.
 func (r *Race) Delivered(now time.Time, piece, column int) bool {
 	p := &r.pieces[piece]
-	if !p.open() || p.have.has(column) {
+	if !p.open() || p.have.Has(column) {
 		p.bucket = p.bucket.without(column) // in case the piece is spoilt
 		return false
 	}
@@ -280,5 +307,5 @@ func (r *Race) Assembled(piece int) {
 func (r *Race) ParityDiscarded(piece int) {
 	p := &r.pieces[piece]
 	p.assembling = false
-	p.have = p.have & (1<<r.need - 1)
+	p.have &= First(r.need)
 }

@@ -73,7 +73,8 @@ func (r *Reader) bypass(ctx context.Context, j *job, answer peerAnswer, d demand
 	// If the peer has the stripe, it may be young, and so in no instance yet. Only peek at it then, or the directory
 	// would count a miss, and load the stripe a second time.
 	inHand := answer == declinedInHand
-	location, miss := r.locate(ctx, j.pieces[0].span.Stripe, d.peek || inHand)
+	d.peek = d.peek || inHand
+	location, miss := r.locate(ctx, j.pieces[0].span.Stripe, d.useOf(j.pieces))
 	j.origin.setLocated(miss == Absent)
 	switch {
 	case inHand && miss == Absent, r.cfg.ZoneInstances > mostSockets:

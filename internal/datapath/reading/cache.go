@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -124,7 +125,7 @@ func (pt *pieceTable) tailBytes() int64 {
 func (pt *pieceTable) admit(p *piece) {
 	c := &pt.cache
 	size := footprint(p.columns)
-	if p.cached || p.private || p.only != 0 || size > c.size {
+	if p.cached || p.private || size > c.size {
 		return
 	}
 	pt.fit()
@@ -231,11 +232,13 @@ func (r *Reader) noteUse(pieces []*piece) {
 	if !slices.ContainsFunc(pieces, func(p *piece) bool { return p.unread || p.cached && now.Sub(p.noted) >= noteUseEvery }) {
 		return
 	}
+	use := fleet.Use{Bytes: int(sizeOf(pieces))}
 	for _, p := range pieces {
+		use.Loaded = use.Loaded || p.unread
 		p.noted = now
 		p.unread = false
 	}
-	go r.locate(context.Background(), pieces[0].span.Stripe, false)
+	go r.locate(context.Background(), pieces[0].span.Stripe, use)
 }
 
 // Evict drops a stripe's pieces.

@@ -1,9 +1,17 @@
 package reading
 
+// This file reads columns from the store's own bucket.
+//
+// A request for each column is quickest, since one connection carries only 90 MB/s. But a bucket takes only so many requests
+// a second, and each has its price. So a fetch is thrifty, and reads several columns with each request, if nobody will notice
+// the time, or if requests are scarce. See journal/cold-reads.md.
+
 import (
+	"errors"
 	"io"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/stripe"
@@ -11,6 +19,15 @@ import (
 
 // bucketTries is how often a column is read again after breaking in mid-body.
 const bucketTries = 6
+
+const (
+	// A fetch is thrifty if it is due in thriftySlack or later, which no piece of a small download is.
+	thriftySlack = 50 * time.Millisecond
+	// It also is beside crowdOfMisses others, which at a request for each column would be a sixth of a new bucket's limit.
+	crowdOfMisses = 8
+	// longestRun is the most object bytes that one request reads. It is the range of the usual clients.
+	longestRun = 8 << 20
+)
 
 // A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
 const (
@@ -99,10 +116,16 @@ func (f *fetcher) endIfBucketIsSilent() {
 
 // startBucket starts reading one data column of the pieces [from, end). The caller holds f.mu.
 func (f *fetcher) startBucket(column, from, end int) {
-	if !f.bySegments {
+	if !f.inRuns {
 		go f.readBucket(column, from, end, f.miss)
-	} else if segment, _ := f.stripe.FindColumn(column); column == segment.From { // with no holders, the race asks for everything at once
-		go f.readSegment(segment, f.miss)
+		return
+	}
+	segment, _ := f.stripe.FindColumn(column)
+	columns := segment.To - segment.From
+	runs := (columns*int(f.stripe.Size)/int(f.stripe.Data)-1)/longestRun + 1
+	perRun := (columns-1)/runs + 1
+	if (column-segment.From)%perRun == 0 { // with no holders, the race asks for everything at once
+		go f.readRun(column, min(column+perRun, segment.To), f.miss)
 	}
 }
 
@@ -115,10 +138,7 @@ func (f *fetcher) readBucket(column, from, end int, why Miss) {
 		next, again, err = f.streamColumn(column, next, end, why)
 	}
 	if err != nil {
-		f.update(func() {
-			f.err = err
-			f.race.BucketFailed(column, next, end)
-		})
+		f.failBucket(column, next, end, err)
 	}
 }
 
@@ -136,22 +156,33 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 	return next, err != nil && f.ctx.Err() == nil, err
 }
 
-// readSegment is readBucket for all of a segment's columns and all of the stripe's pieces, in one request.
-// That takes longer than a request for each column, so it is for fetches that no client has asked for.
-func (f *fetcher) readSegment(segment stripe.Segment, why Miss) {
-	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, 0, segment.Size)
+// readRun is readBucket for the columns [first, end) of one segment and all of the stripe's pieces, in one request.
+func (f *fetcher) readRun(first, end int, why Miss) {
+	segment, offset := f.stripe.FindColumn(first)
+	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(offset), int64((end-first)*f.stripe.ChunkSize()))
 	if err == nil {
 		defer answer.Close()
 	}
-	for column := segment.From; column < segment.To; column++ {
+	body := f.watch(answer)
+	waitedInVain := errors.Is(err, backing.ErrStalled) || errors.Is(err, backing.ErrThrottled) // so would more requests
+	for column := first; column < end; column++ {
 		next := 0
 		if err == nil {
-			next, err = f.deliverColumn(answer, column, 0, len(f.wanted), why)
+			next, err = f.deliverColumn(body, column, 0, len(f.wanted), why)
 		}
-		if err != nil {
+		if waitedInVain {
+			f.failBucket(column, 0, len(f.wanted), err)
+		} else if err != nil {
 			go f.readBucket(column, next, len(f.wanted), why)
 		}
 	}
+}
+
+func (f *fetcher) failBucket(column, from, end int, err error) {
+	f.update(func() {
+		f.err = err
+		f.race.BucketFailed(column, from, end)
+	})
 }
 
 // deliverColumn gives the race one column of the pieces [next, end), out of a body that

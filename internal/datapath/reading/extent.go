@@ -1,11 +1,14 @@
 package reading
 
 import (
+	"slices"
+
 	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/stripe"
 )
 
-// extent is the bytes [from, to) of a stripe. Turns at a slow bucket are cut from it: see ration.go.
+// extent is the bytes [from, to) of a stripe. A short one needs only the columns that it lies in.
+// Turns at a slow bucket are cut from one: see ration.go.
 type extent struct {
 	stripe   stripe.Stripe
 	from, to int
@@ -15,6 +18,16 @@ type extent struct {
 type cell struct {
 	stripe stripe.Stripe
 	index  int
+}
+
+// extentOf returns the shortest run of bytes that holds some columns of a span.
+func extentOf(span stripe.Span, columns hedge.Columns) extent {
+	e := extent{stripe: span.Stripe}
+	all := slices.Collect(columns.All())
+	lastRow := (span.To - 1) * span.Stripe.RowSize()
+	e.from = span.Start() + all[0]*e.perCell()
+	e.to = min(lastRow+(all[len(all)-1]+1)*e.perCell(), int(span.Stripe.Size))
+	return e
 }
 
 // perCell is the object bytes in a cell.
@@ -28,9 +41,18 @@ func (e extent) endOfCells() int { return (e.firstCell().index + e.cells()) * e.
 
 func (e extent) span() stripe.Span { return e.stripe.Cover(e.from, e.to) }
 
+// isShort reports whether it has fewer cells than a row.
+func (e extent) isShort() bool { return e.cells() < int(e.stripe.Data) }
+
+// inFirstRow returns the part that lies in its first row.
+func (e extent) inFirstRow() extent {
+	e.to = min(e.to, (e.span().From+1)*e.stripe.RowSize())
+	return e
+}
+
 // columns returns those that must be fetched, or 0 for all.
 func (e extent) columns() (only hedge.Columns) {
-	if e.cells() >= int(e.stripe.Data) || e.stripe.ID.Linked() {
+	if !e.isShort() {
 		return 0
 	}
 	for i := range e.cells() {

@@ -26,15 +26,13 @@ const (
 	locateTimeout = time.Second
 	minHedgeDelay = 100 * time.Millisecond
 	maxHedgeDelay = time.Second
-	// longestLoad is the largest segment that a load reads with one request. It is the range of the
-	// usual clients, so a reader who comes meanwhile waits no longer than on the bare bucket.
-	longestLoad = 8 << 20
 )
 
 var errCorrupt = errors.New("chunk failed its checksum")
 
 // fetch gets a job's pieces, and finishes every one of them, with bytes or with an error.
 func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
+	d.thrifty = d.load || time.Until(d.due) >= thriftySlack
 	r.shared.Cores.Yield(ctx, d.due)
 	r.shared.Inbound.Wait(ctx, d.due, r.inboundCost(j, d.due))
 
@@ -49,7 +47,7 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 	j.origin.timeline.Enter(trace.Locate, time.Now())
 	location, miss := fleet.Location{}, Absent
 	if !d.private {
-		location, miss = r.locate(ctx, s, d.peek)
+		location, miss = r.locate(ctx, s, d.useOf(left))
 	}
 	j.origin.setLocated(miss == Absent)
 	d.due = j.dueAtHolders(d.due)
@@ -59,8 +57,9 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 	}
 	if miss == Absent {
 		line := r.lineFor(s)
-		d.only = r.narrowIfCrowded(j, d, line.misses.Add(1))
+		misses := line.misses.Add(1)
 		defer line.misses.Add(-1)
+		d.thrifty = d.thrifty || misses > crowdOfMisses || line.isThrottled()
 	}
 	if d.load {
 		miss = Loaded
@@ -93,9 +92,9 @@ func (r *Reader) fetchFromHolders(ctx context.Context, pieces []*piece, holders 
 	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != ErrHeldUp {
 		var location fleet.Location
 		if !d.private {
-			location, miss = r.locate(ctx, left[0].span.Stripe, d.peek)
+			location, miss = r.locate(ctx, left[0].span.Stripe, d.useOf(left))
 		}
-		d.only = 0 // with all the columns, parity can stand in for one that is lost
+		d.only = 0 // the bucket's other columns may help parity to stand in for one that is damaged
 		left, err = r.newFetcher(ctx, left, location.Holders, miss, d).run()
 	}
 	if !errors.Is(err, object.ErrChanged) && err != ErrHeldUp {
@@ -109,24 +108,24 @@ func (r *Reader) fetchFromHolders(ctx context.Context, pieces []*piece, holders 
 // hedgeDelay is how long to wait for instances before racing the bucket.
 //
 // If the platform is slow, it is 0. The instances are woken all the same, since the bucket may fail, and the hub must
-// notice when they are quick again. If wake-ups are slow for any other reason, the gateway is overloaded. Hedging would
+// notice when they are quick again. If wake-ups or answers are slow for any other reason, the gateway is overloaded. Hedging would
 // add to that, so the delay grows with them.
-func (r *Reader) hedgeDelay() time.Duration {
+func (r *Reader) hedgeDelay(usualAnswer time.Duration) time.Duration {
 	if r.cfg.Hub.PlatformIsSlow() {
 		return 0
 	}
-	return min(max(minHedgeDelay, 5*time.Duration(r.usualWake.Load())), maxHedgeDelay)
+	return min(max(minHedgeDelay, 5*r.usualWake.get(), 5*usualAnswer), maxHedgeDelay)
 }
 
 // locate returns a stripe's holders, and what to blame if the bucket is needed. No
 // answer is the same as no holders.
-func (r *Reader) locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Location, Miss) {
+func (r *Reader) locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, Miss) {
 	if ctx.Err() != nil {
 		return fleet.Location{}, Unlocated
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	location, err := r.cfg.Directory.Locate(ctx, s, peek)
+	location, err := r.cfg.Directory.Locate(ctx, s, use)
 	if location.Refill && r.cfg.Hub.Affords(link.Placing) {
 		r.cfg.Refill(s)
 	}
@@ -142,15 +141,17 @@ func (r *Reader) locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.
 // fetcher does the I/O of one try. Its race makes the decisions.
 type fetcher struct {
 	*Reader
-	ctx        context.Context // ends with the try
-	end        context.CancelFunc
-	stripe     stripe.Stripe
-	wanted     []*piece
-	due        time.Time
-	inTurn     bool
-	partial    bool // only some columns are wanted
-	bySegments bool // see readSegment
-	assembling sync.WaitGroup
+	ctx         context.Context // ends with the try
+	end         context.CancelFunc
+	stripe      stripe.Stripe
+	wanted      []*piece
+	due         time.Time
+	inTurn      bool
+	only        hedge.Columns // see piece
+	thrifty     bool          // see demand
+	inRuns      bool          // see readRun
+	usualAnswer *average
+	assembling  sync.WaitGroup
 
 	mu       sync.Mutex
 	race     *hedge.Race
@@ -171,7 +172,7 @@ func (r *Reader) newFetcher(ctx context.Context, pieces []*piece, holders []flee
 	s := pieces[0].span.Stripe
 	width := int(s.Data) + stripe.MaxParity
 	f := &fetcher{
-		Reader: r, due: d.due, inTurn: d.inTurn, partial: d.only != 0, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
+		Reader: r, due: d.due, inTurn: d.inTurn, only: d.only, thrifty: d.thrifty, usualAnswer: &r.usualAnswer, stripe: s, wanted: pieces, miss: miss, done: make([]bool, len(pieces)),
 		holders: make([]fleet.Holder, width), sessions: make([]*link.Session, width), readingLinked: make([]bool, len(pieces)),
 	}
 	f.ctx, f.end = context.WithCancel(ctx)
@@ -185,9 +186,12 @@ func (r *Reader) newFetcher(ctx context.Context, pieces []*piece, holders []flee
 			held = held.With(int(h.Column))
 		}
 	}
-	f.bySegments = d.load && held == 0 && sizeOf(pieces) == int64(s.Size) && int(s.Size) <= s.SegmentCount()*longestLoad
+	f.inRuns = d.thrifty && held == 0 && d.only == 0 && sizeOf(pieces) == int64(s.Size)
+	if time.Until(d.due) >= thriftySlack {
+		f.usualAnswer = &r.usualUnhurriedAnswer
+	}
 	f.race = hedge.New(time.Now(), hedge.Plan{
-		Need: int(s.Data), Pieces: len(pieces), Held: held, Only: d.only, Due: d.due, HedgeDelay: r.hedgeDelay(),
+		Need: int(s.Data), Pieces: len(pieces), Held: held, Only: d.only, Due: d.due, HedgeDelay: r.hedgeDelay(f.usualAnswer.get()), UsualAnswer: f.usualAnswer.get(),
 	})
 	return f
 }
@@ -280,7 +284,7 @@ func (f *fetcher) wake(column int) {
 	}
 	session, err := wake(f.ctx, f.holders[column].Instance)
 	if err == nil {
-		f.usualWake.Add((int64(time.Since(began)) - f.usualWake.Load()) / 64)
+		f.usualWake.note(time.Since(began))
 	}
 	f.update(func() {
 		if err != nil {
@@ -318,7 +322,11 @@ func (f *fetcher) ask(i, column int) {
 	span := f.wanted[i].span
 	want := wire.Range{Chunk: stripe.ChunkID{Stripe: f.stripe.ID, Column: uint8(column)}, Slack: time.Until(f.due)}
 	want.Offset, want.Length = span.InChunk()
+	asked := time.Now()
 	f.sessions[column].Get(want, func(b []byte, err error) {
+		if err == nil {
+			f.usualAnswer.note(time.Since(asked))
+		}
 		if err == nil && column < int(f.stripe.Data) && !f.cfg.Key.Authentic(span, column, b) {
 			err = errCorrupt
 		}
@@ -345,13 +353,22 @@ func (f *fetcher) keep(i, column int, b []byte, useful bool) {
 func (f *fetcher) assemble(i int, columns [][]byte) {
 	p := f.wanted[i]
 	data := int(f.stripe.Data)
-	if right := f.partial || f.rebuild(p.span, columns); !right {
+	if right := f.hasWanted(columns) || f.rebuild(p.span, columns); !right {
 		f.update(func() { f.columns[i] = columns; f.distrustParity(i) })
 		return
 	}
 	f.shared.Buffers.Put(columns[data:]...)
 	f.pieces.finish(p, columns[:data:data], nil)
 	f.update(func() { f.done[i] = true; f.race.Assembled(i) })
+}
+
+func (f *fetcher) hasWanted(columns [][]byte) bool {
+	for column := range wantedOf(f.stripe, f.only).All() {
+		if columns[column] == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // rebuild fills in the missing data columns, and reports whether they are right.
@@ -364,9 +381,6 @@ func (f *fetcher) rebuild(span stripe.Span, columns [][]byte) bool {
 			missing = append(missing, column)
 			columns[column] = f.shared.Buffers.Get(length)[:0]
 		}
-	}
-	if missing == nil {
-		return true
 	}
 	f.decoded.Add(1)
 	f.shared.Cores.DoFor(fair.UserOf(f.ctx), turns.Serving, length*len(missing), func() { f.coder.Rebuild(int(f.stripe.Data), columns) })

@@ -22,6 +22,7 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/rpc"
+	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
@@ -42,9 +43,10 @@ type Peers struct {
 }
 
 // piecesRequest asks for pieces of one stripe. The answer begins with a peerAnswer, and
-// the data columns of each piece follow.
+// the wanted columns of each piece follow.
 type piecesRequest struct {
 	Spans []stripe.Span
+	Only  hedge.Columns // see piece
 	Slack time.Duration // until the pieces are due
 	Peek  bool          // see demand
 	User  fair.User
@@ -78,7 +80,7 @@ func validSpans(spans ...stripe.Span) bool {
 
 // sendPieces answers another gateway's request for pieces. It refuses by sending none.
 func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.Sender) {
-	if !validSpans(request.Spans...) {
+	if !validSpans(request.Spans...) || !hedge.First(int(request.Spans[0].Stripe.Data)).Covers(request.Only) {
 		return
 	}
 	if answer, declined := r.declines(request); declined {
@@ -88,16 +90,17 @@ func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.
 	}
 	ctx = fair.WithUser(ctx, request.User)
 	due := time.Now().Add(request.Slack)
-	pieces, _ := r.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, forPeer: true}) // only waiting can fail
+	pieces, _ := r.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, forPeer: true, only: request.Only}) // only waiting can fail
 	if pieces == nil {
 		return
 	}
 	defer func() { r.pieces.release(pieces...) }()
 
+	wanted := wantedOf(request.Spans[0].Stripe, request.Only)
 	size := 1
 	for _, span := range request.Spans {
 		_, length := span.InChunk()
-		size += length * int(span.Stripe.Data)
+		size += length * wanted.Count()
 	}
 	to.Begin(size)
 	answer := sendingFromMemory
@@ -114,7 +117,7 @@ func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.
 		}
 		r.shared.Cores.Yield(ctx, due)
 		r.shared.Outbound.Wait(ctx, due, int64(span.Size()))
-		if to.Send(p.rows(span)...) != nil {
+		if to.Send(p.rows(span, wanted)...) != nil {
 			return
 		}
 		r.pieces.release(p)
@@ -129,7 +132,7 @@ func patienceFor(slack time.Duration) time.Duration { return pieceTimeout + max(
 func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*piece, d demand) (left []*piece, answer peerAnswer) {
 	origin := pieces[0].origin
 	origin.timeline.Enter(trace.Peer, time.Now())
-	request := &piecesRequest{Slack: time.Until(d.due), Peek: d.peek, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
+	request := &piecesRequest{Only: d.only, Slack: time.Until(d.due), Peek: d.peek, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
 	for _, p := range pieces {
 		request.Spans = append(request.Spans, p.span)
 	}
@@ -164,10 +167,14 @@ func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*pi
 	return left, answer
 }
 
-// receivePiece reads a piece's data columns, and finishes it if they are right.
+// receivePiece reads a piece's wanted columns, and finishes it if they are right.
 func (r *Reader) receivePiece(body io.Reader, p *piece) error {
-	columns := r.shared.NewColumns(p.span, int(p.span.Stripe.Data))
-	for column, b := range columns {
+	columns := make([][]byte, p.span.Stripe.Data)
+	_, length := p.span.InChunk()
+	wanted := wantedOf(p.span.Stripe, p.only)
+	for column := range wanted.All() {
+		b := r.shared.Buffers.Get(length)
+		columns[column] = b
 		_, err := io.ReadFull(body, b)
 		if err == nil && !r.cfg.Key.Authentic(p.span, column, b) {
 			r.corrupt.Add(1)
@@ -178,7 +185,7 @@ func (r *Reader) receivePiece(body io.Reader, p *piece) error {
 			return err
 		}
 	}
-	r.fromPeers.Add(int64(p.span.Size()))
+	r.fromPeers.Add(int64(p.span.Size() * wanted.Count() / len(columns)))
 	r.pieces.finish(p, columns, nil)
 	return nil
 }

@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"mayfly/internal/base/fair"
 	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/trace"
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -20,7 +22,7 @@ type piece struct {
 	span    stripe.Span
 	ready   chan struct{} // closed once columns or err is set
 	columns [][]byte      // data only
-	// only, if set, are the only columns that it is sure to have. Such a piece is never cached. See ration.go.
+	// only, if set, are the only columns that it is sure to have. See extent.go.
 	only   hedge.Columns
 	err    error
 	origin *origin
@@ -63,14 +65,19 @@ func (p *piece) arrived() bool {
 	}
 }
 
-// rows returns the part of each column that lies in a span, which the piece must cover.
-func (p *piece) rows(span stripe.Span) (columns [][]byte) {
+// rows returns the part of some columns that lies in a span. The piece must have all of that.
+func (p *piece) rows(span stripe.Span, which hedge.Columns) (columns [][]byte) {
 	start, _ := p.span.InChunk()
 	offset, length := span.InChunk()
-	for _, column := range p.columns {
-		columns = append(columns, column[offset-start:][:length])
+	for column := range which.All() {
+		columns = append(columns, p.columns[column][offset-start:][:length])
 	}
 	return columns
+}
+
+// wantedOf returns the data columns that only stands for.
+func wantedOf(s stripe.Stripe, only hedge.Columns) hedge.Columns {
+	return cmp.Or(only, hedge.First(int(s.Data)))
 }
 
 // isAbsent reports whether memory lacks the piece. It waits for the directory's answer, which comes before the bytes.
@@ -93,8 +100,6 @@ type origin struct {
 	once    sync.Once
 	// absent is set by then if the answer was that memory lacks the stripe.
 	absent atomic.Bool
-	// narrowed is set if the fetch has been cut down to a few cells, so that a turn could make it no smaller.
-	narrowed atomic.Bool
 	// needsBucket is set once the fetch cannot do without a bucket.
 	needsBucket atomic.Bool
 }
@@ -150,11 +155,19 @@ type demand struct {
 	// inTurn means that it has a turn at an overloaded bucket, and so may use it. See ration.go.
 	inTurn bool
 	only   hedge.Columns // see piece
-	// enough, if set, are the columns that its short range lies in. See narrowIfCrowded.
-	enough hedge.Columns
+	// thrifty means that the bucket's requests are better saved than its time. See cold.go.
+	thrifty bool
 	// spares means that instances have the pieces, and that the bucket is asked only to keep within their budget.
 	spares bool
 	// divisible means that if it has to wait for memory, it may be given only a few rows, from firstRow on.
 	divisible bool
 	firstRow  int
+}
+
+// useOf is what to tell the directory of a fetch of some pieces.
+func (d demand) useOf(pieces []*piece) fleet.Use {
+	if d.peek {
+		return fleet.Use{}
+	}
+	return fleet.Use{Bytes: int(sizeOf(pieces))}
 }

@@ -66,7 +66,7 @@ type pieceRequest struct {
 	demand
 	user    fair.User
 	guest   bool
-	start   func(context.Context, *job)
+	start   func(context.Context, *job, demand)
 	shorten func([]stripe.Span) []stripe.Span // if set, is applied when its turn in line comes
 	pieces  []*piece                          // once granted
 	granted chan struct{}
@@ -79,7 +79,7 @@ type pieceRequest struct {
 func (r *Reader) acquire(ctx context.Context, spans []stripe.Span, d demand) ([]*piece, error) {
 	pt := r.pieces
 	_, here := r.cfg.Directory.Home(spans[0].Stripe.ID)
-	c := &pieceRequest{spans: spans, demand: d, user: fair.UserOf(ctx), guest: !here, start: func(ctx context.Context, j *job) { go r.fetch(ctx, j, d) }}
+	c := &pieceRequest{spans: spans, demand: d, user: fair.UserOf(ctx), guest: !here, start: r.fetch}
 	mayMissEvictions := r.cfg.HearsEvictions != nil && !r.cfg.HearsEvictions()
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
@@ -168,6 +168,10 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 		return false
 	}
 
+	if !c.inTurn && slices.ContainsFunc(pt.pieces[spans[0].Stripe.ID], func(p *piece) bool { return p.cached }) {
+		c.only = 0 // the stripe has been read before, so the rest of these rows is worth keeping too
+	}
+
 	_, standing := pt.shareOf(pt.accountOf(c.user))
 	j := &job{standing: standing, origin: &origin{began: time.Now(), located: make(chan struct{})}}
 	for i, p := range pieces {
@@ -194,7 +198,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 		pt.fit()
 		var ctx context.Context
 		ctx, j.cancel = context.WithCancel(fair.WithUser(context.Background(), c.user))
-		c.start(ctx, j)
+		go c.start(ctx, j, c.demand)
 	}
 	c.pieces = pieces
 	return true
@@ -282,7 +286,7 @@ func (pt *pieceTable) discard(p *piece) {
 // none of their budget, so it also serves those who want only some of its rows.
 func (pt *pieceTable) find(span stripe.Span, only hedge.Columns) *piece {
 	for _, p := range pt.pieces[span.Stripe.ID] {
-		if p.only != 0 && p.only != only {
+		if !wantedOf(p.span.Stripe, p.only).Covers(wantedOf(span.Stripe, only)) {
 			continue
 		}
 		covers := p.span.Stripe == span.Stripe && p.span.From <= span.From && span.To <= p.span.To

@@ -27,14 +27,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/owntime"
-	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
@@ -114,6 +112,8 @@ func newBucketLine(memory *portion, throttled func() bool, lateness func() time.
 	}
 	return &bucketLine{memory: memory, throttled: throttled, lateness: lateness, byStart: map[cell]*turn{}}
 }
+
+func (l *bucketLine) isThrottled() bool { return l.throttled != nil && l.throttled() }
 
 // behind reports whether the bucket has lately been too slow for its readers. It is not enough
 // that the line is in use, or steady traffic would keep it so for ever.
@@ -266,7 +266,7 @@ func (l *bucketLine) learn(t *turn, err error) {
 func (l *bucketLine) nextRation(size int64, took time.Duration) int64 {
 	// Beyond mostTurns a round has more turns, so they must be shorter.
 	length := min(turnLength, turnLength*turnsPerRound*mostTurns/time.Duration(1+l.running+l.waiting.Len()))
-	if took < length/rationGrowth || l.throttled != nil && l.throttled() {
+	if took < length/rationGrowth || l.isThrottled() {
 		return max(l.ration, rationGrowth*size)
 	}
 	inTime := max(leastRation, size*int64(length)/int64(took))
@@ -290,25 +290,6 @@ func (r *Reader) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
 	return r.lineFor(s).behind() || r.pieces.longestWait(u) >= heldUpAfter
 }
 
-// narrowIfCrowded returns the columns to fetch for one of so many misses that are under way. A short range usually fetches
-// its whole row, which others can share and the cache can keep. A crowd of them would so ask for ten times what it needs,
-// before anybody knows how slow the bucket is.
-func (r *Reader) narrowIfCrowded(j *job, d demand, misses int64) hedge.Columns {
-	if d.enough == 0 || misses <= fewestTurns {
-		return d.only
-	}
-	r.pieces.mu.Lock()
-	defer r.pieces.mu.Unlock()
-	if slices.ContainsFunc(j.pieces, func(p *piece) bool { return p.shared || p.job == nil }) {
-		return 0
-	}
-	for _, p := range j.pieces {
-		p.only = d.enough
-	}
-	j.origin.narrowed.Store(true)
-	return d.enough
-}
-
 // awaitUnlessHeldUp waits for a piece. It returns ErrHeldUp if that takes too long, it is a bucket that must send it,
 // and a turn would help: others need the memory, or the bucket is short of bandwidth and a ration would be smaller.
 // At a bucket that is only late, starting again would lose the time already waited.
@@ -320,7 +301,7 @@ func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 		if err != errOverdue {
 			return err
 		}
-		mayWait := (p.origin.narrowed.Load() || !r.lineFor(p.span.Stripe).bucketIsSlow()) && !r.pieces.scarce()
+		mayWait := (p.only != 0 || !r.lineFor(p.span.Stripe).bucketIsSlow()) && !r.pieces.scarce()
 		if p.origin.needsBucket.Load() && !mayWait {
 			return ErrHeldUp
 		}

@@ -65,7 +65,9 @@ type Reader struct {
 	linkedMemory portion
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites portion
-	usualWake    atomic.Int64 // a moving average, in nanoseconds
+	// usualWake is how long holders take to wake. The other two are how long they take to answer a fetch that is due, and
+	// one that they may put off.
+	usualWake, usualAnswer, usualUnhurriedAnswer average
 
 	slowStreams                             atomic.Int64
 	fromBucket                              [misses]atomic.Int64
@@ -134,4 +136,14 @@ func (r *Reader) Report(s stripe.Stripe, h fleet.Holder, err error) {
 	case errors.Is(err, link.ErrGone), errors.Is(err, link.ErrSilent):
 		r.cfg.Directory.Report(s, h, fleet.Unreachable)
 	}
+}
+
+// average is a moving one, of about the last 64 durations. Of two notes at once, each may miss the other.
+type average struct{ nanoseconds atomic.Int64 }
+
+func (a *average) get() time.Duration { return time.Duration(a.nanoseconds.Load()) }
+
+// note bounds what one paused holder can do to it.
+func (a *average) note(took time.Duration) {
+	a.nanoseconds.Add(int64(min(took, maxHedgeDelay)-a.get()) / 64)
 }

@@ -15,7 +15,7 @@ func TestAFloodLeavesAnotherReaderRoomToReadAhead(t *testing.T) {
 	flood, quiet := fair.User{Name: "flood", Weight: 1}, fair.User{Name: "quiet", Weight: 1}
 	take := func(pt *pieceTable, user fair.User, wait bool) (stripes int) {
 		for ; ; stripes++ {
-			c := &pieceRequest{spans: []stripe.Span{span}, user: user, demand: demand{wait: wait, private: true}, start: func(context.Context, *job) {}}
+			c := &pieceRequest{spans: []stripe.Span{span}, user: user, demand: demand{wait: wait, private: true}, start: func(context.Context, *job, demand) {}}
 			if !pt.grant(c, pt.limitAtOnce(c)) {
 				pt.waiting.Push(user, c, time.Now(), 1)
 				return stripes

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
@@ -270,14 +271,16 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		if len(s.ahead) > 0 && at+int64(to)-s.given > distance {
 			return nil
 		}
+		var only hedge.Columns
+		if e := (extent{st, from, to}); s.end-s.start < int64(st.RowSize()) && e.isShort() {
+			e = e.inFirstRow() // so that no column is fetched for a row in which it is not wanted
+			to, only = e.to, e.columns()
+		}
 		span := st.Cover(from, to)
 		slack := s.slack()
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
-			divisible: true, firstRow: span.From, private: s.private,
-		}
-		if s.end-s.start == int64(to-from) {
-			d.enough = extent{st, from, to}.columns()
+			divisible: true, firstRow: span.From, private: s.private, only: only,
 		}
 		if rows == stripe.PieceRows && s.takesWholePieces() {
 			span = widen(span)

@@ -60,7 +60,7 @@ type calls struct {
 type (
 	locateRequest struct {
 		Stripe stripe.Stripe
-		Peek   bool
+		Use    fleet.Use
 	}
 	placeRequest struct {
 		Stripe stripe.Stripe
@@ -86,8 +86,8 @@ func newCalls(k *Keeper) calls {
 }
 
 // Locate implements fleet.Directory.
-func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, peek bool) (fleet.Location, error) {
-	return k.calls.locate.call(ctx, k.shardOf(s.ID), locateRequest{s, peek})
+func (k *Keeper) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
+	return k.calls.locate.call(ctx, k.shardOf(s.ID), locateRequest{s, use})
 }
 
 // Place implements fleet.Directory.
@@ -163,13 +163,13 @@ func (s *shard) locate(ctx context.Context, r locateRequest) (loc fleet.Location
 		return fleet.Location{}, errBadStripe
 	}
 	var unsure bool
-	look := func(peek bool) {
+	look := func(use fleet.Use) {
 		s.with(func(p *pool.Pool, now time.Duration) {
-			loc = p.Locate(now, r.Stripe, peek)
+			loc = p.Locate(now, r.Stripe, use)
 			unsure = len(loc.Holders) < int(r.Stripe.Data) && p.Inheriting()
 		})
 	}
-	look(r.Peek)
+	look(r.Use)
 	if !unsure {
 		return loc, nil
 	}
@@ -178,7 +178,7 @@ func (s *shard) locate(ctx context.Context, r locateRequest) (loc fleet.Location
 	if old, err := s.k.askFormer(ctx, s.previous, &question[stripe.Stripe]{s.index, r.Stripe}); err == nil {
 		return *old, nil
 	}
-	for look(true); unsure; look(true) {
+	for look(fleet.Use{}); unsure; look(fleet.Use{}) {
 		if time.Now().After(deadline) || !sleep.For(ctx, retryEvery) {
 			return fleet.Location{}, errInheriting
 		}
@@ -210,7 +210,7 @@ func (k *Keeper) recall(_ context.Context, q *question[stripe.Stripe]) (*fleet.L
 	k.mu.RUnlock()
 	var loc fleet.Location
 	if s != nil {
-		s.with(func(p *pool.Pool, now time.Duration) { loc = p.Locate(now, q.Request, true) })
+		s.with(func(p *pool.Pool, now time.Duration) { loc = p.Locate(now, q.Request, fleet.Use{}) })
 	}
 	if len(loc.Holders) < int(q.Request.Data) {
 		return nil, errors.New("the former owner does not know the stripe")

@@ -14,7 +14,7 @@ func TestEvictReturnsOnceTheInstancesHaveDroppedTheStripe(t *testing.T) {
 	c.settle(a)
 	c.write(a)
 	s := c.blob.Stripe(0)
-	location, err := a.Locate(t.Context(), s, true)
+	location, err := a.Locate(t.Context(), s, fleet.Use{})
 	c.must(err)
 	c.must(a.Evict(t.Context(), s))
 	hub, _ := c.platform.NewHub()

@@ -250,7 +250,7 @@ func TestJoiningAndDrainingKeepEveryStripeInMemory(t *testing.T) {
 	reader.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			// An error is a slow machine's doing. A miss would be the handover's.
-			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), true); err == nil && len(loc.Holders) < 4 {
+			if loc, err := a.Locate(ctx, c.blob.Stripe(i%c.blob.Stripes()), fleet.Use{}); err == nil && len(loc.Holders) < 4 {
 				misses.Add(1)
 			}
 			lookups.Add(1)
@@ -304,7 +304,7 @@ func TestAnOwnerBehindABusyLinkIsWaitedFor(t *testing.T) {
 	c.write(a)
 	b.delay.Store(int64(150 * time.Millisecond))
 	c.eventually("a lookup outlasts the link's queue", func() bool {
-		loc, err := a.Locate(t.Context(), c.stripeOf(b), true)
+		loc, err := a.Locate(t.Context(), c.stripeOf(b), fleet.Use{})
 		return err == nil && len(loc.Holders) == 6
 	})
 }
@@ -316,18 +316,18 @@ func TestASilentOwnerIsRememberedUntilItAnswers(t *testing.T) {
 	c.write(a)
 	remote := c.stripeOf(b)
 	b.unresponsive.Store(true)
-	if _, err := a.Locate(t.Context(), remote, true); err == nil {
+	if _, err := a.Locate(t.Context(), remote, fleet.Use{}); err == nil {
 		t.Fatal("a silent owner answered")
 	}
 	// With no time at all to spend, the call still fails on what is remembered.
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := a.Locate(over, remote, true); err == nil || errors.Is(err, context.Canceled) {
+	if _, err := a.Locate(over, remote, fleet.Use{}); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("the second call went out again: %v", err)
 	}
 	b.unresponsive.Store(false)
 	c.eventually("the owner is asked again", func() bool {
-		loc, err := a.Locate(t.Context(), remote, true)
+		loc, err := a.Locate(t.Context(), remote, fleet.Use{})
 		return err == nil && len(loc.Holders) == 6
 	})
 }

@@ -136,7 +136,7 @@ func (w *world) checkShard(shard int, warm bool) {
 }
 
 func (w *world) inMemory(r *running, s stripe.Stripe) bool {
-	return w.platform.GetAll(s, r.Locate(w.now-r.born, s, true).Holders, func(fleet.Holder, fleet.Trouble) {})
+	return w.platform.GetAll(s, r.Locate(w.now-r.born, s, fleet.Use{}).Holders, func(fleet.Holder, fleet.Trouble) {})
 }
 
 func TestOwnershipSurvivesAnyFaults(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/pool"
 	"mayfly/internal/fleet/pool/pooltest"
 )
@@ -15,7 +16,7 @@ func TestALaterPartHasHalfTheParityAndGetsItBack(t *testing.T) {
 	if a, b := w.write(part), w.write(tail); a != 7 || b != 9 {
 		t.Fatalf("a part got %d chunks, and a small last one %d", a, b)
 	}
-	for _, h := range w.pool.Locate(w.now(), part, true).Holders[4:6] {
+	for _, h := range w.pool.Locate(w.now(), part, fleet.Use{}).Holders[4:6] {
 		w.killKnown(w.platform.Find(h.Instance))
 	}
 	if !w.read(part) {
@@ -34,7 +35,7 @@ func TestRecoveryLeavesAPeaksInvocationsToUsers(t *testing.T) {
 		w := filled(t, pool.Fleet{MaxInstances: 5000, InstanceMemory: 256 << 20}, 1500)
 		traffic := func(seconds int) {
 			for i := range seconds * readsASecond {
-				w.pool.Locate(w.now(), w.known[i], false)
+				w.pool.Locate(w.now(), w.known[i], fleet.WholeRead(w.known[i]))
 				w.advance(time.Second / time.Duration(readsASecond))
 			}
 		}

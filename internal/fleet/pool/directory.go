@@ -11,6 +11,8 @@ const (
 	// refillTurn is how long one reader has to bring a stripe back before another
 	// is asked.
 	refillTurn = 4 * time.Second
+	// A miss counts for at least one part in smallMisses of its stripe, since it takes requests and time however small it is.
+	smallMisses = 16
 	// putTimeout is when a put that was never reported counts as failed.
 	putTimeout = 12 * time.Second
 	// topUpDelay lets a write reach the bucket before its gaps are filled from there.
@@ -18,8 +20,8 @@ const (
 )
 
 // Locate returns one holder of each column that is in memory. Unless it is a peek
-// it counts as a use, and on a miss asks one caller at a time to refill.
-func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) fleet.Location {
+// it counts as a use, and on a miss may ask one caller at a time to refill.
+func (p *Pool) Locate(now time.Duration, s stripe.Stripe, use fleet.Use) fleet.Location {
 	p.now = now
 	e := p.stripes[s.ID]
 	var loc fleet.Location
@@ -27,7 +29,7 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) fleet.Locat
 		loc.Holders = p.holders(e)
 		p.noteCalls(len(loc.Holders))
 	}
-	if peek || p.cfg.Slots < int(s.Data) {
+	if use == (fleet.Use{}) || p.cfg.Slots < int(s.Data) {
 		return loc
 	}
 	p.want(int64(s.Size))
@@ -42,7 +44,8 @@ func (p *Pool) Locate(now time.Duration, s stripe.Stripe, peek bool) fleet.Locat
 	}
 	p.counters.Misses++
 	p.budget.yield(now, int(s.Data))
-	loc.Refill = p.shouldRefill(e)
+	e.missed += max(use.Bytes, int(s.Size)/smallMisses)
+	loc.Refill = p.shouldRefill(e) && (use.Loaded || p.worthRefilling(e))
 	if loc.Refill {
 		e.refillUntil = now + refillTurn
 		p.resize()
@@ -84,6 +87,27 @@ func (p *Pool) holders(e *entry) []fleet.Holder {
 func (p *Pool) shouldRefill(e *entry) bool {
 	return e.queue != forgotten && e.held() < int(e.stripe.Data) && p.now >= e.refillUntil &&
 		!e.repair.restoring && !p.Inheriting()
+}
+
+// worthRefilling reports whether a stripe that has been missed will probably be read from memory.
+//
+// One that was written or read before will. At its first read, it is worth the copy only if that read takes most of it
+// anyway, and nothing has to make room. See journal/cold-reads.md.
+func (p *Pool) worthRefilling(e *entry) bool {
+	return e.queue != ghosts || p.cfg.TrialShare == 0 || 2*e.missed > int(e.stripe.Size) && !p.isFull(e)
+}
+
+// isFull reports whether placing e would evict a stripe that has not been deleted.
+func (p *Pool) isFull(e *entry) bool {
+	if p.evictedAt == 0 || p.canGrow() || p.growing() {
+		return false
+	}
+	free, capacity := p.queues[forgotten].bytes, int64(0)
+	for in := range p.instances {
+		free += in.room()
+		capacity += in.capacity
+	}
+	return float64(free-p.weight(e.stripe)) < 2*reserve*float64(capacity)
 }
 
 // Placed records how the puts that Place asked for ended.

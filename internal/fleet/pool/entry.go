@@ -24,6 +24,7 @@ type entry struct {
 	read         bool          // by any client
 	lastRead     time.Duration // unlike lastUse, an eviction does not move it
 	firstMiss    time.Duration // when it became a ghost, or went on probation
+	missed       int           // bytes that reads have not found in memory
 	pinnedUntil  time.Duration
 	refillUntil  time.Duration // someone is bringing it back until then
 

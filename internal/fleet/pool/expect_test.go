@@ -17,7 +17,7 @@ func TestAnExpectedStripeFindsInstancesReadyUnlessItIsDeletedFirst(t *testing.T)
 	w.pool.Forget(w.now(), deleted.ID)
 	w.advance(time.Second)
 
-	if w.pool.Locate(w.now(), kept, false).Refill || !w.pool.Arriving(kept.ID) {
+	if w.pool.Locate(w.now(), kept, fleet.WholeRead(kept)).Refill || !w.pool.Arriving(kept.ID) {
 		t.Error("the pool does not wait for the stripe's gateway")
 	}
 	if targets, wait := w.pool.Place(w.now(), kept, fleet.Written, true); wait || len(targets) != 14 {

@@ -125,7 +125,9 @@ func TestRecoveryYieldsToUsersAndToSlowDown(t *testing.T) {
 		return w.bucketReads
 	}
 	alone := reads(func(*world, int) {})
-	missing := reads(func(w *world, i int) { w.pool.Locate(w.now(), pooltest.Stripe("cold", i, 10), false) })
+	missing := reads(func(w *world, i int) {
+		w.pool.Locate(w.now(), pooltest.Stripe("cold", i, 10), fleet.WholeRead(pooltest.Stripe("cold", i, 10)))
+	})
 	throttled := reads(func(w *world, _ int) { w.platform.Bucket = pool.Throttled })
 	shared := reads(func(w *world, _ int) { w.pool.Share(4) })
 	if alone < 800 || alone > 1100 || max(missing, throttled, shared) > alone/2 || missing < alone/5 {
@@ -170,7 +172,7 @@ func TestAnyHistoryConverges(t *testing.T) {
 		w.advance(time.Minute)
 		for i := range max(len(w.known), 150) {
 			s := pooltest.Stripe("any", i, 4)
-			w.get(s, w.pool.Locate(w.now(), s, true))
+			w.get(s, w.pool.Locate(w.now(), s, fleet.Use{}))
 		}
 		w.platform.Overflows = 0
 		w.advance(8 * time.Minute)

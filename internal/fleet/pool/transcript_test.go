@@ -142,7 +142,7 @@ func (s *script) strike() {
 	var st stripe.Stripe
 	if name := arg(s, "holding", ""); name != "" {
 		st, s.victims = s.objects[name][0], nil
-		for _, h := range s.pool.Locate(s.now(), st, true).Holders {
+		for _, h := range s.pool.Locate(s.now(), st, fleet.Use{}).Holders {
 			s.victims = append(s.victims, s.platform.Find(h.Instance))
 		}
 	}
@@ -198,7 +198,7 @@ func (s *script) readObject() string {
 
 func (s *script) missTogether() string {
 	return tally(make([]int, arg(s, "readers", 0)), func(int) string {
-		return map[bool]string{true: "asked to refill", false: "not asked"}[s.pool.Locate(s.now(), s.object()[0], false).Refill]
+		return map[bool]string{true: "asked to refill", false: "not asked"}[s.pool.Locate(s.now(), s.object()[0], fleet.Use{Bytes: arg(s, "bytes", int(s.object()[0].Size))}).Refill]
 	})
 }
 

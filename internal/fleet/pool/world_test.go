@@ -103,7 +103,7 @@ func (w *world) restore(a pool.Action) {
 	s, outcome := a.Chunk.Stripe, pool.OK
 	if w.swamped {
 		outcome = pool.Failed
-	} else if !w.get(s, w.pool.Locate(w.now(), s, true)) {
+	} else if !w.get(s, w.pool.Locate(w.now(), s, fleet.Use{})) {
 		w.bucketReads += int(s.Data)
 		outcome = w.platform.Bucket
 	}
@@ -144,7 +144,7 @@ func (w *world) write(s stripe.Stripe) int {
 }
 
 func (w *world) read(s stripe.Stripe) (fromMemory bool) {
-	loc := w.pool.Locate(w.now(), s, false)
+	loc := w.pool.Locate(w.now(), s, fleet.WholeRead(s))
 	fromMemory = w.get(s, loc)
 	if loc.Refill {
 		w.put(s, w.place(s, fleet.Restored))

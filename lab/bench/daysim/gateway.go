@@ -97,7 +97,11 @@ func (w *world) fetchAtHome(s stripe.Stripe, size int64) fetched {
 // fetch gets size bytes of a stripe.
 func (w *world) fetch(c caller, s stripe.Stripe, size int64) fetched {
 	p := w.poolOf(s)
-	loc := p.Locate(w.now, s, c.upkeep)
+	use := fleet.Use{Bytes: int(size)}
+	if c.upkeep {
+		use = fleet.Use{}
+	}
+	loc := p.Locate(w.now, s, use)
 	var space [maxColumns]sender
 	senders, hurried := space[:0], c
 	hurried.urgent = s.ID.First()

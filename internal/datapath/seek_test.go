@@ -1,0 +1,140 @@
+package datapath_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/datapath"
+	"mayfly/internal/datapath/reading"
+	"mayfly/internal/datapath/writing"
+	"mayfly/internal/stripe"
+)
+
+// meter counts what is asked of the store's bucket, and stands for a linked bucket with one object.
+type meter struct {
+	backing.Bucket
+	linked          stripe.Blob
+	data            []byte
+	requests, bytes atomic.Int64
+}
+
+func (m *meter) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	m.requests.Add(1)
+	m.bytes.Add(length)
+	return m.Bucket.GetRange(ctx, key, offset, length)
+}
+
+func (m *meter) ReadStripe(_ context.Context, s stripe.Stripe, from, to int) (io.ReadCloser, error) {
+	m.requests.Add(1)
+	m.bytes.Add(int64(to - from))
+	return io.NopCloser(bytes.NewReader(m.data[int64(s.ID.Index)*m.linked.Stride():][from:to])), nil
+}
+
+func (*meter) BucketOf(stripe.ContentID) string { return "refs" }
+
+// newColdRig has one object of the given shape, which is in a bucket alone.
+func newColdRig(t *testing.T, shape stripe.Shape, size int64, linked bool, cache int64) (*rig, *meter) {
+	m := &meter{data: make([]byte, size), linked: stripe.LinkedBlob(stripe.NewContentID(), size, shape)}
+	rand.NewChaCha8([32]byte{2}).Read(m.data)
+	r, _ := newBucketRig(t, 1e12, func(cfg *datapath.Config) {
+		m.Bucket = cfg.Bucket
+		cfg.Bucket, cfg.Linked, cfg.MemoryLimit, cfg.CacheSize = m, m, 1<<30, cache
+	})
+	r.blobs, r.data = []stripe.Blob{m.linked}, m.data
+	if !linked {
+		r.blobs[0] = stripe.NewBlob(stripe.NewContentID(), size, shape)
+		r.must(r.Writer.Write(t.Context(), r.blobs[0], writing.Options{}, bytes.NewReader(r.data)))
+		time.Sleep(time.Minute) // until it is no longer young
+		r.Reader.EmptyCache()
+	}
+	return r, m
+}
+
+func TestASeekIntoAColdObjectMovesLittleMoreThanItsBytes(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const size = 3_000_001
+			r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 10}, size, linked, 0)
+			draw := rand.New(rand.NewPCG(1, 1))
+			for i := range 100 {
+				length := 1 + draw.Int64N(100_000)
+				offset := draw.Int64N(size - length)
+				if i%10 == 0 {
+					offset = size - length
+				}
+				m.bytes.Store(0)
+				r.must(r.readWithoutHanging(offset, length))
+				if moved := m.bytes.Load(); moved > length+2*stripe.MaxCell+200 {
+					t.Errorf("linked %v: %d bytes at %d moved %d", linked, length, offset, moved)
+				}
+			}
+		})
+	}
+}
+
+func TestACacheKeepsASeeksCellsAndThenWholeRows(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 10}, 100*stripe.MaxCell, linked, 64<<20)
+			for _, step := range []struct{ cell, cellsMoved int64 }{{3, 1}, {3, 0}, {4, 10}, {9, 0}, {3, 0}} {
+				m.bytes.Store(0)
+				r.must(r.readWithoutHanging(step.cell*stripe.MaxCell+5, 4096))
+				if moved := m.bytes.Load() / stripe.MaxCell; moved != step.cellsMoved {
+					t.Errorf("linked %v: a read in cell %d moved %d cells, not %d", linked, step.cell, moved, step.cellsMoved)
+				}
+			}
+		})
+	}
+}
+
+func TestOnlyAColdReadThatIsInNoHurrySavesRequests(t *testing.T) {
+	full := stripe.Shape{Data: 10, Rows: 64}
+	large := full
+	large.LargeSegments = true
+	for name, c := range map[string]struct {
+		shape            stripe.Shape
+		linked           bool
+		urgent, leisured int64
+	}{
+		"three segments": {full, false, 10, 3},
+		"one segment":    {large, false, 10, 2},
+		"linked":         {full, true, 4, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, m := newColdRig(t, c.shape, full.StripeSize(), c.linked, 0)
+			for slack, want := range map[time.Duration]int64{0: c.urgent, 200 * time.Millisecond: c.leisured} {
+				m.requests.Store(0)
+				s, err := r.Reader.Open(t.Context(), r.blobs, 0, full.StripeSize(), reading.Intent{Slack: slack})
+				r.must(err)
+				got, err := io.ReadAll(s)
+				s.Close()
+				if err != nil || !bytes.Equal(got, r.data) || m.requests.Load() != want {
+					t.Errorf("%s, with a slack of %v: %d requests for %d bytes (%v), and wanted %d", name, slack, m.requests.Load(), len(got), err, want)
+				}
+			}
+		})
+	}
+}
+
+func TestASmallReadTakesOneCellFromOneHolderButOutlivesIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, usual(), sharedSize)
+	r.breakBucket()
+	for _, reader := range []*rig{r, r.through(r.addGateway())} {
+		r.eventually("a read takes only its cell", func() bool { // on a crowded machine its holder may be late
+			before := r.Stats().MemoryBytes + reader.Stats().PeerBytes
+			r.must(reader.read(2, 4096))
+			r.settle()
+			return r.Stats().MemoryBytes+reader.Stats().PeerBytes-before < 3*stripe.MaxCell
+		})
+	}
+	r.platform.Kill(0)
+	r.must(r.read(2, 4096))
+}
