@@ -135,6 +135,7 @@ Read these in order, and the rest when you need them.
 | --- | --- |
 | [agent](agent.md) | How do pipelines reach the gateways for nothing, and outlive one's death? |
 | [agents-table](agents-table.md) | How do the downloads on one machine share their bytes? |
+| [agents-disk-cache](agents-disk-cache.md) | How does a reference cross a machine's link once, and never be stale? |
 | [lost-packets](lost-packets.md) | Why do small reads take 300 ms at p99, and what shortens that? |
 | [agents-link](agents-link.md) | How do many senders share one machine's link without losing packets? |
 | [linked-plans](linked-plans.md) | How does a linked object that can be replaced come in blocks? |

@@ -24,7 +24,8 @@ type warmCommand struct {
 	selection
 	// Pin keeps an object in memory although nobody reads it. It is off because pinned bytes are billed, and take room from what is in use. Set it
 	// for a reference that a run will need soon. The gain was not measured. journal/linked-buckets.md has a trial of one under kills.
-	Pin time.Duration `help:"Keep it in memory this long, whatever the pressure. Pins may take half the fleet's memory." placeholder:"2h"`
+	Pin   time.Duration `help:"Keep it in memory this long, whatever the pressure. Pins may take half the fleet's memory." placeholder:"2h" xor:"where"`
+	Agent string        `help:"Fill the disk cache of the agent at this endpoint instead. That needs a key which may read the objects, and no admin port." placeholder:"URL" xor:"where"`
 }
 
 func (*warmCommand) Help() string {
@@ -33,10 +34,14 @@ func (*warmCommand) Help() string {
 Examples:
 
   mayfly warm s3://genomes/GRCh38/
-  mayfly warm s3://genomes/GRCh38/ --pin 6h`
+  mayfly warm s3://genomes/GRCh38/ --pin 6h
+  mayfly warm s3://genomes/GRCh38/ --agent http://127.0.0.1:9600`
 }
 
 func (c *warmCommand) Run(ctx context.Context, out io.Writer) error {
+	if c.Agent != "" {
+		return c.warmAgent(ctx, out)
+	}
 	if c.Pin < 0 {
 		return errors.New("--pin cannot be negative: leave it out to end a pin")
 	}
@@ -50,7 +55,7 @@ func (c *warmCommand) Run(ctx context.Context, out io.Writer) error {
 type evictCommand struct{ selection }
 
 func (*evictCommand) Help() string {
-	return `Ends any pins too. The objects stay in the bucket, and return to memory when they are read.
+	return `Ends any pins too, and reaches agents' disks within a few seconds. The objects stay in the bucket, and return to memory when they are read.
 It fails if some have returned before it ends.
 
 Example:

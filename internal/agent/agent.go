@@ -7,7 +7,7 @@
 //   - nothing of a client's request is sent, and no answer is passed on, but on a
 //     connection whose other end has proved to be a gateway of this store (greet.go);
 //   - every request is judged by a gateway, also one whose bytes the agent has. It keeps
-//     those for under 2 s (package blocks);
+//     those in memory for under 2 s (package blocks), and on disk only if it has a cache there (cached.go);
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
 //   - a download is spread over its zone's gateways (download.go), and a crowd's over its own agents (relayed.go);
@@ -37,6 +37,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/agent/uploader"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
@@ -75,6 +76,7 @@ type Agent struct {
 	series       *allSeries
 	serving      context.Context // ends when the agent is told to stop
 	table        *blocks.Table
+	cache        *diskcache.Cache // nil unless the operator has named a folder
 	crowd        crowd
 	relays       *relay.Server // nil if the operator has turned them off
 	relayBackoff relayBackoff
@@ -97,7 +99,7 @@ func Run(ctx context.Context, c Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(int64(c.MemoryLimit) - programSize)
+	debug.SetMemoryLimit(int64(c.MemoryLimit) + c.Cache.Memory() - programSize)
 	go a.cores.FollowCores(ctx)
 	l, err := Listen(ctx, c.Listen, successionLimit)
 	if err != nil {
@@ -124,10 +126,14 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--block-memory: %w", err)
 	}
+	cache, err := diskcache.Open(c.Cache, logger)
+	if err != nil {
+		return nil, err
+	}
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), table: table, crowd: crowd{memory: memory},
+		buffers: newBuffers(memory.buffers), table: table, cache: cache, crowd: crowd{memory: memory},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
@@ -163,6 +169,10 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		monitoring.Go(func() { relays.Serve(ctx) })
 	}
 	monitoring.Go(func() { a.monitor.run(background) })
+	if a.cache != nil {
+		go a.cache.Run(background) // a hung disk could keep it from returning
+		monitoring.Go(func() { a.followEvictions(background) })
+	}
 
 	server := &http.Server{
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,

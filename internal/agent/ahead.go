@@ -158,7 +158,7 @@ func (a *Agent) openStretch(s *series, from int64) (*stretch, error) {
 		return nil, errNoPlan
 	}
 	ctx, cancel := context.WithCancel(a.serving)
-	opened := &stretch{&download{Agent: a, ctx: ctx, path: s.path}, cancel}
+	opened := &stretch{&download{Agent: a, ctx: ctx, path: s.path, guesses: true}, cancel}
 	if err := opened.takeOver(found, route.Key{}); err != nil || opened.place.Object != s.object {
 		opened.close()
 		return nil, errNoPlan

@@ -68,6 +68,8 @@ type block struct {
 
 func (b *block) done() bool { return b.next == b.end }
 
+func (b *block) isOpen() bool { return b.source != nil }
+
 // Close implements blocks.Source.
 func (b *block) Close() {
 	b.source.close()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/protocol"
@@ -42,6 +43,9 @@ type Config struct {
 	// nothing, and a few clients ignore the failed Complete that follows an agent's death. Turn it on where tasks check their uploads, and die
 	// with their machine anyway. See journal/early-parts.md.
 	EarlyParts bool `help:"Answer an upload's parts before they are durable. A part's 200 is then no acknowledgement: only the Complete's is, and it fails if the agent has died meanwhile. Send all of an upload's requests through one agent. bcftools view and bcftools annotate 1.16 ignore a failed Complete, and exit with 0."`
+
+	Cache diskcache.Flags `embed:""`
+
 	// SlowRead gains a line for each slow block. It is off because a busy agent would fill its log. Set it, and the gateways' flag of the same name,
 	// while you look for the cause of a tail. journal/the-tail-at-the-peak.md shows it in use.
 	SlowRead time.Duration `help:"Log every block of a download that takes longer than this, with the id of its request to a gateway. 0 logs none." placeholder:"DURATION"`

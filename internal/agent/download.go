@@ -71,11 +71,12 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
-	holder string // of its ticket
-	ctx    context.Context
-	path   string
-	slack  time.Duration
-	skims  bool // the client will probably hang up early
+	holder  string // of its ticket
+	ctx     context.Context
+	path    string
+	slack   time.Duration
+	skims   bool // the client will probably hang up early
+	guesses bool // it has no client. See ahead.go.
 
 	ticket       atomic.Pointer[string] // the latest
 	began        time.Time
@@ -84,6 +85,7 @@ type download struct {
 
 	reader *blocks.Reader // nil unless the body comes in the plan's blocks
 	place  protocol.Place
+	disk   *onDisk       // nil unless the cache may have its bytes. See cached.go.
 	plan   protocol.Plan // what has not been asked for
 	asked  int64         // the offset at which that begins
 	pieces []*piece      // what has been asked for, and is still to be sent
@@ -135,6 +137,7 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	if err != nil {
 		return err
 	}
+	d.disk = d.findOnDisk()
 	for _, length := range d.plan.Lengths {
 		d.length += length
 	}
@@ -146,19 +149,33 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 
 // awaitStart returns once the client may be promised a planned body.
 func (d *download) awaitStart() error {
-	if d.place.MayVanish {
+	if d.mustBeSecured() {
 		return d.secure()
 	}
 	return d.openFirst()
 }
 
-// openFirst returns once a gateway has agreed to send the first piece.
+// skim is topUp and awaitStart for a client that will probably hang up early. Its body is one block, outside the table.
+func (d *download) skim(key route.Key) error {
+	d.leaveTable()
+	whole := d.newBlock(d.ctx, key, 0, d.length)
+	d.pieces = []*piece{{key: key, end: d.length, direct: whole}}
+	if d.mustBeSecured() {
+		return handOver(whole)
+	}
+	return d.openFirst()
+}
+
+// openFirst returns once a gateway has agreed to send the first piece, or the disk has its start.
 func (d *download) openFirst() error {
 	first := d.pieces[0]
 	if first.claim != nil {
 		if err := first.claim.Opened(d.ctx); !d.goesOnAlone(first, err, d.began) {
 			return err
 		}
+	}
+	if d.diskHas(d.sent, d.sent+1) {
+		return nil
 	}
 	first.direct.impatient = true
 	return first.direct.Open()
@@ -223,17 +240,19 @@ func (d *download) topUp() {
 func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 	start := d.place.Offset // of the body, in the object
 	return func(ctx context.Context, from, to int64) blocks.Source {
-		b := d.newBlock(ctx, key, from-start, to-start)
-		b.impatient = from == start
-		if d.slack > 0 {
-			b.ahead = time.Duration(depth * float64(protocol.MostAhead))
-			b.due = time.Now().Add(d.slack + b.ahead)
-		}
-		var source blocks.Source = b
-		if d.relays != nil {
-			source = &sharedBlock{block: b, object: d.place.Object, start: start}
-		}
-		return d.logIfSlow(d.inlet.counting(source, d.slack), b)
+		return d.throughDisk(ctx, from-start, to-start, func(next int64, promised bool) blocks.Source {
+			b := d.newBlock(ctx, key, next, to-start)
+			b.impatient = !promised
+			if d.slack > 0 {
+				b.ahead = time.Duration(depth * float64(protocol.MostAhead))
+				b.due = time.Now().Add(d.slack + b.ahead)
+			}
+			var source blocks.Source = b
+			if d.relays != nil && next == from-start { // relays hash whole frames of the extent
+				source = &sharedBlock{block: b, object: d.place.Object, start: start}
+			}
+			return d.logIfSlow(d.inlet.counting(source, d.slack), b)
+		})
 	}
 }
 
@@ -321,9 +340,15 @@ func (d *download) send(client net.Conn, p *piece) error {
 			return err
 		}
 	}
+	store, err := d.sendFromDisk(client, p.direct)
+	if err != nil {
+		return err
+	}
+	defer store.Flush()
 	for slow := false; !p.direct.done(); {
 		buffer, release := d.buffers.get(slow)
 		n, err := p.direct.read(buffer, !d.skims || d.sent >= skimmed)
+		store.Write(buffer[:n])
 		before := d.waited
 		if err == nil {
 			err = d.give(client, buffer[:n])
@@ -338,11 +363,12 @@ func (d *download) send(client net.Conn, p *piece) error {
 }
 
 // give writes to the client. It returns errNarrow if the client is too slow for blocks, or if a crowd
-// needs the memory of its read-ahead.
+// needs the memory of its read-ahead. One whose blocks reach the disk keeps to blocks, since it finds them there
+// once the table has dropped them.
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
-		if d.reader != nil && (d.tooSlow() || d.inTheWay()) && !d.staysWide {
+		if d.reader != nil && (d.tooSlow() || d.inTheWay()) && !d.staysWide && !d.diskHas(d.sent, d.sent+1) {
 			if err := d.narrow(); !errors.Is(err, errGone) {
 				return err
 			}
@@ -420,7 +446,7 @@ func (d *download) renew(ctx context.Context, key route.Key) bool {
 func (d *download) renewAt(ctx context.Context, address string) error {
 	r := d.signer.own(ctx, d.holder, http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
 	r.header.Set(protocol.ProlongHeader, "1")
-	header, err := d.pool.call(ctx, address, r)
+	header, _, err := d.pool.call(ctx, address, r)
 	if err != nil {
 		d.monitor.await(address)
 	}

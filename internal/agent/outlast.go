@@ -32,6 +32,9 @@ const (
 	holdTime = 1500 * time.Millisecond
 )
 
+// mustBeSecured reports whether an overwrite could take bytes of the body that the disk lacks.
+func (d *download) mustBeSecured() bool { return d.place.MayVanish && !d.diskHas(0, d.length) }
+
 // secure returns once the whole body is safe from an overwrite: either the table holds all of it, or a spare GET is
 // open.
 func (d *download) secure() error {

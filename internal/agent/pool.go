@@ -197,16 +197,16 @@ func (p *pool) send(ctx context.Context, address string, r request) (*conn, *htt
 }
 
 // call makes one of the agent's own small calls.
-func (p *pool) call(ctx context.Context, address string, r request) (http.Header, error) {
+func (p *pool) call(ctx context.Context, address string, r request) (http.Header, []byte, error) {
 	c, err := p.get(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	header, _, err := c.call(ctx, r)
+	header, body, err := c.call(ctx, r)
 	if err == nil {
 		p.put(c)
 	}
-	return header, err
+	return header, body, err
 }
 
 // writeRequest writes all of a request but a streamed body.

@@ -69,7 +69,7 @@ func (r *answer) refused() bool {
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	how := inBlocks
-	if skims(r) {
+	if skims(r) && a.cache == nil { // only a plan names the bytes on the disk
 		how = inOnePiece
 	}
 	err := a.readOnce(w, r, request, how)
@@ -87,7 +87,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
-	if r.Method == http.MethodGet && how == inBlocks && !a.crowd.crowded() {
+	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil) {
 		request = askingForPlan(request)
 	}
 	key := keyOf(r, block)
@@ -156,7 +156,10 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 		refuseAsTooLate(w, r)
 		return nil
 	}
-	if err == nil && d.reader != nil {
+	hit := err == nil && d.diskHas(0, d.length)
+	if err == nil && d.reader != nil && d.skims {
+		err = d.skim(key)
+	} else if err == nil && d.reader != nil {
 		d.topUp()
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))
 		err = d.awaitStart()
@@ -169,6 +172,9 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 		return nil
 	}
 	copyHeaders(w, found.Response)
+	if hit {
+		w.Header().Set(CacheHeader, CacheHit)
+	}
 	return d.serve(w, found.StatusCode)
 }
 

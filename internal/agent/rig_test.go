@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/agent"
+	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/linked"
@@ -78,6 +79,7 @@ type options struct {
 	// mayKeep lets the agent keep blocks after their last reader, as gateways with a cache do.
 	mayKeep    bool
 	earlyParts bool
+	cache      bool   // gives the agents one folder on disk
 	linked     bool   // see linkedKey
 	user       string // for whom the agent acts, if not ada
 }
@@ -119,6 +121,9 @@ func startFrozenSite(t *testing.T, o options, data *pattern) *site {
 func startEmptySite(t *testing.T, o options) *site {
 	s := &site{t: t, http: &http.Client{Transport: &http.Transport{DisableCompression: true, ExpectContinueTimeout: time.Minute}}}
 	config := agent.Config{AccessKey: "ada", SecretKey: "ada-secret", Region: "us-east-1", Listen: "127.0.0.1:0", MemoryLimit: cmp.Or(o.memory, 256e6), BlockMemory: cmp.Or(o.memory/3, 512<<20), TrustLocal: o.trust, EarlyParts: o.earlyParts}
+	if o.cache {
+		config.Cache = diskcache.Flags{CacheDir: cacheDir(t), CacheSize: 1 << 30}
+	}
 	seed := &url.URL{Scheme: "http"}
 	var serverTLS *tls.Config
 	if o.tls {
@@ -169,6 +174,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	close(g.running)
 	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }, MayKeep: o.mayKeep}
 	agents.ReachesBucket = func() bool { return !g.lostBucket.Load() }
+	agents.Evictions = func(int64) protocol.Evictions { return protocol.Evictions{} }
 	if o.atOnce {
 		agents.DemandClock = sync.OnceValue(time.Now)
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	ReadsAreThrottled func() bool
 	// HearsEvictions, if set, reports whether an eviction would reach this gateway now.
 	HearsEvictions func() bool
+	// Evicted, if set, is told of each stripe that an operator evicts.
+	Evicted func(stripe.ID)
 	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
 	Lateness func() time.Duration
 }
@@ -97,6 +99,7 @@ func New(cfg Config) *Tier {
 	})
 	t.Placer = placing.New(t.Shared, t.Reader, placing.Config{
 		Hub: cfg.Hub, Directory: cfg.Directory, Peers: cfg.Peers, Memory: memory, CacheSize: cacheSize, Backlogged: t.gate.Backlogged, Logger: cfg.Logger,
+		Evicted: cfg.Evicted,
 	})
 	t.Writer = writing.New(t.Shared, writing.Config{
 		Bucket: cfg.Bucket, Directory: cfg.Directory, Gate: t.gate, Key: cfg.Key,

@@ -68,6 +68,7 @@ type gateway struct {
 	// firstAgent is when an agent first asked for this gateway's status, or nil.
 	firstAgent  atomic.Pointer[time.Time]
 	gatewayList atomic.Pointer[gatewayList]
+	evictions   evictionLog
 	// catalogServes is what the last probe found.
 	catalogServes atomic.Bool
 	// obstacle is why the last probe found the catalog's rebuild stuck, or nil.
@@ -230,7 +231,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Peers: reading.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
-		HearsEvictions: g.roster.Registered,
+		HearsEvictions: g.roster.Registered, Evicted: g.evictions.note,
 	})
 	g.roster.OnRejoin = g.tier.Reader.EmptyCache // it may have missed evictions
 	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)

@@ -117,15 +117,21 @@ type Place struct {
 	MayVanish bool
 	// OwnKey says that the GET was signed with the agent's key, or a renewal of it.
 	OwnKey bool
+	// Content is the ContentTag under which an eviction of the object is told.
+	Content uint64
+	// UnderKMS says that the object is encrypted under a key which its owner can disable.
+	UnderKMS bool
 }
 
+const placeForm = "%s %d %t %t %t %x %t"
+
 func (p Place) String() string {
-	return fmt.Sprintf("%s %d %t %t %t", p.Object, p.Offset, p.MayKeep, p.MayVanish, p.OwnKey)
+	return fmt.Sprintf(placeForm, p.Object, p.Offset, p.MayKeep, p.MayVanish, p.OwnKey, p.Content, p.UnderKMS)
 }
 
 // ParsePlace is the inverse of Place.String.
 func ParsePlace(text string) (p Place, err error) {
-	if _, err := fmt.Sscanf(text, "%s %d %t %t %t", &p.Object, &p.Offset, &p.MayKeep, &p.MayVanish, &p.OwnKey); err != nil || p.Offset < 0 {
+	if _, err := fmt.Sscanf(text, placeForm, &p.Object, &p.Offset, &p.MayKeep, &p.MayVanish, &p.OwnKey, &p.Content, &p.UnderKMS); err != nil || p.Offset < 0 {
 		return Place{}, errors.New("the gateway's plan names no object: upgrade the gateways before the agents")
 	}
 	return p, nil

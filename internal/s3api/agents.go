@@ -34,6 +34,8 @@ type AgentConfig struct {
 	Status func() protocol.Status
 	// ReachesBucket must answer from memory too. Agents may answer parts early only while it reports true.
 	ReachesBucket func() bool
+	// Evictions returns those after a number, from memory.
+	Evictions func(after int64) protocol.Evictions
 	// MayKeep lets agents keep blocks for a moment after their last reader.
 	MayKeep bool
 	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.
@@ -48,6 +50,8 @@ func agentOperation(path string) string {
 	switch path {
 	case protocol.StatusPath:
 		return "PollStatus"
+	case protocol.EvictionsPath:
+		return "PollEvictions"
 	case protocol.RenewPath:
 		return "RenewTicket"
 	case protocol.ResumePath:
@@ -64,6 +68,9 @@ func (c agentCall) serve() error {
 	case "GET " + protocol.StatusPath:
 		connlimit.Watch(c.w, c.r)
 		return c.tellStatus()
+	case "GET " + protocol.EvictionsPath:
+		connlimit.Watch(c.w, c.r)
+		return c.tellEvictions()
 	case "POST " + protocol.RenewPath:
 		connlimit.Watch(c.w, c.r)
 		return c.renewTicket()
@@ -88,11 +95,26 @@ func (c agentCall) tellStatus() error {
 	text, err := json.Marshal(status)
 	if err == nil {
 		c.set(protocol.ProofHeader, protocol.Proof(c.caller.Secret, c.query.Get(protocol.ChallengeParameter), text))
-		c.set("Content-Length", strconv.Itoa(len(text)))
-		c.begin(http.StatusOK)
-		_, _ = c.w.Write(text) // an agent that has left needs no answer
+		c.tell(text)
 	}
 	return err
+}
+
+func (c agentCall) tellEvictions() error {
+	c.unobserved = true
+	c.polled = true
+	after, _ := strconv.ParseInt(c.header(protocol.AfterHeader), 10, 64) // absent is 0
+	text, err := json.Marshal(c.config.Agents.Evictions(after))
+	if err == nil {
+		c.tell(text)
+	}
+	return err
+}
+
+func (c agentCall) tell(text []byte) {
+	c.set("Content-Length", strconv.Itoa(len(text)))
+	c.begin(http.StatusOK)
+	_, _ = c.w.Write(text) // an agent that has left needs no answer
 }
 
 // addedByAgent reports whether a header is not the client's, and so does not count against S3's limit. The server's own

@@ -42,6 +42,7 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (plan
 		c.set(protocol.PositionsHeader, plan.EncodePositions())
 		place := protocol.Place{
 			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: holder == c.caller.Holder(),
+			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: reading.Version.Encryption().UsesKMS(),
 		}
 		c.set(protocol.PlaceHeader, place.String())
 	} else if err := c.turnAwayCrowd(excerpt); err != nil {

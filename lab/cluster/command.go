@@ -50,6 +50,7 @@ type Command struct {
 	InstanceMemory string  `default:"1536MiB" help:"Memory of one instance, 64MiB or more."`
 	Profile        string  `default:"aws" enum:"aws,brief,rough,bursts" help:"How slow the stand-ins are: brief, aws, rough or bursts."`
 	TimeScale      float64 `default:"1" help:"Minute-scale clocks run this many times faster. Latencies, bandwidths and rate limits never scale."`
+	AgentCache     string  `default:"0" help:"Size of each agent's cache on disk, in a folder of its own that outlasts its restart; 0 means none."`
 	GatewayCache   string  `default:"256MiB" help:"Object bytes that a gateway may keep between requests; 0 means none."`
 	// LinkedBucket and ImmutablePrefix set up what internal/gateway/config.go and internal/linked explain. They are off because the store needs no
 	// linked bucket. Set them to try one. See journal/linked-buckets.md.
@@ -99,6 +100,9 @@ func (c *Command) settle() error {
 	instanceMemory, err := humanize.ParseBytes(c.InstanceMemory)
 	if err != nil || instanceMemory < minInstanceMemory {
 		return fmt.Errorf("--instance-memory must be a size of 64MiB or more, not %q", c.InstanceMemory)
+	}
+	if size, err := humanize.ParseBytes(c.AgentCache); err != nil || size > 0 && size < 16<<20 {
+		return fmt.Errorf("--agent-cache must be a size of 16MiB or more, or 0, not %q", c.AgentCache)
 	}
 	if _, err := humanize.ParseBytes(c.GatewayCache); err != nil {
 		return fmt.Errorf("--gateway-cache must be a size such as 256MiB, or 0, not %q", c.GatewayCache)
@@ -190,6 +194,7 @@ func (c *Command) values() map[string]string {
 		"instance-memory":     c.InstanceMemory,
 		"profile":             c.Profile,
 		"time-scale":          strconv.FormatFloat(c.TimeScale, 'f', -1, 64),
+		"agent-cache":         c.AgentCache,
 		"gateway-cache":       c.GatewayCache,
 		"seed":                strconv.FormatInt(*c.Seed, 10),
 		"linked-bucket":       c.LinkedBucket,

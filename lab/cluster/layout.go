@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"mayfly/internal/agent"
 	"mayfly/internal/linked"
 	"mayfly/lab/cluster/labapi"
@@ -227,6 +229,9 @@ func (l *layout) addAgent(i int) {
 		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
 	})
 	n.env = append(n.env, "MAYFLY_ACCESS_KEY="+user.AccessKey, "MAYFLY_SECRET_KEY="+user.SecretKey)
+	if size, _ := humanize.ParseBytes(l.flags.AgentCache); size > 0 { // it has been checked
+		n.env = append(n.env, "MAYFLY_CACHE_DIR="+l.home.path(name+"-cache"), "MAYFLY_CACHE_SIZE="+l.flags.AgentCache)
+	}
 	l.tellZone(n)
 }
 

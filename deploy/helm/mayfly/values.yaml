@@ -57,6 +57,8 @@ agents:
   memoryMiB: 256
   # --block-memory, which comes on top of memoryMiB.
   blockMemoryMiB: 512
+  # The cache on each node's disk, which lasts as long as the agent's pod. 0 turns it off.
+  cacheGiB: 10
   # Selects the namespaces whose pods may use an agent. They still need a key.
   namespaceSelector: {}
   flags:

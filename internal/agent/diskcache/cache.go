@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	// Memory is the most that a cache takes for its buffers and its index.
-	Memory = 64 << 20
+	// memory is the most that a cache takes for its buffers and its index.
+	memory = 64 << 20
 
 	leastSize = 2 * longestRun
 	// Together these buffers take 32 MiB. Writes get most, since a download that finds none may have to pass bytes over.
@@ -65,6 +65,14 @@ type Flags struct {
 	CacheKMS bool `name:"cache-kms" help:"Also keep objects that are encrypted under a KMS key. They lie on the disk in the clear."`
 }
 
+// Memory is what the cache adds to its process's memory.
+func (f Flags) Memory() int64 {
+	if f.CacheDir == "" {
+		return 0
+	}
+	return memory
+}
+
 // Cache is safe for concurrent use. A nil Cache holds nothing.
 type Cache struct {
 	logger *slog.Logger
@@ -93,16 +101,15 @@ func (l *lane) open(name string, buffers int) {
 	}
 }
 
-// Open returns the cache that the flags ask for, or nil. It looks after the folder until ctx ends.
-// It fails only if the folder can never be used.
-func Open(ctx context.Context, f Flags, logger *slog.Logger) (*Cache, error) {
+// Open returns the cache that the flags ask for, or nil. It fails only if the folder can never be used.
+func Open(f Flags, logger *slog.Logger) (*Cache, error) {
 	if f.CacheDir == "" {
 		return nil, nil
 	}
-	return open(ctx, f, folderIn(f.CacheDir), logger)
+	return open(f, folderIn(f.CacheDir), logger)
 }
 
-func open(ctx context.Context, f Flags, d disk, logger *slog.Logger) (*Cache, error) {
+func open(f Flags, d disk, logger *slog.Logger) (*Cache, error) {
 	if f.CacheSize < leastSize {
 		return nil, errors.New("--cache-size must be at least 16MiB")
 	}
@@ -110,13 +117,7 @@ func open(ctx context.Context, f Flags, d disk, logger *slog.Logger) (*Cache, er
 	c.reading.open("reads", readBuffers)
 	c.writing.open("writes", writeBuffers)
 	first := make(chan error, 1)
-	go func() {
-		err := c.survey()
-		first <- err
-		for !isMistake(err) && sleep.For(ctx, surveyEvery) {
-			_ = c.survey() // it has told the log
-		}
-	}()
+	go func() { first <- c.survey() }()
 	select {
 	case err := <-first:
 		if isMistake(err) {
@@ -126,6 +127,13 @@ func open(ctx context.Context, f Flags, d disk, logger *slog.Logger) (*Cache, er
 		c.turnOff(&c.writing, errHung)
 	}
 	return c, nil
+}
+
+// Run looks after the folder until ctx ends.
+func (c *Cache) Run(ctx context.Context) {
+	for sleep.For(ctx, surveyEvery) {
+		_ = c.survey() // it has told the log
+	}
 }
 
 // isMistake tells a folder that the operator must mend from a disk that may recover.

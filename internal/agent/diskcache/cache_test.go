@@ -48,11 +48,12 @@ func onMachine(t *testing.T, size bytesize.Size, test func(m *machine)) {
 // start replaces the cache with a new one on the same folder.
 func (m *machine) start() {
 	synctest.Wait()
-	c, err := open(m.t.Context(), m.flags, m, slog.New(slog.NewTextHandler(m, nil)))
+	c, err := open(m.flags, m, slog.New(slog.NewTextHandler(m, nil)))
 	if err != nil {
 		m.t.Fatal(err)
 	}
 	m.Cache = c
+	go c.Run(m.t.Context())
 }
 
 func (m *machine) Write(p []byte) (int, error) {
@@ -115,7 +116,7 @@ func (m *machine) read(f file) (fetched int) { return m.readRange(f, 0, len(f.by
 // readRange does as a download does, checks each byte from the disk, and returns how many it had to fetch.
 func (m *machine) readRange(f file, from, to, step int) (fetched int) {
 	time.Sleep(time.Millisecond)
-	o := m.Object(f.Name, false, true)
+	o := m.Object(f.Name, Use{Large: true})
 	reader, buffer := o.Reader(), make([]byte, step)
 	for from < to {
 		end := min(to, from+longestRun)
@@ -163,7 +164,7 @@ func TestAFileIsFetchedOnceAlsoAcrossARestart(t *testing.T) {
 		m.fetches(f, 0)
 		m.start()
 		m.fetches(f, 0)
-		if o := m.Object(f.Name, false, false); !o.Has(0, 20*mib+5) || o.Has(0, 20*mib+6) {
+		if o := m.Object(f.Name, Use{}); !o.Has(0, 20*mib+5) || o.Has(0, 20*mib+6) {
 			t.Error("the cache does not know where the file ends")
 		}
 	})
@@ -239,7 +240,10 @@ func TestFilesThatAreReadOncePushNoReferenceOut(t *testing.T) {
 			if i == 3 {
 				m.start()
 			}
-			m.read(newFile(10+i, 9*mib))
+			once := newFile(10+i, 2*mib)
+			m.Object(once.Name, Use{Guess: true}).Writer(0).Write(once.bytes) // as for a client that reads in ranges
+			m.fetches(once, 0)
+			m.read(newFile(20+i, 9*mib))
 		}
 		m.fetches(reference, 0)
 		if _, size := m.files(); size > 20*mib {
@@ -371,7 +375,7 @@ func TestItsFilesArePrivateAndOthersAreLeftAlone(t *testing.T) {
 				t.Errorf("%s is %v (%v)", path, info, err)
 			}
 		}
-		if m.Object(Name{1, "../../" + strings.Repeat("0", 26)}, false, false) != nil {
+		if m.Object(Name{1, "../../" + strings.Repeat("0", 26)}, Use{}) != nil {
 			t.Error("an id could lead out of the folder")
 		}
 	})
@@ -380,10 +384,10 @@ func TestItsFilesArePrivateAndOthersAreLeftAlone(t *testing.T) {
 func TestObjectsUnderKMSStayOffTheDiskUnlessAllowed(t *testing.T) {
 	onMachine(t, 16*mib, func(m *machine) {
 		name := newFile(1, 0).Name
-		refused := m.Object(name, true, false)
+		refused := m.Object(name, Use{UnderKMS: true})
 		m.flags.CacheKMS = true
 		m.start()
-		if refused != nil || m.Object(name, true, false) == nil {
+		if refused != nil || m.Object(name, Use{UnderKMS: true}) == nil {
 			t.Error("--cache-kms does not decide")
 		}
 	})
@@ -395,7 +399,7 @@ func TestAFolderThatCannotBeUsedIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, flags := range map[string]Flags{"--cache-dir": {CacheDir: plain, CacheSize: 1e9}, "--cache-size": {CacheDir: t.TempDir(), CacheSize: 1e6}} {
-		if _, err := Open(t.Context(), flags, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Open(flags, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v gave %v", flags, err)
 		}
 	}

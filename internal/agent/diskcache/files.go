@@ -2,7 +2,8 @@ package diskcache
 
 // This file is the cache's form on disk. It is no stored format: a release that changes it takes a new folder.
 //
-// A run's file is named CONTENT-OBJECT-OFFSET. It holds cells of 16 KiB, each followed by a hash of 8 bytes. Only the
+// A run's file is named CONTENT-OBJECT-OFFSET-RANDOM. The last part keeps the removal of a run from taking its
+// successor. The file holds cells of 16 KiB, each followed by a hash of 8 bytes. Only the
 // last cell may be shorter, so the file's size tells the run's. The owner's execute bit marks a run that was read again.
 
 import (
@@ -48,12 +49,20 @@ type runName struct {
 	from int64
 }
 
-var runsFile = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{32})-(0|[1-9][0-9]{0,17})$`)
+var runsFile = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{32})-(0|[1-9][0-9]{0,17})-([0-9a-f]{8})$`)
 
-func (n runName) file() string { return fmt.Sprintf("%016x-%s-%d", n.Content, n.Object, n.from) }
+// fileName names the file of a run.
+type fileName struct {
+	runName
+	random uint32
+}
+
+func (n fileName) file() string {
+	return fmt.Sprintf("%016x-%s-%d-%08x", n.Content, n.Object, n.from, n.random)
+}
 
 // parseFile reports false for a file that is not the cache's, which must be left alone.
-func parseFile(file string) (n runName, ok bool) {
+func parseFile(file string) (n fileName, ok bool) {
 	fields := runsFile.FindStringSubmatch(file)
 	if fields == nil {
 		return n, false
@@ -61,6 +70,8 @@ func parseFile(file string) (n runName, ok bool) {
 	n.Content, _ = strconv.ParseUint(fields[1], 16, 64) // the pattern admits only numbers that fit
 	n.Object = fields[2]
 	n.from, _ = strconv.ParseInt(fields[3], 10, 64)
+	random, _ := strconv.ParseUint(fields[4], 16, 32)
+	n.random = uint32(random)
 	return n, true
 }
 
@@ -160,7 +171,8 @@ func (f folder) describe(files []string) (runs []*run) {
 		}
 		if info, err := os.Lstat(f.path(file)); err == nil && info.Mode().IsRegular() {
 			reused := info.Mode().Perm()&^readOnce&readAgain != 0
-			runs = append(runs, &run{runName: name, size: heldSize(info.Size()), reused: reused, stored: info.ModTime(), used: info.ModTime()})
+			at := info.ModTime()
+			runs = append(runs, &run{fileName: name, size: heldSize(info.Size()), reused: reused, stored: at, firstRead: at, used: at})
 		}
 	}
 	return runs

@@ -3,6 +3,7 @@ package diskcache
 import (
 	"cmp"
 	"container/list"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,10 +20,11 @@ const (
 
 // run is some bytes of an object, in one file. The runs of an object do not overlap.
 type run struct {
-	runName
+	fileName
 	size         int64 // including bytes that are on their way to the file
 	reused       bool
 	stored, used time.Time
+	firstRead    time.Time // zero while it has only been read ahead
 	marked       time.Time // when its file was last told of a read
 
 	place   *list.Element // nil once it has been dropped
@@ -97,7 +99,7 @@ func (x *index) cover(n Name, from, to int64) []*run {
 // begin adds a run of bytes that are missing, or returns nil if they deserve no room.
 func (x *index) begin(name runName, size int64, now time.Time) *run {
 	lastRead, reused := x.ghosts.Peek(name)
-	r := &run{runName: name, size: size, reused: reused, stored: now, used: now}
+	r := &run{fileName: fileName{name, rand.Uint32()}, size: size, reused: reused, stored: now, used: now}
 	if !x.makeRoom(x.charge(size), r, lastRead, now) {
 		x.ghosts.Add(name, now)
 		return nil
@@ -164,7 +166,10 @@ func (x *index) insert(r *run) {
 
 // noteRead counts a read by a download that began at that time. A download that finds its own bytes does not count.
 func (x *index) noteRead(r *run, began, now time.Time) {
-	if r.place == nil || !began.After(r.stored) {
+	if r.firstRead.IsZero() {
+		r.firstRead = now
+	}
+	if r.place == nil || !began.After(r.firstRead) {
 		return
 	}
 	x.lineOf(r).Remove(r.place)
@@ -251,7 +256,7 @@ func (x *index) adopt(found []*run, now time.Time) {
 	slices.SortFunc(found, func(a, b *run) int { return a.used.Compare(b.used) })
 	for _, r := range found {
 		ours, missing := x.find(r.Name, r.from, r.size)
-		if ours != nil && ours.from == r.from {
+		if ours != nil && ours.fileName == r.fileName {
 			continue // this process has begun that file since the listing
 		}
 		var lastRead time.Time

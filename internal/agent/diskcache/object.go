@@ -17,18 +17,27 @@ type Object struct {
 	cache *Cache
 	name  Name
 	began time.Time
-	large bool
+	use   Use
 }
 
-// Object returns nil if those bytes must stay off the disk. Only a large download waits for the disk to take its bytes.
-func (c *Cache) Object(n Name, underKMS, large bool) *Object {
-	if c == nil || underKMS && !c.kms {
+// Use describes a download.
+type Use struct {
+	UnderKMS bool
+	// Large allows it to wait for the disk to take its bytes.
+	Large bool
+	// Guess says that it has no client. Its bytes are read for the first time when a client comes for them.
+	Guess bool
+}
+
+// Object returns nil if those bytes must stay off the disk.
+func (c *Cache) Object(n Name, use Use) *Object {
+	if c == nil || use.UnderKMS && !c.kms {
 		return nil
 	}
-	if _, wellFormed := parseFile(runName{Name: n}.file()); !wellFormed {
+	if _, wellFormed := parseFile(fileName{runName: runName{Name: n}}.file()); !wellFormed {
 		return nil
 	}
-	return &Object{cache: c, name: n, began: time.Now(), large: large}
+	return &Object{cache: c, name: n, began: time.Now(), use: use}
 }
 
 // Has reports whether the cache holds all of the bytes [from, to). They then count as read, and so will be the last to go.
@@ -90,7 +99,7 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, offset int64) int {
 	if run == nil {
 		return 0
 	}
-	read, answered := c.readCells(limited, run.runName, offset, min(end, offset+int64(len(p))), end, mark)
+	read, answered := c.readCells(limited, run.fileName, offset, min(end, offset+int64(len(p))), end, mark)
 	if !answered {
 		if ctx.Err() == nil {
 			c.turnOff(&c.reading, errHung)
@@ -138,7 +147,7 @@ func (o *Object) await(ctx context.Context, offset int64) (r *run, end int64, ma
 
 // readCells reads and checks the first cells that hold the bytes [from, to), of a run that ends at runEnd.
 // The call has a goroutine and a buffer of its own, so that it can be left behind.
-func (c *Cache) readCells(ctx context.Context, name runName, from, to, runEnd int64, mark bool) (_ cellsRead, answered bool) {
+func (c *Cache) readCells(ctx context.Context, name fileName, from, to, runEnd int64, mark bool) (_ cellsRead, answered bool) {
 	read := cellsRead{offset: from - (from-name.from)%cellSize}
 	select {
 	case read.buffer = <-c.reading.buffers:
@@ -193,6 +202,7 @@ func (c *Cache) lose(r *run, why error) {
 }
 
 // Writer stores consecutive bytes of an object, as far as the cache lacks them and has room. It is for one goroutine.
+// The zero Writer stores nothing.
 type Writer struct {
 	object   *Object
 	offset   int64  // of the next byte to be stored
@@ -278,7 +288,7 @@ func (w *Writer) borrow(bytes int) (_ []byte, ok bool) {
 		return buffer, true
 	default:
 	}
-	if !w.object.large {
+	if !w.object.use.Large {
 		return nil, false
 	}
 	ctx, cancel := owntime.WithTimeout(context.Background(), max(w.patience.left(), time.Millisecond))
@@ -306,6 +316,9 @@ func (w *Writer) reserve(x *index, most int64) (*run, int64) {
 	if w.run == nil {
 		w.passTo = w.offset + longestRun
 		return nil, 0
+	}
+	if w.run.size == n && !w.object.use.Guess {
+		w.run.firstRead = now
 	}
 	x.beginWrite(w.run)
 	return w.run, n

@@ -18,6 +18,9 @@ func (p *Placer) EvictAt(ctx context.Context, address string, s stripe.Stripe) e
 func (p *Placer) evictHere(_ context.Context, s *stripe.Stripe) (*struct{}, error) {
 	p.table.Evict(s.ID) // first, so that no load under way makes it young afterwards
 	p.abandonYoung(s.ID)
+	if p.cfg.Evicted != nil {
+		p.cfg.Evicted(s.ID)
+	}
 	return &struct{}{}, nil
 }
 

@@ -40,7 +40,9 @@ type Config struct {
 	Memory, CacheSize int64
 	// Backlogged reports whether this gateway's uploads are queueing at the bucket.
 	Backlogged func() bool
-	Logger     *slog.Logger
+	// Evicted, if set, is told of each stripe that an operator evicts.
+	Evicted func(stripe.ID)
+	Logger  *slog.Logger
 }
 
 // Placer sends one gateway's stripes to instances.

@@ -53,7 +53,7 @@ resources:
   requests:
     cpu: {{ quote $own.cpu }}
     memory: {{ $memory }}Mi
-    {{- with $own.scratchGiB }}
+    {{- with or $own.scratchGiB $own.cacheGiB }}
     ephemeral-storage: {{ int . }}Gi
     {{- end }}
   limits:

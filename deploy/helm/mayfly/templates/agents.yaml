@@ -36,6 +36,10 @@ spec:
             - --relay-listen=:9601
             - --memory-limit={{ int .Values.agents.memoryMiB }}MiB
             - --block-memory={{ int .Values.agents.blockMemoryMiB }}MiB
+            {{- with .Values.agents.cacheGiB }}
+            - --cache-dir=/var/cache/mayfly
+            - --cache-size={{ int . }}GiB
+            {{- end }}
             {{- include "mayfly.lastFlags" $agent | nindent 12 }}
           env:
             {{- include "mayfly.zoneVariable" . | nindent 12 }}
@@ -57,7 +61,10 @@ spec:
             preStop: {sleep: {seconds: 10}}
           volumeMounts:
             - {name: ca, mountPath: /etc/mayfly, readOnly: true}
+            - {name: cache, mountPath: /var/cache/mayfly}
       volumes:
+        - name: cache
+          emptyDir: {}
         - name: ca
           secret:
             secretName: {{ .Release.Name }}-agent

@@ -1,0 +1,101 @@
+package agent_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mayfly/internal/agent/blocks"
+)
+
+// cacheDir is TempDir for a folder that may still get its last writes while it is removed.
+func cacheDir(t *testing.T) string {
+	dir := t.TempDir()
+	t.Cleanup(func() {
+		for range 100 {
+			if os.RemoveAll(dir) == nil {
+				return
+			}
+		}
+	})
+	return filepath.Join(dir, "cache")
+}
+
+// comesFromDisk repeats a read until no gateway opens any bytes for it. On starved cores the disk can seem slow,
+// which rightly turns the cache off for a while.
+func (s *site) comesFromDisk(read func()) {
+	s.t.Helper()
+	var linkedOpens atomic.Int64
+	s.tier.linked.onOpen.Store(new(func(int64) { linkedOpens.Add(1) }))
+	work := func() int64 { return s.tier.opened.Load() + s.tier.linked.gets.Load() + linkedOpens.Load() }
+	s.eventually("a read has come from the disk alone", func() bool {
+		before := work()
+		read()
+		return work() == before
+	})
+}
+
+func TestEveryKindOfReadComesFromTheDisk(t *testing.T) {
+	const size = 20<<20 + 3
+	s := newSite(t, options{gateways: 2, cache: true})
+	data := s.putLong("/bkt/k", size)
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
+	s.url = s.startAgent("ada") // on the same folder
+	s.awaitReady(2)
+	s.comesFromDisk(func() {
+		s.expect(s.open("GET /bkt/k", "Range: bytes=5000001-12000000"), 206, data.cut(5000001, 12000001))
+		s.expect(s.open("GET /bkt/k", "Range: bytes=17000003-", "User-Agent: htslib/1.21"), 206, data.cut(17000003, size))
+	})
+}
+
+func TestWhatASkimmingClientReadsIsKeptToo(t *testing.T) {
+	s := newSite(t, options{gateways: 1, cache: true})
+	data := s.putLong("/bkt/k", 5<<20)
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "Range: bytes=777-"), 206, data.cut(777, 5<<20)) })
+}
+
+func TestTheDiskDecidesNeitherTheVersionNorTheRights(t *testing.T) {
+	s := newSite(t, options{gateways: 1, cache: true})
+	old := s.putLong("/bkt/k", 3<<20)
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, old) })
+	s.do("GET /bkt/k", nil, "As: bob").is(403)
+	latest := s.putLong("/bkt/k", 3<<20)
+	s.expect(s.open("GET /bkt/k"), 200, latest)
+	s.do("DELETE /bkt/k", nil).is(204)
+	s.do("GET /bkt/k", nil).is(404)
+}
+
+func TestALinkedObjectComesFromTheDiskUntilItIsReplacedDirectly(t *testing.T) {
+	const size = 40 << 20 // too long to be held in the table
+	s := newSite(t, options{gateways: 1, cache: true, linked: true})
+	old := s.tier.linked.put(size)
+	s.comesFromDisk(func() { s.expect(s.open("GET /refs/k"), 200, old) })
+	latest := s.tier.linked.put(size)
+	s.expect(s.open("GET /refs/k"), 200, latest)
+}
+
+func TestASlowClientKeepsToTheDisk(t *testing.T) {
+	s := newSite(t, options{gateways: 1, cache: true})
+	data := s.putLong("/bkt/k", 30<<20)
+	s.comesFromDisk(func() {
+		response := s.open("GET /bkt/k")
+		time.Sleep(blocks.Life + 500*time.Millisecond) // without a cache, it would now get the rest from one gateway
+		s.expect(response, 200, data)
+	})
+}
+
+func TestARevocationEndsADownloadFromTheDisk(t *testing.T) {
+	const size = 60 << 20
+	s := newSite(t, options{gateways: 1, cache: true})
+	data := s.putLong("/bkt/k", size)
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
+	response := s.open("GET /bkt/k")
+	s.acceptOnly("another")
+	time.Sleep(2*blocks.Life + time.Second)
+	if n, err := io.Copy(io.Discard, response.Body); err == nil || n == size {
+		t.Errorf("the download went on for %d bytes (%v)", n, err)
+	}
+}
