@@ -2214,43 +2214,43 @@ Every verdict of "weaker" above was then compared with today's tests. Those that
 
 ## Lambda's answer `CallerRateLimitExceeded`
 
-A row of `link`'s table of Lambda's answers expected an outage of the platform for it. [It is a limit on the caller's rate](aws-mismatches.md), so the row now expects that. A new row keeps the old expectation for a reason that is not known. Awaiting an independent check.
+A row of `link`'s table of Lambda's answers expected an outage of the platform for it. [It is a limit on the caller's rate](aws-mismatches.md), so the row now expects that. A new row keeps the old expectation for a reason that is not known. A tester who wrote none of it finds that right, and as strict.
 
 ## Format 8, whose upgrade stops all nodes
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestTheLastReleaseIsUpgradedUnderLoadAndCanBeGoneBackTo` | There is no rolling upgrade and no way back. Three tests replace it, with the same writers and the same check of every key: an interrupted upgrade from the real programs of b4d63ebe, one from those of 505ead59, and b4d63ebe replaced one node at a time by mistake. Each also demands that the old members refuse the store and change nothing | awaiting an independent check |
-| `TestABackupOfTheLastReleaseOpensAndCanBeBroughtUpToDate` | It runs for both releases, and also demands that the old program refuses a new backup without harming it | awaiting an independent check |
-| `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` | No level waits an hour, or for the collector, so those two assertions went with that code. The later build raises its level at a PUT. Both builds still share a store under load, and the lower one must still exit or answer 503 | awaiting an independent check |
-| `TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce`, `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`, `TestNamelessEntriesAreFoundBehindNamedOnes` | Removed with the code: this build never meets the tables of a running 505ead59. The upgrade's step sends such a store through b4d63ebe | awaiting an independent check |
-| `TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes`, `TestARecountFindsNothingLackingWhileWritesAreUnsettled`, `TestACopyThatIsNotCountedYetOutlivesItsSource` | The rebuild now counts, before it serves and with no intent open. `TestARebuildCountsTheWritesThatOnlyACheckpointHas` has the first one's assertions, and an interruption in place of a second leader. `TestARebuildSparesTheBytesOfCopiesThatWereNotCountedWhenTheirSourcesWent` has the third's | awaiting an independent check |
-| `TestARebuildLeavesOtherCancellationsOfANamelessLogAlone` | One case leaves wrong totals, which a rebuild now mends and reports. Its log now has that recount already, so the assertions are the same | awaiting an independent check |
-| `TestABackupOfANamelessLogHasTheKeysOfCancelledWritesInDoubt` | Removed with the code. A backup needs members of format 8, whose rebuild has already put those keys in doubt, in the log | awaiting an independent check |
-| `TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost`, and one assertion of `TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease` | Removed: no gateway of 505ead59 reads those notes any more, so they are not written. The other assertions, of notes that it has left, stay under a new name | awaiting an independent check |
-| `TestNothingOfALaterLevelIsAppliedReadOrRaisedTo` | No command raises the level, so that assertion went. A new test demands the level in a leader's first entry | awaiting an independent check |
-| `TestTheStoredFormatIsUnchanged`, `TestTheHeadKeepsProgramsOfDifferentFormatsApart`, the refusal in `upgrade_test.go` | They pin format 8. The bytes of format 7 are kept, and `TestTheRecordsOfFormatSevenAreStillRead` reads each record | awaiting an independent check |
-| `mayfly check`, two of its runs in `promises_test.go` and one in the soak | `--first-hour` went with the state that it tested. The checker no longer raises the level, or checks that it stayed raised | awaiting an independent check |
+| `TestTheLastReleaseIsUpgradedUnderLoadAndCanBeGoneBackTo` | There is no rolling upgrade and no way back. Three tests replace it, with the same writers and the same check of every key: an interrupted upgrade from the real programs of b4d63ebe, one from those of 505ead59, and b4d63ebe replaced one node at a time by mistake. Each also demands that the old members refuse the store and change nothing | a tester who wrote none of it: right, since the way back is gone. As strict about loss, and stricter about refusal. Real programs of b4d63ebe that were killed under load, with copies and uploads in parts, lost nothing either |
+| `TestABackupOfTheLastReleaseOpensAndCanBeBroughtUpToDate` | It runs for both releases, and also demands that the old program refuses a new backup without harming it | a tester who wrote none of it: stricter. The old program does leave its epoch record in that backup, which then opens only with `--old-catalog-stopped`. No object is harmed |
+| `TestTwoBuildsThatJudgeDifferentlyShareAStoreUnderLoad` | No level waits an hour, or for the collector, so those two assertions went with that code. The later build raises its level at a PUT. Both builds still share a store under load, and the lower one must still exit or answer 503 | a tester who wrote none of it: right. The two assertions tested code that is gone, and the rest are the same |
+| `TestTablesThatAreAheadOfANamelessLogAreSavedAtOnce`, `TestAGatewayThatIsUpgradedFirstSavesWhatTheLastOldLeaderLeaves`, `TestNamelessEntriesAreFoundBehindNamedOnes` | Removed with the code: this build never meets the tables of a running 505ead59. The upgrade's step sends such a store through b4d63ebe | a tester who wrote none of it: right for this build. Nothing replaces them, so only b4d63ebe's own tests hold the step that saves such a write |
+| `TestARecountKeepsACopyThatTheLogLacksFromLosingItsBytes`, `TestARecountFindsNothingLackingWhileWritesAreUnsettled`, `TestACopyThatIsNotCountedYetOutlivesItsSource` | The rebuild now counts, before it serves and with no intent open. `TestARebuildCountsTheWritesThatOnlyACheckpointHas` has the first one's assertions, and an interruption in place of a second leader. `TestARebuildSparesTheBytesOfCopiesThatWereNotCountedWhenTheirSourcesWent` has the third's | a tester who wrote none of it: as strict. The first and third demands are kept, with more copies. The second cannot arise, since a rebuild ends all intents before it counts |
+| `TestARebuildLeavesOtherCancellationsOfANamelessLogAlone` | One case leaves wrong totals, which a rebuild now mends and reports. Its log now has that recount already, so the assertions are the same | a tester who wrote none of it: as strict: the assertions are the same, and the test above holds the recount |
+| `TestABackupOfANamelessLogHasTheKeysOfCancelledWritesInDoubt` | Removed with the code. A backup needs members of format 8, whose rebuild has already put those keys in doubt, in the log | a tester who wrote none of it: right, as long as `backup` refuses members of an earlier format |
+| `TestTheEarlierReleaseIsToldOfACopiedPartWhoseAnswerIsLost`, and one assertion of `TestALinkedUploadIsSharedWithGatewaysOfTheEarlierRelease` | Removed: no gateway of 505ead59 reads those notes any more, so they are not written. The other assertions, of notes that it has left, stay under a new name | a tester who wrote none of it: right. The notes that such a gateway left are still read, and still tested |
+| `TestNothingOfALaterLevelIsAppliedReadOrRaisedTo` | No command raises the level, so that assertion went. A new test demands the level in a leader's first entry | a tester who wrote none of it: right: that command is gone, and the other assertions are the same |
+| `TestTheStoredFormatIsUnchanged`, `TestTheHeadKeepsProgramsOfDifferentFormatsApart`, the refusal in `upgrade_test.go` | They pin format 8. The bytes of format 7 are kept, and `TestTheRecordsOfFormatSevenAreStillRead` reads each record | a tester who wrote none of it: stricter, since both formats are now pinned |
+| `mayfly check`, two of its runs in `promises_test.go` and one in the soak | `--first-hour` went with the state that it tested. The checker no longer raises the level, or checks that it stayed raised | a tester who wrote none of it: as strict. Seeds, loads and limits are the same, and every run now has the level that real stores have |
 
 ## A node's own lateness
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | awaits an independent check |
-| `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate`, `TestACrowdOutlastsABucketThatIsLateAndThrottles` | They were allowed or expected to fail, and must now pass | awaits an independent check |
+| `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | a tester who wrote none of it: stricter. It waits 3.5 s as before, and no longer makes a first request for the bucket to have answered |
+| `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate`, `TestACrowdOutlastsABucketThatIsLateAndThrottles` | They were allowed or expected to fail, and must now pass | a tester who wrote none of it: stricter |
 | `TestALongReadLooksFurtherAheadIntoTheBucket` | It counts the stripes that were asked for, where it divided the requests by the columns. The bounds are the same | awaits an independent check |
 | the pool's transcripts `shares` and `window` | Three counts of hits changed. A scan that comes round again now finds 36 and 37 of its stripes, where it found none. A new hot set finds 2 at its second reading, where it found 4, and still all at its third | awaits an independent check |
 | the three tests of `stalled_test.go` | Unchanged, but their readers no longer join the line for turns. `TestStalledSegmentsWhoseReadersFillTheMemoryHoldUpNoReadOfOthers` now covers that | awaits an independent check |
-| `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | awaits an independent check |
+| `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | a tester who wrote none of it: stricter |
 
 ## Nothing is erased that a command did not make
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestAConfigFileIsReadWholeOrRefused` | It demanded that `{"zone": null}` be accepted, which was [the bug](bugs/null-in-a-config-file.md). It now demands a refusal that names the setting and its line | awaits an independent check |
-| `TestAnExportWritesItsPrefixAndThenOnlyWhatHasChanged` | Its second export replaces a file that was edited, so it now passes `--overwrite`. Its assertions are the same. A new test demands that the file stay without the flag | awaits an independent check |
-| the tests of leases in `internal/metadata/gc` | Their gateways had names like `FIRST`, which now count as foreign keys. They have real, random ones. Their assertions are the same | awaits an independent check |
-| `pipeForDisk` in `internal/metadata/member` | The probe has moved under `etcd/`, so the pipe is put there. The two tests that use it are the same | awaits an independent check |
+| `TestAConfigFileIsReadWholeOrRefused` | It demanded that `{"zone": null}` be accepted, which was [the bug](bugs/null-in-a-config-file.md). It now demands a refusal that names the setting and its line | a tester who wrote none of it: right: the old test demanded the bug |
+| `TestAnExportWritesItsPrefixAndThenOnlyWhatHasChanged` | Its second export replaces a file that was edited, so it now passes `--overwrite`. Its assertions are the same. A new test demands that the file stay without the flag | a tester who wrote none of it: right, and stricter with the new test |
+| the tests of leases in `internal/metadata/gc` | Their gateways had names like `FIRST`, which now count as foreign keys. They have real, random ones. Their assertions are the same | a tester who wrote none of it: as strict |
+| `pipeForDisk` in `internal/metadata/member` | The probe has moved under `etcd/`, so the pipe is put there. The two tests that use it are the same | a tester who wrote none of it: as strict |
 
 ## A majority of witnesses
 
@@ -2258,16 +2258,16 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` | It was expected to fail, and now passes. It demands that each of the two looks refuses, where one would have done | awaiting an independent check |
-| the other tests on the rig of `identity/confirm_test.go` | The rig has two followers. A missing segment gives `witness.ErrMissing`, where it gave `identity.ErrUnseen` | awaiting an independent check |
-| `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` | It was expected to fail, and made its leader direct by a field, which no code can make safe. It has moved to `identity`, starts its node from the flag, and moves its address from the lab's server to a copy on another. A copy on a second lab server would still pass for S3 | awaiting an independent check |
-| `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` | The members use the proxy too, since a new test shares the rig. The demand is the same | awaiting an independent check |
-| `TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds` | One member is cut off, and another has lost the bucket for 6 s. Witnessed writes may now stop for that time, by the decision, and they stalled for 6.1 to 7.4 s. They get those 6 s on top of the 3, and those of the first 2 s may be refused. Direct writes keep the old limits, at all seven rates where they had three | awaiting an independent check |
-| the simulation's world | Gateways no longer look for their own segments: the three members run the product's witnesses, and their calls meet the faults too. So a seed gives another history than before. The seeds and limits are the same | awaiting an independent check |
-| `TestUploadSeeds` | It keeps the earlier world, in which a gateway looks for its own segments, and so its workload and guard. With the members' looks only 0.63 to 0.76 parts succeeded for each that failed, depending on the rate of faults for those calls, where the guard wants 0.75 and the earlier world gives 0.79. Most of the difference is parts that find no leader to ask for 8 s. `TestWitnessedUploadSeeds` is new, and makes the same checks with the members' looks at the full rates | awaiting an independent check |
-| `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` | Removed. It was expected to fail, and demanded what is now [a limit](bugs/restore-under-running-members.md) | awaiting an independent check |
-| `TestClients/htslib-refused` | Its two expected failures are now plain demands that the clients behave as the guide warns. It also runs `bcftools view` on `/dev/full` | awaiting an independent check |
-| `TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog` | It was expected to fail, and demanded an answer that would lose the write of another history with the same log. `TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged` plays both, and demands the doubt | awaiting an independent check |
+| `TestAGatewayAndALeaderThatAreBothLedToACopyAcknowledgeNoWrite` | It was expected to fail, and now passes. It demands that each of the two looks refuses, where one would have done | a tester who wrote none of it: stricter. Real programs behind a proxy acknowledged nothing in that state either |
+| the other tests on the rig of `identity/confirm_test.go` | The rig has two followers. A missing segment gives `witness.ErrMissing`, where it gave `identity.ErrUnseen` | a tester who wrote none of it: as strict |
+| `TestADirectLeaderThatIsLedToACopyAcknowledgesNothing` | It was expected to fail, and made its leader direct by a field, which no code can make safe. It has moved to `identity`, starts its node from the flag, and moves its address from the lab's server to a copy on another. A copy on a second lab server would still pass for S3 | a tester who wrote none of it: right. The old test could never pass, and the case that is left needs two of the lab's servers |
+| `TestAGatewayThatIsLedAstrayAcknowledgesNoWrite` | The members use the proxy too, since a new test shares the rig. The demand is the same | a tester who wrote none of it: as strict |
+| `TestAWinnerWithASecondFaultStallsNobodyForThreeSeconds` | One member is cut off, and another has lost the bucket for 6 s. Witnessed writes may now stop for that time, by the decision, and they stalled for 6.1 to 7.4 s. They get those 6 s on top of the 3, and those of the first 2 s may be refused. Direct writes keep the old limits, at all seven rates where they had three | a tester who wrote none of it: **looser for witnessed writes**, and right, since that is the very cost that the decision accepts. It bounds the number of refusals, and not their time. Stricter for direct writes |
+| the simulation's world | Gateways no longer look for their own segments: the three members run the product's witnesses, and their calls meet the faults too. So a seed gives another history than before. The seeds and limits are the same | a tester who wrote none of it: stricter: more of the product runs, under more faults |
+| `TestUploadSeeds` | It keeps the earlier world, in which a gateway looks for its own segments, and so its workload and guard. With the members' looks only 0.63 to 0.76 parts succeeded for each that failed, depending on the rate of faults for those calls, where the guard wants 0.75 and the earlier world gives 0.79. Most of the difference is parts that find no leader to ask for 8 s. `TestWitnessedUploadSeeds` is new, and makes the same checks with the members' looks at the full rates | a tester who wrote none of it: accepted, since the old test is unchanged and the new one only adds. But the guard that failed now measures a world that the product no longer has, and the new test asks only for one success |
+| `TestAGapBehindTheLastEntryFoundStopsWritesAtOnce` | Removed. It was expected to fail, and demanded what is now [a limit](bugs/restore-under-running-members.md) | a tester who wrote none of it: right. It could not fail, and the test beside it still demands that no such write is lost in silence |
+| `TestClients/htslib-refused` | Its two expected failures are now plain demands that the clients behave as the guide warns. It also runs `bcftools view` on `/dev/full` | a tester who wrote none of it: right: it can now fail, if the guide's warning becomes untrue |
+| `TestACopyThatLostItsSourceLeavesItsTargetOutOfDoubtInANamelessLog` | It was expected to fail, and demanded an answer that would lose the write of another history with the same log. `TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged` plays both, and demands the doubt | a tester who wrote none of it: right. It shows by the logs' hashes that no rebuild can tell the histories apart |
 
 ## One rule for dates
 
@@ -2275,20 +2275,20 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `linked-copy-tells-an-early-date`, a tester's reproduction | It demands that a linked copy tell its object's date, and that `If-Unmodified-Since` with that date get 200. The first still holds (`TestASlowLinkedCopyTellsItsObjectsDate`). The second now gets 501, so the reproduction fails at its control | awaiting an independent check |
-| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It was expected to fail, and now must pass | awaiting an independent check |
-| `TestAGatewayThatStartsInALeapDatesNothingByIt` | It was expected to fail. Such a gateway dates as the bucket does, so `…DatesByItOnlyWhileItLasts` and `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` replace it | awaiting an independent check |
-| `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` | It was expected to fail, by breaking what a prefix now declares. `TestAnImmutablePrefixCoversTags` replaces it. The tests of the renewal are unchanged | awaiting an independent check |
-| `TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore`, `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` | They were expected to fail. `…IsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` and `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` demand that no condition pass on the shared date | awaiting an independent check |
-| `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | They demanded 412 for a shared date, and then its move. They now demand 501 for as long as the version lasts, and that a version with a second of its own passes. The first two are merged as `TestAConditionByDateTakesNoLaterVersion` | awaiting an independent check |
-| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | It demanded that dates never go back. It now demands the writer's date exactly, and tries three conditions with each earlier date, where it tried one. Its check of the next second is left to `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | awaiting an independent check |
-| `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething` | Their upload now begins just before its Complete, so that it has the date that the test is about. Their demands are unchanged | awaiting an independent check |
-| `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas`, `TestALinkedListingTellsNoDateThatALaterVersionHas`, `TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas`, `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` | Removed, since they demanded the waits. `TestNoLinkedRequestWaitsForADate` and `TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix` are new | awaiting an independent check |
-| `TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded` | Nothing is sealed. `TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept` demands that memory get no byte for 2 s | awaiting an independent check |
-| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt`, `TestTheDateOfALinkedCopyIsNotThatOfALaterVersion` | A copy is told its date at once, and a condition on that gets 501 in place of 412. They are now `TestAWrittenVersionIsToldItsDateAtOnce` and `…PassesForNoLaterVersion` | awaiting an independent check |
-| `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart`, `TestALinkedDeleteWhoseSizeOrDateDiffersGets412`, `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | A linked object's own date gets 501 where it passed, and a time an hour ahead gets the object where it got 304 | awaiting an independent check |
-| `TestAReaderSeesAllThatTheWriterWasTold`, `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, the migration's comparison, the pinned bytes | They know the new fields. The migration must turn each old mark into a `Rival` | awaiting an independent check |
-| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | awaiting an independent check |
-| The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | awaiting an independent check |
-| The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | awaiting an independent check |
-| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | awaiting an independent check |
+| `linked-copy-tells-an-early-date`, a tester's reproduction | It demands that a linked copy tell its object's date, and that `If-Unmodified-Since` with that date get 200. The first still holds (`TestASlowLinkedCopyTellsItsObjectsDate`). The second now gets 501, so the reproduction fails at its control | a tester who wrote none of it: right by the rule. On real programs no date passed as a condition on a link |
+| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It was expected to fail, and now must pass | a tester who wrote none of it: stricter |
+| `TestAGatewayThatStartsInALeapDatesNothingByIt` | It was expected to fail. Such a gateway dates as the bucket does, so `…DatesByItOnlyWhileItLasts` and `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` replace it | a tester who wrote none of it: right by the rule. On real programs, with leaps of 120 and 300 s and gateways that started in them, no earlier version's date passed |
+| `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` | It was expected to fail, by breaking what a prefix now declares. `TestAnImmutablePrefixCoversTags` replaces it. The tests of the renewal are unchanged | a tester who wrote none of it: right by the declaration. The new test shows only that Mayfly itself changes no tag there, so the bound of two minutes rests on the renewal's tests |
+| `TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore`, `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` | They were expected to fail. `…IsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` and `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` demand that no condition pass on the shared date | a tester who wrote none of it: right, and they can now fail |
+| `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | They demanded 412 for a shared date, and then its move. They now demand 501 for as long as the version lasts, and that a version with a second of its own passes. The first two are merged as `TestAConditionByDateTakesNoLaterVersion` | a tester who wrote none of it: as strict about safety. That the holder of a shared date can go on is given up by the rule, and the test shows that an ETag does |
+| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | It demanded that dates never go back. It now demands the writer's date exactly, and tries three conditions with each earlier date, where it tried one. Its check of the next second is left to `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | a tester who wrote none of it: stricter about conditions, and right to drop the order of dates |
+| `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething` | Their upload now begins just before its Complete, so that it has the date that the test is about. Their demands are unchanged | a tester who wrote none of it: as strict. `TestAnUploadInPartsIsDatedByItsStart` holds the upload that began earlier |
+| `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas`, `TestALinkedListingTellsNoDateThatALaterVersionHas`, `TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas`, `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` | Removed, since they demanded the waits. `TestNoLinkedRequestWaitsForADate` and `TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix` are new | a tester who wrote none of it: right. The waits kept a date from passing for another version, and the new table demands that directly |
+| `TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded` | Nothing is sealed. `TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept` demands that memory get no byte for 2 s | a tester who wrote none of it: stricter about memory, which waited 1.2 s and now 2 |
+| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt`, `TestTheDateOfALinkedCopyIsNotThatOfALaterVersion` | A copy is told its date at once, and a condition on that gets 501 in place of 412. They are now `TestAWrittenVersionIsToldItsDateAtOnce` and `…PassesForNoLaterVersion` | a tester who wrote none of it: as strict: the date still passes for no later version |
+| `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart`, `TestALinkedDeleteWhoseSizeOrDateDiffersGets412`, `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | A linked object's own date gets 501 where it passed, and a time an hour ahead gets the object where it got 304 | a tester who wrote none of it: right, and stricter. The first now really replaces the object within its second |
+| `TestAReaderSeesAllThatTheWriterWasTold`, `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, the migration's comparison, the pinned bytes | They know the new fields. The migration must turn each old mark into a `Rival` | a tester who wrote none of it: as strict |
+| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | a tester who wrote none of it: a limit was raised, but only by the fields that the rule needs. Accepted |
+| The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | a tester who wrote none of it: right, since the old rule is no promise any more. The checker's minute would miss a date that is moved by a second, which the catalog's test of the exact date catches |
+| The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | a tester who wrote none of it: as strict, since any 412 to such a condition was accepted before |
+| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | a tester who wrote none of it: right, by reading. Each still breaks a promise that is in force |
