@@ -6,6 +6,10 @@
 
 **Cause.** The entries of that time are in the copy only, and later ones show that they were applied. The leading gateway repairs that gap with a checkpoint in about 10 s, but only while the catalog lives.
 
+**Writes can be acknowledged beyond that gap**, which a later tester showed at d7ef99ed. A proxy sent the leader's two PUTs of one entry to the copy, and a gateway's GET of it too. That entry's write got 503, since no follower found it.
+But only the gateway searches for gaps, and it had found the entry, so the next two writes got 200. All nodes were then killed, and the rebuild waited. After a salvage both keys were in doubt, and were not lost in silence.
+With the two nodes' requests dealt at random between the bucket and the copy, that happened in one run of four. It did not when both were led there wholly, and back.
+
 **What was weighed.** Nothing was built.
 
 - The rebuild could go on without those entries, since their writes got 503. But the bucket holds just what it would if acknowledged entries were lost. And readers may have seen those writes.
