@@ -3,6 +3,9 @@
 //
 // Two clients make one write each, and a reader reads after every step. No step is forced to happen,
 // so any node may die anywhere, and any request or answer may come late or never. A fault is a new
-// leader, or a new catalog beside which the old one runs on. Raft and the log are taken as correct.
+// leader, a new catalog that has the members' notes, or one without them beside which the old one runs on.
+// The bucket may also lose one segment. Raft and the log are taken as correct. Judges have no names here,
+// so two can make the very same entry.
+//
 // Each run has one goroutine, so the race detector would only slow it, and builds none of it.
 package intentmodel

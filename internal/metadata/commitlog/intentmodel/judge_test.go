@@ -141,6 +141,25 @@ type effect struct {
 	needs           int8 // the blob that must be in the bucket
 }
 
+// claim is where the word must be kept that a write's bytes were stored, before the write takes effect.
+type claim int
+
+const (
+	nowhere claim = iota
+	inNotes
+	inLog
+)
+
+func (m *model) claimOf(e effect) claim {
+	switch {
+	case e.visible[key] == 0, m.bug == noClaim: // a part
+		return nowhere
+	case m.witnessed, e.dropped != none && m.bug != overwriteInOneTrip:
+		return inLog
+	}
+	return inNotes
+}
+
 func (m *model) plan(r records, sender int) (e effect, accepted bool) {
 	o, before := m.ops[clientOf(sender)], r.visible()
 	after := before
@@ -239,7 +258,7 @@ func (d *draft) stage(s *state, l *leader, sender int) int8 {
 	o := d.ops[clientOf(sender)]
 	e, accepted := d.plan(d.records, sender)
 	ended := d.records[receipt+clientOf(sender)] != 0 || sender == 0 && d.records[recalled] == 1
-	if !accepted || ended || len(d.inTheWay(o)) > 0 || d.overtaken(s, sender) {
+	if !accepted || ended || l.voided[sender] && d.bug != voidForgotten || len(d.inTheWay(o)) > 0 || d.overtaken(s, sender) {
 		return again
 	}
 	d.set(intent+sender, open)

@@ -17,29 +17,37 @@ type model struct {
 	faults    int
 	absent    bool // the key holds nothing at the start
 	repeats   bool // A's agent may send its write to a second gateway
-	witnessed bool // writers log claims, and the bucket may lose the segment mayLose
-	mayLose   int8
+	witnessed bool // the bucket is not S3, so every version's claim is logged
+	mayLose   int8 // the segment that the bucket may lose
+	backsUp   bool
 	bug       bug
 }
 
 func (m model) String() string {
-	return fmt.Sprintf("%s and %s, absent %t, repeats %t, witnessed %t", m.ops[0].name, m.ops[1].name, m.absent, m.repeats, m.witnessed)
+	return fmt.Sprintf("%s and %s, absent %t, repeats %t, witnessed %t, may lose %d, backup %t",
+		m.ops[0].name, m.ops[1].name, m.absent, m.repeats, m.witnessed, m.mayLose, m.backsUp)
 }
 
 func TestStagedWritesKeepThePromises(t *testing.T) {
 	models := []model{
 		{ops: [2]op{put, putIf.unstaged()}, faults: 1},
+		{ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
 		{ops: [2]op{complete, putPart.unstaged()}, faults: 1},
-		{ops: [2]op{copyOver, deleteSource}, faults: 1, absent: true},
-		{ops: [2]op{put, deleteKey}, faults: 1, witnessed: true, mayLose: newBlob},
+		{ops: [2]op{complete, putPart.unstaged()}, faults: 1, absent: true},
+		{ops: [2]op{copyOver, deleteSource}, faults: 1, absent: true, mayLose: oldKey},
+		{ops: [2]op{put, deleteKey}, faults: 1, mayLose: newBlob},
+		{ops: [2]op{put, deleteKey}, faults: 1, absent: true, mayLose: newBlob},
+		{ops: [2]op{put, deleteKey}, faults: 1, absent: true, witnessed: true, mayLose: newBlob},
 		{ops: [2]op{complete, abort}, witnessed: true, mayLose: oldPart},
-		{ops: [2]op{put, deleteKey}, absent: true},
+		{ops: [2]op{complete, abort}, faults: 1, absent: true, mayLose: oldPart},
+		{ops: [2]op{put, deleteKey}, faults: 1, absent: true, backsUp: true},
 		{ops: [2]op{put, deleteKey}, repeats: true},
+		{ops: [2]op{createKey, deleteKey}, repeats: true, absent: true},
 	}
 	stageable := []op{put, putIf, putPart, complete, copyOver}
 	for i, first := range stageable {
 		for _, second := range slices.Concat(stageable[i:], []op{put.unstaged(), putIf.unstaged(), deleteKey, deleteSource, abort, condemn}) {
-			models = append(models, model{ops: [2]op{first, second}})
+			models = append(models, model{ops: [2]op{first, second}}, model{ops: [2]op{first, second}, absent: true})
 		}
 	}
 	for _, m := range models {
@@ -58,41 +66,61 @@ func TestStagedWritesKeepThePromises(t *testing.T) {
 type bug string
 
 const (
-	earlyCount         bug = "a resolution counts shares and releases"
-	noSwap             bug = "a new leader judges without swapping the head"
-	noPlug             bug = "a rebuild does not plug a missing segment"
-	noVerdict          bug = "a rebuilt catalog cancels stale intents before its verdicts"
-	earlyReplace       bug = "an intent counts as a plain write that took effect"
-	noHandover         bug = "only the leader that made a resolution logs it"
-	noReceipt          bug = "a rebuild's verdict leaves no receipt"
-	unloggedVerdict    bug = "a rebuild serves without logging its verdicts"
-	recallOnlyAsks     bug = "a repeat does not stop the first try"
-	resolvesInherited  bug = "a leader resolves an intent that another has staged"
-	resolutionLate     bug = "an entry is published ahead of an earlier resolution"
-	idleCancelsNothing bug = "a command that changes nothing cancels nothing"
-	readsUnwatched     bug = "an intent outlives what it has only read"
-	sweepUnwatched     bug = "an intent outlives the condemning of its blob"
-	noClaim            bug = "a witnessed write is resolved without a claim"
+	earlyCount          bug = "a resolution counts shares and releases"
+	voidOnlyLogged      bug = "an entry cancels an intent before raft has that verdict"
+	voidKeepsHead       bug = "a void verdict leaves the head as it was"
+	resolutionKeepsHead bug = "a resolution leaves the head as it was"
+	voidForgotten       bug = "a new leader stages a write that raft has as void"
+	noPlug              bug = "a rebuild does not plug a missing segment"
+	noVerdict           bug = "a rebuilt catalog cancels stale intents before its verdicts"
+	earlyReplace        bug = "an intent counts as a plain write that took effect"
+	noHandover          bug = "only the leader that made a resolution logs it"
+	noReceipt           bug = "a rebuild's verdict leaves no receipt"
+	unloggedVerdict     bug = "a rebuild serves without logging its verdicts"
+	recallOnlyAsks      bug = "a repeat does not stop the first try"
+	resolvesInherited   bug = "a leader resolves an intent that another has staged"
+	resolutionLate      bug = "an entry is published ahead of an earlier resolution"
+	idleCancelsNothing  bug = "a command that changes nothing cancels nothing"
+	readsUnwatched      bug = "an intent outlives what it has only read"
+	sweepUnwatched      bug = "an intent outlives the condemning of its blob"
+	noClaim             bug = "a version is resolved without a claim"
+	overwriteInOneTrip  bug = "an overwrite's claim is only noted"
+	noNote              bug = "a new key is resolved before its claim is noted"
+	notesUnread         bug = "a rebuild ignores the claims in the notes"
+	nothingConceded     bug = "no write is ever lost with its segment, the catalog and the notes"
+	noLook              bug = "a Complete is resolved although its look has failed"
+	backupDecides       bug = "a backup holds each intent whose bytes are there"
+	backupIgnores       bug = "a backup leaves out the intents"
 )
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, m := range []model{
-		{bug: earlyCount, ops: [2]op{put, deleteSource}},
-		{bug: noSwap, ops: [2]op{put, deleteKey}, faults: 1},
-		{bug: noPlug, ops: [2]op{put, deleteKey}, faults: 1},
+		{bug: earlyCount, ops: [2]op{putIf, deleteSource}},
+		{bug: voidOnlyLogged, ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
+		{bug: voidKeepsHead, ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
+		{bug: resolutionKeepsHead, ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
+		{bug: voidForgotten, ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
+		{bug: noPlug, ops: [2]op{put, deleteKey}, faults: 1, absent: true},
 		{bug: noVerdict, ops: [2]op{put, deleteKey}, faults: 1},
 		{bug: earlyReplace, ops: [2]op{put, deleteKey}, repeats: true},
-		{bug: noHandover, ops: [2]op{put, deleteKey}, faults: 2},
+		{bug: noHandover, ops: [2]op{put, deleteKey}, faults: 2, absent: true},
 		{bug: noReceipt, ops: [2]op{putIf, deleteKey}, faults: 1},
 		{bug: recallOnlyAsks, ops: [2]op{createKey, deleteKey}, repeats: true},
 		{bug: unloggedVerdict, ops: [2]op{put, putIf.unstaged()}, faults: 1},
-		{bug: resolvesInherited, ops: [2]op{put, putIf.unstaged()}, faults: 1},
+		{bug: resolvesInherited, ops: [2]op{put, createKey.unstaged()}, faults: 1, absent: true},
 		{bug: resolutionLate, ops: [2]op{put, deleteKey}},
 		{bug: idleCancelsNothing, ops: [2]op{put, deleteKey}, absent: true},
 		{bug: readsUnwatched, ops: [2]op{copyOver, deleteSource}, absent: true},
 		{bug: readsUnwatched, ops: [2]op{complete, putPart.unstaged()}},
 		{bug: sweepUnwatched, ops: [2]op{putPart, condemn}},
-		{bug: noClaim, ops: [2]op{put, abort}, faults: 1, witnessed: true, mayLose: newBlob},
+		{bug: noClaim, ops: [2]op{put, abort}, faults: 1, absent: true, witnessed: true, mayLose: newBlob},
+		{bug: overwriteInOneTrip, ops: [2]op{put, abort}, faults: 1, mayLose: newBlob},
+		{bug: noNote, ops: [2]op{put, abort}, faults: 1, absent: true, mayLose: newBlob},
+		{bug: notesUnread, ops: [2]op{put, abort}, faults: 1, absent: true, mayLose: newBlob},
+		{bug: nothingConceded, ops: [2]op{put, abort}, faults: 1, absent: true, mayLose: newBlob},
+		{bug: noLook, ops: [2]op{complete, deleteSource}, absent: true, mayLose: oldPart},
+		{bug: backupDecides, ops: [2]op{put, abort}, absent: true, backsUp: true},
+		{bug: backupIgnores, ops: [2]op{put, abort}, absent: true, backsUp: true},
 	} {
 		t.Run(string(m.bug), func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +153,17 @@ func (m *model) observe(s *state, start visible) string {
 	for _, blob := range seen[:upload] {
 		if s.catalogs[0].ready && blob != none && s.segments[blob] != stored && s.segments[blob] != lost {
 			return "a reader finds a record without its bytes"
+		}
+	}
+	for c, client := range s.clients {
+		now := &s.catalogs[0]
+		switch {
+		case client.told == done && s.senders[c].lostBefore:
+			return "a write is acknowledged whose bytes were lost before it began"
+		case s.backedUp[c] == lacksAcknowledged:
+			return "a backup lacks a write that was acknowledged before it"
+		case s.backedUp[c] == done+1 && s.logged.records[receipt+c] != done && s.logged.records[intent+c] == 0 && now.ready:
+			return "a backup has a write that the log has cancelled"
 		}
 	}
 	if s.orders == 0 {
@@ -197,7 +236,7 @@ func (m *model) check() (states int, trace string) {
 		var taken path
 		// A step changes its state after this has returned, so each call files the step before.
 		step := func(what string, who int) *state {
-			if taken.what != "" {
+			if taken.what != "" && !scratch.conceded {
 				m.hurry(&scratch)
 				wrong := m.observe(&scratch, start.visible())
 				if hash := maphash.Comparable(seed, scratch); !seen[hash] {

@@ -2,6 +2,8 @@
 
 package intentmodel
 
+import "slices"
+
 // This file lists the steps that each node can take.
 
 // What has become of a blob's segment.
@@ -24,6 +26,11 @@ type state struct {
 	leaders  [mostFaults + 1]leader
 	faults   int8
 	orders   uint8 // bit set of the orders that fit all that was seen; see observe
+
+	noted     [senders]bool // the claims that the members' disks hold
+	notesLost bool
+	conceded  bool    // a rebuild has met the one case that the protocol gives up
+	backedUp  [2]int8 // for each client, 1 more than the receipt that a backup holds, once one was made
 }
 
 type client struct {
@@ -34,6 +41,7 @@ type client struct {
 type sender struct {
 	try, began, wanted int8
 	sawBytes           bool
+	lostBefore         bool // the bucket had lost the bytes that it names when it began
 }
 
 // view is the records, with the effects that their intents keep.
@@ -45,7 +53,9 @@ type view struct {
 type entry struct {
 	changes
 	effects [senders]effect
-	by      int8
+	by      uint8         // bit set of the leaders that take it for their own
+	voids   [senders]bool // the intents that it cancels
+	held    bool          // until raft has those verdicts
 }
 
 func (v *view) append(e entry) {
@@ -78,8 +88,9 @@ func (q *queue) pop() entry {
 type catalog struct {
 	view
 	head        int8
-	ready       bool  // its rebuild has ended
-	unpublished queue // entries in the bucket
+	ready       bool          // its rebuild has ended
+	unpublished queue         // entries in the bucket
+	voided      [senders]bool // raft's verdicts, for as long as an entry may yet log them
 }
 
 type leader struct {
@@ -89,8 +100,9 @@ type leader struct {
 	deposed    bool // another has changed the head, so it can publish nothing
 	outbid     bool // another has taken its next number, so its entries are void
 	staged     [senders]bool
-	resolution changes // on its way through raft
-	sent       queue   // entries on their way to the bucket
+	voided     [senders]bool // as its catalog had them when it began
+	resolution changes       // on its way through raft
+	sent       queue         // entries on their way to the bucket
 }
 
 // next takes the description of a step, and returns a copy of the state for the step to change.
@@ -108,6 +120,7 @@ func (m *model) senderSteps(s *state, i int, next next) {
 			t := next("sender %d begins", i)
 			t.clients[clientOf(i)].begun = true
 			t.senders[i] = sender{try: 1, began: now.head, wanted: now.head, sawBytes: !o.stages}
+			t.senders[i].lostBefore = o.stages && !o.bringsBytes && s.segments[m.mayLose] == lost
 			if o.bringsBytes && o.stages {
 				t.segments[newBlob+i] = sent
 			} else if o.bringsBytes {
@@ -144,9 +157,12 @@ func (m *model) seal(s *state, i int, fill func(*draft)) {
 	l := &s.leaders[i]
 	d := &draft{model: m, records: l.records}
 	d.settle(l)
+	before := d.records
 	fill(d)
-	e := entry{changes: d.entry, by: int8(i)}
+	e := entry{changes: d.entry, by: 1 << i}
 	for sender := range senders {
+		e.voids[sender] = before[intent+sender] != 0 && d.records[intent+sender] == 0
+		e.held = e.held || e.voids[sender] && m.bug != voidOnlyLogged
 		if e.changes[intent+sender] == open+1 {
 			e.effects[sender] = l.effects[sender]
 		}
@@ -161,10 +177,15 @@ func (m *model) judgeSteps(s *state, i int, next next) {
 	room := !l.outbid && l.sent.length+published.unpublished.length < 2
 	for who, from := range s.senders {
 		state := l.records[intent+who]
-		ripe := state == claimed || state == open && (!m.witnessed || m.bug == noClaim)
+		claim := m.claimOf(l.effects[who])
+		ripe := state == claimed || state == open && claim != inLog
 		own := l.staged[who] || m.bug == resolvesInherited
-		if ripe && own && from.sawBytes && published.records[intent+who] == state && !l.deposed && l.resolution == (changes{}) {
-			l := &next("leader %d takes a resolution", i).leaders[i]
+		if ripe && own && (from.sawBytes || m.bug == noLook && from.lostBefore) && published.records[intent+who] == state && !l.deposed && l.resolution == (changes{}) {
+			t := next("leader %d takes a resolution", i)
+			if state == open && claim == inNotes && l.catalog == 0 && m.bug != noNote {
+				t.noted[who] = true
+			}
+			l := &t.leaders[i]
 			d := draft{model: m, records: l.records}
 			d.set(intent+who, resolved)
 			d.show(l.effects[who])
@@ -189,7 +210,7 @@ func (m *model) judgeSteps(s *state, i int, next next) {
 				}
 			})
 		}
-		if state == open && m.witnessed && from.sawBytes {
+		if state == open && claim == inLog && from.sawBytes {
 			m.seal(next("a leader logs sender %d's claim", who), i, func(d *draft) { d.set(intent+who, claimed) })
 		}
 		if state == open || state == claimed {
@@ -202,10 +223,8 @@ func (m *model) judgeSteps(s *state, i int, next next) {
 
 // lead has a leader start from what the current catalog holds.
 func (m *model) lead(s *state, i int) {
-	s.leaders[i] = leader{view: s.catalogs[0].view, live: true, outbid: s.catalogs[0].unpublished.length > 0}
-	if m.bug != noSwap {
-		s.swapHead(i)
-	}
+	c := &s.catalogs[0]
+	s.leaders[i] = leader{view: c.view, voided: c.voided, live: true, outbid: c.unpublished.length > 0}
 }
 
 func (s *state) swapHead(by int) {
@@ -217,32 +236,60 @@ func (s *state) swapHead(by int) {
 	}
 }
 
-func (s *state) takeNumber(by int) {
+// takeNumber is told which leaders have won the log's next number.
+func (s *state) takeNumber(by uint8) {
 	for i := range s.leaders {
-		if l := &s.leaders[i]; i != by && l.live {
+		if l := &s.leaders[i]; by&(1<<i) != 0 {
+			l.sent.pop()
+		} else if l.live {
 			l.outbid = true
 			l.sent = queue{}
 		}
 	}
 }
 
+func (s *state) land(e entry, catalog int8) {
+	s.takeNumber(e.by)
+	s.logged.append(e)
+	s.catalogs[0].unpublished.push(e)
+	if catalog == 1 && !s.catalogs[0].ready { // see history/takeover.go
+		s.catalogs[1].unpublished.push(e)
+	}
+}
+
 func (m *model) logSteps(s *state, i int, next next) {
 	l := &s.leaders[i]
-	if l.sent.length > 0 && s.catalogs[0].unpublished.length < 2 {
-		t := next("an entry of leader %d lands", i)
-		e := t.leaders[i].sent.pop()
-		t.logged.append(e)
-		t.catalogs[0].unpublished.push(e)
-		if l.catalog == 1 && !s.catalogs[0].ready { // see history/takeover.go
-			t.catalogs[1].unpublished.push(e)
+	if e := l.sent.entries[0]; l.sent.length > 0 && !e.held && s.catalogs[0].unpublished.length < 2 {
+		next("an entry of leader %d lands", i).land(e, l.catalog)
+		for k, other := range s.leaders[:i] {
+			twin := other.sent.entries[0]
+			if twin.by = e.by; twin == e && other.sent.length > 0 && other.catalog == l.catalog {
+				twin.by |= 1 << k
+				next("an entry of leader %d lands, and an earlier leader has made the very same", i).land(twin, l.catalog)
+			}
 		}
-		t.takeNumber(i)
 	}
 	if l.deposed {
 		return
 	}
+	for at, e := range l.sent.entries {
+		if e.held {
+			t := next("leader %d publishes that an intent is void", i)
+			t.leaders[i].sent.entries[at].held = false
+			for sender, void := range e.voids {
+				t.catalogs[l.catalog].voided[sender] = t.catalogs[l.catalog].voided[sender] || void
+			}
+			if m.bug != voidKeepsHead {
+				t.swapHead(i)
+			}
+			break
+		}
+	}
 	if l.resolution != (changes{}) {
 		t := next("leader %d publishes the resolution", i)
+		if m.bug != resolutionKeepsHead {
+			t.swapHead(i)
+		}
 		t.catalogs[l.catalog].apply(l.resolution)
 		t.leaders[i].resolution = changes{}
 		if m.bug != resolutionLate {
@@ -250,7 +297,7 @@ func (m *model) logSteps(s *state, i int, next next) {
 		}
 	}
 	waiting := s.catalogs[l.catalog].unpublished
-	if own := int(waiting.entries[0].by) == i; waiting.length > 0 && (own || l.catalog == 0) {
+	if own := waiting.entries[0].by&(1<<i) != 0; waiting.length > 0 && (own || l.catalog == 0) {
 		t := next("leader %d publishes an entry", i)
 		c := &t.catalogs[l.catalog]
 		c.append(c.unpublished.pop())
@@ -270,8 +317,8 @@ func (m *model) rebuildSteps(s *state, next next) {
 		c.append(c.unpublished.pop())
 	case c.effects != [senders]effect{} && m.bug != noVerdict && m.bug != unloggedVerdict:
 		t := next("rebuild %d logs its verdicts", int(s.faults))
-		e := entry{changes: m.verdicts(t), by: -1}
-		t.takeNumber(-1)
+		e := entry{changes: m.verdicts(t)}
+		t.takeNumber(0)
 		t.logged.append(e)
 		t.catalogs[0].append(e)
 	default:
@@ -280,6 +327,7 @@ func (m *model) rebuildSteps(s *state, next next) {
 			t.catalogs[0].append(entry{changes: m.verdicts(t)})
 		}
 		t.catalogs[0].ready = true
+		t.noted = [senders]bool{}
 		m.lead(t, int(s.faults))
 	}
 }
@@ -293,7 +341,7 @@ func (m *model) verdicts(s *state) changes {
 			continue
 		}
 		d.set(intent+sender, 0)
-		if state != open || *segment == stored {
+		if state != open || *segment == stored || s.noted[sender] && m.bug != notesUnread {
 			d.show(e)
 			d.count(e)
 			if m.bug != noReceipt {
@@ -301,6 +349,8 @@ func (m *model) verdicts(s *state) changes {
 			}
 		} else if *segment == sent && m.bug != noPlug {
 			*segment = plugged
+		} else if *segment == lost && s.notesLost && !m.witnessed && e.visible[key] != 0 && e.dropped == none {
+			s.conceded = m.bug != nothingConceded // the key had no version, and has none now
 		}
 	}
 	return d.entry
@@ -308,7 +358,7 @@ func (m *model) verdicts(s *state) changes {
 
 func (m *model) faultSteps(s *state, next next) {
 	for blob, segment := range s.segments {
-		if m.witnessed && segment == stored && blob == int(m.mayLose) {
+		if segment == stored && blob == int(m.mayLose) {
 			next("the bucket loses segment %d", blob).segments[blob] = lost
 		}
 	}
@@ -327,18 +377,53 @@ func (m *model) faultSteps(s *state, next next) {
 		checkpoint.append(e)
 	}
 	for _, from := range []view{s.logged, checkpoint} {
-		t := next("rebuild %d begins, and the old catalog runs on", fault)
-		t.faults++
-		t.catalogs = [2]catalog{{view: from, head: old.head}, old}
+		t := next("rebuild %d begins without the notes, and the old catalog runs on", fault)
+		t.rebuildFrom(from)
+		t.noted = [senders]bool{}
+		t.notesLost = m.mayLose != none
+		if m.mayLose == none { // or else the notes make no difference
+			continue
+		}
+		t = next("rebuild %d begins with the notes, and the old catalog has stopped", fault)
+		t.rebuildFrom(from)
 		for i := range t.leaders {
-			if l := &t.leaders[i]; l.live && l.catalog == 0 {
-				l.catalog = 1
-			} else {
-				*l = leader{}
-			}
+			t.leaders[i].deposed = t.leaders[i].live
+			t.leaders[i].resolution = changes{}
 		}
 	}
 }
+
+func (s *state) rebuildFrom(from view) {
+	s.faults++
+	s.catalogs = [2]catalog{{view: from, head: s.catalogs[0].head}, s.catalogs[0]}
+	for i := range s.leaders {
+		if l := &s.leaders[i]; l.live && l.catalog == 0 {
+			l.catalog = 1
+		} else {
+			*l = leader{}
+		}
+	}
+}
+
+// backupStep reads the log. It waits until that has a verdict on every intent.
+func (m *model) backupStep(s *state, next next) {
+	undecided := s.logged.effects != [senders]effect{}
+	if !m.backsUp || s.backedUp != [2]int8{} || undecided && m.bug != backupDecides && m.bug != backupIgnores {
+		return
+	}
+	t := next("backup %d is made", 0)
+	for client := range t.backedUp {
+		t.backedUp[client] = s.logged.records[receipt+client] + 1
+		if e := s.logged.effects[client]; m.bug == backupDecides && s.segments[e.needs] == stored {
+			t.backedUp[client] = done + 1
+		}
+		if s.clients[client].told == done && t.backedUp[client] != done+1 {
+			t.backedUp[client] = lacksAcknowledged
+		}
+	}
+}
+
+const lacksAcknowledged = -1
 
 func (m *model) steps(s *state, next next) {
 	for i := range s.senders {
@@ -353,6 +438,7 @@ func (m *model) steps(s *state, next next) {
 	if !s.catalogs[0].ready {
 		m.rebuildSteps(s, next)
 	}
+	m.backupStep(s, next)
 	m.faultSteps(s, next)
 }
 
@@ -377,7 +463,18 @@ func (m *model) hurry(s *state) {
 			s.leaders[i] = leader{}
 		}
 	}
-	if int(s.faults) == m.faults {
+	for c := range s.catalogs {
+		for sender := range senders {
+			s.catalogs[c].voided[sender] = s.catalogs[c].voided[sender] && s.mayYetCancel(c, sender)
+		}
+	}
+	if int(s.faults) == m.faults && !m.backsUp {
 		s.logged = view{}
 	}
+}
+
+// mayYetCancel reports whether an entry that cancels a sender's intent may yet be applied to a catalog.
+func (s *state) mayYetCancel(catalog, sender int) bool {
+	cancels := func(q queue) bool { return q.entries[0].voids[sender] || q.entries[1].voids[sender] }
+	return cancels(s.catalogs[catalog].unpublished) || slices.ContainsFunc(s.leaders[:], func(l leader) bool { return cancels(l.sent) })
 }
