@@ -18,7 +18,7 @@ Read these in order, and the rest when you need them.
 5. [Members keep the records in Pebble](catalog-on-pebble.md), because etcd filled at 18 million objects.
 6. [A checkpoint is Pebble's own files](checkpoints-of-tables.md), and serves before it has been downloaded.
 7. [A member never trusts its old disk](catalog-members.md).
-8. [A write's commit runs beside its bytes](staged-writes.md), so it waits for the bucket once. A version of over 4 KiB [needs a second trip](bugs/one-trip-trusts-the-bucket.md).
+8. [A write's commit runs beside its bytes](staged-writes.md), so [a new key](one-trip-for-new-keys.md) waits for the bucket once. An overwrite [needs a second trip](bugs/one-trip-trusts-the-bucket.md).
 9. [Only S3 itself needs no witness](direct-writes.md) that a write is in the right bucket. Elsewhere [a majority of the members must find it](majority-of-witnesses.md).
 10. [A write that was given up undoes no later one](abandoned-writes.md).
 11. [References go before bytes](garbage.md).
@@ -82,6 +82,7 @@ Read these in order, and the rest when you need them.
 | [majority-of-witnesses](majority-of-witnesses.md) | Why two members must find each write on a server other than S3, why no setting turns that off, and what it costs |
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
+| [one-trip-for-new-keys](one-trip-for-new-keys.md) | How does a new key get back to one trip, without the loss that ended it? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
 | [request-fees](request-fees.md) | Which requests make the bucket's bill, and which can go? |

@@ -2292,3 +2292,14 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | a tester who wrote none of it: right, since the old rule is no promise any more. The checker's minute would miss a date that is moved by a second, which the catalog's test of the exact date catches |
 | The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | a tester who wrote none of it: as strict, since any 412 to such a condition was accepted before |
 | The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | a tester who wrote none of it: right, by reading. Each still breaks a promise that is in force |
+
+## One trip for a new key
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket`, `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` | A direct write to a new key must take one trip, where it had to take two. New cases demand two for each kind of overwrite | awaiting an independent check |
+| `TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` | **Weaker in one case, by design.** The first PUT of a new key takes one trip, and cannot tell a copy that has the very last entry. An overwrite, an upload and a second new key must still be refused | awaiting an independent check |
+| the planted bug "leave the judge's name out of its entries", in the simulation and in `test/planted` | Raft's verdicts now stop that history too. So the bug is planted together with a mistake in those, and a new test demands that the verdicts suffice alone | awaiting an independent check |
+| the planted bugs "judge without changing the head" and the model's `noSwap` | That step is gone. In their place: a verdict that leaves the head alone, and an entry that is sent before its verdict | awaiting an independent check |
+| the model's list of runs | A direct overwrite now logs its claim, so the bugs that need an unclaimed intent start from an absent key, and every pair runs from both states | awaiting an independent check |
+| the simulation's way `unclaimed` | The leader no longer vouches for an overwrite, so the stand-in for the network sets that flag in the answer, and not in the offer | awaiting an independent check |

@@ -79,9 +79,13 @@ func (c *catalogCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	defer calls.Close()
 	direct := way.Qualify(c.Bucket, logger)
 	var m *member.Member
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: vetted, Direct: direct, Throttled: bucket.ThrottledLately, Logger: logger, Others: commitlog.RemoteOthers{
-		Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() },
-	}})
+	host := commitlog.NewHost(commitlog.HostConfig{
+		Bucket: vetted, Direct: direct, Throttled: bucket.ThrottledLately, Logger: logger,
+		Others: commitlog.RemoteOthers{Client: calls, LeaderAddress: func() (string, bool) { return m.OtherLeader() }},
+		NoteClaims: func(ctx context.Context, at catalog.Head, claims []catalog.CommandID) error {
+			return m.NoteClaims(ctx, at, claims)
+		},
+	})
 	m, err = member.New(member.Config{
 		Name: c.Name, Dir: c.Dir, Members: c.Members, Quota: int64(c.Quota), DiskLimit: int64(c.DiskLimit),
 		ClientAddress: clientAddress, SourceAddress: c.Network.SourceAddress,

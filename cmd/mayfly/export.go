@@ -59,6 +59,9 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	cfg := export.Config{
 		Progress: &export.Progress{}, AcceptPresumed: c.AcceptPresumed,
 		Report: func(key string, reason error) { logger.Error("left out", "key", key, "reason", reason) },
+		Missing: func(key string) {
+			logger.Warn("this key is absent, because its first write was unfinished and lacks bytes; it was acknowledged only if the bucket has lost those", "key", key)
+		},
 		Presumed: func(key string) {
 			logger.Warn("the bucket does not show whether this key's last write took effect, so its version is presumed", "key", key)
 		},

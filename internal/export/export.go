@@ -87,6 +87,8 @@ type Config struct {
 	// Presumed is told of each key whose version the bucket alone does not prove. If the store fell silent amid its write, it gets
 	// the version that a restart would give it. If the log of 505ead59 may have lost its write, it gets the one before.
 	Presumed func(key string)
+	// Missing is told of each key that is absent because its first write lacked bytes. See catalog/missing.go.
+	Missing func(key string)
 	// AcceptPresumed spares ErrPresumed.
 	AcceptPresumed bool
 }

@@ -37,6 +37,7 @@ type rig struct {
 	knownDead bool
 	overwrite bool
 	wantedEnd error
+	missing   func(key string)
 	*storetest.Rig
 	t   *testing.T
 	ref object.BucketRef
@@ -50,8 +51,10 @@ func newRig(t *testing.T) rig {
 	return startRig(t)
 }
 
-func startRig(t *testing.T) rig {
-	r := rig{Rig: storetest.New(t), t: t, dir: filepath.Join(t.TempDir(), "out")}
+func startRig(t *testing.T) rig { return startRigIn(t, false) }
+
+func startRigIn(t *testing.T, direct bool) rig {
+	r := rig{Rig: storetest.NewIn(t, direct), t: t, dir: filepath.Join(t.TempDir(), "out")}
 	must(t, r.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
 	b, err := r.Bucket(t.Context(), "b")
 	must(t, err)
@@ -81,6 +84,7 @@ func (r rig) export(prefix string) (_ *Progress, reported []string) {
 		reported = append(reported, key)
 	}}
 	cfg.Presumed = func(string) {}
+	cfg.Missing = r.missing
 	cfg.AcceptPresumed = r.knownDead
 	if err := Run(r.t.Context(), cfg); err != r.wantedEnd {
 		r.t.Fatalf("the export ends with %v, want %v", err, r.wantedEnd)

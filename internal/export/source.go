@@ -65,14 +65,19 @@ func (e UndecidedError) Error() string { return fmt.Sprintf("each of %q %v", e.K
 
 // Buckets visits the store's buckets, by name. Here and below, store is a bucket as Flags.Open returned it.
 func Buckets(ctx context.Context, store backing.Bucket, visit func(object.Bucket) error) error {
-	return scan(ctx, store, catalog.BucketRecords(), catalog.AsBuckets(visit), func(string) {})
+	return scan(ctx, store, catalog.BucketRecords(), catalog.AsBuckets(visit), unheard())
 }
 
 // Objects visits those whose keys start with prefix, in order. Beside a running store it visits
 // every key that exists throughout, with a version that the key had during the call.
 func Objects(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error) error {
-	return objectsOf(ctx, store, bucket, prefix, visit, func(string) {})
+	return objectsOf(ctx, store, bucket, prefix, visit, unheard())
 }
+
+// doubts hears what Config.Presumed and Config.Missing are told.
+type doubts struct{ presumed, missing func(key string) }
+
+func unheard() doubts { return doubts{func(string) {}, func(string) {}} }
 
 // ErrPresumed ends an export that has visited every key.
 var ErrPresumed = errors.New("the versions of some keys are only presumed: run this again once the store serves, or pass --accept-presumed if all its nodes have ended")
@@ -80,22 +85,21 @@ var ErrPresumed = errors.New("the versions of some keys are only presumed: run t
 // List is Objects for what Run would export, and like that fails if a version is presumed.
 func List(ctx context.Context, cfg Config, visit func(object.Version) error) error {
 	var doubt error
-	err := objectsOf(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, visit, func(key string) {
+	err := objectsOf(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, visit, doubts{missing: cfg.Missing, presumed: func(key string) {
 		cfg.Presumed(key)
 		if !cfg.AcceptPresumed {
 			doubt = ErrPresumed
 		}
-	})
+	}})
 	return cmp.Or(err, doubt)
 }
 
-// objectsOf also tells presumed what Config.Presumed is told.
-func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error, presumed func(key string)) error {
+func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error, told doubts) error {
 	exists := false
 	err := scan(ctx, store, catalog.VersionRecords(bucket, prefix), catalog.AsVersions(bucket, func(v object.Version) error {
 		exists = true
 		return visit(v)
-	}), presumed)
+	}), told)
 	if err != nil || exists {
 		return err
 	}
@@ -109,7 +113,7 @@ func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string,
 	return err
 }
 
-func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(catalog.Pair) error, presumed func(key string)) error {
+func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(catalog.Pair) error, told doubts) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // which closes the view
 	store := backing.WithLongRetry(bare)
@@ -136,14 +140,14 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 	if err != nil {
 		return err
 	}
-	return source{View: view, isBackup: !isStore && view.Tables().Base().Backup, presumed: presumed}.scan(ctx, r, visit)
+	return source{View: view, isBackup: !isStore && view.Tables().Base().Backup, doubts: told}.scan(ctx, r, visit)
 }
 
 // source is a store or a backup of the present format.
 type source struct {
 	*rebuild.View
 	isBackup bool
-	presumed func(key string)
+	doubts
 }
 
 func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pair) error) error {
@@ -153,6 +157,9 @@ func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pa
 	}
 	for _, in := range cancelled {
 		s.presumed(in.Key)
+	}
+	if err := s.nameMissing(ctx, r); err != nil {
+		return err
 	}
 	var leftOut []string
 	for r.From < r.To {
@@ -178,6 +185,23 @@ func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pa
 		return UndecidedError{leftOut}
 	}
 	return nil
+}
+
+// nameMissing tells of the keys whose first writes lack bytes. If the log has yet to cancel one, its absence is only presumed.
+func (s source) nameMissing(ctx context.Context, r catalog.Range) error {
+	snapshot, err := s.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	missing, err := snapshot.MissingKeys(ctx, r)
+	undecided := s.undecided()
+	for _, k := range missing {
+		s.missing(k.Key)
+		if _, presumed := undecided[catalog.VersionRecords(k.Bucket, k.Key).From]; presumed {
+			s.presumed(k.Key)
+		}
+	}
+	return err
 }
 
 // undecided returns, by their records' keys, the keys whose versions the log has not decided.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog/checkpoint"
 	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/recovery/rebuild"
@@ -43,6 +45,36 @@ func TestTheLastAcknowledgedWriteOfAStoppedStoreIsExported(t *testing.T) {
 				t.Errorf("reported %q", reported)
 			}
 			r.expectFiles(map[string][]byte{"k": last})
+		}
+	})
+}
+
+func TestANewKeyThatAStoppedStoreHasAcknowledgedInOneTripIsExported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRigIn(t, true)
+		last, _ := r.put("k", 70_000)
+		r.stopLog()
+		r.wantedEnd = ErrPresumed
+		r.export("")
+		r.expectFiles(map[string][]byte{"k": last})
+	})
+}
+
+func TestANewKeyWhoseBytesAreLostIsNamedBeforeAndAfterARebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRigIn(t, true)
+		_, v := r.put("k", 70_000)
+		r.stopLog()
+		must(t, r.source.Delete(t.Context(), v.Blobs[0].SegmentKeys()...))
+		var named []string
+		r.missing = func(key string) { named = append(named, key) }
+		r.wantedEnd = ErrPresumed
+		r.export("")
+		must(t, rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), catalog.New(memkv.New()), r.source, 2))
+		r.wantedEnd = nil
+		r.export("")
+		if !slices.Equal(named, []string{"k", "k"}) {
+			t.Errorf("the two exports name %q", named)
 		}
 	})
 }

@@ -97,17 +97,47 @@ func adviceFor(obstacle string) string {
 
 // watchCatalog keeps catalogState fresh. While the catalog does not answer, the last findings stand.
 func (g *gateway) watchCatalog(ctx context.Context) error {
+	var missing missingKeys
 	for ; ctx.Err() == nil; sleep.For(ctx, statePeriod) {
 		probe, cancel := context.WithTimeout(ctx, probeTimeout)
 		fullness, usageErr := g.catalog.Fullness(probe)
 		withoutBucket, notesErr := g.etcd.MembersWithoutBucket(probe)
 		loss, lossErr := g.etcd.Loss(probe)
+		missing.refresh(probe, g.catalog)
 		cancel()
 		if usageErr == nil && notesErr == nil && lossErr == nil {
-			g.catalogState.Store(&health.Catalog{Fullness: fullness, WithoutBucket: withoutBucket, Loss: loss})
+			g.catalogState.Store(&health.Catalog{Fullness: fullness, WithoutBucket: withoutBucket, Loss: loss, MissingKeys: len(missing.keys), FirstMissing: missing.first()})
 		}
 	}
 	return nil
+}
+
+// missingKeys are those of catalog/missing.go.
+type missingKeys struct {
+	keys []catalog.MissingKey
+	of   catalog.Opening
+}
+
+// refresh reads nothing while there are none, since only a rebuild adds any. After an error the last ones stand.
+func (m *missingKeys) refresh(ctx context.Context, c *catalog.Catalog) {
+	if len(m.keys) == 0 && m.of == c.LastOpening() {
+		return
+	}
+	snapshot, err := c.Snapshot(ctx)
+	if err != nil {
+		return
+	}
+	if keys, err := snapshot.MissingKeys(ctx, catalog.AllRecords()); err == nil {
+		*m = missingKeys{keys, snapshot.Head.Opening}
+	}
+}
+
+func (m *missingKeys) first() (paths []string) {
+	const mostNamed = 20
+	for _, k := range m.keys[:min(len(m.keys), mostNamed)] {
+		paths = append(paths, k.Bucket+"/"+k.Key)
+	}
+	return paths
 }
 
 // observations leaves out what the monitor can tell from the rest of the vitals.

@@ -4,6 +4,7 @@ package store
 // keeps a write that was given up from undoing a later one, and in catalog/intents.go, which stages writes.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // maxOvertaken is how often a write may be overtaken before its client is told to try again.
@@ -25,18 +27,15 @@ var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnava
 type commit struct {
 	*Write
 	bytes commitlog.BytesCheck
+	// stored is the blob that the request itself stores, if it does. encryption is what the bucket must confirm for that.
+	stored     stripe.Blob
+	encryption object.Encryption
 
 	// These are set for the first try. Later ones change only the fence's Wanted, so that salvage sees one version.
 	first catalog.CommandID
 	fence catalog.Fence
 	dated time.Time
 	sent  bool // some try may have reached the log
-
-	// staging is nil unless stage was called. The fields below it are valid once it is closed.
-	staging     chan struct{}
-	stopStaging context.CancelFunc
-	staged      *commitlog.Staged
-	stagingErr  error
 }
 
 // draft checks that the client is still waiting, and returns the commands of the next try.
@@ -132,57 +131,58 @@ func isRefusal(err error) bool {
 	return refused
 }
 
-// stage logs, in the background, an intent for the op that prepare returns. Meanwhile the caller stores the op's bytes,
-// or looks for them. It must then call finish or withdraw.
-func (c *commit) stage(ctx context.Context, required object.Encryption, prepare func() (catalog.Op, error)) {
-	ctx, c.stopStaging = context.WithCancel(ctx)
-	c.staging = make(chan struct{})
-	send := func() (*commitlog.Staged, error) {
-		op, err := prepare()
-		if err != nil {
-			return nil, err
-		}
-		commands, err := c.draft(ctx, []catalog.Op{op}, 0)
-		if err != nil {
-			return nil, err
-		}
-		commands[0].Encryption = required
-		staged, err := c.store.log.Stage(ctx, c.fence, c.bytes, commands[0])
-		c.sent = !isRefusal(err)
-		return staged, err
-	}
+// pending is a write's bytes, while they are being stored or looked for.
+type pending struct {
+	failed context.Context // ends if that fails
+	fail   context.CancelFunc
+	done   chan struct{}
+	err    error // valid once done is closed
+}
+
+func inBackground(ctx context.Context, work func(context.Context) error) *pending {
+	p := &pending{done: make(chan struct{})}
+	p.failed, p.fail = context.WithCancel(context.Background())
 	go func() {
-		defer close(c.staging)
-		defer c.stopStaging()
-		c.staged, c.stagingErr = send()
+		defer close(p.done)
+		if p.err = work(ctx); p.err != nil {
+			p.fail()
+		}
 	}()
+	return p
 }
 
-// withdraw ends a commit that has failed. Its intent may still take effect, if the catalog is rebuilt first.
-func (c *commit) withdraw() {
-	if c.staging == nil {
-		return
-	}
-	c.stopStaging()
-	<-c.staging
-	if c.sent {
-		c.store.log.CommitInBackground(catalog.Withdraw{Intent: c.first})
+func (p *pending) wait() error {
+	<-p.done
+	return p.err
+}
+
+func (p *pending) isOver() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
 	}
 }
 
-// finish makes op take effect, now that the bucket has its bytes. It resolves the intent if there is one, and otherwise
-// commits plainly. askWitness has the members look in the bucket for the bytes that this write stored.
-func (c *commit) finish(ctx context.Context, op catalog.Op, askWitness func() error) (_ catalog.Result, err error) {
-	askWitness = sync.OnceValue(askWitness)
+// beside commits an op whose bytes are not known to be in the bucket yet. It logs an intent meanwhile, and resolves that
+// once they are. If the op gets no intent, or loses it, it is committed plainly.
+func (c *commit) beside(ctx context.Context, op catalog.Op, bytes *pending) (catalog.Result, error) {
+	staged, err := c.stage(ctx, op, bytes)
+	if !bytes.isOver() && !errors.Is(err, errUnwanted) {
+		err = nil // if staging has failed before the bytes were stored, there is time for a plain commit
+	}
+	err = cmp.Or(bytes.wait(), err)
+	confirmSegments := sync.OnceValue(func() error { return c.confirmSegments(ctx, op) })
 	resolved := false
-	if c.staging != nil {
-		resolved, err = c.resolve(ctx, askWitness)
+	if err == nil && staged != nil {
+		resolved, err = c.resolve(ctx, staged, confirmSegments)
 	}
 	if resolved {
-		return c.staged.Result, nil
+		return staged.Result, nil
 	}
 	if err == nil {
-		err = askWitness()
+		err = confirmSegments()
 	}
 	if err != nil {
 		c.withdraw()
@@ -191,22 +191,41 @@ func (c *commit) finish(ctx context.Context, op catalog.Op, askWitness func() er
 	return c.plainlyOne(ctx, op)
 }
 
-func (c *commit) resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
-	select {
-	case <-c.staging:
-		if c.stagingErr != nil && !errors.Is(c.stagingErr, errUnwanted) {
-			return false, nil // staging failed before the bytes were stored, so there is time for a plain commit
-		}
-	default:
-		<-c.staging
+// stage logs an intent for op. It returns nil and no error if the leader declines to. It gives up if the bytes fail.
+func (c *commit) stage(ctx context.Context, op catalog.Op, bytes *pending) (*commitlog.Staged, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(bytes.failed, cancel)()
+	commands, err := c.draft(ctx, []catalog.Op{op}, 0)
+	if err != nil {
+		return nil, err
 	}
-	if c.staged == nil {
-		return false, c.stagingErr
-	}
+	commands[0].Encryption = c.encryption
+	staged, err := c.store.log.Stage(ctx, c.fence, c.bytes, commands[0])
+	c.sent = !isRefusal(err)
+	return staged, err
+}
+
+func (c *commit) resolve(ctx context.Context, staged *commitlog.Staged, confirmSegments func() error) (resolved bool, _ error) {
 	if err := c.client.Allowed(); err != nil {
 		return false, fmt.Errorf("%w: %w", errUnwanted, err)
 	}
-	return c.staged.Resolve(ctx, askWitness)
+	return staged.Resolve(ctx, confirmSegments)
+}
+
+// confirmSegments has the members look in the bucket for the bytes that this request has stored.
+func (c *commit) confirmSegments(ctx context.Context, op catalog.Op) error {
+	if c.stored.Size == 0 {
+		return nil
+	}
+	return c.store.tier.Confirm(ctx, c.stored, catalog.NeedsClaim(op))
+}
+
+// withdraw ends a commit that has failed. Its intent may still take effect, if the catalog is rebuilt first.
+func (c *commit) withdraw() {
+	if c.sent {
+		c.store.log.CommitInBackground(catalog.Withdraw{Intent: c.first})
+	}
 }
 
 // commitAll commits ops that name no bytes, each by itself. It leaves out those that are nil.

@@ -23,13 +23,12 @@ func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bo
 	}
 	c := &commit{Write: w, bytes: w.store.log.NewBytesCheck(look)}
 	if anyBytes {
-		c.stage(ctx, object.Encryption{}, func() (catalog.Op, error) { return op, nil })
+		return c.beside(ctx, op, inBackground(ctx, look))
 	}
 	if err := look(ctx); err != nil {
-		c.withdraw()
 		return catalog.Result{}, err
 	}
-	return c.finish(ctx, op, func() error { return nil })
+	return c.plainlyOne(ctx, op)
 }
 
 func (w *Write) commitBesideSource(ctx context.Context, op catalog.Copy) (catalog.Result, error) {

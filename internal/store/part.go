@@ -41,15 +41,18 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	shape := w.store.tier.PartShape(number, body.Size)
 	shape.LargeSegments = shape.LargeSegments || body.Unhurried && int64(number)*body.Size > packedAfter
 	blob := stripe.NewPart(content, number, body.Size, shape)
-	part := object.Part{Number: number, Blob: blob, SourceStamp: body.SourceStamp, Copied: body.Copied}
-	opOf := func(part object.Part) catalog.Op {
-		return catalog.PutPart{Bucket: b, Key: key, ID: id, Part: part, Began: began}
-	}
-	if err := w.checkDate(ctx, opOf(part)); err != nil {
+	op := catalog.PutPart{Bucket: b, Key: key, ID: id, Began: began}
+	op.Part = object.Part{Number: number, Blob: blob, SourceStamp: body.SourceStamp, Copied: body.Copied}
+	if err := w.checkDate(ctx, op); err != nil {
 		return object.Part{}, err
 	}
-	part, _, err = w.storeAndCommit(ctx, part, body, opOf)
-	return part, err
+	in, err := w.receive(ctx, op.Part, body)
+	if err != nil {
+		return object.Part{}, err
+	}
+	op.Part = in.Part
+	_, err = in.commit(ctx, op)
+	return op.Part, err
 }
 
 // Parts returns an upload and the first of its parts whose numbers are above after.

@@ -103,7 +103,7 @@ func TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit(t *testing.T) {
 			u := f.upload()
 			f.slowBucket(backingtest.None, backingtest.None)
 			part := u.send(1, large(1))
-			if trips := tripsOf(func() { u.completes(nil, part) }); trips != 2 {
+			if trips := tripsOf(func() { u.completes(nil, part) }); trips != f.either(1, 2) {
 				f.t.Errorf("completing took %d trips", trips)
 			}
 			f.rest()

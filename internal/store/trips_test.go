@@ -1,7 +1,7 @@
 package store_test
 
 import (
-	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +33,7 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 		{"a delete", func(f fixture) func() { return func() { f.remove("k") } }},
 		{"a PUT", func(f fixture) func() { return func() { f.write("k", large(1)) } }},
 		{"a PUT of several segments", func(f fixture) func() { return func() { f.write("k", fullPart(1)) } }},
-		{"a PUT just behind one of the same key", func(f fixture) func() {
+		{"a PUT over one that is just ahead of it", func(f fixture) func() {
 			f.write("k", large(1))
 			return func() { f.write("k", large(2)) }
 		}},
@@ -73,11 +73,30 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 				f.want(err, nil)
 			}
 		}},
+		{"a copy over a version", func(f fixture) func() {
+			f.write("source", large(1))
+			f.write("k", []byte("x"))
+			return func() {
+				_, err := f.Copy(f.t.Context(), f.b, "k", object.Condition{}, object.Copy{From: f.b, FromKey: "source"})
+				f.want(err, nil)
+			}
+		}},
+		{"a Complete over a version", func(f fixture) func() {
+			f.write("k", []byte("x"))
+			u := f.upload()
+			part := u.send(1, large(1))
+			return func() { u.completes(nil, part) }
+		}},
+		{"a PUT of a key that has been deleted", func(f fixture) func() {
+			f.write("k", large(1))
+			f.remove("k")
+			return func() { f.write("k", large(2)) }
+		}},
 	} {
 		run(t, func(f fixture) {
 			f.slowBucket(backingtest.None, backingtest.None)
 			want := f.either(1, 2)
-			if regexp.MustCompile("^a (PUT|Complete|copy)").MatchString(c.name) { // a version with segments is always witnessed
+			if strings.Contains(c.name, " over ") { // the claim of an overwrite is always logged
 				want = 2
 			}
 			if got := tripsOf(c.prepare(f)); got != want {

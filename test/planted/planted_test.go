@@ -110,8 +110,8 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a rebuild that cancels acknowledged intents", bug{"internal/metadata/recovery/rebuild/intents.go",
 			"in.State = catalog.Resolved", ""},
 			"--only=wipe-behind-a-write --clients=16 --rate=100", validate.RuleLinearizable},
-		{"an intent that is resolved although a segment was refused", bug{"internal/store/write.go",
-			"	if err == nil {\n		return verified()", "	if err == nil || c.staging != nil {\n		return verified()"},
+		{"an intent that is resolved although a segment was refused", bug{"internal/store/body.go",
+			"		if err == nil && body.CheckStored != nil {", "		if watched.left == 0 && body.CheckStored != nil {"},
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
 		// The probe keeps its checksum, or no gateway would start.
 		{"a segment that is sent without a checksum", bug{"internal/backing/s3.go",
@@ -300,8 +300,11 @@ func TestTheScriptsCatch(t *testing.T) {
 		name, folder, test, complaint string
 		edits                         []bug
 	}{
-		{"an entry without its judge's name", "./internal/metadata/commitlog/simulation", "TestLateSeeds", "violation",
-			[]bug{{"internal/metadata/catalog/judge.go", "s.put(judgeKeys+j.name, nil)", ""}}},
+		{"an entry without its judge's name or a verdict in raft", "./internal/metadata/commitlog/simulation", "TestLateSeeds", "violation",
+			[]bug{
+				{"internal/metadata/catalog/judge.go", "s.put(judgeKeys+j.name, nil)", "s.put(judgeKeys, nil)"},
+				{"internal/metadata/catalog/intents.go", "if s.intents.isVoid(h.ID) {", "if false {"},
+			}},
 		{"a backup that decides open intents by itself", "./internal/backup", "TestABackupHasNoWriteThatTheLogGoesOnToCancel", "the backup has",
 			[]bug{{"internal/metadata/recovery/rebuild/undecided.go", "	mark := v.lastEntry\n", `if head, err := v.Head(ctx); err == nil {
 					return FindFates(ctx, v.Catalog, head, v.bucket)

@@ -75,6 +75,9 @@ type Catalog struct {
 	Slow          []string // the same
 	// Loss names a part of the checkpoint that the catalog serves without, or is empty.
 	Loss string
+	// MissingKeys counts those whose first writes a rebuild has cancelled, and FirstMissing names some, with their buckets.
+	MissingKeys  int
+	FirstMissing []string
 }
 
 // Silent returns the addresses of the members that do not answer, in order.
@@ -180,6 +183,8 @@ func Judge(o Observations) []Problem {
 	if o.LifecyclePaused && o.PausedRules == 0 { // nothing is held back so far
 		l[len(l)-1].Severity = Notice
 	}
+	l.addIf(o.Catalog.MissingKeys > 0, KeysMissing, "%d keys are absent, because a rebuild found their first writes unfinished and without all their bytes: %q",
+		o.Catalog.MissingKeys, o.Catalog.FirstMissing)
 	l.addIf(o.BucketVersioned, BucketVersioned, "The bucket has versioning on, so deleted bytes stay in it and are billed")
 	l.addIf(o.UsersError != "", UsersFileBroken, "The users file cannot be used, so it grants nothing new: %s", o.UsersError)
 

@@ -40,6 +40,7 @@ func TestObservationsBecomeProblems(t *testing.T) {
 		"versioning":        {Observations{BucketVersioned: true}, []Kind{BucketVersioned}},
 		"lost objects":      {Observations{HistoryAtRisk: true, SweepHeld: 9, WithoutBytes: 1}, []Kind{HistoryAtRisk, BytesMissing, SweepStopped}},
 		"the users file":    {Observations{UsersError: "no such file"}, []Kind{UsersFileBroken}},
+		"cancelled writes":  {Observations{Catalog: Catalog{MissingKeys: 1}}, []Kind{KeysMissing}},
 		"a restore":         {Observations{LifecyclePaused: true, PausedRules: 1}, []Kind{LifecyclePaused}},
 		"a backup":          {Observations{GarbageAwaitsBackup: true}, []Kind{GarbageAwaitsBackup}},
 		"a silent gateway":  {Observations{GarbageAwaits: []string{"g"}}, []Kind{GarbageAwaitsGateway}},

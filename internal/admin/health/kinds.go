@@ -48,6 +48,7 @@ const (
 	UsersFileBroken      Kind = "users-file-broken"
 	HistoryAtRisk        Kind = "history-at-risk"
 	BytesMissing         Kind = "bytes-missing"
+	KeysMissing          Kind = "keys-missing"
 	SweepStopped         Kind = "sweep-stopped"
 	GarbageStays         Kind = "garbage-stays"
 	GarbageAwaitsGateway Kind = "garbage-awaits-gateway"
@@ -64,7 +65,7 @@ func Watched() []Kind {
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, CatalogDamaged, MemberDown, MemberWithoutBucket, MemberSlow,
 		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
 		GatewayUnreachable, GatewaysDisagree,
-		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, LifecyclePaused, RequestsFailing, Recovering,
+		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, KeysMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, LifecyclePaused, RequestsFailing, Recovering,
 	}
 }
 
@@ -140,6 +141,8 @@ func (k Kind) advice() (Severity, string) {
 		return Critical, "Do not restart catalog members. Run `mayfly fsck --repair`."
 	case BytesMissing:
 		return Critical, "Run `mayfly fsck`, which lists them all. If the bucket is a copy, copy the missing segments too. Otherwise write those keys again, or delete them."
+	case KeysMissing:
+		return Notice, "Nothing, if two members kept their disks: no client was told that those writes had succeeded. Otherwise check with their owners. A key leaves this list when it is written or deleted, or after a week."
 	case SweepStopped:
 		return Critical, "Find out why with `mayfly fsck`. Raise --sweep-limit only if it is all garbage."
 	case GarbageStays:

@@ -37,9 +37,8 @@ type Head struct {
 	Loading string  // the checkpoint that is being loaded, if one is
 	Store   uint64  // tells this store's catalogs from those of other stores
 	Opening Opening // set when it becomes ready
-	// Takeovers is raised by a new judge that finds intents. That changes the head, and so stops earlier judges from
-	// resolving them.
-	Takeovers uint64
+	// Verdicts counts the publications of verdicts on intents, so that each of those changes the head. See verdicts.go.
+	Verdicts uint64
 	Position
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -96,6 +97,9 @@ func (id CommandID) Plus(n int) CommandID {
 
 // String is what ParseCommandID reads.
 func (id CommandID) String() string { return fmt.Sprintf("%d-%x", id.Seen, id.Nonce) }
+
+// Token tells the id from any other in fewer characters, but cannot be parsed.
+func (id CommandID) Token() string { return base64.RawURLEncoding.EncodeToString(id.Nonce[:]) }
 
 // ParseCommandID reports whether text is that of an id.
 func ParseCommandID(text string) (id CommandID, ok bool) {
@@ -200,6 +204,8 @@ type StageResult uint8
 const (
 	Staged StageResult = iota + 1
 	Declined
+	// StagedForOneTrip is Staged, for a version that needs no claim in the log. See Intent.OneTrip.
+	StagedForOneTrip
 )
 
 // Copied describes the version or the part that a command made. It is left out if no client could need it.
@@ -207,6 +213,9 @@ type Copied struct {
 	Size int64
 	object.Digest
 }
+
+// HasIntent reports whether the command has been staged.
+func (r Result) HasIntent() bool { return r.Stage == Staged || r.Stage == StagedForOneTrip }
 
 // Err is nil if the command took effect.
 func (r Result) Err() error {

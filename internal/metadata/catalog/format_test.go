@@ -97,7 +97,7 @@ func everyRecord() Entry {
 	blobs := uploaded().Blobs
 	in := Intent{
 		ID: CommandID{Seen: 8}, First: CommandID{Seen: 7}, State: Claimed, Bucket: "b", Key: "k",
-		Blobs: blobs, Encryption: object.Encryption{Algorithm: "aws:kms", KeyID: "key"}, Fresh: true,
+		Blobs: blobs, Encryption: object.Encryption{Algorithm: "aws:kms", KeyID: "key"}, Fresh: true, OneTrip: true,
 		clears: e.Clears, writes: e.Writes[:2], result: result, objects: 1, bytes: -2, parts: -3, growth: Amount{1, -4}, shares: true, dropped: blobs[:1], released: blobs[1:],
 	}
 	e.Writes = append(e.Writes, in.record())

@@ -10,8 +10,8 @@ package catalog
 //	 5 ms  The body has passed its checks. Its gateway sends the segments, and a command with Stage set.
 //	       The leader judges that like any other, but logs the changes as an intent. Readers ignore intents.
 //	75 ms  The intent's entry is durable and published.
-//	85 ms  The segments are durable, so the gateway asks the leader to resolve the intent. The leader
-//	       publishes the new version through raft alone, and the client is answered.
+//	80 ms  The segments are durable, so the gateway asks the leader to resolve the intent. Two members sync a claim
+//	       that the bytes were stored. The leader publishes the new version through raft, and the client is answered.
 //	later  The next entry settles the intent: it logs the version, and releases the one before.
 //
 // So an acknowledged write has its intent and its bytes in the bucket, and a rebuild that finds both makes it.
@@ -22,21 +22,20 @@ package catalog
 //     asks to be staged gives way instead. A write that is cancelled or not staged is committed plainly.
 //  2. A resolution passes the entries that are on their way, so it writes only the intent's own records.
 //     Counts, shares and releases wait until it is settled, which comes before any later command is judged.
-//  3. Only the judge that staged an intent resolves it, since another's cancellation may be on its way. A new
-//     judge first changes the head, so that no earlier one can resolve. Then it settles or cancels what it finds.
-//     No two judges make the same entry (judge.go), so no two take one intent for their own.
-//  4. A rebuild cannot know which intents were resolved. It settles each whose bytes are there, cancels the
-//     others unless they are claimed, and logs that before it serves (rebuild/intents.go).
+//  3. The first verdict in raft decides, whichever leader gave it. An intent is either resolved there or void there, and
+//     no entry that cancels one leaves the leader before raft has it as void (verdicts.go).
+//  4. A rebuild cannot know which intents were resolved. It gives its own verdicts, and logs them before it serves
+//     (rebuild/intents.go).
 //  5. All commands of one write have the same Command.First, under which its success leaves a receipt. So a
 //     writer that does not know what became of its intent may always commit plainly.
+//  6. A bucket that has lost a segment looks like one that never got it. So no version is resolved before a claim says
+//     that its bytes were stored. On S3, the claim for a key that has no version goes into the members' notes. Any other
+//     goes into the log (Claim), which takes a second trip. So not even the loss of a segment and of every disk brings
+//     an older version back.
 //
-// A bucket that has lost a segment looks like one that never got it. So no version is resolved before the log
-// says that its bytes were stored (Claim), which takes a second trip.
-//
-// See journal/staged-writes.md.
+// See journal/staged-writes.md and journal/one-trip-for-new-keys.md.
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,9 +47,9 @@ import (
 )
 
 const (
-	// maxIntents is low enough that one command can cancel all of them, and still fit a page of its own writes in the
+	// MaxIntents is low enough that one command can cancel all of them, and still fit a page of its own writes in the
 	// entry.
-	maxIntents = mostWrites - object.MaxPage - 100
+	MaxIntents = mostWrites - object.MaxPage - 100
 	// maxIntentBytes and maxIntentBlobs bound a rebuild's work. A larger write hardly notices one more trip.
 	maxIntentBytes = 128 << 10
 	maxIntentBlobs = 2000
@@ -70,6 +69,8 @@ type Intent struct {
 	Blobs      []stripe.Blob
 	Encryption object.Encryption
 	Fresh      bool
+	// OneTrip says that the write gives a key its only version, and may be acknowledged with no claim in the log.
+	OneTrip bool
 
 	// A resolution makes these changes.
 	clears []Range
@@ -100,6 +101,9 @@ const (
 	Resolved             // readers have seen the write
 	// Doubtful is never stored. It is a rebuild's verdict on a write that lacks bytes, and may or may not have been acknowledged.
 	Doubtful
+	// Missing is never stored either. It is a rebuild's verdict on a write of one trip that lacks bytes, and whose
+	// claim no note has. See missing.go.
+	Missing
 )
 
 func intentKey(id CommandID) string { return intentKeys + ordered(id.Seen) + string(id.Nonce[:]) }
@@ -114,6 +118,9 @@ func codeIntent(c *codec.Coder, in *Intent) {
 	c.Text(&in.Key)
 	codeEncryption(c, &in.Encryption)
 	c.Flag(&in.Fresh)
+	if c.Since(8) {
+		c.Flag(&in.OneTrip)
+	}
 	codec.List(c, &in.clears, codeRange)
 	codec.List(c, &in.writes, codePair)
 	codeResult(c, &in.result)
@@ -144,6 +151,10 @@ type intents struct {
 	byID     map[CommandID]*Intent
 	readers  map[string]map[*Intent]bool
 	changers map[string]*Intent
+
+	oneTrip bool                 // see Term
+	voids   []void               // see verdicts.go
+	missing map[string]time.Time // see missing.go
 }
 
 func newIntents() *intents {
@@ -197,7 +208,10 @@ func (t *intents) metBy(sc scope) *Intent {
 // stage opens an intent for a command that would take effect. It declines any other, and then changes nothing.
 func (s *state) stage(h preparedCommand) Result {
 	declined := Result{Stage: Declined}
-	if h.Fence == nil || len(s.intents.all) >= maxIntents || s.intents.metBy(h.scope) != nil || s.mayBeLate(h) {
+	if h.Fence == nil || len(s.intents.all) >= MaxIntents || s.intents.metBy(h.scope) != nil || s.mayBeLate(h) {
+		return declined
+	}
+	if s.intents.isVoid(h.ID) {
 		return declined
 	}
 	in := &Intent{
@@ -214,6 +228,8 @@ func (s *state) stage(h preparedCommand) Result {
 	in.bytes = s.head.Bytes - before.Bytes
 	in.parts = s.head.Parts - before.Parts
 	s.head = before
+	keyIsNew := in.objects > 0
+	in.OneTrip = s.intents.oneTrip && keyIsNew
 
 	record := in.record()
 	tooLarge := len(in.Blobs) > maxIntentBlobs || len(record.Value) > maxIntentBytes
@@ -228,6 +244,9 @@ func (s *state) stage(h preparedCommand) Result {
 	s.intents.add(in)
 	staged := in.result
 	staged.Stage = Staged
+	if in.OneTrip {
+		staged.Stage = StagedForOneTrip
+	}
 	return staged
 }
 
@@ -245,6 +264,9 @@ func (s *state) cancelIntentsMetBy(sc scope) {
 func (s *state) endIntent(in *Intent) {
 	s.put(intentKey(in.ID), nil)
 	s.intents.remove(in)
+	if in.State != Resolved {
+		s.intents.voids = append(s.intents.voids, void{in.ID, s.head.Number + 1})
+	}
 }
 
 // settleIntents runs at the start of each entry. It settles the resolved intents, and cancels those that are stale or
@@ -275,6 +297,8 @@ func (s *state) settleIntents() {
 			s.settle(in)
 		case Doubtful:
 			s.settleInDoubt(in)
+		case Missing:
+			s.noteMissing(in)
 		}
 	}
 }
@@ -352,6 +376,9 @@ func (s *state) settle(in *Intent) {
 	}
 	s.release(in.released)
 	s.drop(in.dropped)
+	if in.versionWrite() >= 0 {
+		s.forgetMissing(in.Bucket, in.Key)
+	}
 	s.conclude(in.First, in.result)
 }
 
@@ -375,136 +402,12 @@ func (s *state) conclusion(first CommandID) *Result {
 	return nil
 }
 
-// inherit reads the intents that a new judge finds. Its first entry ends them.
-func (j *Judge) inherit(ctx context.Context) error {
-	if _, err := j.view.get(ctx, nil); err != nil {
-		return err
-	}
-	s := newState(ctx, j.view)
-	for _, p := range s.all(intentKeys) {
-		j.intents.add(parse(s, p, codeIntent))
-	}
-	return s.err
-}
-
-// TakeOver returns the Judge of a new leader, whose first entry ends the catalog's intents. It may change the head: see Judge.Head.
-func (c *Catalog) TakeOver(ctx context.Context, from Head) (*Judge, error) {
-	j := c.NewJudge(from)
-	j.level = Level
-	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
-		return j, err
-	}
-	// An earlier judge may resolve one of them at any moment, until the head changes.
-	own := from
-	own.Takeovers++
-	if err := c.Move(ctx, from, own); err != nil {
-		return nil, err
-	}
-	j = c.NewJudge(own)
-	j.level = Level
-	return j, j.inherit(ctx)
-}
-
 // Due returns when the judge needs an entry even if no command comes, if it does at all.
 func (j *Judge) Due() (due time.Time, ever bool) {
 	if len(j.intents.all) == 0 {
 		return time.Time{}, false
 	}
 	return slices.MinFunc(j.intents.all, func(a, b *Intent) int { return a.due.Compare(b.due) }).due, true
-}
-
-// Resolution is the changes that make a staged write visible.
-type Resolution struct{ changes Entry }
-
-// Resolve resolves an intent whose bytes are in the bucket. applied is the last entry that will be published before the
-// resolution. It returns false if the intent cannot be resolved. Otherwise the caller must publish the resolution
-// before any entry that the judge makes afterwards, or else drop the judge.
-func (j *Judge) Resolve(id CommandID, applied uint64) (Resolution, bool) {
-	in := j.intents.byID[id]
-	if in == nil || in.entry == 0 || in.entry > applied || in.State == Resolved {
-		return Resolution{}, false
-	}
-	in.State = Resolved
-	in.due = time.Now().Add(settleWithin)
-	return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}, true
-}
-
-// PublishResolutions makes resolved writes visible if the catalog's head is at, and otherwise returns ErrConflict. It
-// does not move the head.
-func (c *Catalog) PublishResolutions(ctx context.Context, at Head, resolutions []Resolution) error {
-	var changes []Entry
-	for _, r := range resolutions {
-		changes = append(changes, r.changes)
-	}
-	for len(changes) > 0 {
-		count := fitBatch(changes)
-		batch := Batch{If: at.guard(), Writes: []Pair{{headKey, at.record()}}} // members follow the head's revisions
-		for _, e := range changes[:count] {
-			batch.add(e)
-		}
-		if err := c.kv.Write(ctx, batch); err != nil {
-			return err
-		}
-		changes = changes[count:]
-	}
-	return nil
-}
-
-// EndIntents makes the next entry for a catalog that has no leader, or returns no bytes if that has no intents.
-// The entry settles those that decide marks as Resolved or Doubtful, and cancels the others. It may not have room for all.
-func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent) error) (Entry, []byte, error) {
-	j := c.NewJudge(at)
-	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
-		return Entry{}, nil, err
-	}
-	if err := decide(j.intents.all); err != nil {
-		return Entry{}, nil, err
-	}
-	return j.Decide(ctx, nil)
-}
-
-// Unsettled is the intents that a snapshot shows resolved. Their records are ahead of its log, its counts and its releases.
-type Unsettled []Intent
-
-// Unsettled returns the intents that are resolved, but not yet settled in the log.
-func (s *Snapshot) Unsettled(ctx context.Context) (resolved Unsettled, _ error) {
-	err := visitAll(ctx, s, intentKeys, codeIntent, func(in Intent) error {
-		if in.State == Resolved {
-			resolved = append(resolved, in)
-		}
-		return nil
-	})
-	return resolved, err
-}
-
-// Changed returns a function that reports whether a record may differ from what the log alone makes of it.
-func (u Unsettled) Changed() func(key string) bool {
-	written := map[string]bool{}
-	var cleared []Range
-	for _, in := range u {
-		written[intentKey(in.ID)] = true
-		for _, p := range in.writes {
-			written[p.Key] = true
-		}
-		cleared = append(cleared, in.clears...)
-	}
-	return func(key string) bool { return written[key] || within(cleared, key) }
-}
-
-// records counts the versions and parts that the head does not count yet.
-func (u Unsettled) records() (more int64) {
-	for _, in := range u {
-		more += in.objects + in.parts
-	}
-	return more
-}
-
-// blobs returns those that may have left their records, and have not been released yet.
-func (u Unsettled) blobs() (blobs []stripe.Blob) {
-	for _, in := range u {
-		blobs = append(append(blobs, in.dropped...), in.released...)
-	}
-	return blobs
 }
 
 // PartIntent returns the record of an open intent for a part that its upload lacks. A migration
@@ -517,7 +420,7 @@ func PartIntent(id CommandID, bucket string, u object.Upload, p object.Part) Pai
 	return in.record()
 }
 
-// Claim logs that the writer of an intent has seen all its bytes stored. If a rebuild misses some, it then puts
+// Claim logs that the writer of an intent has seen all its bytes stored (rule 6). If a rebuild misses some, it then puts
 // the key in doubt, so that an acknowledged write never gives way to the version before.
 type Claim struct{ Intent CommandID }
 

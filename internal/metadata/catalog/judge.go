@@ -12,13 +12,14 @@ package catalog
 //
 // That holds even if the rival has judged the same commands on the same state, because each judge draws a name, and
 // puts it in all its entries. So an entry can follow another judge's only if its own judge has read that from the
-// catalog. Intents rest on this (intents.go, rule 3).
+// catalog. That is a second guard for intents, beside their verdicts in raft (verdicts.go).
 
 import (
 	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +43,8 @@ type Judge struct {
 	swept uint64
 	// level is the least that its entries give the store. Only a leader's judge raises it: see level.go.
 	level uint64
+	// earlierVoids is how many of the void verdicts are not its last entry's.
+	earlierVoids int
 }
 
 // NewJudge returns a Judge whose first entry follows a head of the catalog. It knows of no intents, so a leader uses TakeOver.
@@ -51,7 +54,7 @@ func (c *Catalog) NewJudge(from Head) *Judge {
 	return &Judge{name: string(name), view: newView(c.kv, from), intents: newIntents()}
 }
 
-// Head returns the head that the catalog will have once all the judge's entries are applied.
+// Head returns the head that the catalog will have once all the judge's entries are applied, but for its count of verdicts.
 func (j *Judge) Head() Head { return j.view.end }
 
 // Rest tells the judge that all its entries have been applied, so that it need not keep them while it is idle.
@@ -68,6 +71,8 @@ func (j *Judge) Outdated(ctx context.Context) bool {
 // got a head that this judge's entries do not lead to. After any error no entry has been made, and the judge must be dropped.
 func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, error) {
 	j.view.dropApplied()
+	j.intents.forgetVoids(j.view.start.Number)
+	j.earlierVoids = len(j.intents.voids)
 	s := newState(ctx, j.view)
 	e := Entry{Number: s.head.Number + 1, Previous: s.head.Hash}
 	if len(commands) == 0 { // so nothing else would show that the head has moved
@@ -108,6 +113,7 @@ func (j *Judge) sweep(s *state, entry uint64) {
 		return
 	}
 	s.forgetOutlived(entry)
+	s.forgetLongMissing()
 	if entry > CommandLife {
 		s.clear(Range{receiptsAt(j.swept), receiptsAt(entry - CommandLife)})
 		j.swept = entry - CommandLife
@@ -203,6 +209,9 @@ func (s *state) stageOrPerform(h preparedCommand) Result {
 	}
 	result := s.success(h)
 	s.conclude(h.First, result)
+	if len(s.intents.missing) > 0 && slices.Contains(h.changes, versionKey(h.bucket, h.key)) {
+		s.forgetMissing(h.bucket, h.key)
+	}
 	return result
 }
 

@@ -79,10 +79,12 @@ type Batch struct {
 const (
 	stallKey     = "?" // the entry after which commits were found stuck; not among the records
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
+	voidsKey     = "#" // the intents that are void, and not yet cancelled in the log; not among the records; see verdicts.go
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
 	aclKeys      = "c" // slot; the latest entries that changed objects' ACLs; see acls.go
 	releaseKeys  = "g" // id
+	missingKeys  = "h" // bucket / key; see missing.go
 	intentKeys   = "i" // command id; see intents.go
 	judgeKeys    = "j" // a judge's name; only ever deleted; see judge.go
 	linkKeys     = "l" // the name of a linked bucket

@@ -10,7 +10,7 @@ import (
 
 func TestALeadersFirstEntryHasTheLevelOfItsBuild(t *testing.T) {
 	c, head := readyCatalog(t, memkv.New())
-	judge, err := c.TakeOver(t.Context(), head)
+	judge, err := c.TakeOver(t.Context(), head, catalog.Term{})
 	must(t, err)
 	if e, _, err := judge.Decide(t.Context(), nil); err != nil || e.Totals.Level != catalog.Level {
 		t.Errorf("the judge has made %+v: %v", e, err)

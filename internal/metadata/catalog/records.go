@@ -321,7 +321,7 @@ func codeHead(c *codec.Coder, h *Head) {
 	codeOpening(c, &h.Opening)
 	codec.Number(c, &h.Parts)
 	codec.Number(c, &h.Level)
-	codec.Number(c, &h.Takeovers)
+	codec.Number(c, &h.Verdicts)
 }
 
 func codeResult(c *codec.Coder, r *Result) {

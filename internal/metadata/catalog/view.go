@@ -45,8 +45,12 @@ func (v *view) dropApplied() {
 }
 
 // leadsThrough reports whether some of the leading entries, or none, give the catalog that head.
+//
+// Verdicts may have been published meanwhile, even by another leader. They change only an intent's own records. An entry
+// whose commands read those cancels the intent, and then it is not sent, since this leader's own verdict fails.
 func (v *view) leadsThrough(head Head) bool {
 	at := v.start
+	at.Verdicts = max(at.Verdicts, head.Verdicts)
 	for i := 0; i < len(v.entries) && at.Number < head.Number; i++ {
 		at.Position = at.After(v.entries[i])
 	}

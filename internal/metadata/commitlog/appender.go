@@ -45,6 +45,9 @@ type appender struct {
 	resolvers resolvers
 	// judge has made the entries of the last streak. It is nil unless they were all applied.
 	judge *catalog.Judge
+	// head is the catalog's, as the last publication for that judge has left it.
+	head   catalog.Head
+	claims claims
 	// owesEntry makes it send an entry even without commands. See followsAnother and findsLateEntry.
 	owesEntry bool
 	// ownsEnd says that an entry of its own has been applied, and nothing has failed since. Any that lands late is then void.
@@ -231,7 +234,7 @@ func (a *appender) drain(ctx context.Context, catchUp bool) {
 	backoff := firstBackoff
 	depth := a.depth
 	for ; ctx.Err() == nil; catchUp = true {
-		p := pipeline{depth: depth}
+		p := pipeline{depth: depth, abandoned: make(chan struct{})}
 		err := a.streak(ctx, &p, catchUp)
 		a.abandon(&p)
 		if err != nil {
@@ -266,8 +269,10 @@ func jitter(limit time.Duration) time.Duration {
 // flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
 	launched time.Time
-	sealed   chan struct{} // never closed if the judge fails
-	entry    catalog.Entry // valid once sealed is closed
+	sealed   chan struct{}          // never closed if the judge fails
+	entry    catalog.Entry          // valid once sealed is closed
+	voids    *catalog.IntentVerdict // likewise; if it is set, the entry is not sent before cleared is closed
+	cleared  chan struct{}
 	finished chan struct{} // closed once the entry is stored, or has failed
 	requests []request     // valid once finished is closed, as is err
 	err      error
@@ -275,14 +280,15 @@ type flight struct {
 
 // pipeline is the state of one streak.
 type pipeline struct {
-	head    catalog.Head
-	flights []*flight // consecutive, from head.Number+1
+	flights []*flight // consecutive, from the number after the appender's head
 	// resolved must be published before any further flight, which may change the same records again.
 	resolved []*resolver
 	// publishing is the last entry that was passed to publish. Its callers may ask to resolve an intent in it before the
 	// streak has heard that it is applied.
 	publishing uint64
-	judging    <-chan struct{} // nil unless the last flight is being judged
+	judging    *flight       // the last flight, while it is being judged
+	voiding    *flight       // the last flight, while it waits for raft to have its verdict
+	abandoned  chan struct{} // closed when the streak ends
 	depth      int
 	won        bool // some entry of the streak has been applied
 }
@@ -303,7 +309,9 @@ func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, 
 			return nil, err
 		}
 	}
-	return a.catalog.TakeOver(ctx, head)
+	a.head = head
+	a.claims.open = nil
+	return a.catalog.TakeOver(ctx, head, catalog.Term{OneTrip: a.direct && a.claims.notes != nil})
 }
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.
@@ -313,15 +321,20 @@ func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err e
 			return err
 		}
 	}
-	p.head = a.judge.Head()
 	a.pace.spacing = 0
 	var applying <-chan publication // nil unless the leading flights are being applied
 	for {
 		// The judge may be free before the select has seen that. Without this check, the streak could end with a resolver waiting.
-		if p.judging == nil || closed(p.judging) {
-			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(p.head.Number, p.publishing))...)
+		if p.judging != nil && closed(p.judging.sealed) {
+			if p.judging.voids != nil {
+				p.voiding = p.judging
+			}
+			p.judging = nil
 		}
-		if applying == nil && len(p.resolved) > 0 {
+		if p.judging == nil {
+			p.resolved = append(p.resolved, a.resolvers.take(a.judge, max(a.head.Number, p.publishing))...)
+		}
+		if applying == nil && (len(p.resolved) > 0 || p.voiding != nil) {
 			applying = a.publish(ctx, p)
 		}
 		entryDue := a.launchIfDue(ctx, p)
@@ -329,15 +342,17 @@ func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err e
 			a.judge.Rest()
 			return nil
 		}
-		var finished <-chan struct{}
+		var sealed, finished <-chan struct{}
+		if p.judging != nil {
+			sealed = p.judging.sealed
+		}
 		if applying == nil && len(p.flights) > 0 {
 			finished = p.flights[0].finished
 		}
 		select {
 		case <-a.wake:
 		case <-entryDue:
-		case <-p.judging:
-			p.judging = nil
+		case <-sealed:
 		case <-finished:
 			if err := p.flights[0].err; err != nil {
 				return err
@@ -348,9 +363,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err e
 			if done.err != nil {
 				return done.err
 			}
-			if done.head != p.head { // otherwise it published only resolutions
-				a.advance(p, done.head)
-			}
+			a.advance(p, done.head)
 		}
 	}
 }
@@ -358,7 +371,7 @@ func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err e
 // launchIfDue starts the next entry, if one is needed and the pipeline has room. If only the pace holds that
 // entry back, it returns a channel that fires when the entry is due. Otherwise it returns nil.
 func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Time {
-	if len(p.flights) > 0 && (p.judging != nil || len(p.flights) >= p.depth) {
+	if len(p.flights) > 0 && (p.judging != nil || p.voiding != nil || len(p.flights) >= p.depth) {
 		return nil
 	}
 	unasked := len(p.flights) == 0 && (a.intentsDueIn() <= 0 || a.owesEntry)
@@ -379,23 +392,32 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 	return nil
 }
 
-// advance drops the flights that have been applied up to head.
+// advance takes the head that a publication has led to, and drops the flights that have been applied.
 func (a *appender) advance(p *pipeline, head catalog.Head) {
+	if p.voiding != nil && closed(p.voiding.cleared) {
+		p.voiding = nil
+	}
+	applied := head.Number - a.head.Number
+	a.head = head
+	if applied == 0 { // it has published only verdicts
+		return
+	}
 	a.pace.spacing = time.Since(p.flights[0].launched) / time.Duration(a.depth)
 	a.lastOwn = head.Number
 	a.ownsEnd = true
-	p.flights = p.flights[head.Number-p.head.Number:]
-	p.head = head
+	p.flights = p.flights[applied:]
 	p.depth = a.depth
 	p.won = true
 }
 
-// launch returns a channel that is closed once the judge is free for the next entry.
-func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) <-chan struct{} {
-	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), finished: make(chan struct{})}
+var errAbandoned = errors.New("the entry was not sent, because raft does not have its verdict")
+
+// launch has the judge make the next entry, and sends it.
+func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) *flight {
+	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), cleared: make(chan struct{}), finished: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	a.pace.note(f.launched)
-	epoch := p.head.Epoch
+	epoch := a.head.Epoch
 	notReplaced := func() error { return history.CheckNotReplaced(ctx, a.bucket, epoch) }
 	go func() {
 		defer close(f.finished)
@@ -410,10 +432,19 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 			f.requests = requests[:judged]
 			a.putBack(requests[judged:])
 		}
+		f.voids = a.judge.Voids()
 		close(f.sealed)
+		if f.voids != nil {
+			select {
+			case <-f.cleared:
+			case <-p.abandoned:
+				f.err = errAbandoned
+				return
+			}
+		}
 		f.err = history.CreateEntry(ctx, a.bucket, f.entry.Number, data, &a.latencies, notReplaced)
 	}()
-	return f.sealed
+	return f
 }
 
 // stored returns the leading flights that the bucket holds.
@@ -431,13 +462,13 @@ type publication struct {
 	err  error
 }
 
-// publish applies the resolutions and then the flights that the bucket holds, and answers their callers. It works in
+// publish gives raft the verdicts, applies the flights that the bucket holds, and answers their callers. It works in
 // the background, while the streak goes on launching.
 func (a *appender) publish(ctx context.Context, p *pipeline) <-chan publication {
-	from := p.head
+	from := a.head
 	flights := p.stored()
 	p.publishing = from.Number + uint64(len(flights))
-	resolved := p.resolved
+	resolved, voiding := p.resolved, p.voiding
 	p.resolved = nil
 	entries := make([]catalog.Entry, len(flights))
 	done := make(chan publication, 1)
@@ -445,13 +476,15 @@ func (a *appender) publish(ctx context.Context, p *pipeline) <-chan publication 
 		entries[i] = f.entry
 	}
 	go func() {
-		if err := a.publishResolutions(ctx, from, resolved); err != nil {
+		from, err := a.publishVerdicts(ctx, from, resolved, voiding)
+		if err != nil {
 			done <- publication{from, err}
 			return
 		}
 		// Creating an entry's object does not yet commit it, since truncation may have freed that number. In that case
 		// the head has moved on, and Apply fails.
 		applied, err := a.apply(ctx, from, entries)
+		a.claims.forget(entries[:applied.Head.Number-from.Number])
 		for _, f := range flights {
 			a.expectLosers(f.requests, applied)
 			f.noteEntry(applied)
@@ -474,6 +507,7 @@ func (a *appender) apply(ctx context.Context, from catalog.Head, entries []catal
 
 // abandon waits for a streak's flights, so that the next does not race them, and requeues their requests.
 func (a *appender) abandon(p *pipeline) {
+	close(p.abandoned)
 	answer(p.resolved, false)
 	var requests []request
 	for _, f := range p.flights {

@@ -12,7 +12,7 @@ package commitlog
 // The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
 // that opens after that search is no worse than one that opens just after the answer. Whenever the leader cannot vouch
 // for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way. It also does if it
-// misses the last entry that it has heard of, for a staged version, whose claim takes a second trip anyway, and at the
+// misses the last entry that it has heard of, for a staged overwrite, whose claim takes a second trip anyway, and at the
 // bucket's rate limit, since it takes fewer reads.
 //
 // Only clients' commits wait for any of this. A repair must be able to commit while the leader writes to a copy, since
@@ -50,7 +50,10 @@ func (f *flight) noteEntry(applied catalog.Applied) {
 	}
 }
 
-func awaitsClaim(c catalog.Command) bool { return c.Stage && catalog.NeedsClaim(c.Op) }
+// awaitsClaim reports whether a command has staged a version whose claim must be logged.
+func awaitsClaim(c catalog.Command, r catalog.Result) bool {
+	return c.Stage && catalog.NeedsClaim(c.Op) && r.Stage != catalog.StagedForOneTrip
+}
 
 // deliverDirect is deliver in the direct way.
 //
@@ -96,6 +99,11 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 	ownEntries := a.inherited.Load() <= last && !slices.Contains(outcome.Entries, 0)
 	if err != nil || !ownEntries {
 		return outcome, err
+	}
+	for i, c := range offer.Commands {
+		if awaitsClaim(c, outcome.Results[i]) {
+			return outcome, nil
+		}
 	}
 	defer time.AfterFunc(continuity.LateAfter, cancel).Stop()
 	if <-searched == nil {

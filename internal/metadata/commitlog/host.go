@@ -53,6 +53,8 @@ type HostConfig struct {
 	Depth int
 	// Direct says that Bucket is reached at S3 itself. See confirm.go.
 	Direct bool
+	// NoteClaims lets a direct leader give a key its first version in one trip. Without it, every claim is logged.
+	NoteClaims NoteClaims
 	// Throttled, if set, reports whether the bucket is at its rate limit for writes.
 	Throttled func() bool
 }
@@ -88,6 +90,7 @@ func (h *Host) Lead(ctx context.Context, c *catalog.Catalog) {
 	}
 	t := &term{appender: newAppender(c, h.cfg.Bucket, h.cfg.Depth, h.cfg.Logger), over: ctx}
 	t.appender.direct = h.cfg.Direct
+	t.appender.claims.notes = h.cfg.NoteClaims
 	t.appender.pace.throttled = h.cfg.Throttled
 	h.begin(t)
 	defer h.end(t)

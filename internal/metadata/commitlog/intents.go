@@ -36,7 +36,7 @@ func (l *Log) Stage(ctx context.Context, fence catalog.Fence, bytes BytesCheck, 
 	if errors.Is(err, errBytesOnTheirWay) {
 		return nil, nil
 	}
-	if err != nil || outcome.Results[0].Stage != catalog.Staged {
+	if err != nil || !outcome.Results[0].HasIntent() {
 		return nil, err
 	}
 	result := outcome.Results[0]
@@ -102,9 +102,9 @@ type resolvers struct {
 }
 
 type resolver struct {
-	intent     catalog.CommandID
-	resolution catalog.Resolution // once the judge has made it
-	resolved   chan bool
+	intent   catalog.CommandID
+	verdict  catalog.IntentVerdict // once the judge has made it
+	resolved chan bool
 }
 
 func (a *appender) resolve(ctx context.Context, intent catalog.CommandID) (catalog.Outcome, error) {
@@ -131,7 +131,7 @@ func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resol
 	defer all.mu.Unlock()
 	for _, r := range all.waiting {
 		var ok bool
-		if r.resolution, ok = judge.Resolve(r.intent, applied); ok {
+		if r.verdict, ok = judge.Resolve(r.intent, applied); ok {
 			taken = append(taken, r)
 		} else {
 			r.resolved <- false
@@ -151,14 +151,58 @@ func (a *appender) intentsDueIn() time.Duration {
 	return time.Hour
 }
 
-func (a *appender) publishResolutions(ctx context.Context, at catalog.Head, taken []*resolver) error {
-	resolutions := make([]catalog.Resolution, len(taken))
-	for i, r := range taken {
-		resolutions[i] = r.resolution
+// publishVerdicts resolves intents and answers their gateways. It also clears a flight that cancels some, unless that is nil.
+func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken []*resolver, voiding *flight) (catalog.Head, error) {
+	var verdicts []catalog.IntentVerdict
+	var claimed []catalog.CommandID
+	for _, r := range taken {
+		verdicts = append(verdicts, r.verdict)
+		if r.verdict.NeedsNote {
+			claimed = append(claimed, r.intent)
+		}
 	}
-	err := a.catalog.PublishResolutions(ctx, at, resolutions)
+	if voiding != nil {
+		verdicts = append(verdicts, *voiding.voids)
+	}
+	err := a.claims.note(ctx, at, claimed)
+	if err == nil {
+		at, err = a.catalog.PublishVerdicts(ctx, at, verdicts)
+	}
 	answer(taken, err == nil)
-	return err
+	if err == nil && voiding != nil {
+		close(voiding.cleared)
+	}
+	return at, err
+}
+
+// NoteClaims returns nil once most members have synced the claims. Those are all that the leader has had noted for the
+// intents that are open at the head, so they replace the claims of any earlier entry.
+type NoteClaims func(ctx context.Context, at catalog.Head, claims []catalog.CommandID) error
+
+// claims are those that the members have been asked to note for one judge, and that no applied entry has outdated.
+// Only one publication uses them at a time.
+type claims struct {
+	notes NoteClaims
+	open  []catalog.CommandID
+}
+
+var errNoNotes = errors.New("this leader cannot have claims noted")
+
+func (c *claims) note(ctx context.Context, at catalog.Head, more []catalog.CommandID) error {
+	switch {
+	case len(more) == 0:
+		return nil
+	case c.notes == nil:
+		return errNoNotes
+	}
+	c.open = append(c.open, more...)
+	return c.notes(ctx, at, slices.Clone(c.open))
+}
+
+func (c *claims) forget(applied []catalog.Entry) {
+	for _, e := range applied {
+		c.open = slices.DeleteFunc(c.open, e.Ends)
+	}
 }
 
 func answer(taken []*resolver, resolved bool) {

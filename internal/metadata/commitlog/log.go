@@ -25,7 +25,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +150,7 @@ func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes BytesCheck, 
 	searched, whole := l.gaps.Verified()
 	offer := Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Searched: searched, Commands: commands}
 	deliver := l.deliver
-	if fence != nil && l.cfg.Direct && whole && !l.gaps.Throttled() && !slices.ContainsFunc(commands, awaitsClaim) {
+	if fence != nil && l.cfg.Direct && whole && !l.gaps.Throttled() {
 		deliver = l.deliverDirect
 	}
 	outcome, err := deliver(delivering, offer, bytes)

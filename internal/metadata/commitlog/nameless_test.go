@@ -98,7 +98,8 @@ func (s *oldStore) cancel(op catalog.Op, resolved bool, edit func(cancelling *ca
 	s.log(staging)
 	if resolved {
 		resolution, _ := rival.Resolve(staged.ID, staging.Number)
-		must(s.t, s.catalog.PublishResolutions(s.t.Context(), s.head(), []catalog.Resolution{resolution}))
+		_, err := s.catalog.PublishVerdicts(s.t.Context(), s.head(), []catalog.IntentVerdict{resolution})
+		must(s.t, err)
 	}
 	edit(&cancelling)
 	s.log(cancelling)
@@ -430,7 +431,8 @@ func TestACopyThatLostItsSourceLeavesTheSameNamelessLogAsOneThatWasAcknowledged(
 			s.log(staging)
 			if s == acknowledged {
 				resolution, _ := rival.Resolve(staged.ID, staging.Number)
-				must(t, s.catalog.PublishResolutions(t.Context(), s.head(), []catalog.Resolution{resolution}))
+				_, err := s.catalog.PublishVerdicts(t.Context(), s.head(), []catalog.IntentVerdict{resolution})
+				must(t, err)
 			}
 			s.log(deletion)
 			refusal, _, err := s.catalog.NewJudge(s.head()).Decide(t.Context(), []catalog.Command{lastCopy})

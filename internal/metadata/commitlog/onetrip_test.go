@@ -3,10 +3,17 @@ package commitlog_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/upkeep"
+	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
@@ -74,7 +81,7 @@ func withEach(t *testing.T, writes map[string]write, test func(*testing.T, write
 }
 
 func TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack(t *testing.T) {
-	withEach(t, map[string]write{"a PUT": writer.put, "an upload": writer.upload, "a copy": writer.copy}, func(t *testing.T, write write) {
+	withEach(t, eachKindOfWrite(), func(t *testing.T, write write) {
 		r, w := newDirectWriter(t)
 		_, err := w.put("k")
 		must(t, err)
@@ -88,6 +95,105 @@ func TestASegmentThatIsLostWithTheCatalogDoesNotBringTheEarlierVersionBack(t *te
 	})
 }
 
+func eachKindOfWrite() map[string]write {
+	return map[string]write{"a PUT": writer.put, "an upload": writer.upload, "a copy": writer.copy}
+}
+
+func missingIn(t *testing.T, c *catalog.Catalog) []catalog.MissingKey {
+	snapshot, err := c.Snapshot(t.Context())
+	must(t, err)
+	missing, err := snapshot.MissingKeys(t.Context(), catalog.AllRecords())
+	must(t, err)
+	return missing
+}
+
+func TestWhatARebuildMakesOfANewKeyThatWasJustAcknowledged(t *testing.T) {
+	withEach(t, eachKindOfWrite(), func(t *testing.T, write write) {
+		r, w := newDirectWriter(t)
+		written, err := write(w, "k")
+		must(t, err)
+		segments, notes := written.Blobs[0].SegmentKeys(), []rebuild.Noted{r.Notes.Noted()}
+		for _, c := range []struct {
+			lost     []string
+			notes    []rebuild.Noted
+			want     string
+			reported []catalog.MissingKey
+		}{
+			{nil, notes, "made", nil},
+			{nil, nil, "made", nil},
+			{segments, notes, "in doubt", nil},
+			{segments, nil, "absent", []catalog.MissingKey{{Bucket: "b", Key: "k"}}},
+		} {
+			next := catalog.New(memkv.New())
+			must(t, rebuild.Recover(t.Context(), quiet, next, without(t, r, c.lost...), 1, c.notes...))
+			found, err := next.Lookup(t.Context(), w.bucket, "k")
+			must(t, err)
+			got := "absent"
+			if found.Version.InDoubt() {
+				got = "in doubt"
+			} else if found.Version != nil && found.Version.Content == written.Content {
+				got = "made"
+			}
+			if missing := missingIn(t, next); got != c.want || !slices.Equal(missing, c.reported) {
+				t.Errorf("with %d segments lost and %d notes, the key is %s, want %s, and %v are named", len(c.lost), len(c.notes), got, c.want, missing)
+			}
+		}
+	})
+}
+
+func TestAMissingKeyIsNamedUntilItIsWrittenOrDeleted(t *testing.T) {
+	for name, end := range map[string]func(writer) error{
+		"a PUT":    func(w writer) error { _, err := w.put("k"); return err },
+		"a DELETE": func(w writer) error { return w.Delete(w.t.Context(), w.bucket, "k", object.Condition{}) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, w := newDirectWriter(t)
+			written, err := w.put("k")
+			must(t, err)
+			bucket := without(t, r, written.Blobs[0].SegmentKeys()...)
+			rebuilt(t, bucket)
+			c := rebuilt(t, bucket) // which finds it in the log
+			w.Gateway = storetest.NewGateway(store.Config{Catalog: c, CommitLog: storetest.StartLog(t, c, bucket).Log, Tier: storetest.Tier{Bucket: bucket}})
+			_, err = w.put("other")
+			must(t, err)
+			if len(missingIn(t, c)) != 1 {
+				t.Fatalf("before %s, %v are named", name, missingIn(t, c))
+			}
+			must(t, end(w))
+			time.Sleep(time.Second)
+			if missing := missingIn(t, c); len(missing) > 0 {
+				t.Errorf("after %s, %v are named", name, missing)
+			}
+		})
+	}
+}
+
+func TestNoNewKeyIsSeenOrAcknowledgedBeforeItsClaimIsNoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, bucket, noted := t.Context(), backingtest.New(), make(chan struct{})
+		c := rebuilt(t, bucket)
+		host := commitlog.NewHost(commitlog.HostConfig{Bucket: bucket, Others: alone, Direct: true,
+			NoteClaims: func(context.Context, catalog.Head, []catalog.CommandID) error { <-noted; return nil }})
+		host.Admit(0)
+		go host.Lead(ctx, c)
+		log := storetest.NewLog(commitlog.Config{Catalog: c, Bucket: bucket, Direct: true, Members: host}, upkeep.Config{})
+		go log.Run(ctx)
+		w := writer{t: t, Gateway: storetest.NewGateway(store.Config{Catalog: c, CommitLog: log.Log, Tier: storetest.Tier{Bucket: bucket, Direct: true}})}
+		must(t, w.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+		b, err := w.Bucket(ctx, "b")
+		must(t, err)
+		w.bucket = b.BucketRef
+		answer := make(chan error, 1)
+		go func() { _, err := w.put("k"); answer <- err }()
+		time.Sleep(time.Second)
+		if found, err := c.Lookup(ctx, w.bucket, "k"); err != nil || found.Version != nil || len(answer) > 0 {
+			t.Errorf("the key holds %v, and its client has %d answers: %v", found.Version, len(answer), err)
+		}
+		close(noted)
+		must(t, <-answer)
+	})
+}
+
 // astrayTier stores segments in one bucket, while the leader looks in another.
 type astrayTier struct {
 	storetest.Tier
@@ -98,9 +204,23 @@ func (a astrayTier) Confirm(ctx context.Context, blob stripe.Blob, witnessed boo
 	return a.leaders.Confirm(ctx, blob, witnessed)
 }
 
+// The PUT of a new key takes one trip, which cannot tell a copy that has the log's very last entry. The next one can.
+func (w writer) putSecond(key string) (object.Version, error) {
+	_, _ = w.put("first")
+	return w.put(key)
+}
+
+func (w writer) overwrite(string) (object.Version, error) { return w.put("held") }
+
 func TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere(t *testing.T) {
-	withEach(t, map[string]write{"a PUT": writer.put, "an upload": writer.upload}, func(t *testing.T, write write) {
+	writes := map[string]write{"an overwrite": writer.overwrite, "a second new key": writer.putSecond, "an upload": writer.upload}
+	withEach(t, writes, func(t *testing.T, write write) {
 		r, w := newDirectWriter(t)
+		_, err := w.put("held")
+		must(t, err)
+		time.Sleep(time.Second) // for the log to settle that
+		_, err = r.Catalog.Snapshot(t.Context())
+		must(t, err)
 		twin := without(t, r)
 		log := commitlog.New(commitlog.Config{Catalog: r.Catalog, Bucket: twin, Direct: true, Members: r.Leader, Witnesses: storetest.OneMember()})
 		tier := astrayTier{storetest.Tier{Bucket: twin, Direct: true}, storetest.Tier{Bucket: r.Backing, Direct: true}}

@@ -6,7 +6,7 @@ package identity
 // At S3 itself, a bucket's name and its owner lead to one bucket, and the certificate shows that S3 is who answers.
 // A node that reaches it so is direct. If the gateway and the leader both are, a write needs no look. No user's setting
 // makes a node direct. The lab's flag does, but only at the lab's own server (backing/lab.go).
-// A write that makes a version with segments must wait for its catalog.Claim, so the gateway and the leader look beside that.
+// An overwrite with segments must wait for its catalog.Claim, so the gateway and the leader look beside that.
 // The proof at the start, the guard and the search for gaps stay in both ways.
 //
 // See journal/direct-writes.md.
@@ -30,7 +30,7 @@ func (w *Way) Qualify(flags backing.Flags, logger *slog.Logger) bool {
 		logger.Info("a majority of the members must see each write in the bucket, which makes writes slower", "because", err)
 		return false
 	}
-	logger.Info("the bucket is at S3 itself, so parts, deletes and tiny objects need no second node to see them there", "lab", flags.BackingIsS3)
+	logger.Info("the bucket is at S3 itself, so new keys, parts, deletes and tiny objects need no second node to see them there", "lab", flags.BackingIsS3)
 	backing.TrustAddress(w.Bucket)
 	return true
 }

@@ -119,7 +119,7 @@ func (l *incarnation) review(ctx context.Context, s *server, epochs identity.Epo
 		requests.Go(func() error {
 			// Where this epoch goes on is compared with the notes by its rebuild, and by objection.
 			parting, err := n.Parting(ctx, m.bucket(), min(epochs.Opened, max(n.Epoch, l.epoch-1)))
-			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: cmp.Or(parting, unvouched)}
+			r.noted[i] = rebuild.Noted{Member: n.Member, Number: n.Number, Hash: n.Hash, Parting: cmp.Or(parting, unvouched), Claims: n.Claims.Intents}
 			return err
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/rpc"
@@ -24,6 +25,8 @@ type noteRequest struct {
 	Hash    catalog.Hash
 	// Note is the leader's, if it has one.
 	Note *lineage.Note
+	// Claims are to be added to the member's note, if there are any.
+	Claims lineage.Claims
 }
 
 // secure returns nil once most members have synced a head that has been published.
@@ -31,10 +34,34 @@ func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) 
 	if !head.Ready || head.Number <= l.secured.Load() {
 		return nil
 	}
+	if err := l.syncNotes(ctx, s, head, lineage.Claims{}); err != nil {
+		return err
+	}
+	l.secured.Store(head.Number)
+	return nil
+}
+
+// claimLimit outlasts an election, as the limit of a publication does.
+const claimLimit = 5 * time.Second
+
+// NoteClaims is a commitlog.NoteClaims.
+func (m *Member) NoteClaims(ctx context.Context, at catalog.Head, claims []catalog.CommandID) error {
+	l := m.incarnation.Load()
+	s := l.running()
+	if s == nil {
+		return errStopped
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimLimit)
+	defer cancel()
+	return l.syncNotes(ctx, s, at, lineage.ClaimsAt(at.Number, claims))
+}
+
+// syncNotes returns nil once most members have a head, and any claims, on their disks.
+func (l *incarnation) syncNotes(ctx context.Context, s *server, head catalog.Head, claims lineage.Claims) error {
 	m := l.member
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &noteRequest{uint64(s.etcd.Cluster().ID()), head.Opening, head.Number, head.Hash, m.notebook.Note()}
+	request := &noteRequest{uint64(s.etcd.Cluster().ID()), head.Opening, head.Number, head.Hash, m.notebook.Note(), claims}
 	synced := make(chan struct{}, len(m.cfg.Members))
 	for name := range m.cfg.Members {
 		go func() {
@@ -53,7 +80,6 @@ func (l *incarnation) secure(ctx context.Context, s *server, head catalog.Head) 
 			return fmt.Errorf("too few members have noted entry %d on their disks: %w", head.Number, ctx.Err())
 		}
 	}
-	l.secured.Store(head.Number)
 	return nil
 }
 
@@ -93,7 +119,11 @@ func (m *Member) borrowNote(ctx context.Context, n lineage.Note, head catalog.He
 }
 
 func (m *Member) syncNote(ctx context.Context, request *noteRequest) error {
-	if !m.notebook.Note().Has(request.Opening, request.Number) {
+	noted := m.notebook.Note().Has(request.Opening, request.Number)
+	if noted && len(request.Claims.Intents) > 0 {
+		noted = m.notebook.Claim(request.Opening, request.Claims)
+	}
+	if !noted {
 		return errors.New("this member's note has not passed on to the catalog yet")
 	}
 	return m.notebook.Sync(ctx)

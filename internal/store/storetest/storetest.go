@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/commitlog/upkeep"
+	"mayfly/internal/metadata/identity/lineage"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/metadata/witness"
 	"mayfly/internal/object"
@@ -69,6 +70,7 @@ type Rig struct {
 	CommitLog *commitlog.Log
 	Upkeep    *upkeep.Keeper
 	Leader    *commitlog.Host
+	Notes     Notes
 }
 
 // InBothWays runs a test in the witnessed way, and in the direct one. See package identity.
@@ -88,7 +90,7 @@ func NewIn(t testing.TB, direct bool) *Rig {
 	if err := rebuild.Recover(t.Context(), slog.New(slog.DiscardHandler), r.Catalog, r.Backing, 1); err != nil {
 		t.Fatal(err)
 	}
-	log, leader := startLog(t, r.Catalog, r.Backing, direct)
+	log, leader := startLog(t, r.Catalog, r.Backing, direct, &r.Notes)
 	r.CommitLog = log.Log
 	r.Upkeep = log.Keeper
 	r.Leader = leader
@@ -124,14 +126,14 @@ func (l Log) Run(ctx context.Context) {
 
 // StartLog runs a gateway's log, and the appender of a catalog of one member, until the test ends.
 func StartLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket) Log {
-	log, _ := startLog(t, c, bucket, false)
+	log, _ := startLog(t, c, bucket, false, new(Notes))
 	return log
 }
 
-func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool) (Log, *commitlog.Host) {
+func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bool, notes *Notes) (Log, *commitlog.Host) {
 	alone := commitlog.RemoteOthers{LeaderAddress: func() (string, bool) { return "", false }}
 	watched := backing.WithWatching(bucket)
-	host := commitlog.NewHost(commitlog.HostConfig{Bucket: watched, Direct: direct, Throttled: watched.ThrottledLately, Others: alone})
+	host := commitlog.NewHost(commitlog.HostConfig{Bucket: watched, Direct: direct, NoteClaims: notes.add, Throttled: watched.ThrottledLately, Others: alone})
 	host.Admit(c.Store())
 	log := NewLog(commitlog.Config{Catalog: c, Bucket: bucket, Direct: direct, Members: host}, upkeep.Config{})
 	var running sync.WaitGroup
@@ -140,6 +142,28 @@ func startLog(t testing.TB, c *catalog.Catalog, bucket backing.Bucket, direct bo
 	running.Go(func() { log.Run(ctx) })
 	t.Cleanup(running.Wait)
 	return log, host
+}
+
+// Notes are the disk of a catalog's one member.
+type Notes struct {
+	mu     sync.Mutex
+	claims lineage.Claims
+	at     catalog.Position
+}
+
+func (n *Notes) add(_ context.Context, at catalog.Head, claims []catalog.CommandID) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.at = at.Position
+	n.claims = n.claims.With(lineage.ClaimsAt(at.Number, claims))
+	return nil
+}
+
+// Noted returns what a rebuild would learn from them.
+func (n *Notes) Noted() rebuild.Noted {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return rebuild.Noted{Number: n.at.Number, Hash: n.at.Hash, Claims: n.claims.Intents}
 }
 
 // Body is data as a front end would hand it over.

@@ -195,7 +195,7 @@ func (h *history) finish() error {
 	if rebuilt, err := h.dump(); err != nil || !rebuilt.matches(live) {
 		return fmt.Errorf("the bucket alone gives another catalog: %v, then %v (%v)", live, rebuilt, err)
 	}
-	if err := errors.Join(append(h.wrong, h.serves(), h.bytesAreKept(), h.accountsAddUp())...); err != nil {
+	if err := errors.Join(append(h.wrong, h.serves(), h.bytesAreKept(), h.accountsAddUp(), h.claimsWereKept())...); err != nil {
 		return err
 	}
 	model := porcupine.Model{Init: func() any { return [keys]byte{} }, Step: step}

@@ -141,3 +141,42 @@ func TestAnIdleLeaderEndsTheIntentsOfTheOneBefore(t *testing.T) {
 		})
 	}
 }
+
+// The second claim is noted one entry after the first, whose write the log has yet to settle.
+func TestIntentsOfTwoNewKeysAreAcknowledgedJustBeforeARebuild(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.do(0, request{remove, 0, 0})
+		segment := s.hold("gateway-1", "bucket put", 0)
+		s.begin(1, request{put, 0, 2})
+		time.Sleep(time.Second)
+		entry := s.hold("member-0", "bucket create", 0)
+		s.begin(2, request{put, 1, 4})
+		<-entry.reached
+		segment.open(none)
+		time.Sleep(200 * time.Millisecond)
+		entry.open(none)
+		s.clients.Wait()
+		s.rebuild()
+	})
+}
+
+// The new leader has read the intent as open, and is about to cancel it, when the old one resolves it.
+func TestIntentIsResolvedJustBeforeANewLeaderGivesItsVerdict(t *testing.T) {
+	runScript(t, func(s *script) {
+		segment := s.hold("gateway-0", "bucket put", 0)
+		s.begin(0, request{put, 1, 2})
+		time.Sleep(time.Second)
+		verdict := s.hold("member-1", "catalog write", 0)
+		settling := s.hold("member-0", "bucket create", 0)
+		s.member(0).deludedUntil.set(5 * time.Second)
+		s.council.mu.Lock()
+		s.install(1) // and no gateway hears of it
+		s.council.mu.Unlock()
+		<-verdict.reached
+		segment.open(none)
+		time.Sleep(time.Second)
+		verdict.open(none)
+		time.Sleep(time.Second)
+		settling.open(none)
+	})
+}

@@ -72,7 +72,9 @@ func (w *world) leader() *process {
 func (w *world) startMember(i int) {
 	p := w.newProcess(fmt.Sprint("member-", i), func() { w.startMember(i) })
 	p.watch = handover.NewWatch(remoteBucket{w.bucket, p}, slog.New(slog.DiscardHandler))
-	p.host = commitlog.NewHost(commitlog.HostConfig{Bucket: p.watch, Others: otherMembers{p, i}, Depth: w.tuning.Depth, Direct: w.tuning.Way.isDirect(i)})
+	p.host = commitlog.NewHost(commitlog.HostConfig{
+		Bucket: p.watch, Others: otherMembers{p, i}, Depth: w.tuning.Depth, Direct: w.tuning.Way.isDirect(i), NoteClaims: p.noteClaims,
+	})
 	p.startWitness(i)
 	p.host.Admit(simulatedStore)
 	w.council.mu.Lock()
@@ -185,9 +187,7 @@ type catalogMembers struct {
 
 func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (catalog.Outcome, error) {
 	w := m.from.world
-	if w.tuning.Way == unclaimed && len(offer.Commands) == 1 && offer.Commands[0].Stage {
-		offer.Direct = true // once the leader has vouched for an intent, its gateway resolves it at once
-	}
+	w.noteLoggedClaims(offer)
 	w.council.mu.Lock()
 	r := w.council.routes[m.gateway]
 	w.council.mu.Unlock()
@@ -196,7 +196,11 @@ func (m catalogMembers) Submit(ctx context.Context, offer commitlog.Offer) (cata
 	defer context.AfterFunc(r.ended, cancel)()
 	to := w.member(r.member)
 	return callOn(ctx, m.from, to, "forward", func() (catalog.Outcome, error) {
-		return to.serve(m.from.ctx, to.host.Submit, offer)
+		outcome, err := to.serve(m.from.ctx, to.host.Submit, offer)
+		if w.tuning.Way == unclaimed && len(outcome.Results) == 1 && outcome.Results[0].HasIntent() {
+			outcome.Direct = true // once the leader has vouched for an intent, its gateway resolves it at once
+		}
+		return outcome, err
 	})
 }
 

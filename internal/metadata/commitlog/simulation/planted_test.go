@@ -50,26 +50,36 @@ var plantedBugs = []plantedBug{
 }
 
 var plantedIntentBugs = []plantedBug{
-	{"release the old version with the resolution", "../../catalog/intents.go",
-		"	return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}",
-		`s := newState(context.Background(), j.view)
+	{"release the old version with the resolution", "../../catalog/verdicts.go",
+		"	in.due = time.Now().Add(settleWithin)",
+		`in.due = time.Now().Add(settleWithin)
+		s := newState(context.Background(), j.view)
 		s.drop(in.dropped)
-		in.dropped, in.writes = nil, append(in.writes, sorted(s.writes)...)
-		return Resolution{Entry{Clears: in.clears, Writes: append(slices.Clip(in.writes), in.record())}}`},
-	{"judge without changing the head", "../../catalog/intents.go", "own.Takeovers++", ""},
+		in.dropped, in.writes = nil, append(in.writes, sorted(s.writes)...)`},
+	{"publish a verdict without changing the head", "../../catalog/verdicts.go", "next.Verdicts++", ""},
+	{"cancel an intent before raft has it as void", "../appender.go", "f.voids = a.judge.Voids()", ""},
+	{"resolve a new key without a note", "../intents.go", "if r.verdict.NeedsNote {", "if false {"},
+	{"note only the newest claims", "../intents.go", "append(c.open, more...)", "more"},
 	{"cancel without a plug", "../../recovery/rebuild/intents.go", "plug: true}", "plug: false}"},
 	{"serve before the verdicts", "../../recovery/rebuild/recover.go", "if ended && !r.trial {", "if false {"},
 	{"let a write give way to an intent", "../../catalog/intents.go",
 		"recent{began: h.Fence.Began}", "recent{began: h.Fence.Began, replaced: h.Fence.Began}"},
-	{"settle only one's own resolutions", "../../catalog/intents.go",
+	{"settle only one's own resolutions", "../../catalog/verdicts.go",
 		"return j, j.inherit(ctx)", "err := j.inherit(ctx); for _, in := range j.intents.all { in.State = Open }; return j, err"},
 	{"leave no receipt of a verdict", "../../recovery/rebuild/intents.go",
 		"in.State = catalog.Resolved", "in.State, in.First = catalog.Resolved, catalog.CommandID{}"},
 	{"keep an intent whose source has changed", "../../catalog/intents.go", "range t.readers[key] {", `range t.readers[key+"?"] {`},
 }
 
+// A judge's name and raft's verdicts each keep a late entry from cancelling a resolved intent. So these are planted in
+// judges that all have the same name.
 var plantedLateBugs = []plantedBug{
-	{"leave the judge's name out of its entries", "../../catalog/judge.go", "s.put(judgeKeys+j.name, nil)", ""},
+	{"stage a write that raft has as void", "../../catalog/intents.go", "if s.intents.isVoid(h.ID) {", "if false {"},
+	{"forget a void verdict before its entry is applied", "../../catalog/verdicts.go", "v.entry <= applied", "v.entry <= applied+2"},
+}
+
+func withoutNames() overlay.Edit {
+	return overlay.Replace("../../catalog/judge.go", "s.put(judgeKeys+j.name, nil)", "s.put(judgeKeys, nil)")
 }
 
 var plantedRepeatBugs = []plantedBug{
@@ -78,9 +88,9 @@ var plantedRepeatBugs = []plantedBug{
 
 var plantedUploadBugs = []plantedBug{
 	{"acknowledge an intent without resolving it", "../../../store/commit.go",
-		"return c.staged.Resolve(ctx, askWitness)", "return true, nil"},
-	{"stage a part with a bad checksum", "../../../store/write.go",
-		"whole.Digest, bad = body.Finish()", "whole.Digest, _ = body.Finish()"},
+		"return staged.Resolve(ctx, confirmSegments)", "return true, nil"},
+	{"stage a part with a bad checksum", "../../../store/body.go",
+		"r.Digest, bad = body.Finish()", "r.Digest, _ = body.Finish()"},
 	{"commit a part again after a resolution of unknown fate", "../../catalog/intents.go",
 		"s.conclude(in.First, in.result)", ""},
 	{"settle a part that is not in the bucket", "../../recovery/rebuild/intents.go",
@@ -135,21 +145,23 @@ func TestPlantedIntentBugsAreCaught(t *testing.T) {
 
 func TestPlantedLateBugsAreCaught(t *testing.T) {
 	for _, test := range []string{"TestLateSeeds", "TestALateEntryOfADeadLeaderCancelsNothing", "TestAnEntryBehindARefusedOneCancelsNothing"} {
-		expectCaught(t, plantedLateBugs, "^"+test+"$")
+		expectCaught(t, plantedLateBugs, "^"+test+"$", withoutNames())
+	}
+}
+
+func TestRaftsVerdictsSufficeWithoutTheJudgesNames(t *testing.T) {
+	if out, err := runWith(t, "Late(Seeds|Entry)|BehindARefusedOne|^TestIntent", withoutNames()); err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }
 
 // expectCaught builds the simulation with each bug in turn, and expects one of tests to report a violation.
-func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
-	if !thorough {
-		t.Skip("builds the simulation anew for each bug, so it runs without the race detector only")
-	}
+func expectCaught(t *testing.T, bugs []plantedBug, tests string, besides ...overlay.Edit) {
 	violation := regexp.MustCompile(`violation .*`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			planted := plant(t, bug.file, bug.right, bug.wrong)
-			out, _ := exec.Command("go", "test", "-overlay", planted, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
+			out, _ := runWith(t, tests, append([]overlay.Edit{overlay.Replace(bug.file, bug.right, bug.wrong)}, besides...)...)
 			if !violation.Match(out) {
 				t.Fatalf("not caught:\n%s", out)
 			}
@@ -158,15 +170,18 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	}
 }
 
-// plant returns an overlay file in which one text of a source file is replaced.
-func plant(t *testing.T, file, right, wrong string) string {
+// runWith runs some tests of the simulation in a build that has some edits.
+func runWith(t *testing.T, tests string, edits ...overlay.Edit) ([]byte, error) {
+	if !thorough {
+		t.Skip("builds the simulation anew for each bug, so it runs without the race detector only")
+	}
 	runtime, err := overlay.Runtime()
 	if err != nil {
 		t.Fatal(err)
 	}
-	path, err := overlay.Write(t.TempDir(), append(replay.Edits(runtime, "replay"), overlay.Replace(file, right, wrong)))
+	planted, err := overlay.Write(t.TempDir(), append(replay.Edits(runtime, "replay"), edits...))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return path
+	return exec.Command("go", "test", "-overlay", planted, "-vet", "off", "-ldflags", "-s -w", "-run", tests, "-failfast", ".").CombinedOutput()
 }

@@ -77,7 +77,7 @@ const (
 	witnessed way = iota
 	direct
 	mixed // all but one gateway and one member
-	// unclaimed is direct, with gateways that log no claim, as those of 505ead59. Their PUTs rest on the other rules alone.
+	// unclaimed is direct, with gateways that log no claim. So every PUT takes one trip, as that of a new key does.
 	unclaimed
 )
 
@@ -110,6 +110,7 @@ type world struct {
 	epoch    uint64
 	gateways [gateways]*process
 	bitten   [faultKinds]int
+	claims   claims
 	calls    hash.Hash64 // of all calls so far, in their order
 }
 
@@ -218,6 +219,7 @@ func (w *world) startGateway(i int) {
 func (w *world) emptyCatalog() (*memkv.KV, uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.claims.check(w.ctx, w.kv)
 	w.kv, w.epoch = memkv.New(), w.epoch+1
 	return w.kv, w.epoch
 }

@@ -8,7 +8,7 @@
 //   - its log reaches the note's entry with the note's hash, which the rebuild finds out as it replays, and
 //   - where a checkpoint has replaced that entry, no other catalog has gone on from an earlier one (Note.Parting).
 //
-// A note never makes anything count as saved. It only refuses, and only for what was once in the bucket. So a
+// A note never makes anything count as saved. It only refuses, or by a claim puts a key in doubt, and only for what was once in the bucket. So a
 // disk that is old, empty or damaged can cost an alarm, but cannot raise a false one. Only a majority of old disks
 // from 505ead59 can (Unvouched).
 //
@@ -46,8 +46,49 @@ type Note struct {
 	Time int64 `json:"time,omitempty"`
 	// Restores are known to have been recorded by then, in whichever bucket.
 	Restores []identity.Restore `json:"restores,omitempty"`
+	Claims   Claims             `json:"claims,omitzero"`
 	// Later is of a catalog that the member has served while it could not compare this note with the bucket. Both count.
 	Later *Note `json:"later,omitempty"`
+}
+
+// Claims name the intents whose bytes are known to have been stored, although the log does not say so yet.
+// See rule 6 of catalog/intents.go.
+type Claims struct {
+	// At is the entry after which those intents were open. The log has decided any that a later list leaves out.
+	At uint64 `json:"at"`
+	// Intents has catalog.CommandID.Token of each.
+	Intents []string `json:"intents"`
+}
+
+// ClaimsAt returns the claims for some intents that are open after an entry.
+func ClaimsAt(entry uint64, intents []catalog.CommandID) Claims {
+	c := Claims{At: entry}
+	for _, id := range intents {
+		c.Intents = append(c.Intents, id.Token())
+	}
+	return c
+}
+
+// With returns the claims that hold once both lists have been heard, in either order.
+func (c Claims) With(other Claims) Claims {
+	switch {
+	case other.At > c.At:
+		return other
+	case other.At == c.At:
+		c.Intents = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Intents, other.Intents))))
+	}
+	return c
+}
+
+// claimsOf returns those that the note, which may be nil, has of the catalog with that opening.
+func (n *Note) claimsOf(o catalog.Opening) Claims {
+	switch {
+	case n == nil:
+		return Claims{}
+	case n.Opening == o:
+		return n.Claims
+	}
+	return n.Later.claimsOf(o)
 }
 
 // Has reports whether the note, which may be nil, remembers an entry of the catalog with that opening.

@@ -36,7 +36,7 @@ import (
 const (
 	latestSuffix = ".latest"
 	draftSuffix  = ".new"
-	// slotSize keeps the slots on different pages, and holds a note that lists a thousand restores.
+	// slotSize keeps the slots on different pages, and holds a note that lists the claims of two catalogs, and 200 restores.
 	slotSize = 64 << 10
 )
 
@@ -166,9 +166,32 @@ func (b *Notebook) SeeLater(later Note) {
 	defer b.mu.Unlock()
 	if note := *b.note.Load(); note.Opening != later.Opening && !note.Has(later.Opening, later.Number) {
 		later.Time = time.Now().UnixMilli()
+		later.Claims = note.claimsOf(later.Opening)
 		note.Later = &later
 		b.replace(note)
 	}
+}
+
+// Claim adds claims to the note of the catalog with that opening. It reports whether the notebook has such a note.
+func (b *Notebook) Claim(o catalog.Opening, claims Claims) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := b.note.Load()
+	if last == nil {
+		return false
+	}
+	note := *last
+	switch {
+	case note.Opening == o:
+		note.Claims = note.Claims.With(claims)
+	case note.Later != nil && note.Later.Opening == o:
+		note.Later = new(*note.Later)
+		note.Later.Claims = note.Later.Claims.With(claims)
+	default:
+		return false
+	}
+	b.replace(note)
+	return true
 }
 
 // replace needs b.mu.
@@ -193,6 +216,7 @@ func moveOn(last *Note, head catalog.Head, next *Successor) (note Note, moved bo
 		moved = head.Number > last.Number
 	case next != nil && (last == nil || next.GivenUp || !last.LackedBy(head.Opening)):
 		note = next.Blank
+		note.Claims = last.claimsOf(head.Opening)
 		moved = true
 		if last.Has(head.Opening, head.Number) {
 			head.Number, head.Hash = last.Later.Number, last.Later.Hash

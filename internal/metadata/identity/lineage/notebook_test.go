@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"bytes"
+	"crypto/rand"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -160,5 +161,47 @@ func TestALaterNoteIsKeptBesideTheEarlierUntilThatPassesOn(t *testing.T) {
 	}
 	if b.See(headAt(second, 7), next); !b.Note().Has(second, 9) || b.Note().Later != nil {
 		t.Errorf("the note has passed on as %+v", b.Note().Each())
+	}
+}
+
+func TestAClaimIsKeptUntilTheLogHasDecidedItsIntent(t *testing.T) {
+	dir := t.TempDir()
+	b, next := opened(t, dir), &Successor{Blank: Note{Store: "S"}}
+	first, second, third := catalog.Opening{Nonce: 1}, catalog.Opening{Number: 9, Nonce: 2}, catalog.Opening{Number: 20, Nonce: 3}
+	expect := func(when string, of catalog.Opening, want ...string) {
+		t.Helper()
+		must(t, b.Sync(t.Context()))
+		if got := opened(t, dir).Note().claimsOf(of).Intents; !slices.Equal(got, want) {
+			t.Errorf("%s, the next process finds the claims %q, want %q", when, got, want)
+		}
+	}
+	b.See(headAt(first, 5), next)
+	b.Claim(first, Claims{5, []string{"a", "b"}})
+	b.Claim(first, Claims{5, []string{"a"}})
+	b.See(headAt(first, 6), next)
+	expect("after a late call and another entry", first, "a", "b")
+	b.Claim(first, Claims{6, []string{"b", "c"}})
+	b.Claim(first, Claims{5, []string{"a", "b"}})
+	expect("after a later list", first, "b", "c")
+
+	if b.Claim(second, Claims{10, []string{"d"}}) {
+		t.Error("a claim is taken for a catalog of which there is no note")
+	}
+	b.SeeLater(Note{Store: "S", Opening: second, Number: 10})
+	b.Claim(second, Claims{10, []string{"d"}})
+	b.SeeLater(Note{Store: "S", Opening: second, Number: 11})
+	expect("beside an earlier catalog's note", second, "d")
+	b.See(headAt(second, 12), next)
+	expect("once the note has passed on", second, "d")
+	b.See(headAt(third, 20), next)
+	expect("after a rebuild", third)
+}
+
+func TestASlotHasRoomForTheMostClaimsOfTwoCatalogs(t *testing.T) {
+	note := Note{Claims: ClaimsAt(1, make([]catalog.CommandID, catalog.MaxIntents))}
+	note.Restores = slices.Repeat([]identity.Restore{"salvage-00000000000000000001-" + identity.Restore(rand.Text())}, 200)
+	note.Later = new(note)
+	if size := len(marshal(latestNote{Note: note})); size > slotSize {
+		t.Errorf("the note takes %d bytes", size)
 	}
 }

@@ -13,7 +13,20 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// This file decides the staged writes that the log leaves open. Their protocol is told in catalog/intents.go.
+// This file gives the verdict on each write that the log leaves unfinished. Its protocol is told in catalog/intents.go.
+//
+// The bucket shows the write's intent, and whether its bytes are there. It does not show whether the write was
+// acknowledged. A claim, in the log or in a member's note, shows that the bytes were once stored.
+//
+//	the intent                      with all its bytes   without
+//	is resolved, in a checkpoint    is made              is made, and cannot be read
+//	has a claim                     is made              puts its key in doubt
+//	is of one trip, with no claim   is made              is cancelled, and its key is named as missing
+//	is any other                    is made              is cancelled
+//
+// A rebuild logs these verdicts before it serves. A backup or an export logs nothing, so it waits for the log's own
+// verdicts (undecided.go). Only the export of a store that has stopped uses this table. It has no notes, and leaves out
+// a write of the last row, of which no client can have been told. Salvage trusts no verdict, and puts each such key in doubt.
 
 const (
 	parallelLooks = 64
@@ -34,6 +47,11 @@ func FindFates(ctx context.Context, c *catalog.Catalog, head catalog.Head, bucke
 		return err
 	})
 	return fates, err
+}
+
+// mayBeAcknowledged reports whether a client can have been told of an unfinished version. At level 0 no claim was needed.
+func mayBeAcknowledged(in catalog.Intent, level uint64) bool {
+	return in.State != catalog.Open || in.OneTrip || level == 0
 }
 
 // SettleIntents ends the intents of a catalog that has replayed the log, and that nobody else
@@ -62,7 +80,7 @@ func SettleIntents(ctx context.Context, c *catalog.Catalog, head catalog.Head, f
 // The verdicts must win a number before anyone reads them, since an old leader's entry may still land. The rebuild
 // has taken the key of that number's copy (history/takeover.go), and mends it when it reads the entry back.
 func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellations *catalog.Cancellations) (goesOn bool, _ error) {
-	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, plug: true}.entry(ctx, r.catalog, head)
+	_, data, err := verdicts{bucket: r.bucket, logger: r.logger, notedClaims: claimsIn(r.notes), plug: true}.entry(ctx, r.catalog, head)
 	if err == nil && data == nil {
 		data, err = r.keepAside(ctx, head, cancellations)
 	}
@@ -79,6 +97,8 @@ func (r recovery) logVerdicts(ctx context.Context, head catalog.Head, cancellati
 type verdicts struct {
 	bucket backing.Bucket
 	logger *slog.Logger
+	// notedClaims has those of the members' notes, by their tokens.
+	notedClaims map[string]bool
 	// plug makes a cancellation final. The catalog that is being replaced may still run, and needs no trip to the bucket to
 	// resolve an intent. So a segment that has not arrived must never arrive, and an empty object takes its key.
 	plug bool
@@ -98,6 +118,9 @@ func (v verdicts) decideAll(ctx context.Context, intents []*catalog.Intent) erro
 }
 
 func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
+	if in.State == catalog.Open && v.notedClaims[in.ID.Token()] {
+		in.State = catalog.Claimed
+	}
 	whole, err := v.isWhole(ctx, in)
 	if err == nil && !whole && in.State == catalog.Open && in.Fresh && v.plug {
 		if err = plug(ctx, v.bucket, in.Blobs[0]); err == nil {
@@ -108,6 +131,11 @@ func (v verdicts) decide(ctx context.Context, in *catalog.Intent) error {
 	case err != nil:
 		return err
 	case whole:
+	case in.State == catalog.Open && in.OneTrip:
+		v.logger.Warn("the first write of a key is cancelled, because the bucket lacks some of its bytes; it was acknowledged only if the members have lost their notes",
+			"bucket", in.Bucket, "key", in.Key)
+		in.State = catalog.Missing
+		return nil
 	case in.State == catalog.Open:
 		v.logger.Warn("a write that was under way is cancelled, because the bucket lacks some of its bytes", "bucket", in.Bucket, "key", in.Key)
 		return nil

@@ -18,6 +18,18 @@ type Noted struct {
 	Hash   catalog.Hash
 	// Parting says what else shows that the bucket has another history, if anything does. See package lineage.
 	Parting string
+	// Claims has catalog.CommandID.Token of the intents whose bytes the member knows to have been stored.
+	Claims []string
+}
+
+func claimsIn(notes []Noted) map[string]bool {
+	claims := map[string]bool{}
+	for _, n := range notes {
+		for _, token := range n.Claims {
+			claims[token] = true
+		}
+	}
+	return claims
 }
 
 const lacksNoted = "the bucket has gone back to an earlier state"

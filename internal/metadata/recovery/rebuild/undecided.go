@@ -40,7 +40,7 @@ var ErrUndecidedEntry = errors.New("the store's log stands still at an entry tha
 type Guess struct {
 	// Stopped says that the store has shown no sign of life. Otherwise its log may well decide differently.
 	Stopped bool
-	// Writes are those that the view has made, although they may not have been acknowledged.
+	// Writes are those that the view has made, or has named as missing, although the log has not decided them.
 	Writes []catalog.Intent
 }
 
@@ -131,8 +131,7 @@ func (v *View) guessFates(ctx context.Context, stopped bool) (Fates, error) {
 		return nil, ErrUndecidedEntry
 	}
 	for _, in := range writes {
-		// From level 1 on, nobody is told of a version before it is claimed. So the key still has the one before, whatever comes next.
-		if in.State == catalog.Open && snapshot.Head.Level > 0 {
+		if !mayBeAcknowledged(in, snapshot.Head.Level) { // so the key still has the version before, whatever comes next
 			fates[in.ID] = catalog.Open
 		}
 	}
