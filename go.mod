@@ -58,6 +58,8 @@ require (
 
 require github.com/yuin/goldmark v1.8.8
 
+require github.com/hanwen/go-fuse/v2 v2.12.1 // indirect
+
 require (
 	codeberg.org/go-fonts/liberation v0.5.0 // indirect
 	codeberg.org/go-latex/latex v0.2.0 // indirect
