@@ -43,6 +43,7 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
 )
 
@@ -83,6 +84,7 @@ type Agent struct {
 	buckets      bucketKinds
 	parts        partsUnderWay
 	uploader     *uploader.Uploader
+	held         sync.Map   // of *download, by id. See hold.go.
 	cores        turns.Line // in which large writes to clients take turns
 	renewals     *semaphore.Weighted
 	connections  int // the most that clients may have
@@ -200,6 +202,10 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	}
 	a.crowd.requests.Add(1)
 	defer a.crowd.requests.Add(-1)
+	if id := r.Header.Get(protocol.HeldHeader); id != "" {
+		ignoreBody(w, r, func() { a.serveHeld(w, r, id) })
+		return
+	}
 	request := forwarded(r)
 	if a.config.TrustLocal {
 		if err := vouch(r, &request); err != nil {
@@ -231,6 +237,7 @@ func asksReadiness(r *http.Request) bool {
 }
 
 func (a *Agent) tellReadiness(w http.ResponseWriter) {
+	w.Header().Set(protocol.HoldHeader, "1")
 	view := a.monitor.view()
 	if !view.AnyReady() {
 		w.WriteHeader(http.StatusServiceUnavailable)

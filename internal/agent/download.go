@@ -141,10 +141,14 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	for _, length := range d.plan.Lengths {
 		d.length += length
 	}
-	d.reader = d.table.Open(blocks.Download{
-		Object: d.place.Object, From: d.place.Offset, To: d.place.Offset + d.length, Large: d.slack > 0, MayKeep: d.place.MayKeep,
-	})
+	d.enterTable()
 	return nil
+}
+
+func (d *download) enterTable() {
+	d.reader = d.table.Open(blocks.Download{
+		Object: d.place.Object, From: d.place.Offset + d.sent, To: d.place.Offset + d.length, Large: d.slack > 0, MayKeep: d.place.MayKeep,
+	})
 }
 
 // awaitStart returns once the client may be promised a planned body.
@@ -219,7 +223,7 @@ func (d *download) topUp() {
 			return
 		}
 		p := &piece{key: route.KeyOfFirst(d.path, d.plan), end: end, waited: d.waited}
-		start := d.reader.From // of the body, in the object
+		start := d.place.Offset // of the body, in the object
 		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, d.fetchAt(p.key, float64(d.asked-d.sent)/float64(max(window, end-d.sent))))
 		switch {
 		case p.claim != nil:
@@ -295,24 +299,26 @@ func (d *download) leaveTable() {
 func (d *download) serve(w http.ResponseWriter, status int) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.WriteHeader(status)
-	return writeToSocket(w, func(client net.Conn) (int64, error) {
-		err := d.sendPieces(client)
-		if errors.Is(err, errNarrow) {
-			d.close()
-			if d.crowd.crowded() {
-				d.table.Trim()
-			}
-			d.pieces = []*piece{{key: d.rest.key, end: d.length, direct: d.rest}}
-			err = d.sendPieces(client)
+	return writeToSocket(w, d.sendBody)
+}
+
+func (d *download) sendBody(client net.Conn) (int64, error) {
+	err := d.sendPieces(client)
+	if errors.Is(err, errNarrow) {
+		d.close()
+		if d.crowd.crowded() {
+			d.table.Trim()
 		}
-		if errors.Is(err, errGone) && d.spare != nil {
-			err = d.sendSpare(client)
-		}
-		if err != nil && d.ctx.Err() == nil {
-			d.complaints.Do(func() { d.logger.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
-		}
-		return d.sent, err
-	})
+		d.pieces = []*piece{{key: d.rest.key, end: d.length, direct: d.rest}}
+		err = d.sendPieces(client)
+	}
+	if errors.Is(err, errGone) && d.spare != nil {
+		err = d.sendSpare(client)
+	}
+	if err != nil && d.ctx.Err() == nil {
+		d.complaints.Do(func() { d.logger.Warn("a read failed in mid-body", "sent", d.sent, "error", err) })
+	}
+	return d.sent, err
 }
 
 func (d *download) sendPieces(client net.Conn) error {

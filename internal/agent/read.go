@@ -87,7 +87,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
-	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil) {
+	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil || asksToHold(r)) {
 		request = askingForPlan(request)
 	}
 	key := keyOf(r, block)
@@ -155,6 +155,9 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	if err == nil && tooLateFor(r, d.length) {
 		refuseAsTooLate(w, r)
 		return nil
+	}
+	if err == nil && d.reader != nil && asksToHold(r) {
+		return d.hold(w, found)
 	}
 	hit := err == nil && d.diskHas(0, d.length)
 	if err == nil && d.reader != nil && d.skims {

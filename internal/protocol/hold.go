@@ -1,0 +1,31 @@
+package protocol
+
+import "slices"
+
+// These pass between a mount and its agent, and never reach a gateway. No signature may cover them.
+const (
+	// HoldHeader, on a GET of a whole object, asks the agent to keep that version readable and to send no body. In the
+	// answer to a readiness probe, it says that an agent is there.
+	HoldHeader = HeaderPrefix + "Hold"
+	// HeldHeader, in the answer to such a GET, has the id under which the version is held until the connection
+	// closes. An answer without it has its usual body. A request with it and a Range gets those bytes, or else 410.
+	HeldHeader = HeaderPrefix + "Held"
+)
+
+// Cut returns the plan of the bytes [from, to) of the body, of which there must be some.
+func (p Plan) Cut(from, to int64) Plan {
+	cut := Plan{First: p.First, Lengths: slices.Clone(p.Lengths), Positions: p.Positions}
+	for skipped := int64(0); skipped < from; {
+		step := min(from-skipped, cut.Lengths[0])
+		cut.Skip(step)
+		skipped += step
+	}
+	count := 0
+	for left := to - from; left > 0; count++ {
+		cut.Lengths[count] = min(left, cut.Lengths[count])
+		left -= cut.Lengths[count]
+	}
+	cut.Lengths = cut.Lengths[:count]
+	cut.Positions = cut.Positions[:min(count, len(cut.Positions))]
+	return cut
+}
