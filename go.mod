@@ -58,7 +58,7 @@ require (
 
 require github.com/yuin/goldmark v1.8.8
 
-require github.com/hanwen/go-fuse/v2 v2.12.1 // indirect
+require github.com/hanwen/go-fuse/v2 v2.12.1
 
 require (
 	codeberg.org/go-fonts/liberation v0.5.0 // indirect

@@ -29,6 +29,7 @@ type commands struct {
 	Gateway gatewayCommand `cmd:"" group:"Run a node" help:"Run a gateway: an S3 endpoint."`
 	Catalog catalogCommand `cmd:"" group:"Run a node" help:"Run a member of the embedded catalog."`
 	Agent   agentCommand   `cmd:"" group:"Run a node" help:"Run an agent: an S3 endpoint on a pipeline's own machine."`
+	Mount   mountCommand   `cmd:"" group:"Run a node" help:"Show a bucket, or a prefix of one, as a folder."`
 
 	Status    statusCommand    `cmd:"" group:"Operate a cluster" help:"Show problems, traffic, the fleet, recovery and cost."`
 	Doctor    doctorCommand    `cmd:"" group:"Operate a cluster" help:"Check a deployment end to end, measure its platform, and say what to fix."`
@@ -67,7 +68,7 @@ func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 	if err != nil {
 		return report(stderr, err)
 	}
-	isNode := slices.Contains([]string{"gateway", "catalog", "agent"}, command.Command())
+	isNode := slices.Contains([]string{"gateway", "catalog", "agent", "mount"}, command.Selected().Name)
 	if isNode {
 		signal.Ignore(syscall.SIGPIPE) // or the death of whatever reads a log would end the node
 		var queue *logqueue.Writer

@@ -54,7 +54,7 @@ func (a *Agent) openHeld(ctx context.Context, id string, from, to int64) (*downl
 		return nil, errNotHeld
 	}
 	d := &download{
-		Agent: a, ctx: ctx, holder: whole.holder, path: whole.path, place: whole.place, began: time.Now(),
+		Agent: a, ctx: ctx, holder: whole.holder, path: whole.path, place: whole.place, disk: whole.disk, began: time.Now(),
 		plan: whole.plan.Cut(from, to), asked: from, sent: from, length: to,
 	}
 	if to-from > protocol.UsualBlock {

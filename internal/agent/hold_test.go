@@ -18,7 +18,6 @@ func (s *site) hold(line string, headers ...string) *http.Response {
 }
 
 func TestAHeldVersionOutlivesItsKeyAndItsGatewayUntilItsClientHangsUp(t *testing.T) {
-	t.Parallel()
 	s := newSite(t, options{gateways: 2})
 	const size = 20<<20 + 5
 	data := s.putLong("/bkt/k", size)

@@ -31,6 +31,7 @@ var excuses = []string{
 	"needs the project's history",
 	"partition_test.go:", // these filters need root
 	"and so root",
+	"needs /dev/fuse",
 	"this kernel ",
 	"this processor has no AVX-512",
 	"only on linux/amd64",

@@ -1,0 +1,266 @@
+package mount
+
+// This file translates the kernel's requests. It uses go-fuse's raw interface, since a name must be bound to its inode
+// under the name's lock, and the library's own tree does that only after a call has returned.
+//
+// An interrupt is ignored. Most signals are harmless, and a close that was cut short could not say what it had done.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"mayfly/internal/mount/remote"
+)
+
+const (
+	// folderLife is how long the kernel may remember that a name is a folder. A file's name it must look up each time.
+	folderLife = time.Second
+	// attributeLife may be long, since each lookup renews the attributes, and an inode's bytes change only through the kernel.
+	attributeLife = time.Hour
+	// mostIO is the longest request that Linux sends.
+	mostIO = 1 << 20
+	// writer is the handle of a descriptor that can write. Nothing else about a descriptor matters.
+	writer = 1
+
+	renameNoReplace = 1
+)
+
+type kernel struct {
+	fuse.RawFileSystem
+	tree  *tree
+	ctx   context.Context
+	owner fuse.Owner
+
+	lastListing atomic.Uint64
+	listings    sync.Map // of []entry, by an open folder's handle
+}
+
+func newKernel(ctx context.Context, t *tree) *kernel {
+	return &kernel{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: t, ctx: ctx, owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}}
+}
+
+// status returns an error's errno. If there is more to the error than that, the log gets it.
+func (k *kernel) status(call, key string, err error) fuse.Status {
+	errno, found := errors.AsType[syscall.Errno](err)
+	if err == nil || err == error(errno) {
+		return fuse.Status(errno)
+	}
+	if !found {
+		errno = syscall.EIO
+	}
+	if errno != syscall.ESTALE || call != "open" { // the kernel repeats that one
+		k.tree.logger.Warn("a call failed", "call", call, "key", key, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// named runs a call on the key of a name in a folder.
+func (k *kernel) named(call string, id uint64, name string, do func(in *folder, key string) error) fuse.Status {
+	in := k.tree.node(id).(*folder)
+	key, err := keyOf(in, name)
+	if err == nil {
+		err = do(in, key)
+	}
+	return k.status(call, key, err)
+}
+
+// entered runs a call that finds or makes a node, and tells the kernel of that.
+func (k *kernel) entered(call string, id uint64, name string, out *fuse.EntryOut, do func(key string) (node, error)) fuse.Status {
+	return k.named(call, id, name, func(_ *folder, key string) error {
+		n, err := do(key)
+		if err != nil {
+			return err
+		}
+		*out = fuse.EntryOut{NodeId: n.counts().id, Attr: k.attr(n)}
+		out.SetAttrTimeout(attributeLife)
+		if _, isFolder := n.(*folder); isFolder {
+			out.SetEntryTimeout(folderLife)
+		}
+		return nil
+	})
+}
+
+func (k *kernel) attr(n node) fuse.Attr {
+	a, size := n.stat()
+	attr := fuse.Attr{Ino: n.counts().id, Size: uint64(size), Blocks: uint64(size+511) / 512, Mode: a.Mode, Nlink: 1, Owner: k.owner, Blksize: 128 << 10}
+	if f, isFile := n.(*file); isFile && f.isUnlinked() {
+		attr.Nlink = 0
+	}
+	attr.SetTimes(&a.Modified, &a.Modified, &a.Modified)
+	return attr
+}
+
+func (k *kernel) file(id uint64) *file { return k.tree.node(id).(*file) }
+
+func (k *kernel) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return k.entered("lookup", in.NodeId, name, out, func(key string) (node, error) { return k.tree.lookup(k.ctx, key) })
+}
+
+func (k *kernel) Forget(id, lookups uint64) { k.tree.forget(id, lookups) }
+
+func (k *kernel) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	*out = fuse.AttrOut{Attr: k.attr(k.tree.node(in.NodeId))}
+	out.SetTimeout(attributeLife)
+	return fuse.OK
+}
+
+func (k *kernel) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	uid, setsUser := in.GetUID()
+	gid, setsGroup := in.GetGID()
+	if setsUser && uid != k.owner.Uid || setsGroup && gid != k.owner.Gid {
+		return fuse.EPERM
+	}
+	var e edit
+	if size, ok := in.GetSize(); ok {
+		e.size = new(int64(size))
+		_, e.byDescriptor = in.GetFh()
+	}
+	if permissions, ok := in.GetMode(); ok {
+		e.permissions = &permissions
+	}
+	if modified, ok := in.GetMTime(); ok {
+		e.modified = &modified
+	}
+	if n := k.tree.node(in.NodeId); e != (edit{}) {
+		if err := n.edit(k.ctx, e); err != nil {
+			return k.status("setattr", n.name(), err)
+		}
+	}
+	return k.GetAttr(nil, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
+}
+
+func (k *kernel) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return k.entered("mkdir", in.NodeId, name, out, func(key string) (node, error) { return k.tree.mkdir(k.ctx, key+"/", in.Mode&0o7777) })
+}
+
+func (k *kernel) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return k.entered("symlink", in.NodeId, name, out, func(key string) (node, error) { return k.tree.symlink(k.ctx, key, target) })
+}
+
+func (k *kernel) Readlink(_ <-chan struct{}, in *fuse.InHeader) (target []byte, _ fuse.Status) {
+	f := k.file(in.NodeId)
+	err := k.tree.open(k.ctx, f, false)
+	if err == nil {
+		defer f.leave()
+		target, err = f.read(k.ctx, make([]byte, remote.LongestLink), 0)
+	}
+	return target, k.status("open", f.name(), err)
+}
+
+func (*kernel) Mknod(<-chan struct{}, *fuse.MknodIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+func (*kernel) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+func (k *kernel) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return k.named("unlink", in.NodeId, name, func(in *folder, key string) error { return k.tree.unlink(k.ctx, in, key) })
+}
+
+func (k *kernel) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return k.named("rmdir", in.NodeId, name, func(_ *folder, key string) error { return k.tree.rmdir(k.ctx, key+"/") })
+}
+
+func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName string) fuse.Status {
+	if in.Flags&^renameNoReplace != 0 {
+		return fuse.EINVAL
+	}
+	return k.named("rename", in.NodeId, name, func(source *folder, from string) error {
+		to, err := keyOf(k.tree.node(in.Newdir).(*folder), newName)
+		if err != nil {
+			return err
+		}
+		return k.tree.rename(k.ctx, source, from, to, in.Flags == 0)
+	})
+}
+
+func (k *kernel) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	out.OpenOut = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
+	return k.entered("create", in.NodeId, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(key, in.Mode&0o7777), nil })
+}
+
+func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	*out = fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	if in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0 {
+		*out = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	}
+	f := k.file(in.NodeId)
+	return k.status("open", f.name(), k.tree.open(k.ctx, f, in.Flags&syscall.O_TRUNC != 0))
+}
+
+func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	f := k.file(in.NodeId)
+	bytes, err := f.read(k.ctx, buffer[:in.Size], int64(in.Offset))
+	return fuse.ReadResultData(bytes), k.status("read", f.name(), err)
+}
+
+func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	f := k.file(in.NodeId)
+	n, err := f.write(k.ctx, data, int64(in.Offset))
+	return uint32(n), k.status("write", f.name(), err)
+}
+
+// Flush is sent by every close. The kernel has first written the file's dirty pages.
+func (k *kernel) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh != writer {
+		return fuse.OK
+	}
+	f := k.file(in.NodeId)
+	return k.status("close", f.name(), f.publish(k.ctx))
+}
+
+func (k *kernel) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	f := k.file(in.NodeId)
+	return k.status("fsync", f.name(), f.publish(k.ctx))
+}
+
+// Release is sent some time after a descriptor's last close and its last munmap. Nobody waits for it.
+func (k *kernel) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f := k.file(in.NodeId)
+	defer f.leave()
+	if in.Fh == writer {
+		k.status("munmap", f.name(), f.publishUntried(k.ctx))
+	}
+}
+
+func (k *kernel) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	*out = fuse.OpenOut{Fh: k.lastListing.Add(1)}
+	return fuse.OK
+}
+
+func (k *kernel) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	kept, _ := k.listings.Load(in.Fh)
+	entries, listed := kept.([]entry)
+	if !listed || in.Offset == 0 {
+		d := k.tree.node(in.NodeId).(*folder)
+		var err error
+		if entries, err = d.list(k.ctx); err != nil {
+			return k.status("readdir", d.prefix, err)
+		}
+		k.listings.Store(in.Fh, entries)
+	}
+	for i := in.Offset; i < uint64(len(entries)); i++ {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entries[i].name, Mode: entries[i].kind, Off: i + 1}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (k *kernel) ReleaseDir(in *fuse.ReleaseIn) { k.listings.Delete(in.Fh) }
+
+// StatFs reports a pebibyte that is always free, since tools check for room before they begin.
+func (*kernel) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const block, blocks = 4096, 1 << 38
+	*out = fuse.StatfsOut{Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: blocks, Ffree: blocks, Bsize: block, Frsize: block, NameLen: 255}
+	return fuse.OK
+}

@@ -1,0 +1,211 @@
+package mount
+
+// This file makes a file's present state the key's version.
+//
+// Only one request takes effect: a PUT, a Complete, or a copy that changes attributes alone. So others never see a
+// mixture. It names the version that the file was opened from or last published as, so it overwrites nobody's work.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/mount/draft"
+	"mayfly/internal/mount/remote"
+)
+
+// publish returns once the file's present state is durable. The caller must be one of its users.
+func (f *file) publish(ctx context.Context) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	return f.publishLocked(ctx)
+}
+
+// publishUntried publishes what was written after the last close, through a mapping. What a close has failed to publish
+// is not tried again behind the back of a program that has been told so.
+func (f *file) publishUntried(ctx context.Context) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if !f.untried {
+		return nil
+	}
+	return f.publishLocked(ctx)
+}
+
+func (f *file) publishLocked(ctx context.Context) error {
+	if !f.changed() {
+		return nil
+	}
+	err := f.failure
+	if !errors.Is(err, syscall.ESTALE) || len(f.doubts) > 0 {
+		err = f.tryToPublish(ctx)
+	}
+	if errors.Is(err, syscall.ESTALE) && len(f.doubts) > 0 {
+		if err = f.resolveDoubts(ctx); err == nil {
+			err = f.tryToPublish(ctx)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unlinked {
+		return nil
+	}
+	f.untried = false
+	f.failure = err
+	return err
+}
+
+// resolveDoubts goes on from the key's version if a write of this file's that seemed to fail has made it. What the
+// draft takes for published has not changed since before that write, and so is the same in that version.
+func (f *file) resolveDoubts(ctx context.Context) error {
+	key, unlock := f.lockName()
+	defer unlock()
+	latest, err := f.tree.bucket.Head(ctx, key)
+	if err != nil {
+		return err
+	}
+	ours := slices.Contains(f.doubts, latest.WriteID)
+	f.doubts = nil
+	if !ours {
+		return errReplaced
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.published = latest
+	return nil
+}
+
+func (f *file) newWrite() remote.Write {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return remote.NewWrite(f.key, f.published, f.attributes)
+}
+
+func (f *file) isUnlinked() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unlinked
+}
+
+func (f *file) tryToPublish(ctx context.Context) error {
+	if f.isUnlinked() {
+		return nil
+	}
+	if f.newBytes {
+		err := f.publishBytes(ctx)
+		f.upload.abandon()
+		f.upload = nil
+		if err != nil {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.draft.Abandon()
+			return err
+		}
+	}
+	if !f.newAttributes {
+		return nil
+	}
+	w := f.newWrite()
+	return f.commit(w, func() (remote.Version, error) { return f.tree.bucket.SetAttributes(ctx, w) })
+}
+
+func (f *file) publishBytes(ctx context.Context) error {
+	f.mu.Lock()
+	parts, size := f.draft.Parts(), f.draft.Size()
+	f.mu.Unlock()
+	if size > 0 {
+		if err := f.needScratch(); err != nil {
+			return err
+		}
+	}
+	local := localBytes{f.scratch}
+
+	if len(parts) == 0 || len(parts) == 1 && parts[0].State != draft.Sent {
+		if err := f.fetch(ctx, draft.Range{To: size}); err != nil {
+			return err
+		}
+		w := f.newWrite()
+		return f.commit(w, func() (remote.Version, error) { return f.tree.bucket.Put(ctx, w, local, size) })
+	}
+
+	if f.upload.hasFailed() { // it may have been aborted, or never have begun
+		f.upload.abandon()
+		f.upload = nil
+	}
+	u := f.startUpload(ctx)
+	etags := make([]string, len(parts))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(mostPartsUnderWay)
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			if part.State != draft.Published {
+				err = f.fetch(groupCtx, part.Range)
+			}
+			if err == nil {
+				etags[i], err = u.finish(groupCtx, part, local)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return f.commit(u.write, func() (remote.Version, error) { return u.complete(etags, size) })
+}
+
+// fetch makes a range local, so that it can be sent.
+func (f *file) fetch(ctx context.Context, wanted draft.Range) error {
+	f.mu.Lock()
+	runs := f.draft.Inherited(wanted)
+	f.mu.Unlock()
+	for _, run := range runs {
+		buffer := make([]byte, min(run.To-run.From, draft.FirstPart))
+		for at := run.From; at < run.To; at += int64(len(buffer)) {
+			step := buffer[:min(run.To-at, int64(len(buffer)))]
+			if err := f.readInherited(ctx, step, at); err != nil {
+				return err
+			}
+			if _, err := f.scratch.WriteAt(step, at); err != nil {
+				return err
+			}
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.draft.Fetched(wanted)
+	return nil
+}
+
+// commit sends the request that takes effect, and notes its outcome before a lookup of the name can see that.
+func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error {
+	key, unlock := f.lockName()
+	defer unlock()
+	if f.isUnlinked() {
+		return nil
+	}
+	v, err := send()
+	if err != nil {
+		if !errors.Is(err, syscall.ESTALE) {
+			f.doubts = append(f.doubts, w.ID)
+		}
+		return err
+	}
+	f.tree.name(key, f) // it may have lost its name by an earlier failure
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.published = v
+	f.draft.Publish()
+	f.newBytes = false
+	f.failure = nil
+	f.doubts = nil
+	// An upload's attributes were fixed when it began. Only those that a program has set since are worth another request.
+	f.newAttributes = f.attributes.Mode != w.Mode || f.dated && !f.attributes.Modified.Equal(w.Modified)
+	if !f.newAttributes {
+		f.attributes = w.Attributes
+	}
+	return nil
+}

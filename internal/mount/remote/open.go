@@ -1,0 +1,116 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"syscall"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"mayfly/internal/mount/ahead"
+	"mayfly/internal/object"
+	"mayfly/internal/protocol"
+)
+
+// Open is one version of a key, which stays readable until Close. It is safe for concurrent use.
+//
+// A short object is in memory. The agent holds a longer one (agent/hold.go). If it declines, as for a linked object that
+// has only just been written, each range is asked for by the version's ETag.
+type Open struct {
+	Version
+	whole  []byte
+	ranges *ahead.Reader // nil if the object is short
+	hold   io.Closer     // nil unless the agent holds it
+}
+
+// Open opens a key's latest version. If the key is absent, so is the result's Version.
+func (b *Bucket) Open(ctx context.Context, key string) (*Open, error) {
+	open, _, err := insist(ctx, func() (*Open, error) { return b.tryOpen(ctx, key) })
+	if errors.Is(err, syscall.ENOENT) {
+		return &Open{}, nil
+	}
+	return open, err
+}
+
+func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
+	o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, func(o *s3.Options) { o.HTTPClient = holding{b.http} })
+	if err != nil {
+		return nil, err
+	}
+	h := headers{o.Metadata, o.ContentType, o.ContentEncoding, o.ContentLanguage, o.ContentDisposition, o.CacheControl}
+	open := &Open{Version: h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified))}
+	if id := middleware.GetRawResponse(o.ResultMetadata).(*smithyhttp.Response).Header.Get(protocol.HeldHeader); id != "" {
+		open.hold = o.Body
+		open.ranges = ahead.New(ctx, open.Size, func(ctx context.Context, from, to int64) (io.ReadCloser, error) { return b.ReadHeld(ctx, id, from, to) })
+		return open, nil
+	}
+	defer o.Body.Close()
+	if open.Size < protocol.LeastPlanned {
+		open.whole = make([]byte, open.Size)
+		_, err := io.ReadFull(o.Body, open.whole)
+		return open, err
+	}
+	open.ranges = ahead.New(ctx, open.Size, func(ctx context.Context, from, to int64) (io.ReadCloser, error) {
+		o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key, IfMatch: &open.ETag, Range: new(rangeOf(from, to))})
+		if err != nil {
+			return nil, err
+		}
+		return o.Body, nil
+	})
+	return open, nil
+}
+
+// holding asks for a hold, once a request has been signed.
+type holding struct{ client *http.Client }
+
+func (h holding) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set(protocol.HoldHeader, "1")
+	return h.client.Do(r)
+}
+
+func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.ReadCloser, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, b.endpoint, nil)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set(protocol.HeldHeader, id)
+	r.Header.Set("Range", rangeOf(from, to))
+	answer, err := b.http.Do(r)
+	if err != nil {
+		return nil, err
+	}
+	if answer.StatusCode == http.StatusPartialContent {
+		return answer.Body, nil
+	}
+	answer.Body.Close()
+	if answer.StatusCode == http.StatusGone {
+		return nil, object.ErrChanged
+	}
+	return nil, fmt.Errorf("the agent answered %s", answer.Status)
+}
+
+// Read fills p from an offset on. All of that must lie within the version.
+func (o *Open) Read(ctx context.Context, p []byte, offset int64) error {
+	if o.ranges == nil {
+		copy(p, o.whole[offset:])
+		return nil
+	}
+	_, _, err := insist(ctx, func() (any, error) { return nil, o.ranges.Read(p, offset) })
+	return staleIfAbsent(err)
+}
+
+// Close lets the version go.
+func (o *Open) Close() {
+	if o.ranges != nil {
+		o.ranges.Close()
+	}
+	if o.hold != nil {
+		o.hold.Close()
+	}
+}

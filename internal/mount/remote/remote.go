@@ -1,0 +1,174 @@
+// Package remote is a mount's client of its agent. It speaks S3, and keeps files' attributes in objects' metadata.
+//
+// It guarantees that:
+//   - a call is repeated for a while if it fails in a way that may pass, and a change still takes effect only once;
+//   - every write names the version that it replaces, and fails with ESTALE if the key has another;
+//   - all the bytes of an Open are of one version;
+//   - every error wraps the errno that a program should get.
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"syscall"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+	"github.com/cenkalti/backoff/v5"
+
+	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/object"
+)
+
+const (
+	// patience is how long a call is repeated after its first failure. It outlasts an election and an agent's restart.
+	patience = 30 * time.Second
+	// answerLimit is longer than an agent ever takes to begin an answer.
+	answerLimit = 2 * time.Minute
+	mostIdle    = 128
+)
+
+// HeldReader returns the bytes [from, to) of a version that the agent holds. It is agent.Agent.ReadHeld.
+type HeldReader func(ctx context.Context, id string, from, to int64) (io.ReadCloser, error)
+
+// Bucket is one bucket, as seen through an agent. It is safe for concurrent use.
+type Bucket struct {
+	// ReadHeld asks the agent over HTTP. Replace it if the agent is in this process.
+	ReadHeld HeldReader
+
+	name     string
+	endpoint string
+	http     *http.Client
+	client   *s3.Client
+}
+
+// New returns the bucket of that name at the agent that config has as its endpoint.
+func New(config aws.Config, name string) *Bucket {
+	b := &Bucket{name: name, endpoint: *config.BaseEndpoint}
+	b.ReadHeld = b.askHeld
+	b.http = &http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: mostIdle, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: answerLimit, WriteBufferSize: 64 << 10,
+	}}
+	b.client = s3.New(s3.Options{
+		BaseEndpoint: config.BaseEndpoint, Region: config.Region, Credentials: config.Credentials, UsePathStyle: true,
+		HTTPClient: b.http, HTTPSignerV4: &awsconfig.Signer{}, Retryer: aws.NopRetryer{}, Logger: logging.Nop{},
+		ContinueHeaderThresholdBytes: -1,
+		// A CRC guards each body that is sent, at a tenth of the cost of signing it. Gateways check all that they send.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	})
+	return b
+}
+
+func unsignedBody(o *s3.Options) {
+	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+}
+
+// Entry is a key or a common prefix of a listing.
+type Entry struct {
+	Key  string
+	Size int64
+}
+
+// Entries returns the keys and the folders that are directly under a prefix: all of them, or the first few if that is above 0.
+// S3 may end a page after any key, so it follows pages until it has that many.
+func (b *Bucket) Entries(ctx context.Context, prefix string, few int32) (entries []Entry, _ error) {
+	input := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, Delimiter: new("/"), EncodingType: types.EncodingTypeUrl}
+	if few > 0 {
+		input.MaxKeys = &few
+	}
+	add := func(encoded *string, size int64) {
+		if key, err := url.QueryUnescape(aws.ToString(encoded)); err == nil {
+			entries = append(entries, Entry{key, size})
+		}
+	}
+	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && (few == 0 || len(entries) < int(few)); {
+		page, _, err := insist(ctx, func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range page.Contents {
+			add(o.Key, aws.ToInt64(o.Size))
+		}
+		for _, p := range page.CommonPrefixes {
+			add(p.Prefix, 0)
+		}
+	}
+	return entries, nil
+}
+
+// insist calls try until it succeeds, fails for good, or patience ends. repeated says that an earlier try failed, and
+// so may have taken effect.
+func insist[T any](ctx context.Context, try func() (T, error)) (result T, repeated bool, err error) {
+	result, err = try()
+	if _, mayPass := judge(err); mayPass {
+		repeated = true
+		pauses := &backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 2 * time.Second}
+		result, err = backoff.Retry(ctx, func() (T, error) {
+			result, err := try()
+			if _, mayPass := judge(err); err != nil && !mayPass {
+				err = backoff.Permanent(err)
+			}
+			return result, err
+		}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(patience))
+	}
+	if err != nil {
+		errno, _ := judge(err)
+		err = fmt.Errorf("%w: %w", errno, err)
+	}
+	return result, repeated, err
+}
+
+// judge returns the errno of a failure, and whether it may pass.
+func judge(err error) (_ syscall.Errno, mayPass bool) {
+	refusal, refused := errors.AsType[smithy.APIError](err)
+	switch {
+	case err == nil:
+		return 0, false
+	case errors.Is(err, object.ErrChanged):
+		return syscall.ESTALE, false
+	case !refused:
+		return syscall.EIO, !errors.Is(err, context.Canceled)
+	}
+	switch refusal.ErrorCode() {
+	case "NoSuchKey", "NotFound":
+		return syscall.ENOENT, false
+	case "PreconditionFailed":
+		return syscall.ESTALE, false
+	case "QuotaExceeded":
+		return syscall.EDQUOT, false
+	case "NotImplemented":
+		return syscall.EOPNOTSUPP, false
+	case "ConditionalRequestConflict", "RequestTimeout", "IncompleteBody":
+		return syscall.EIO, statusOf(err) != http.StatusPreconditionFailed
+	}
+	if statusOf(err) == http.StatusForbidden {
+		return syscall.EACCES, false
+	}
+	return syscall.EIO, statusOf(err) >= http.StatusInternalServerError
+}
+
+func statusOf(err error) int {
+	var response interface{ HTTPStatusCode() int }
+	if errors.As(err, &response) {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+// staleIfAbsent is for a call that names a version. If the key is gone, so is that version.
+func staleIfAbsent(err error) error {
+	if errors.Is(err, syscall.ENOENT) {
+		return fmt.Errorf("%w: %v", syscall.ESTALE, err)
+	}
+	return err
+}

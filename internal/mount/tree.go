@@ -1,0 +1,375 @@
+package mount
+
+// This file has the names: which inode a key leads to, and the calls that add, move and remove keys.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+	"unicode/utf8"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+
+	"mayfly/internal/mount/remote"
+)
+
+const (
+	longestKey = 1024
+	// racedFor is how long a lookup opens what it finds, once an open has found its key replaced. See tree.open.
+	racedFor  = time.Second
+	mostRaced = 1024
+)
+
+// node is a *file or a *folder.
+type node interface {
+	counts() *inode
+	name() string
+	stat() (remote.Attributes, int64)
+	edit(context.Context, edit) error
+}
+
+// inode is how the kernel knows a node. tree.mu guards it.
+type inode struct {
+	id      uint64 // never used again
+	lookups uint64 // the node is kept until the kernel has forgotten them all
+}
+
+func (i *inode) counts() *inode { return i }
+
+// tree is one mounted prefix.
+type tree struct {
+	bucket    *remote.Bucket
+	logger    *slog.Logger
+	scratch   *os.Root
+	began     time.Time
+	names     nameLocks
+	raced     *expirable.LRU[string, struct{}]
+	partSlots chan struct{}
+	chores    sync.WaitGroup
+
+	mu      sync.Mutex
+	lastID  uint64
+	nodes   map[uint64]node
+	folders map[string]*folder          // by prefix
+	files   map[string]map[string]*file // by their folder's prefix, and then by key
+}
+
+// newTree returns a tree whose root has the id 1.
+func newTree(bucket *remote.Bucket, prefix string, scratch *os.Root, logger *slog.Logger) *tree {
+	t := &tree{
+		bucket: bucket, logger: logger, scratch: scratch, began: time.Now(),
+		raced: expirable.NewLRU[string, struct{}](mostRaced, nil, racedFor), partSlots: make(chan struct{}, mostPartsUnderWay),
+		nodes: map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},
+	}
+	t.foundFolder(prefix, remote.Version{}).isRoot = true
+	return t
+}
+
+// newScratch returns a file that has no name, so that none is left behind.
+func (t *tree) newScratch() (*os.File, error) {
+	name := "mayfly-mount-" + rand.Text()
+	scratch, err := t.scratch.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return scratch, t.scratch.Remove(name)
+}
+
+func (t *tree) node(id uint64) node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.nodes[id]
+}
+
+// count notes that the kernel is about to be told of a node. It needs mu.
+func (t *tree) count(n node) {
+	if n.counts().id == 0 {
+		t.lastID++
+		n.counts().id = t.lastID
+		t.nodes[t.lastID] = n
+	}
+	n.counts().lookups++
+}
+
+func (t *tree) forget(id, lookups uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.nodes[id]
+	if n.counts().lookups -= lookups; n.counts().lookups > 0 {
+		return
+	}
+	delete(t.nodes, id)
+	switch n := n.(type) {
+	case *folder:
+		if t.folders[n.prefix] == n {
+			delete(t.folders, n.prefix)
+		}
+	case *file:
+		if key := n.name(); t.files[prefixOf(key)][key] == n {
+			t.setName(key, nil)
+		}
+	}
+}
+
+func prefixOf(key string) string { return key[:strings.LastIndexByte(key, '/')+1] }
+
+// named returns the file that a key last led to, or nil.
+func (t *tree) named(key string) *file {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.files[prefixOf(key)][key]
+}
+
+// name has a key lead to a file, or to none. It needs the name's lock.
+func (t *tree) name(key string, f *file) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setName(key, f)
+}
+
+func (t *tree) setName(key string, f *file) {
+	prefix := prefixOf(key)
+	if f == nil {
+		if delete(t.files[prefix], key); len(t.files[prefix]) == 0 {
+			delete(t.files, prefix)
+		}
+		return
+	}
+	if t.files[prefix] == nil {
+		t.files[prefix] = map[string]*file{}
+	}
+	t.files[prefix][key] = f
+}
+
+// keyOf returns the key of a name in a folder.
+func keyOf(in *folder, name string) (string, error) {
+	switch {
+	case !utf8.ValidString(name):
+		return "", syscall.EILSEQ
+	case len(in.prefix)+len(name) > longestKey:
+		return "", syscall.ENAMETOOLONG
+	}
+	return in.prefix + name, nil
+}
+
+// lookup asks the store what a key is now.
+func (t *tree) lookup(ctx context.Context, key string) (node, error) {
+	f, err := t.lookupFile(ctx, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case f != nil:
+		return f, nil
+	}
+	return t.lookupFolder(ctx, key+"/")
+}
+
+func (t *tree) lookupFile(ctx context.Context, key string) (*file, error) {
+	defer t.names.lock(key)()
+	if _, raced := t.raced.Get(key); !raced {
+		v, err := t.bucket.Head(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		return t.foundFile(key, v), nil
+	}
+	open, err := t.bucket.Open(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	f := t.foundFile(key, open.Version)
+	if f == nil || f.use() != nil {
+		open.Close()
+		return f, nil
+	}
+	f.takeBase(open, nil)
+	time.AfterFunc(racedFor, f.leave)
+	return f, nil
+}
+
+// foundFile returns the file that stands for a key's version, if any. It needs the name's lock.
+func (t *tree) foundFile(key string, v remote.Version) *file {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := t.files[prefixOf(key)][key]
+	if f == nil || !f.standsFor(v) {
+		f = nil
+		if v.Exists() {
+			f = &file{tree: t, key: key, published: v, attributes: v.Attributes}
+		}
+		t.setName(key, f)
+	}
+	if f != nil {
+		t.count(f)
+	}
+	return f
+}
+
+// open makes the caller a user of a file that has just been looked up.
+//
+// If the key has been replaced since then, it fails with ESTALE, and the kernel looks the name up once more. A key that
+// is replaced all the time could lose that race again. So for a while its lookups open the version that they find.
+func (t *tree) open(ctx context.Context, f *file, truncate bool) error {
+	if err := f.use(); err != nil {
+		return err
+	}
+	var err error
+	if truncate {
+		err = f.edit(ctx, edit{size: new(int64(0)), byDescriptor: true})
+	} else {
+		err = f.openBase(ctx, nil)
+	}
+	if errors.Is(err, syscall.ESTALE) {
+		t.raced.Add(f.name(), struct{}{})
+	}
+	if err != nil {
+		f.leave()
+	}
+	return err
+}
+
+// create returns a new file, of which the caller is a user. Only this mount has it until it is published.
+func (t *tree) create(key string, permissions uint32) *file {
+	defer t.names.lock(key)()
+	f := &file{tree: t, key: key, attributes: remote.Attributes{Mode: syscall.S_IFREG | permissions}}
+	_ = f.use() // it is new
+	f.noteNewBytes()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setName(key, f)
+	t.count(f)
+	return f
+}
+
+// putNew stores a short object under a key that must be absent.
+func (t *tree) putNew(ctx context.Context, key string, mode uint32, body string) (remote.Version, error) {
+	w := remote.NewWrite(key, remote.Version{}, remote.Attributes{Mode: mode, Modified: time.Now()})
+	v, err := t.bucket.Put(ctx, w, strings.NewReader(body), int64(len(body)))
+	return v, existsIfStale(err)
+}
+
+func existsIfStale(err error) error {
+	if errors.Is(err, syscall.ESTALE) {
+		return syscall.EEXIST
+	}
+	return err
+}
+
+func (t *tree) symlink(ctx context.Context, key, target string) (node, error) {
+	defer t.names.lock(key)()
+	v, err := t.putNew(ctx, key, syscall.S_IFLNK|0o777, target)
+	if err != nil {
+		return nil, err
+	}
+	return t.foundFile(key, v), nil
+}
+
+// unlink removes a key that has just been looked up.
+func (t *tree) unlink(ctx context.Context, in *folder, key string) error {
+	in.keep(ctx)
+	defer t.names.lock(key)()
+	f := t.named(key)
+	if f == nil {
+		return syscall.ENOENT
+	}
+	if v := f.version(); v.Exists() {
+		if err := t.bucket.Delete(ctx, key, v); err != nil {
+			return err
+		}
+	}
+	t.detach(key)
+	return nil
+}
+
+// detach takes a name from its file, if it has one. It needs the name's lock.
+func (t *tree) detach(key string) {
+	if f := t.named(key); f != nil {
+		t.name(key, nil)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.unlinked = true
+	}
+}
+
+// rename moves a key that has just been looked up.
+func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace bool) error {
+	f := t.named(from)
+	if f == nil && t.knowsFolder(from+"/") {
+		return syscall.EXDEV // its keys cannot be moved at once
+	}
+	if f == nil {
+		return syscall.ENOENT
+	}
+	if prefixOf(to) != in.prefix {
+		in.keep(ctx)
+	}
+	if err := f.use(); err != nil {
+		return err
+	}
+	defer f.leave()
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if err := f.publishLocked(ctx); err != nil {
+		return err
+	}
+	defer t.names.lock(min(from, to))()
+	defer t.names.lock(max(from, to))()
+	if t.named(from) != f {
+		return errReplaced
+	}
+	moved, err := t.bucket.Rename(ctx, from, to, f.version(), replace)
+	if err != nil {
+		return err // after ESTALE the kernel looks both names up again, and then finds the true error
+	}
+	t.detach(to)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setName(from, nil)
+	t.setName(to, f)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.key = to
+	f.published = moved
+	return nil
+}
+
+// nameLocks has a lock for each key. It is held from a request about the key until the tree agrees with its answer.
+type nameLocks struct {
+	mu   sync.Mutex
+	busy map[string]*nameLock
+}
+
+type nameLock struct {
+	sync.Mutex
+	wanted int
+}
+
+func (n *nameLocks) lock(key string) (unlock func()) {
+	n.mu.Lock()
+	if n.busy == nil {
+		n.busy = map[string]*nameLock{}
+	}
+	l := n.busy[key]
+	if l == nil {
+		l = &nameLock{}
+		n.busy[key] = l
+	}
+	l.wanted++
+	n.mu.Unlock()
+
+	l.Lock()
+	return func() {
+		l.Unlock()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if l.wanted--; l.wanted == 0 {
+			delete(n.busy, key)
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/cluster/labtest"
+)
+
+// spy stands between a mount and the cluster's agent.
+type spy struct {
+	url  string
+	sent atomic.Int64 // bytes of the PUTs that have been answered
+	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
+	next atomic.Pointer[mishap]
+}
+
+type mishap struct {
+	passedOn bool
+	status   int
+	code     string
+}
+
+func (p *place) startSpy() *spy {
+	target, err := url.Parse(p.cluster.Agents[0])
+	p.must(err)
+	s, proxy := &spy{}, httputil.NewSingleHostReverseProxy(target)
+	proxy.FlushInterval = -1
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var m *mishap
+		if query := r.URL.Query(); r.Method != http.MethodGet && r.Method != http.MethodHead && !query.Has("uploads") && !query.Has("partNumber") && !(r.Method == http.MethodDelete && query.Has("uploadId")) {
+			m = s.next.Swap(nil)
+		}
+		if m == nil {
+			proxy.ServeHTTP(w, r)
+			if r.Method == http.MethodPut {
+				s.sent.Add(r.ContentLength)
+			}
+			return
+		}
+		if m.passedOn {
+			proxy.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		_, _ = io.Copy(io.Discard, r.Body) // whatever is left
+		w.WriteHeader(m.status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", m.code)
+	}))
+	p.Cleanup(server.Close)
+	s.url = server.URL
+	return s
+}
+
+func (s *spy) awaitSent(p *place, least int) {
+	labtest.Eventually(p, patience, func() error {
+		if sent := s.sent.Load(); sent < int64(least) {
+			return fmt.Errorf("%d bytes have been sent, and not %d", sent, least)
+		}
+		return nil
+	})
+}
+
+func sendsOnceAndEarly(p *place) {
+	s, data := p.startSpy(), randomBytes(6*part+1000)
+	m := p.mount(s.url)
+	f := p.open(m.path("f"), os.O_WRONLY|os.O_CREATE)
+	p.write(f, data[:3*part+500])
+	s.awaitSent(p, 3*part)
+	p.stored("f", nil)
+	p.must(closeDuplicate(f))
+	p.stored("f", data[:3*part+500])
+	p.write(f, data[3*part+500:])
+	p.must(f.Close())
+	p.must(os.Rename(m.path("f"), m.path("g")))
+	p.must(os.Chmod(m.path("g"), 0o600))
+
+	f = p.open(m.path("g"), os.O_WRONLY)
+	data[part+7]++
+	_, err := f.WriteAt(data[part+7:][:1], part+7)
+	p.must(errors.Join(err, f.Close()))
+	p.stored("g", data)
+	if sent, want := s.sent.Load(), int64(len(data)+500+part); sent != want {
+		p.Errorf("%d bytes were sent, and not %d: the file, the part that was continued, and the part that was edited", sent, want)
+	}
+}
+
+func closeFails(p *place) {
+	s, old := p.startSpy(), []byte("old")
+	m := p.mount(s.url)
+	for _, size := range []int{100, part + 100} {
+		p.must(os.WriteFile(m.path("f"), old, 0o644))
+		data := randomBytes(size)
+		s.next.Store(&mishap{status: 403, code: "QuotaExceeded"})
+		p.fails(os.WriteFile(m.path("f"), data, 0o644), syscall.EDQUOT)
+		p.reads(m.path("f"), old)
+		p.stored("f", old)
+
+		// A program that goes on loses nothing, whether or not the attempt that failed has taken effect.
+		for _, passedOn := range []bool{false, true} {
+			data := randomBytes(size)
+			f := p.open(m.path("f"), os.O_WRONLY|os.O_TRUNC)
+			p.write(f, data)
+			p.must(f.Sync())
+			p.write(f, old)
+			s.next.Store(&mishap{passedOn: passedOn, status: 400, code: "Unheard"})
+			p.fails(f.Sync(), syscall.EIO)
+			p.write(f, old)
+			p.must(f.Close())
+			p.reads(m.path("f"), slices.Concat(data, old, old))
+			p.stored("f", slices.Concat(data, old, old))
+		}
+	}
+}
+
+func lostAnswers(p *place) {
+	s, short, long := p.startSpy(), randomBytes(100), randomBytes(part+100)
+	m := p.mount(s.url)
+	for _, change := range []func() error{
+		func() error { return os.WriteFile(m.path("short"), short, 0o644) },
+		func() error { return os.WriteFile(m.path("long"), short, 0o644) },
+		func() error { return os.WriteFile(m.path("long"), long, 0o644) },
+		func() error { return os.Chmod(m.path("long"), 0o600) },
+		func() error { return os.Mkdir(m.path("d"), 0o755) },
+		func() error { return os.Symlink("short", m.path("link")) },
+		func() error { return os.Rename(m.path("long"), m.path("d/long")) },
+		func() error { return os.Remove(m.path("link")) },
+	} {
+		s.next.Store(&mishap{passedOn: true, status: 503, code: "ServiceUnavailable"})
+		p.must(change())
+		if s.next.Load() != nil {
+			p.Fatal("no answer was lost")
+		}
+	}
+	for name, want := range map[string][]byte{"short": short, "d/long": long, "long": nil, "link": nil} {
+		p.stored(name, want)
+	}
+}
+
+func killedMount(p *place) {
+	s, old, data := p.startSpy(), randomBytes(100), randomBytes(2*part+100)
+	m := p.mount(s.url)
+	p.must(os.WriteFile(m.path("rewritten"), old, 0o644))
+	synced := p.open(m.path("synced"), os.O_WRONLY|os.O_CREATE)
+	p.write(synced, old)
+	p.must(synced.Sync())
+	files := []*os.File{synced, p.open(m.path("rewritten"), os.O_WRONLY|os.O_TRUNC), p.open(m.path("new"), os.O_WRONLY|os.O_CREATE|os.O_EXCL)}
+	for _, f := range files {
+		p.write(f, data)
+	}
+	s.awaitSent(p, len(files)*2*part)
+
+	m.kill()
+	for _, f := range files {
+		p.fails(f.Close(), syscall.ENOTCONN)
+	}
+	for name, want := range map[string][]byte{"synced": old, "rewritten": old, "new": nil} {
+		p.stored(name, want)
+	}
+	p.reads(p.mountOn(m.dir, s.url).path("rewritten"), old)
+}
+
+func signalledMount(p *place) {
+	m, data := p.mount(p.cluster.S3[0]), randomBytes(part+100)
+	f := p.open(m.path("f"), os.O_WRONLY|os.O_CREATE)
+	p.write(f, data[:100])
+	p.must(m.process.Process.Signal(syscall.SIGTERM))
+	labtest.Eventually(p, patience, func() error {
+		if isMounted(m.dir) {
+			return errors.New("the folder is still mounted")
+		}
+		return nil
+	})
+	p.write(f, data[100:])
+	p.must(f.Close())
+	<-m.ended
+	p.stored("f", data)
+}
+
+// While each gateway is killed in turn, each mount writes a long file, reads one, and keeps replacing one that the other reads.
+func gatewaysDie(p *place) {
+	a, b := p.twoMounts()
+	const lines = 9 * mib / 16
+	for round := range p.cluster.S3 {
+		data, name := randomBytes(6*part), fmt.Sprint("long-", round)
+		p.must(os.WriteFile(a.path(name), data, 0o644))
+		reading, writing := p.open(b.path(name), os.O_RDONLY), p.open(a.path(name), os.O_WRONLY|os.O_APPEND)
+		start := make([]byte, 100)
+		_, err := io.ReadFull(reading, start)
+		p.must(err)
+
+		var over atomic.Bool
+		var group errgroup.Group
+		for i, pair := range [][2]*mounted{{a, b}, {b, a}} {
+			var closed atomic.Int64
+			name := fmt.Sprint("busy-", i)
+			p.must(os.WriteFile(pair[0].path(name), numbered(0, lines), 0o644))
+			group.Go(func() (err error) {
+				for n := int64(1); !over.Load() && err == nil; n++ {
+					if err = os.WriteFile(pair[0].path(name), numbered(n, lines), 0o644); err == nil {
+						closed.Store(n)
+					}
+				}
+				return err
+			})
+			group.Go(func() (err error) {
+				for !over.Load() && err == nil {
+					err = readNumbered(pair[1].path(name), lines, &closed)
+				}
+				return err
+			})
+		}
+
+		_, writeErr := writing.Write(data[:3*part])
+		_, killErr := p.cluster.API.Inject(p.Context(), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Names: []string{fmt.Sprint("gateway-", round)}})
+		_, restErr := writing.Write(data[3*part:])
+		closeErr := writing.Close()
+		rest, readErr := io.ReadAll(reading)
+		over.Store(true)
+		p.must(errors.Join(writeErr, killErr, restErr, closeErr, readErr, group.Wait(), p.cluster.API.Heal(p.Context())))
+		if !bytes.Equal(append(start, rest...), data) {
+			p.Fatal("the open file has not kept its version")
+		}
+		p.reads(b.path(name), slices.Concat(data, data))
+	}
+}
