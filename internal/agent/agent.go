@@ -11,6 +11,7 @@
 //   - a read goes on at another gateway if its own fails, also in mid-stream, and
 //     every byte of it is of the version that the first gateway found (block.go);
 //   - a download is spread over its zone's gateways (download.go), and a crowd's over its own agents (relayed.go);
+//   - a read that finds its gateway full takes its bytes from the bucket, if the agent can reach that (spilled.go);
 //   - a request that may change something takes effect once, even if it is sent again (repeat.go), and
 //     once it has been answered with an error, it cannot undo a later write (waiting.go);
 //   - it acknowledges nothing before a gateway has, apart from parts with --early-parts (early.go);
@@ -38,6 +39,7 @@ import (
 
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/diskcache"
+	"mayfly/internal/agent/spill"
 	"mayfly/internal/agent/uploader"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
@@ -67,27 +69,29 @@ const (
 
 // Agent serves local clients.
 type Agent struct {
-	config       Config
-	logger       *slog.Logger
-	signer       *signer
-	pool         *pool
-	monitor      *monitor
-	buffers      *buffers
-	inlet        *inlet
-	series       *allSeries
-	serving      context.Context // ends when the agent is told to stop
-	table        *blocks.Table
-	cache        *diskcache.Cache // nil unless the operator has named a folder
-	crowd        crowd
-	relays       *relay.Server // nil if the operator has turned them off
-	relayBackoff relayBackoff
-	buckets      bucketKinds
-	parts        partsUnderWay
-	uploader     *uploader.Uploader
-	held         sync.Map   // of *download, by id. See hold.go.
-	cores        turns.Line // in which large writes to clients take turns
-	renewals     *semaphore.Weighted
-	connections  int // the most that clients may have
+	config        Config
+	logger        *slog.Logger
+	signer        *signer
+	pool          *pool
+	monitor       *monitor
+	buffers       *buffers
+	inlet         *inlet
+	series        *allSeries
+	serving       context.Context // ends when the agent is told to stop
+	table         *blocks.Table
+	cache         *diskcache.Cache // nil unless the operator has named a folder
+	crowd         crowd
+	relays        *relay.Server // nil if the operator has turned them off
+	relayBackoff  backoff
+	bucket        *spill.Bucket
+	bucketBackoff backoff
+	buckets       bucketKinds
+	parts         partsUnderWay
+	uploader      *uploader.Uploader
+	held          sync.Map   // of *download, by id. See hold.go.
+	cores         turns.Line // in which large writes to clients take turns
+	renewals      *semaphore.Weighted
+	connections   int // the most that clients may have
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
 	// read its file anyway.
 	trustedUsers []int
@@ -135,7 +139,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), table: table, cache: cache, crowd: crowd{memory: memory},
+		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, crowd: crowd{memory: memory},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
@@ -153,6 +157,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 	a.serving = ctx
 	var monitoring sync.WaitGroup
 	defer a.pool.close()
+	defer a.bucket.Close()
 	defer monitoring.Wait()
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -43,6 +43,8 @@ var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", objec
 // The agent posts the ticket to B, and asks for the last megabyte. The bytes are still in
 // the bucket, because the download has been renewing a lease on two gateways.
 //
+// A full gateway may send the block to the bucket instead: see spilled.go.
+//
 // A block is for one goroutine at a time.
 type block struct {
 	*Agent
@@ -60,20 +62,34 @@ type block struct {
 	impatient bool
 	secured   string // its protocol.SecuredHeader, if any
 	mayVanish bool   // its plan has said that it is of a linked object which can be replaced
+	spill     string // the protocol.SpillHeader that it could use, if any
 
-	next, end int64   // the offsets in the body of the bytes that are still to come
-	source    *answer // nil when it has to be replaced
+	next, end int64    // the offsets in the body of the bytes that are still to come
+	source    *answer  // nil when it has to be replaced
+	spilled   *spilled // takes the place of source, unless it is nil
 	trace     blockTrace
 }
 
 func (b *block) done() bool { return b.next == b.end }
 
-func (b *block) isOpen() bool { return b.source != nil }
+func (b *block) isOpen() bool { return b.source != nil || b.spilled != nil }
 
 // Close implements blocks.Source.
 func (b *block) Close() {
 	b.source.close()
 	b.source = nil
+	if b.spilled != nil {
+		b.spilled.Close()
+		b.spilled = nil
+	}
+}
+
+// closingBlock is a block as an io.ReadCloser.
+type closingBlock struct{ *block }
+
+func (b closingBlock) Close() error {
+	b.block.Close()
+	return nil
 }
 
 // Read implements blocks.Source.
@@ -83,6 +99,11 @@ func (b *block) Read(p []byte) (int, error) { return b.read(p, true) }
 func (b *block) read(p []byte, whole bool) (int, error) {
 	p = p[:min(int64(len(p)), b.end-b.next)]
 	for {
+		if b.spilled != nil {
+			if n, err := b.readSpilled(p, whole); n > 0 || err != nil {
+				return n, err
+			}
+		}
 		if b.source != nil {
 			c := b.source.conn
 			if !c.local {
@@ -124,10 +145,33 @@ func (b *block) advance(n int) {
 func (b *block) Open() error { return b.findSource(!b.impatient, nil) }
 
 // findSource waits for the present source, if there is one, or for another gateway to answer.
-// extra is added to each request.
+// extra is added to each request. Unless it fails, either b.source or b.spilled is then set.
 func (b *block) findSource(insist bool, extra http.Header) error {
+	for {
+		found, err := b.askGateways(insist, extra)
+		if err != nil {
+			return err
+		}
+		b.trace.request = found.Header.Get("X-Amz-Request-Id")
+		if !found.spills() {
+			b.source = found
+			return nil
+		}
+		// After a failure the block offers less, so this ends.
+		if b.followSpill(found); b.spilled != nil {
+			return nil
+		}
+	}
+}
+
+// askGateways returns an answer that has the block's next bytes, or says where they are.
+func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
+	offer := ""
+	if b.source == nil { // a quiet source may be the last with the bytes, and is given up only for bytes
+		offer = b.spillOffer(b.spill)
+	}
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
-	resume := func(ctx context.Context, address string, spill bool, secured string) (*answer, error) {
+	resume := func(ctx context.Context, address string, mayTurnAway bool, secured string) (*answer, error) {
 		r := b.signer.own(ctx, b.holder, http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
@@ -137,9 +181,12 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 		if b.ahead > 0 {
 			r.header.Set(protocol.AheadHeader, strconv.FormatInt(b.ahead.Milliseconds(), 10))
 		}
+		if offer != "" {
+			r.header.Set(protocol.SpillHeader, offer)
+		}
 		maps.Copy(r.header, extra)
-		found, err := b.fetch(ctx, address, r, spill)
-		if err != nil || found.holds(length) || extra != nil && found.refers() || found.crowded() || found.gone() || found.refused() {
+		found, err := b.fetch(ctx, address, r, mayTurnAway)
+		if err != nil || found.holds(length) || extra != nil && found.refers() || offer != "" && found.spills() || found.crowded() || found.gone() || found.refused() {
 			return found, err
 		}
 		found.close()
@@ -160,24 +207,22 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 		})
 	} else {
 		secured := b.secured
-		found, err = b.askHome(b.ctx, plan, func(ctx context.Context, address string, spill bool) (*answer, error) {
-			return resume(ctx, address, spill, secured)
+		found, err = b.askHome(b.ctx, plan, func(ctx context.Context, address string, mayTurnAway bool) (*answer, error) {
+			return resume(ctx, address, mayTurnAway, secured)
 		})
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if found.gone() {
 		found.close()
-		return errGone
+		return nil, errGone
 	}
-	if found.StatusCode/100 != 2 {
+	if found.StatusCode/100 != 2 && !found.spills() {
 		found.close()
-		return refusal(found.address, found.Response, found.whole)
+		return nil, refusal(found.address, found.Response, found.whole)
 	}
-	b.source = found
-	b.trace.request = found.Header.Get("X-Amz-Request-Id")
-	return nil
+	return found, nil
 }
 
 // race returns a quiet source once it has sent more, or else the first rival that does.

@@ -121,6 +121,12 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	d.holder = found.holder
 	d.ticket.Store(new(takeTicket(found.Header)))
 	time.AfterFunc(firstRenewal, d.keepRenewing)
+	if deferred := found.Header.Get(protocol.DeferredHeader); deferred != "" {
+		found.close()
+		d.length, err = strconv.ParseInt(deferred, 10, 64)
+		d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, 0, d.length)}}
+		return err
+	}
 	if found.Header.Get(protocol.PlanHeader) == "" {
 		d.length = found.ContentLength
 		d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, 0, d.length)}}
@@ -196,6 +202,10 @@ func takeTicket(header http.Header) string {
 
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
 	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, holder: d.holder, key: key, slack: d.slack, next: from, end: to}
+	b.spill = protocol.InSegments
+	if d.skims { // it would wait for a whole stripe, and waste most of that
+		b.spill = protocol.InColumns
+	}
 	if d.place.MayVanish {
 		b.secured, b.mayVanish = protocol.ByAgent, true
 	}
@@ -407,6 +417,7 @@ func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded
 // narrow prepares to fetch the rest of the body as one block, outside the table, and returns errNarrow.
 func (d *download) narrow() error {
 	d.rest = d.newBlock(d.ctx, d.pieces[0].key, d.sent, d.length)
+	d.rest.spill = protocol.InColumns // a slow client must hold no memory
 	if d.place.MayVanish {
 		return cmp.Or(handOver(d.rest), errNarrow)
 	}

@@ -52,6 +52,11 @@ func (i *inlet) admit(ctx context.Context, socket net.Conn, slack time.Duration,
 	if i.queue > 0 {
 		network.LimitWindow(socket, int(i.window(slack)))
 	}
+	i.await(ctx, slack, due, bytes)
+}
+
+// await is admit for bytes whose sockets it cannot limit.
+func (i *inlet) await(ctx context.Context, slack time.Duration, due time.Time, bytes int) {
 	if slack == 0 {
 		i.link.Count(int64(bytes))
 	} else {

@@ -77,16 +77,10 @@ func (d *download) holdAll() (held bool, _ error) {
 func (d *download) openSpare(ctx context.Context, at int64) (spare.GET, error) {
 	b := d.newBlock(ctx, route.AnyKey(), at, d.length)
 	b.secured = protocol.AsSpare
+	b.spill = ""
 	b.impatient = true
 	lost := func() bool { return d.monitor.awaitedHealth(b.source.address) == route.Silent }
-	return spare.GET{ReadCloser: spareBlock{b}, Lost: lost}, b.Open()
-}
-
-type spareBlock struct{ *block }
-
-func (b spareBlock) Close() error {
-	b.block.Close()
-	return nil
+	return spare.GET{ReadCloser: closingBlock{b}, Lost: lost}, b.Open()
 }
 
 // sendSpare sends the rest of the body from the spare GET.
@@ -107,6 +101,7 @@ func (d *download) sendSpare(client net.Conn) error {
 // handOver has a gateway secure the rest of the body. It fails with errGone if none can.
 func handOver(rest *block) error {
 	rest.secured = protocol.ByGateway
+	rest.spill = ""
 	defer func() { rest.secured = "" }() // if that gateway fails, whatever another still has is better than nothing
 	return rest.Open()
 }

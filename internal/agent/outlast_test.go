@@ -30,6 +30,8 @@ type linkedKey struct {
 	gets   atomic.Int64 // that the bucket has had
 	// onOpen, if set, sees the offset of each read from memory first.
 	onOpen atomic.Pointer[func(offset int64)]
+	// onPresigned, if set, sees each presigned GET first.
+	onPresigned atomic.Pointer[http.HandlerFunc]
 	// lateAt, if set, is the offset before which the bucket's GETs stall for longer than an agent waits to ask elsewhere.
 	lateAt atomic.Int64
 	// remains, if set, is all that memory has of its version once that is replaced, even for reads that have begun.
@@ -54,6 +56,10 @@ func (k *linkedKey) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Method == http.MethodGet {
 		k.gets.Add(1)
+	}
+	if see := k.onPresigned.Load(); see != nil && r.URL.Query().Has("X-Amz-Signature") {
+		(*see)(w, r)
+		data = k.data.Load()
 	}
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, data.block[:16]))
 	http.ServeContent(w, r, "k.bin", time.Unix(1e9, 0), io.NewSectionReader(lateBucket{data, k.lateAt.Load()}, 0, data.to))

@@ -20,6 +20,8 @@ type delivery int
 const (
 	inBlocks delivery = iota
 	inOnePiece
+	// atOnce is inOnePiece, in the very answer to the GET.
+	atOnce
 )
 
 // answer is a gateway's answer, as far as it has been read. Its body is in one of two places.
@@ -55,6 +57,9 @@ func (r *answer) holds(length int64) bool {
 // refers reports whether the gateway names another agent, and its hashes are yet to be read.
 func (r *answer) refers() bool { return r.StatusCode == protocol.StatusReferred && r.conn != nil }
 
+// spills reports whether the gateway sends the agent to the bucket.
+func (r *answer) spills() bool { return r.StatusCode == protocol.StatusSpilled }
+
 // crowded reports whether the gateway has sent the agent elsewhere.
 func (r *answer) crowded() bool { return r.StatusCode == http.StatusMisdirectedRequest }
 
@@ -75,7 +80,7 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	err := a.readOnce(w, r, request, how)
 	if err == errGoneAtOnce {
 		// Without a plan the gateway sends the body itself, and it can pass on a version that has just arrived.
-		err = a.readOnce(w, r, request, inOnePiece)
+		err = a.readOnce(w, r, request, atOnce)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
@@ -89,6 +94,9 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil || asksToHold(r)) {
 		request = askingForPlan(request)
+	}
+	if offer := a.spillOffer(protocol.InColumns); r.Method == http.MethodGet && how != atOnce && offer != "" {
+		request = request.with(protocol.SpillHeader, offer)
 	}
 	key := keyOf(r, block)
 	found, err := a.askFirst(r.Context(), request, key)
@@ -109,9 +117,9 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 // askFirst sends an S3 request that changes nothing.
 func (a *Agent) askFirst(ctx context.Context, r request, key route.Key) (*answer, error) {
 	var tries atomic.Int64
-	return a.askHome(ctx, route.Search{Key: key}, func(ctx context.Context, address string, spill bool) (*answer, error) {
+	return a.askHome(ctx, route.Search{Key: key}, func(ctx context.Context, address string, mayTurnAway bool) (*answer, error) {
 		isRepeat := tries.Add(1) > 1
-		found, err := a.fetch(ctx, address, a.askingForTicket(r), spill)
+		found, err := a.fetch(ctx, address, a.askingForTicket(r), mayTurnAway)
 		if err == nil {
 			found.lapsed = isRepeat && r.hasLapsed(found.Response, found.whole)
 		}
@@ -166,6 +174,8 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 		d.topUp()
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))
 		err = d.awaitStart()
+	} else if err == nil && d.pieces[0].direct.source == nil { // the gateway has deferred the body
+		err = d.openFirst()
 	}
 	if errors.Is(err, errGone) {
 		return errGoneAtOnce
@@ -201,10 +211,10 @@ func passOn(w http.ResponseWriter, r *http.Request, found *answer) error {
 
 // askHome asks a block's home, where its readers meet. If the home has too many of them, it asks a gateway at random,
 // which may not turn it away.
-func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx context.Context, address string, spill bool) (*answer, error)) (*answer, error) {
-	search := func(key route.Key, spill bool) (*answer, error) {
+func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx context.Context, address string, mayTurnAway bool) (*answer, error)) (*answer, error) {
+	search := func(key route.Key, mayTurnAway bool) (*answer, error) {
 		plan.Key = key
-		return a.newSearch(ctx, plan).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, spill) })
+		return a.newSearch(ctx, plan).run(func(ctx context.Context, address string) (*answer, error) { return ask(ctx, address, mayTurnAway) })
 	}
 	found, err := search(plan.Key, true)
 	if err != nil || !found.crowded() {
@@ -217,9 +227,9 @@ func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx con
 // fetch sends a request. It reads the whole answer into memory, so that the client notices nothing if the gateway then
 // fails. A ticket's bytes are left on the connection, since they can be resumed elsewhere. So is an answer without a
 // length, or a long listing for which there is no room, and those are not protected.
-func (a *Agent) fetch(ctx context.Context, address string, r request, spill bool) (*answer, error) {
-	if spill {
-		r = r.with(protocol.SpillHeader, "1")
+func (a *Agent) fetch(ctx context.Context, address string, r request, mayTurnAway bool) (*answer, error) {
+	if mayTurnAway {
+		r = r.with(protocol.CrowdHeader, "1")
 	}
 	c, response, err := a.pool.send(ctx, address, r)
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 
 func TestAnAgentStopsAskingForSourcesOnlyIfItHasReachedNoneLately(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s relayBackoff
+		var s backoff
 		s.note(false)
 		for _, want := range []bool{false, true} {
 			for range 20 {
@@ -17,7 +17,7 @@ func TestAnAgentStopsAskingForSourcesOnlyIfItHasReachedNoneLately(t *testing.T) 
 			if s.lasts() != want {
 				t.Errorf("after 20 failed dials, it lasts: %v", !want)
 			}
-			time.Sleep(firstRelayBackoff)
+			time.Sleep(firstBackoff)
 		}
 		if s.lasts() {
 			t.Error("it never tries again")

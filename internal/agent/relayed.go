@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"mayfly/internal/agent/route"
@@ -17,12 +16,6 @@ import (
 const (
 	// mostSources is how many agents are tried for one block, before its home must send it.
 	mostSources = 3
-
-	// If mostUnreachable agents in a row cannot be reached, a firewall is probably in the way. This agent then asks for
-	// no relays for a while, which doubles each time. So a fleet behind firewalls pays next to nothing.
-	mostUnreachable     = 3
-	firstRelayBackoff   = 10 * time.Second
-	longestRelayBackoff = time.Hour
 )
 
 var errNoHash = errors.New("the block's home has stopped sending hashes")
@@ -63,7 +56,7 @@ func (b *sharedBlock) ask(failed relay.Failure) error {
 		if failed.Address.IsValid() {
 			extra.Set(protocol.FailedHeader, failed.String())
 		}
-		if err := b.findSource(!b.impatient, extra); err != nil || !b.source.refers() {
+		if err := b.findSource(!b.impatient, extra); err != nil || b.spilled != nil || !b.source.refers() {
 			return err
 		}
 		b.hashes, b.source = b.source, nil
@@ -164,38 +157,4 @@ func (b *sharedBlock) Close() {
 	b.hashes.close()
 	b.peer.Close()
 	b.hashes, b.peer = nil, nil
-}
-
-// relayBackoff is a period in which an agent asks for no relays, because it could reach none.
-type relayBackoff struct {
-	mu          sync.Mutex
-	unreachable int
-	length      time.Duration
-	until       time.Time
-	reached     time.Time // when it last reached a source
-}
-
-func (s *relayBackoff) lasts() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Now().Before(s.until)
-}
-
-// note takes the outcome of one dial.
-func (s *relayBackoff) note(unreachable bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !unreachable {
-		s.unreachable, s.length, s.until = 0, 0, time.Time{}
-		s.reached = time.Now()
-		return
-	}
-	if time.Since(s.reached) < firstRelayBackoff { // no firewall, then: this machine was too busy for a moment
-		return
-	}
-	s.unreachable++
-	if now := time.Now(); s.unreachable >= mostUnreachable && !now.Before(s.until) {
-		s.length = min(max(2*s.length, firstRelayBackoff), longestRelayBackoff)
-		s.until = now.Add(s.length)
-	}
 }

@@ -44,6 +44,7 @@ type site struct {
 	config   agent.Config
 	log      lockedBuffer
 	tier     repeatingTier
+	segments *segmentServer
 	http     *http.Client
 }
 
@@ -64,6 +65,7 @@ type gateway struct {
 
 	mu       sync.Mutex
 	served   map[string]int // by operation and status
+	spilled  int64          // bytes
 	listener net.Listener
 	conns    []net.Conn
 	running  chan struct{} // closed unless it is paused
@@ -81,6 +83,7 @@ type options struct {
 	earlyParts bool
 	cache      bool   // gives the agents one folder on disk
 	linked     bool   // see linkedKey
+	spills     bool   // see segmentServer
 	user       string // for whom the agent acts, if not ada
 }
 
@@ -175,6 +178,9 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	agents := s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return s.status(g) }, MayKeep: o.mayKeep}
 	agents.ReachesBucket = func() bool { return !g.lostBucket.Load() }
 	agents.Evictions = func(int64) protocol.Evictions { return protocol.Evictions{} }
+	if o.spills {
+		agents.Spiller = s.spillBucket()
+	}
 	if o.atOnce {
 		agents.DemandClock = sync.OnceValue(time.Now)
 	}
@@ -210,6 +216,7 @@ func (g *gateway) observe(served s3api.Served) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.served[served.Operation+" "+http.StatusText(served.Status)]++
+	g.spilled += served.BytesSpilled
 	if served.Operation == "ResumeRead" && served.BytesOut > long/4 {
 		g.sentRest.Store(true)
 	}

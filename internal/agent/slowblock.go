@@ -12,6 +12,7 @@ type blockTrace struct {
 	request string        // the id of the last request to a gateway, whose own log says what that waited for
 	link    time.Duration // how long it waited for this machine's link
 	relays  int           // how many other agents it was referred to
+	spills  int           // how often it was sent to the bucket
 }
 
 // loggedSource logs its block if that is slow.
@@ -36,6 +37,6 @@ func (s loggedSource) Close() {
 	if took := time.Since(s.began); took > b.config.SlowRead {
 		// The table passes on the block's last bytes only after this call, so it does not wait for the log.
 		go b.logger.Info("slow block", "path", s.path, slog.Time("began", s.began), "duration", took,
-			"request", b.trace.request, "link", b.trace.link, "relays", b.trace.relays)
+			"request", b.trace.request, "link", b.trace.link, "relays", b.trace.relays, "spills", b.trace.spills)
 	}
 }

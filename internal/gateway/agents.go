@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
@@ -52,8 +53,23 @@ func (g *gateway) inUse(ctx context.Context) ([]stripe.ContentID, error) {
 func (g *gateway) agentConfig() s3api.AgentConfig {
 	return s3api.AgentConfig{
 		Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, Evictions: g.evictions.after, MayKeep: g.config.cacheSize() > 0,
-		ReachesBucket: func() bool { return g.bucketWatch.Loss() == nil && !g.bucketWatch.Unheard() },
+		ReachesBucket: g.reachesBucket, Spiller: spiller{g},
 	}
+}
+
+func (g *gateway) reachesBucket() bool {
+	return g.bucketWatch.Loss() == nil && !g.bucketWatch.Unheard()
+}
+
+// spiller implements s3api.Spiller.
+type spiller struct{ *gateway }
+
+func (g spiller) IsFull(user string, slack time.Duration) bool {
+	return g.tier.Shedder.Spills(user, slack > 0) && g.reachesBucket()
+}
+
+func (g spiller) Presign(ctx context.Context, key, byteRange string, life time.Duration) (string, error) {
+	return backing.PresignRange(ctx, g.way.Bare, key, byteRange, life)
 }
 
 func (g *gateway) agentStatus() protocol.Status {

@@ -263,15 +263,20 @@ func (x *exchange) send(r Request, bodyHash string, sent io.ReadCloser, length i
 	return nil, err
 }
 
-// roundTrip follows no redirect, and leaves "." and ".." in a key as they are.
-func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, length int64) (*http.Response, error) {
-	target := x.root
-	if r.Key != "" || target.Path == "" {
-		target.Path = strings.TrimSuffix(target.Path, "/") + "/" + r.Key
+// urlOf leaves "." and ".." in a key as they are.
+func (b *Bucket) urlOf(key string, query url.Values) *url.URL {
+	target := b.root
+	if key != "" || target.Path == "" {
+		target.Path = strings.TrimSuffix(target.Path, "/") + "/" + key
 	}
 	target.RawPath = httpbinding.EscapePath(target.Path, false)
-	target.RawQuery = r.Query.Encode()
-	request := &http.Request{Method: r.Method, URL: &target, Header: http.Header{}, Body: body, ContentLength: length}
+	target.RawQuery = query.Encode()
+	return &target
+}
+
+// roundTrip follows no redirect.
+func (x *exchange) roundTrip(r Request, bodyHash string, body io.ReadCloser, length int64) (*http.Response, error) {
+	request := &http.Request{Method: r.Method, URL: x.urlOf(r.Key, r.Query), Header: http.Header{}, Body: body, ContentLength: length}
 	for name, values := range r.Header {
 		request.Header[http.CanonicalHeaderKey(name)] = values
 	}

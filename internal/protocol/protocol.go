@@ -74,8 +74,8 @@ const (
 	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.
 	BlockHeader = HeaderPrefix + "Block"
-	// SpillHeader allows the gateway to turn a read away with 421, if its block is in great demand.
-	SpillHeader = HeaderPrefix + "Spill"
+	// CrowdHeader allows the gateway to turn a read away with 421, if its block is in great demand.
+	CrowdHeader = HeaderPrefix + "Crowd"
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.
 	OffsetHeader = HeaderPrefix + "Offset"
 	LengthHeader = HeaderPrefix + "Length"

@@ -38,6 +38,8 @@ type AgentConfig struct {
 	Evictions func(after int64) protocol.Evictions
 	// MayKeep lets agents keep blocks for a moment after their last reader.
 	MayKeep bool
+	// Spiller, if set, lets a full gateway send agents to the bucket.
+	Spiller Spiller
 	// DemandClock, if set, replaces the clock by which a crowd is judged. Only tests set it.
 	DemandClock func() time.Time
 }
@@ -226,7 +228,7 @@ func (c agentCall) resumedRange(total int64) (offset, length int64, err error) {
 	return offset, length, nil
 }
 
-// resumeRead sends an agent some of the bytes that its ticket names, or refers it to another agent that has them.
+// resumeRead sends an agent some of the bytes that its ticket names, or refers it to another agent that has them, or to the bucket.
 func (c agentCall) resumeRead() error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
@@ -253,10 +255,16 @@ func (c agentCall) resumeRead() error {
 	if err := checkKey(); err != nil {
 		return err
 	}
-	defer c.store.Follow(t.Origin.ReadID, t.Excerpt, offset+length)()
+	spills := c.spills(t.Origin.User, length, t.Slack)
+	if !spills {
+		defer c.store.Follow(t.Origin.ReadID, t.Excerpt, offset+length)()
+	}
 	wanted := reading.Excerpt(t.Offset+offset, length)
 	asked, relays := c.relayRequest(reading, t, offset, length)
 	if relays && c.refer(asked, reading, t.Offset+offset+length, t.Intent) {
+		return nil
+	}
+	if spills && c.spill(t, reading, t.Offset+offset, length) {
 		return nil
 	}
 	if err := c.turnAwayCrowd(wanted); err != nil {

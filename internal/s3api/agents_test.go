@@ -103,7 +103,7 @@ func TestACrowdOfReadsIsTurnedAwayWith421(t *testing.T) {
 	fail := opener(func(context.Context, bool) (store.Stream, error) { return nil, object.ErrBusy }) // sooner than the bytes would go
 	s.tier.open.Store(&fail)
 	for range 10_000 {
-		got := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada", protocol.SpillHeader+": 1")
+		got := c.do("GET /bkt/k", "", protocol.HolderHeader+": ada", protocol.CrowdHeader+": 1")
 		if got.status == http.StatusMisdirectedRequest {
 			return
 		}

@@ -28,14 +28,14 @@ type demand struct {
 
 // admit counts a read, unless the block in which it starts is crowded and the reader has
 // somewhere else to go.
-func (d *demand) admit(e store.Excerpt, maySpill bool, now time.Time) bool {
+func (d *demand) admit(e store.Excerpt, mayTurnAway bool, now time.Time) bool {
 	blob := e.Blobs[0]
 	index := blob.Stripe(int(e.Offset/blob.Stride())).ID.Hash() % uint64(len(d.drained))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	level := max(d.drained[index].Sub(now), 0)
 	if level >= drainTime(demandBurst) {
-		return !maySpill
+		return !mayTurnAway
 	}
 	d.drained[index] = now.Add(level + drainTime(min(e.Length, blob.Stride())))
 	return true
@@ -49,7 +49,7 @@ func (c *call) turnAwayCrowd(e store.Excerpt) error {
 	if c.config.Agents.DemandClock != nil {
 		now = c.config.Agents.DemandClock
 	}
-	admitted := c.demand.admit(e, c.header(protocol.SpillHeader) != "", now())
+	admitted := c.demand.admit(e, c.header(protocol.CrowdHeader) != "", now())
 	if admitted {
 		return nil
 	}

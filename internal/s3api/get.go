@@ -50,11 +50,11 @@ func (c *call) sendObject(from source) error {
 	if err := from.checkKMS(v, part); err != nil {
 		return err
 	}
-	planned, err := c.offerTicket(from, reading, part)
+	deferred, err := c.offerTicket(from, reading, part)
 	if err != nil {
 		return err
 	}
-	if planned {
+	if deferred {
 		c.unobserved = true // its blocks are observed instead
 		c.set("Content-Length", "0")
 		c.beginObject(v, part)

@@ -26,33 +26,41 @@ func (c *call) ticketHolder() string {
 }
 
 // offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
-// it elsewhere. If it reports a plan, the agent fetches the whole body that way. It may instead
-// send the agent elsewhere at once.
-func (c *call) offerTicket(from source, reading *store.Reading, part span) (planned bool, err error) {
+// it elsewhere. If it reports deferred, the answer has no body, and the agent fetches all of that with the ticket.
+// It may instead send the agent elsewhere at once.
+func (c *call) offerTicket(from source, reading *store.Reading, part span) (deferred bool, err error) {
 	holder := c.ticketHolder()
 	if holder == "" || part.length <= protocol.SmallBody {
 		return false, nil
 	}
 	excerpt := reading.Excerpt(part.offset, part.length)
-	planned = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
-	if planned {
+	intent := c.intent(reading.Version, part)
+	ownKey := holder == c.caller.Holder()
+	switch {
+	case c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned:
+		deferred = true
 		var plan protocol.Plan
 		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
 		c.set(protocol.PlanHeader, plan.String())
 		c.set(protocol.PositionsHeader, plan.EncodePositions())
 		place := protocol.Place{
-			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: holder == c.caller.Holder(),
+			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: ownKey,
 			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: reading.Version.Encryption().UsesKMS(),
 		}
 		c.set(protocol.PlaceHeader, place.String())
-	} else if err := c.turnAwayCrowd(excerpt); err != nil {
-		return false, err
+	case c.spills(c.caller.User.Name, part.length, intent.Slack):
+		deferred = true
+		c.set(protocol.DeferredHeader, strconv.FormatInt(part.length, 10))
+	default:
+		if err := c.turnAwayCrowd(excerpt); err != nil {
+			return false, err
+		}
 	}
 	origin := c.served.Origin
 	origin.ReadID = c.served.RequestID
 	now := c.clock.Later()
-	return planned, c.issueTicket(ticket.Ticket{
-		Origin: origin, Excerpt: excerpt, Intent: c.intent(reading.Version, part),
+	return deferred, c.issueTicket(ticket.Ticket{
+		Origin: origin, Excerpt: excerpt, Intent: intent, OwnKey: ownKey,
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
 		Grantor: c.caller.Grantor, Listed: c.caller.User.Buckets != nil, Grant: from.grantFor(reading),
 		NamesKMS: reading.Version.Encryption().UsesKMS(),

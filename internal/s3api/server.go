@@ -134,20 +134,21 @@ type Served struct {
 	// Origin says who asked, and for what. An agent's call with a ticket has that of the ticket's GET,
 	// and AgentKey is then the agent's own. After a wrong signature, there is an AccessKey but no User.
 	ticket.Origin
-	AgentKey    string
-	CopySource  string   // as bucket/key
-	Deleted     []string // by DeleteObjects
-	Attempted   []string // its other keys, which were refused or whose fate is unknown
-	IssuedKey   string   // the access key that a call to STS was given
-	Operation   string   // S3's name for it, or "Unknown"
-	Status      int
-	Code        string // S3's error code, if any
-	BytesIn     int64
-	BytesOut    int64
-	BytesStored int64         // the size of the object or part, if the request brought or rewrote one
-	FirstByte   time.Duration // until the answer began
-	Duration    time.Duration
-	Waits       trace.Trace // what a read spent its time on
+	AgentKey     string
+	CopySource   string   // as bucket/key
+	Deleted      []string // by DeleteObjects
+	Attempted    []string // its other keys, which were refused or whose fate is unknown
+	IssuedKey    string   // the access key that a call to STS was given
+	Operation    string   // S3's name for it, or "Unknown"
+	Status       int
+	Code         string // S3's error code, if any
+	BytesIn      int64
+	BytesOut     int64
+	BytesStored  int64         // the size of the object or part, if the request brought or rewrote one
+	BytesSpilled int64         // of an object, for which an agent was sent to the bucket
+	FirstByte    time.Duration // until the answer began
+	Duration     time.Duration
+	Waits        trace.Trace // what a read spent its time on
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool

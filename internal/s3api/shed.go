@@ -89,7 +89,13 @@ func (c *call) shed(bytes int64, write, begun bool) error {
 
 // shedRead is shed for a read. A range that does not start at the object's first byte counts as part of a download that
 // has begun. Refusing a first range wastes little, whereas refusing a later one may waste all that the client has got.
-func (c *call) shedRead(part span) error { return c.shed(part.length, false, part.offset > 0) }
+// A read that can go to the bucket is never refused.
+func (c *call) shedRead(part span) error {
+	if c.maySpill(part.length) && c.ticketHolder() != "" {
+		return nil
+	}
+	return c.shed(part.length, false, part.offset > 0)
+}
 
 // shedWrite is shed for a write. An upload in parts is refused when it is created, rather than half way.
 func (c *call) shedWrite() error {

@@ -26,6 +26,9 @@ func noteAccessLines(h *history.History, lines map[string]accessLine) {
 		if line.Operation == "ReferRead" {
 			h.Referrals++
 		}
+		if line.Operation == "SpillRead" {
+			h.Spills++
+		}
 	}
 	for i := range h.Ops {
 		if op := &h.Ops[i]; op.Agent && !op.Kind.Reads() && op.Outcome.Succeeded() {

@@ -58,6 +58,9 @@ type Command struct {
 	// Relays gains a check of the blocks that agents pass to each other. It is off because it needs three agents, and 25 MB/s for each. Turn it
 	// on after a change to the agent's table or to relays. See journal/runs/promise-checks.md.
 	Relays bool `help:"Add clients that read one key through every agent at once while it is overwritten, and demand that agents relay blocks."`
+	// Spills gains a check of the reads that full gateways send to the bucket. It is off because it narrows the gateways' links, and reads
+	// 100 MB/s. Turn it on after a change to spilled reads, or to what a full gateway admits. See journal/spilled-reads.md.
+	Spills bool `help:"Narrow the gateways' links, add clients that fill them through agents while their keys are overwritten, and demand that reads spill to the bucket."`
 	// Late gains a check that a write which was given up undoes nothing, even behind a proxy. It is off because its clients spend most of their
 	// time waiting. Turn it on after a change to the fence. It catches two planted bugs, and nothing else was measured. See
 	// journal/bugs/late-write-of-a-direct-client.md.
@@ -115,6 +118,7 @@ func (*Command) Help() string {
     mayfly check --early-parts --up=--agents=2
     mayfly check --stream --only gateway-kill --up=--agents=2 --up=--gateway-flag=--network-gbit=2
     mayfly check --relays --only '^(agent|gateway)-(kill|pause)$' --up=--agents=5
+    mayfly check --spills --small --only '^(agent|gateway)-(kill|pause)$' --up=--agents=2
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --only '.-slow$' --up=--agents=3 --up=--gateways=3
     mayfly check --only '^zone-' --up=--zones=3 --up=--agents=3 --up=--gateways=3
@@ -212,7 +216,7 @@ func (c *Command) load() traffic.Config {
 	const platformDawdle = 20 * time.Minute
 	return traffic.Config{
 		Seed: c.Seed, Clients: c.Clients, Rate: c.Rate, Settings: c.Settings, Chores: c.Chores, Transfers: c.Transfers,
-		Stream: c.Stream, Relays: c.Relays, Retries: c.Retries, Late: c.Late, Dates: c.Clocks, Aging: c.Days > 0,
+		Stream: c.Stream, Relays: c.Relays, Spills: c.Spills, Retries: c.Retries, Late: c.Late, Dates: c.Clocks, Aging: c.Days > 0,
 		Small: c.Small, WorkingSet: c.WorkingSet << 20, Quitters: c.Quitters, Parts: c.Parts, EarlyParts: c.EarlyParts, Linked: c.Linked, ExpiringKeys: c.ExpiringKeys,
 		Dawdle: min(time.Minute, time.Duration(float64(platformDawdle)/c.TimeScale)),
 	}
@@ -224,7 +228,7 @@ func (c *Command) demands() validate.Demands {
 		Outside: outside, SafetyOnly: outside && c.Faults == "", MinOps: c.MinOps, MinFaults: c.MinFaults,
 		GatewayMemory: int64(c.GatewayMemory * 1e9), NeedsMemory: c.Only == nil || c.WorkingSet > 0, Chores: c.Chores, Dates: c.Clocks,
 		Transfers: c.Transfers, Stream: c.Stream, Retries: c.Retries, Late: c.Late, Parts: c.Parts, EarlyParts: c.EarlyParts, Linked: c.Linked,
-		ExpiringKeys: c.ExpiringKeys, Revocations: !outside, Relays: c.Relays,
+		ExpiringKeys: c.ExpiringKeys, Revocations: !outside, Relays: c.Relays, Spills: c.Spills,
 	}
 	if c.Quitters > 0 {
 		demands.Quits = traffic.Quits(c.Linked)

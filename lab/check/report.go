@@ -97,6 +97,9 @@ func reportLab(w io.Writer, h *history.History, v *validate.Verdict) {
 		float64(stats.Instances.BytesOut)/1e9, float64(stats.Backing.GetBytes)/1e9, stats.Backing.DeleteRequests)
 	fmt.Fprintf(w, "largest gateway %d MB; highest load average %.0f\n", v.GatewayMemory/1e6, busiest.Load)
 	fmt.Fprintln(w, v.Logged, "answers were found in the access logs")
+	if h.Spills > 0 {
+		fmt.Fprintln(w, h.Spills, "times an agent was sent to the bucket for a block")
+	}
 	if h.Referrals > 0 {
 		fmt.Fprintln(w, h.Referrals, "times an agent was sent to another for a block")
 	}

@@ -164,6 +164,9 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 		"--gateway-flag=--network-gbit=25", // as in a deployment, so that bursts wait for their turns at the link
 		fmt.Sprint("--time-scale=", c.TimeScale), fmt.Sprint("--seed=", c.Seed),
 	}
+	if c.Spills {
+		flags = append(flags, "--gateway-flag=--network-gbit=0.4")
+	}
 	if c.Linked {
 		flags = append(flags, "--linked-bucket="+linkedBucket)
 	}

@@ -203,6 +203,17 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"an early part that dies with its gateway", bug{"internal/agent/early.go",
 			"	u.early = sending\n	a.deliver(u)", "	u.early = sending; u.tries = mostTries - 1; a.deliver(u); if u.outcome != nil { return u.judgeOutcome() }"},
 			"--only=^gateway-pause$ --duration=30s --early-parts --clients=16 --rate=100 --up=--agents=3", validate.RuleWritesSucceed},
+		{"a spilled read of a wrong version", bug{"internal/s3api/spill.go",
+			"func (c agentCall) spillStripe(", `var firstSpilled, firstLock = map[string]stripe.Blob{}, make(chan bool, 1)
+			func (c agentCall) spillStripe(t ticket.Ticket, wanted store.Excerpt, at int64) (protocol.Spill, error) {
+				firstLock <- true
+				if firstSpilled[t.Origin.Key].Size != wanted.Blobs[0].Size { firstSpilled[t.Origin.Key] = wanted.Blobs[0] }
+				wanted.Blobs = []stripe.Blob{firstSpilled[t.Origin.Key]}
+				<-firstLock
+				return c.spillRightStripe(t, wanted, at)
+			}
+			func (c agentCall) spillRightStripe(`},
+			"--only=instances-kill --duration=20s --spills --small --clients=16 --rate=100 --up=--agents=2", validate.RuleRightBytes},
 		{"a scope that is ignored", bug{"internal/s3api/handler.go",
 			"if !c.caller.InScope(c.asked(r)) {", "if !c.caller.InScope(c.asked(r)) && false {"},
 			expiringRun, validate.RuleKeysRefused},

@@ -68,7 +68,7 @@ func EntryOf(gateway string, s s3api.Served) Entry {
 		IssuedFrom: s.IssuedFrom, Session: s.Session, Subject: s.Subject, IssuedKey: s.IssuedKey,
 		Operation: s.Operation, Bucket: shortened(s.Bucket), Key: shortened(s.Key),
 		CopySource: s.CopySource, Deleted: s.Deleted, Attempted: s.Attempted,
-		Status: s.Status, Error: s.Code, Milliseconds: float64(s.Duration.Microseconds()) / 1000,
+		BytesRead: s.BytesSpilled, Status: s.Status, Error: s.Code, Milliseconds: float64(s.Duration.Microseconds()) / 1000,
 	}
 	if s.Broken {
 		e.Error = "BrokenBody"

@@ -22,6 +22,7 @@ import (
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api"
 )
 
 // Usage is what one user, bucket or top-level prefix comes to.
@@ -70,6 +71,9 @@ func (e Entry) work() (w work) {
 	if e.BytesRead > object.MaxInline {
 		w.bytes = float64(e.BytesRead)
 		w.segmentsRead = math.Ceil(w.bytes / segmentSize)
+	}
+	if e.Operation == s3api.SpillOperation { // no instance had a part in it
+		w.bytes = 0
 	}
 	if e.BytesWritten > object.MaxInline {
 		w.bytes = withParity * float64(e.BytesWritten)

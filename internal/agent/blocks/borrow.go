@@ -53,11 +53,47 @@ func (t *Table) freeSome() bool {
 }
 
 // Return takes back frames that came from Borrow.
-func (t *Table) Return(frames [][]byte) {
+func (t *Table) Return(frames [][]byte) { t.takeBack(frames, &t.borrowed) }
+
+// ReturnSpared takes back frames that came from Spare.
+func (t *Table) ReturnSpared(frames [][]byte) { t.takeBack(frames, &t.spared) }
+
+func (t *Table) takeBack(frames [][]byte, count *int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.borrowed -= len(frames)
+	*count -= len(frames)
 	t.claimed -= len(frames)
 	t.frames.give(frames)
 	t.rest.Reset(restAfter)
+}
+
+// Spare is Borrow for one who has another way. It takes only frames that no download claims, and up to a quarter of the table.
+// ReturnSpared gives them back.
+func (t *Table) Spare(size int64) [][]byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	count := int((size + frameSize - 1) / frameSize)
+	if !t.canSpare(count) {
+		return nil
+	}
+	for t.frames.free() < count && len(t.idle) > 0 {
+		t.drop(t.idle[0], ErrDropped)
+	}
+	if t.frames.free() < count {
+		return nil
+	}
+	t.spared += count
+	t.claimed += count
+	return t.frames.take(count)
+}
+
+// CanSpare reports whether Spare would probably succeed.
+func (t *Table) CanSpare(size int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.canSpare(int(size / frameSize))
+}
+
+func (t *Table) canSpare(count int) bool {
+	return t.spared+count <= t.frames.total/4 && t.claimed+count <= t.frames.total
 }

@@ -71,6 +71,7 @@ type Table struct {
 	idle     []*extent          // the longest idle first
 	claimed  int                // frames of extents that are not idle, and those that are borrowed
 	borrowed int
+	spared   int // frames, which count as claimed too. See Spare
 	held     int // frames of extents that have a Hold
 	filling  int
 	ending   int       // of those that are filling, the ones that have been dropped

@@ -35,6 +35,9 @@ type Shedder struct {
 	reads, writes       Traffic
 	entrance            *entrance.Entrance
 	readRate, writeRate throughput
+	pressure            overload.Pressure // only WatchLoad uses it
+	// readCredit is the rate of reads, in bytes a second, while the cores or the link have a standing line. Otherwise it is 0.
+	readCredit atomic.Int64
 	// loads has, by name, the users whose work is waiting or lately was. A map that has been stored is never changed.
 	loads atomic.Pointer[map[string]userLoad]
 }
@@ -111,7 +114,13 @@ func (s *Shedder) Sheds(user string, write, begun bool) bool {
 	return judge.RefusesWithBacklog(func() time.Duration { return s.backlogOf(user, write) }, begun)
 }
 
-// WatchLoad keeps Admits and Sheds up to date until ctx ends.
+// Spills reports whether a user's read would be quicker at the bucket. A large download's blocks go there first.
+func (s *Shedder) Spills(user string, large bool) bool {
+	rate := s.readCredit.Load()
+	return rate > 0 && overload.Spills(s.reads.UnderWay(user), float64(rate), large)
+}
+
+// WatchLoad keeps Admits, Sheds and Spills up to date until ctx ends.
 func (s *Shedder) WatchLoad(ctx context.Context) error {
 	var byUser map[string]userLoad
 	used := turns.ProcessorTime()
@@ -119,7 +128,8 @@ func (s *Shedder) WatchLoad(ctx context.Context) error {
 	for looked := time.Now(); sleep.For(ctx, overload.Period); looked = time.Now() {
 		now := s.waitsForCoresAndLink()
 		fullness *= 0.9
-		if len(now.reads)+len(now.writes) > 0 {
+		inLine := len(now.reads)+len(now.writes) > 0
+		if inLine {
 			fullness += 0.1
 		}
 		// Memory also runs short when instances or the bucket are slow, and that must fail no read.
@@ -128,6 +138,8 @@ func (s *Shedder) WatchLoad(ctx context.Context) error {
 			s.reads.AddWaits(now.reads)
 			s.writes.AddWaits(now.writes)
 		}
+		s.pressure.Note(inLine, s.reads.Moved(), time.Since(looked))
+		s.readCredit.Store(int64(s.pressure.Rate()))
 		s.readRate.note(s.reads.Moved(), time.Since(looked))
 		s.writeRate.note(s.writes.Moved(), time.Since(looked))
 		usedBefore := used

@@ -36,6 +36,8 @@ type Ticket struct {
 	Grantor [sha256.Size]byte
 	// Listed means that this key had a list of buckets.
 	Listed bool `cbor:",omitempty"`
+	// OwnKey means that the GET was signed with the holder's key, or a renewal of it.
+	OwnKey bool `cbor:",omitempty"`
 	// NamesKMS means that the version names a KMS key, as a linked one that has any does.
 	NamesKMS bool `cbor:",omitempty"`
 	// Grant is set if the GET was allowed by the object's ACL alone.

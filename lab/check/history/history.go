@@ -307,6 +307,8 @@ type History struct {
 	// FailedChanges has, by key, when the object server failed a change with no fault in force.
 	FailedChanges map[string][]Time `json:"failed_changes,omitempty"`
 	// Referrals counts the lines there in which an agent was sent to another for a block.
-	Referrals int  `json:"referrals,omitempty"`
-	Ops       []Op `json:"-"`
+	Referrals int `json:"referrals,omitempty"`
+	// Spills counts those in which one was sent to the bucket.
+	Spills int  `json:"spills,omitempty"`
+	Ops    []Op `json:"-"`
 }

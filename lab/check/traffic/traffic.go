@@ -46,6 +46,8 @@ type Config struct {
 	Stream bool
 	// Relays adds clients that read one key through every agent at the same moment, while it is overwritten.
 	Relays bool
+	// Spills adds clients that read large objects through agents, more than the gateways' links carry, while those are overwritten.
+	Spills bool
 	// Retries adds clients that repeat a write until it succeeds, as SDKs do, and others
 	// that send a different write instead.
 	Retries bool
@@ -151,6 +153,11 @@ func (t *Traffic) startOthers(ctx context.Context) error {
 	}
 	if config.Stream {
 		t.startStream(ctx)
+	}
+	if config.Spills {
+		if err := t.startSpilled(ctx); err != nil {
+			return err
+		}
 	}
 	if config.Relays {
 		if err := t.startRelayed(ctx); err != nil {

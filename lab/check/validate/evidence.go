@@ -85,6 +85,7 @@ func (v *Verdict) checkEvidence(h *history.History, demands Demands) {
 		return // there are no counters
 	}
 	need(!demands.Relays || h.Referrals > 0, "no agent was sent to another for a block")
+	need(!demands.Spills || h.Spills > 0, "no agent was sent to the bucket for a block")
 	var stats labapi.Stats
 	if len(h.Samples) > 0 {
 		stats = h.Samples[len(h.Samples)-1].Stats

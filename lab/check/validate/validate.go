@@ -74,7 +74,7 @@ type Demands struct {
 	// Soak is for a run that has had time for every long episode.
 	Soak bool
 	// These are for a run with those clients. Revocations is for one that can change the users file.
-	Chores, Transfers, Stream, Relays, Retries, Late, Parts, EarlyParts, Linked, ExpiringKeys, Revocations bool
+	Chores, Transfers, Stream, Relays, Spills, Retries, Late, Parts, EarlyParts, Linked, ExpiringKeys, Revocations bool
 	// Crowd is the size of each crowd of slow clients.
 	Crowd int
 	// Dates is for a run with skewed clocks.

@@ -137,6 +137,7 @@ func TestRulesOfTheWholeRun(t *testing.T) {
 		"too few faults":        {func(_ *history.History, d *Demands) { d.MinFaults = 1 }, RuleEvidence},
 		"a fault left out":      {func(_ *history.History, d *Demands) { d.Faults = []string{"gateway cut"} }, RuleEvidence},
 		"no chore done":         {func(_ *history.History, d *Demands) { d.Chores = true }, RuleEvidence},
+		"nothing spilled":       {func(_ *history.History, d *Demands) { d.Spills = true }, RuleEvidence},
 		"nothing relayed":       {func(_ *history.History, d *Demands) { d.Relays = true }, RuleEvidence},
 		"an upload left unread": {func(h *history.History, _ *Demands) {
 			h.Ops = append(h.Ops, history.Op{Kind: history.Abort, Key: "k", Upload: "u", Outcome: history.Absent})
