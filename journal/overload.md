@@ -105,6 +105,8 @@ An agent also asks a second gateway when one refuses a plan, so reads are refuse
 
 ## Judging by the backlog
 
+[Credits](credits.md) have replaced this part of the rule.
+
 Both misses above have one cause: a wait says little of how much has been let in. So a gateway now also divides the bytes under way by its recent rate, counting a stripe at most of each transfer, and no slow client.
 A backlog of over 3 s starts the shedding after 6 s, if that user's work waits all the while. The shedding then admits only up to a backlog of a second.
 

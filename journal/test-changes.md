@@ -2303,3 +2303,23 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the planted bugs "judge without changing the head" and the model's `noSwap` | That step is gone. In their place: a verdict that leaves the head alone, and an entry that is sent before its verdict | awaiting an independent check |
 | the model's list of runs | A direct overwrite now logs its claim, so the bugs that need an unclaimed intent start from an absent key, and every pair runs from both states | awaiting an independent check |
 | the simulation's way `unclaimed` | The leader no longer vouches for an overwrite, so the stand-in for the network sets that flag in the answer, and not in the offer | awaiting an independent check |
+| `linked-copy-tells-an-early-date`, a tester's reproduction | It demands that a linked copy tell its object's date, and that `If-Unmodified-Since` with that date get 200. The first still holds (`TestASlowLinkedCopyTellsItsObjectsDate`). The second now gets 501, so the reproduction fails at its control | awaiting an independent check |
+| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It was expected to fail, and now must pass | awaiting an independent check |
+| `TestAGatewayThatStartsInALeapDatesNothingByIt` | It was expected to fail. Such a gateway dates as the bucket does, so `…DatesByItOnlyWhileItLasts` and `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` replace it | awaiting an independent check |
+| `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` | It was expected to fail, by breaking what a prefix now declares. `TestAnImmutablePrefixCoversTags` replaces it. The tests of the renewal are unchanged | awaiting an independent check |
+| `TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore`, `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` | They were expected to fail. `…IsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` and `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` demand that no condition pass on the shared date | awaiting an independent check |
+| `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | They demanded 412 for a shared date, and then its move. They now demand 501 for as long as the version lasts, and that a version with a second of its own passes. The first two are merged as `TestAConditionByDateTakesNoLaterVersion` | awaiting an independent check |
+| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | It demanded that dates never go back. It now demands the writer's date exactly, and tries three conditions with each earlier date, where it tried one. Its check of the next second is left to `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | awaiting an independent check |
+| `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething` | Their upload now begins just before its Complete, so that it has the date that the test is about. Their demands are unchanged | awaiting an independent check |
+| `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas`, `TestALinkedListingTellsNoDateThatALaterVersionHas`, `TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas`, `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` | Removed, since they demanded the waits. `TestNoLinkedRequestWaitsForADate` and `TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix` are new | awaiting an independent check |
+| `TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded` | Nothing is sealed. `TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept` demands that memory get no byte for 2 s | awaiting an independent check |
+| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt`, `TestTheDateOfALinkedCopyIsNotThatOfALaterVersion` | A copy is told its date at once, and a condition on that gets 501 in place of 412. They are now `TestAWrittenVersionIsToldItsDateAtOnce` and `…PassesForNoLaterVersion` | awaiting an independent check |
+| `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart`, `TestALinkedDeleteWhoseSizeOrDateDiffersGets412`, `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | A linked object's own date gets 501 where it passed, and a time an hour ahead gets the object where it got 304 | awaiting an independent check |
+| `TestAReaderSeesAllThatTheWriterWasTold`, `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, the migration's comparison, the pinned bytes | They know the new fields. The migration must turn each old mark into a `Rival` | awaiting an independent check |
+| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | awaiting an independent check |
+| The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | awaiting an independent check |
+| The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | awaiting an independent check |
+| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | awaiting an independent check |
+| `TestALastingBacklogIsShedThoughNoTurnWaitsLong`, `TestABacklogIsNoOverloadIfItIsBriefOrDoesNotWaitForTheGateway` | The judge no longer follows the backlog, which the door bounds. The four tests of `overload/door_test.go` take their place: the backlog stays within 1.05 s from the first second, where it was 2 s after a minute; no throughput is lost; a burst and an idle gateway refuse nothing; a transfer that has begun waits | awaiting an independent check |
+| The tests of `reading/shed_test.go` | `Sheds` may now wait before it answers, so "is refused" includes a refusal after a wait at the door. One gains an assertion on spilling | awaiting an independent check |
+| The workload of `mayfly check --spills`, before it was first committed | Its first form sent one gateway of 0.4 Gbit/s more writes than that link carries, and then blamed it for SlowDown (seed 782124265). It now writes a third as much, through an agent, to links of 0.6 Gbit/s. No rule was changed | awaiting an independent check |

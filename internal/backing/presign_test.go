@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"mayfly/internal/backing"
 )
@@ -32,10 +35,32 @@ func TestAnAddressHasItsRangeSignedAndEndsByTheBucketsClock(t *testing.T) {
 	parsed, _ := url.Parse(address)
 	query := parsed.Query()
 	signed, _ := time.Parse("20060102T150405Z", query.Get("X-Amz-Date"))
-	if err != nil || query.Get("X-Amz-SignedHeaders") != "host;range" || query.Get("X-Amz-Expires") != "9" || time.Since(signed) < behind-time.Second {
+	if err != nil || parsed.Path != "/bucket/key" || query.Get("X-Amz-SignedHeaders") != "host;range" || query.Get("X-Amz-Expires") != "9" || time.Since(signed) < behind-time.Second {
 		t.Errorf("the address is %s (%v)", address, err)
 	}
 	if reads := backing.TakeBill(bucket).BucketReads; reads < 1 {
 		t.Errorf("the bill has %v reads", reads)
+	}
+}
+
+func BenchmarkPresign(b *testing.B) {
+	bucket := backing.NewS3(backing.Config{Bucket: "bucket", Region: "us-east-1", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", "")})
+	b.Run("the SDK's client", func(b *testing.B) {
+		for b.Loop() {
+			bucket.Presign(b.Context(), "key", time.Minute)
+		}
+	})
+	b.Run("a range", func(b *testing.B) {
+		for b.Loop() {
+			backing.PresignRange(b.Context(), bucket, "key", "bytes=2-4", time.Minute)
+		}
+	})
+}
+
+func TestAnAddressOnS3NamesTheBucketInItsHost(t *testing.T) {
+	bucket := backing.NewS3(backing.Config{Bucket: "bucket", Region: "eu-west-1", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", "")})
+	address, err := backing.PresignRange(t.Context(), bucket, "ab/cd/0-1", "bytes=2-4", time.Minute) // which sends nothing
+	if err != nil || !strings.HasPrefix(address, "https://bucket.s3.eu-west-1.amazonaws.com/ab/cd/0-1?") {
+		t.Errorf("the address is %s (%v)", address, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,10 @@ type endpoint struct {
 	versioned atomic.Bool // the latest write got a version id
 	sawKMS    atomic.Bool
 	lifecycle lifecycleEvidence
+
+	// See presign.go.
+	root        atomic.Pointer[url.URL]
+	rangeSigner awsconfig.Signer
 }
 
 // NewS3 returns a client for the bucket, without contacting it.

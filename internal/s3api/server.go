@@ -92,8 +92,8 @@ type Config struct {
 	AllowWrite func() error
 	// Admits, if set, is asked before each request of a client, and may wait. See limits.Shedder.Admits.
 	Admits func(ctx context.Context, write, begun bool) bool
-	// Sheds, if set, is asked before each large transfer. See limits.Shedder.Sheds.
-	Sheds  func(user string, write, begun bool) bool
+	// Sheds, if set, is asked before each large transfer, and may wait. See limits.Shedder.Sheds.
+	Sheds  func(ctx context.Context, bytes int64, write, begun bool) bool
 	Users  []users.User // until Server.Users is given a newer version of their file
 	Region string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.

@@ -79,9 +79,9 @@ func (c *exchange) leave() {
 	}
 }
 
-// shed answers SlowDown at once, before any byte has moved, if the gateway has no room for the caller's transfer.
+// shed waits until the gateway has credit for the caller's transfer, or answers SlowDown, before any byte has moved.
 func (c *call) shed(bytes int64, write, begun bool) error {
-	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.caller.User.Name, write, begun) {
+	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.ctx, bytes, write, begun) {
 		return errShed
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T) {
 	var full, overfull atomic.Bool
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Sheds = func(_ string, _, begun bool) bool { return overfull.Load() || full.Load() && !begun }
+		config.Sheds = func(_ context.Context, _ int64, _, begun bool) bool { return overfull.Load() || full.Load() && !begun }
 	})
 	large := strings.Repeat("x", 1<<20)
 	c.do("PUT /bkt/large", large).is("200")

@@ -165,7 +165,7 @@ func (c *Command) start(ctx context.Context, home string) (*harness.Cluster, err
 		fmt.Sprint("--time-scale=", c.TimeScale), fmt.Sprint("--seed=", c.Seed),
 	}
 	if c.Spills {
-		flags = append(flags, "--gateway-flag=--network-gbit=0.4")
+		flags = append(flags, "--gateway-flag=--network-gbit=0.6")
 	}
 	if c.Linked {
 		flags = append(flags, "--linked-bucket="+linkedBucket)

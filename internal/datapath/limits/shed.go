@@ -5,7 +5,8 @@ package limits
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
+	"math"
+	"sync"
 	"time"
 
 	"mayfly/internal/base/fair"
@@ -29,56 +30,49 @@ type Traffic interface {
 	Moved() int64
 }
 
-// Shedder decides whose requests a full gateway refuses.
+// Rates are means over these times. What is left for reads falls quickly when writes take the cores. Writes that were
+// admitted together end together.
+const readMemory, writeMemory = 500 * time.Millisecond, 2 * time.Second
+
+// Shedder decides whose requests a full gateway keeps waiting, refuses, or sends to the bucket.
 type Shedder struct {
-	shared              *Shared
-	reads, writes       Traffic
-	entrance            *entrance.Entrance
-	readRate, writeRate throughput
-	pressure            overload.Pressure // only WatchLoad uses it
-	// readCredit is the rate of reads, in bytes a second, while the cores or the link have a standing line. Otherwise it is 0.
-	readCredit atomic.Int64
-	// loads has, by name, the users whose work is waiting or lately was. A map that has been stored is never changed.
-	loads atomic.Pointer[map[string]userLoad]
+	shared   *Shared
+	cores    *turns.Line
+	entrance *entrance.Entrance
+
+	mu            sync.Mutex
+	reads, writes direction
+	fullness      float64              // the share of the latest looks that found a line at the cores or the link
+	users         map[string]*userLoad // those whose work is waiting, or lately was
 }
 
-// NewShedder returns a shedder, which refuses nothing until WatchLoad runs.
+// direction is all reads, or all writes.
+type direction struct {
+	Traffic
+	overload.Pressure
+}
+
+type userLoad struct {
+	requests      overload.Judge
+	reads, writes overload.Door
+}
+
+// NewShedder returns a shedder, which holds nothing back until WatchLoad runs.
 func NewShedder(shared *Shared, reads, writes Traffic) *Shedder {
 	cores := cmp.Or(shared.Cores, &turns.Line{})
-	return &Shedder{shared: shared, reads: reads, writes: writes, entrance: entrance.New(cores.Capacity, cores.Unordered)}
-}
-
-type userLoad struct{ requests, reads, writes overload.Judge }
-
-const (
-	// LeastRate is in bytes a second. A gateway that moves less is held up by something other than its cores or its link.
-	LeastRate = 50e6
-	// rateMemory smooths over transfers that were admitted together, and so end together.
-	rateMemory = 3 * time.Second
-)
-
-// throughput follows the rate of a gateway's reads, or of its writes.
-type throughput struct {
-	total int64
-	rate  atomic.Int64 // bytes a second
-}
-
-func (tp *throughput) note(total int64, elapsed time.Duration) {
-	lately := float64(tp.rate.Load())*rateMemory.Seconds() + float64(total-tp.total)
-	tp.rate.Store(int64(lately / (rateMemory + elapsed).Seconds()))
-	tp.total = total
-}
-
-func (tp *throughput) timeFor(bytes int64) time.Duration {
-	return time.Duration(float64(bytes) / max(LeastRate, float64(tp.rate.Load())) * float64(time.Second))
-}
-
-// backlogOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
-func (s *Shedder) backlogOf(user string, write bool) time.Duration {
-	if write {
-		return s.writeRate.timeFor(s.writes.UnderWay(user))
+	return &Shedder{
+		shared: shared, cores: cores, entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{},
+		reads: direction{reads, overload.Pressure{Memory: readMemory}}, writes: direction{writes, overload.Pressure{Memory: writeMemory}},
 	}
-	return s.readRate.timeFor(s.reads.UnderWay(user))
+}
+
+// The caller of these two holds s.mu.
+
+func (s *Shedder) isFull() bool { return s.fullness > 0.75 }
+
+// loadOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
+func (s *Shedder) loadOf(user string, d *direction) overload.Load {
+	return overload.Load{Full: s.isFull(), UnderWay: d.UnderWay(user), Rate: d.Rate()}
 }
 
 // Admits waits for the turn of a request of the context's user. It reports false, at once, if that
@@ -89,7 +83,7 @@ func (s *Shedder) Admits(ctx context.Context, write, begun bool) bool {
 	if allowed {
 		return true
 	}
-	if s.loadOf(user).requests.RefusesBehind(s.entrance.Backlog(), begun) {
+	if s.requestsOf(user).RefusesBehind(s.entrance.Backlog(), begun) {
 		s.entrance.NoteRefusal()
 		return false
 	}
@@ -97,105 +91,132 @@ func (s *Shedder) Admits(ctx context.Context, write, begun bool) bool {
 	return true
 }
 
-func (s *Shedder) loadOf(user string) userLoad {
-	if byUser := s.loads.Load(); byUser != nil {
-		return (*byUser)[user]
+func (s *Shedder) requestsOf(user string) overload.Judge {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if load := s.users[user]; load != nil {
+		return load.requests
 	}
-	return userLoad{}
+	return overload.Judge{}
 }
 
-// Sheds reports whether a user's read or write should get SlowDown, because the gateway is full.
-// With begun, it is a later part of a download or an upload.
-func (s *Shedder) Sheds(user string, write, begun bool) bool {
-	judge := s.loadOf(user).reads
-	if write {
-		judge = s.loadOf(user).writes
+// Sheds waits until the gateway has credit for a read or a write of the context's user, and reports whether that should
+// get SlowDown instead. With begun, it is a later part of a download or an upload.
+func (s *Shedder) Sheds(ctx context.Context, bytes int64, write, begun bool) bool {
+	answer := s.knock(fair.UserOf(ctx).Name, min(bytes, UsualPart), write, begun)
+	if answer == nil {
+		return false
 	}
-	return judge.RefusesWithBacklog(func() time.Duration { return s.backlogOf(user, write) }, begun)
+	select {
+	case enters := <-answer:
+		return !enters
+	case <-ctx.Done():
+		return true
+	}
+}
+
+// knock returns nil for a user who has no door.
+func (s *Shedder) knock(user string, bytes int64, write, begun bool) <-chan bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch load := s.users[user]; {
+	case load == nil:
+		return nil
+	case write:
+		return load.writes.Knock(s.loadOf(user, &s.writes), bytes, begun)
+	default:
+		return load.reads.Knock(s.loadOf(user, &s.reads), bytes, begun)
+	}
 }
 
 // Spills reports whether a user's read would be quicker at the bucket. A large download's blocks go there first.
 func (s *Shedder) Spills(user string, large bool) bool {
-	rate := s.readCredit.Load()
-	return rate > 0 && overload.Spills(s.reads.UnderWay(user), float64(rate), large)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if load := s.users[user]; load != nil && load.writes.IsBehind() && s.isFull() { // writes have nowhere else to go
+		return true
+	}
+	return s.reads.Spills(s.reads.UnderWay(user), s.bestRate(), large)
 }
 
-// WatchLoad keeps Admits, Sheds and Spills up to date until ctx ends.
+// bestRate is about the most bytes a second that the gateway could send.
+func (s *Shedder) bestRate() float64 {
+	const perCore = 1.5e9 // from a cache, by journal/overload.md
+	return min(perCore*float64(s.cores.Capacity()), cmp.Or(s.shared.LinkRate, math.MaxFloat64))
+}
+
+// WatchLoad keeps Admits, Sheds and Spills up to date until ctx ends. All doors are open after that.
 func (s *Shedder) WatchLoad(ctx context.Context) error {
-	var byUser map[string]userLoad
+	defer s.forget()
 	used := turns.ProcessorTime()
-	fullness := 0.0 // the share of the latest looks that found a line at the cores or the link
 	for looked := time.Now(); sleep.For(ctx, overload.Period); looked = time.Now() {
-		now := s.waitsForCoresAndLink()
-		fullness *= 0.9
-		inLine := len(now.reads)+len(now.writes) > 0
-		if inLine {
-			fullness += 0.1
-		}
-		// Memory also runs short when instances or the bucket are slow, and that must fail no read.
-		full := fullness > 0.75
-		if full {
-			s.reads.AddWaits(now.reads)
-			s.writes.AddWaits(now.writes)
-		}
-		s.pressure.Note(inLine, s.reads.Moved(), time.Since(looked))
-		s.readCredit.Store(int64(s.pressure.Rate()))
-		s.readRate.note(s.reads.Moved(), time.Since(looked))
-		s.writeRate.note(s.writes.Moved(), time.Since(looked))
 		usedBefore := used
 		used = turns.ProcessorTime()
-		if gap := time.Since(looked); gap > stoppedAfter && used-usedBefore < gap/4 {
-			byUser = nil // those waits are no user's doing
+		gap := time.Since(looked)
+		if gap > stoppedAfter && used-usedBefore < gap/4 {
+			s.forget() // those waits are no user's doing
 		}
-		byUser = s.judgeLoads(byUser, now, full)
-		s.loads.Store(new(byUser))
+		s.look(s.waitsForCoresAndLink(), gap)
 	}
 	return nil
+}
+
+// forget lets in all who wait, and makes every user calm.
+func (s *Shedder) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, load := range s.users {
+		load.reads.Open()
+		load.writes.Open()
+	}
+	clear(s.users)
+}
+
+func (s *Shedder) look(now waits, elapsed time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	inLine := len(now.reads)+len(now.writes) > 0
+	s.fullness *= 0.9
+	if inLine {
+		s.fullness += 0.1
+	}
+	// Memory also runs short when instances or the bucket are slow, and that must fail no read.
+	if s.isFull() {
+		s.reads.AddWaits(now.reads)
+		s.writes.AddWaits(now.writes)
+	}
+	s.reads.Note(inLine, s.reads.Moved(), elapsed)
+	s.writes.Note(inLine, s.writes.Moved(), elapsed)
+	for _, byUser := range []fair.Waits{now.requests, now.reads, now.writes} {
+		for user := range byUser {
+			if s.users[user] == nil {
+				s.users[user] = &userLoad{}
+			}
+		}
+	}
+	for user, load := range s.users {
+		load.requests.Note(now.requests[user])
+		load.reads.Look(s.loadOf(user, &s.reads), now.reads[user])
+		load.writes.Look(s.loadOf(user, &s.writes), now.writes[user])
+		if !s.isFull() && load.requests == (overload.Judge{}) && load.reads.IsIdle() && load.writes.IsIdle() {
+			delete(s.users, user)
+		}
+	}
 }
 
 // waits is one look at the gateway's queues.
 //
 // A read passes the turns at the link that are not due yet, so only lateness there counts among reads. A full
 // link thus refuses uploads first. A written byte takes it three times, and is wasted if its readers are refused.
-type waits struct{ requests, reads, writes, link fair.Waits }
+type waits struct{ requests, reads, writes fair.Waits }
 
 func (s *Shedder) waitsForCoresAndLink() waits {
-	w := waits{fair.Waits{}, fair.Waits{}, fair.Waits{}, fair.Waits{}}
+	w := waits{fair.Waits{}, fair.Waits{}, fair.Waits{}}
 	s.entrance.AddWaits(w.requests)
-	s.shared.Outbound.AddWaits(w.link)
-	s.shared.Inbound.AddWaits(w.link)
 	s.shared.Outbound.AddLateness(w.reads)
 	s.shared.Inbound.AddLateness(w.reads)
 	s.shared.Cores.AddWaits(w.reads, turns.Serving)
 	s.shared.Outbound.AddWaits(w.writes)
 	s.shared.Cores.AddWaits(w.writes, turns.Coding, turns.Requesting)
 	return w
-}
-
-func (s *Shedder) judgeLoads(before map[string]userLoad, now waits, full bool) map[string]userLoad {
-	after := map[string]userLoad{}
-	judge := func(user string) {
-		reads := overload.Transfers{Wait: max(now.reads[user], now.link[user]), UrgentWait: now.reads[user]}
-		writes := overload.Transfers{Wait: now.writes[user], UrgentWait: now.writes[user]}
-		if full {
-			reads.Backlog = s.backlogOf(user, false)
-			writes.Backlog = s.backlogOf(user, true)
-		}
-		load := before[user]
-		load.requests.Note(now.requests[user])
-		load.reads.NoteTransfers(reads)
-		load.writes.NoteTransfers(writes)
-		if load != (userLoad{}) {
-			after[user] = load
-		}
-	}
-	for user := range before {
-		judge(user)
-	}
-	for _, byUser := range []fair.Waits{now.requests, now.reads, now.writes} {
-		for user := range byUser {
-			judge(user)
-		}
-	}
-	return after
 }

@@ -1,4 +1,4 @@
-// Package overload decides when a gateway refuses new transfers because its cores or its link are full.
+// Package overload decides what a gateway takes on when its cores or its link are full.
 //
 // A queue that comes and goes is a burst, and waiting is the best answer to it: some clients
 // never retry. A queue that stays means that more comes in than can go out. It would grow until
@@ -9,13 +9,13 @@
 //  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
-// Waits alone are not enough. A thousand downloads that take turns each wait only briefly, and yet all are slow. And
-// a wait shows only later that too much was let in. So a Judge also follows the backlog: how long the
-// transfers under way need at the present rate. A long one starts the shedding too, which then keeps it short.
+// Refusing comes seconds late, and a transfer that has been let in cannot be taken back. So a full gateway also lets in only
+// what it has credit for: the bytes that it carries in a given time, by its own measure (Pressure). An agent's read beyond
+// 0.2 s of that spills to the bucket. Any other transfer beyond a second waits at a Door, where it costs nothing.
 //
-// A gateway has a Judge for each user's reads, and one for each user's writes. Its queues are fair, so
+// A gateway has a Door, with its Judge, for each user's reads and for each user's writes. Its queues are fair, so
 // only a user who asks for more than its share waits long. The package does no I/O and reads no clock.
-// See journal/overload.md.
+// See journal/overload.md and journal/credits.md.
 package overload
 
 import "time"
@@ -31,35 +31,18 @@ const (
 	// Shedding ends after calmAfter without a wait over the target, or later if under one in 1+relapseCost are.
 	calmAfter   = 5 * time.Second
 	relapseCost = 4
-	// A crowd of slow readers is a long backlog until each has been found slow, which backlogFor must outlast.
-	longBacklog, backlogFor = 3 * time.Second, 6 * time.Second
-	// mostBacklog is several trips to the bucket, so that the cores and the link always have work.
-	mostBacklog = time.Second
 )
 
 // Judge follows one kind of work. The zero value is calm.
 type Judge struct {
-	wait       time.Duration
-	longRun    time.Duration // for which the wait has been long
-	backlogRun time.Duration // the same for the backlog
-	shedding   time.Duration // that is left
+	wait     time.Duration
+	longRun  time.Duration // for which the wait has been long
+	shedding time.Duration // that is left
 }
 
 // Note takes how long the oldest of the work in line has waited.
-func (j *Judge) Note(wait time.Duration) { j.NoteTransfers(Transfers{Wait: wait, UrgentWait: wait}) }
-
-// Transfers is how one user's reads or writes fare.
-type Transfers struct {
-	Wait time.Duration
-	// UrgentWait leaves out the work that a newcomer would pass.
-	UrgentWait time.Duration
-	Backlog    time.Duration
-}
-
-// NoteTransfers is Note for transfers.
-func (j *Judge) NoteTransfers(now Transfers) {
-	wait := now.Wait
-	j.wait = now.UrgentWait
+func (j *Judge) Note(wait time.Duration) {
+	j.wait = wait
 	// A large transfer asks only for a window of its bytes, and those go first once they are due. So however many such
 	// transfers there are, the wait swings around a second, and a dip must not start the count anew.
 	weight := float64(min(wait, longWait)-targetWait) / float64(longWait-targetWait)
@@ -67,14 +50,10 @@ func (j *Judge) NoteTransfers(now Transfers) {
 	if wait == 0 { // the burst is over
 		j.longRun = 0
 	}
-	j.backlogRun += Period
-	if wait == 0 || now.Backlog < longBacklog {
-		j.backlogRun = 0
-	}
 	switch {
-	case j.longRun >= longFor || j.backlogRun >= backlogFor:
+	case j.longRun >= longFor:
 		j.shedding = calmAfter
-	case j.shedding > 0 && (wait > targetWait || now.Backlog > mostBacklog*2/3):
+	case j.shedding > 0 && wait > targetWait:
 		j.shedding = min(calmAfter, j.shedding+relapseCost*Period)
 	case j.shedding > 0:
 		j.shedding -= Period
@@ -87,11 +66,6 @@ func (j Judge) Refuses(begun bool) bool {
 		return j.shedding > 0 && j.wait > begunWait
 	}
 	return j.shedding > 0 && j.wait > targetWait
-}
-
-// RefusesWithBacklog is Refuses for a transfer. The backlog must include all that has been admitted so far.
-func (j Judge) RefusesWithBacklog(backlog func() time.Duration, begun bool) bool {
-	return j.Refuses(begun) || j.shedding > 0 && !begun && backlog() > mostBacklog
 }
 
 // RefusesBehind is Refuses for a line whose length says how long a newcomer would wait. The oldest wait shows that only

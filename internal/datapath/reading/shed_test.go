@@ -13,11 +13,17 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/datapath/admission"
 	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/overload"
 )
 
 func newShedder(outbound *pace.Link) (*Reader, *limits.Shedder) {
 	reader := &Reader{shared: &limits.Shared{Cores: &turns.Line{}, Outbound: outbound}, pieces: newPieceTable(nil, 1, 0)}
 	return reader, limits.NewShedder(reader.shared, reader, admission.NewGate(1))
+}
+
+// sheds reports whether a user's new transfer is refused, at once or after a wait.
+func sheds(shedder *limits.Shedder, user string, write bool) bool {
+	return shedder.Sheds(fair.WithUser(context.Background(), fair.User{Name: user}), 1<<20, write, false)
 }
 
 func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
@@ -42,13 +48,13 @@ func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
 		if flood, few := flood.Load(), few.Load(); flood < 245 || few < 745 {
 			t.Errorf("of 1,000 turns, the weights 1 and 3 got %d and %d", flood, few)
 		}
-		if !shedder.Sheds("flood", false, false) || !shedder.Sheds("flood", true, false) || shedder.Sheds("few", false, false) || shedder.Sheds("idle", true, false) {
+		if !sheds(shedder, "flood", false) || !sheds(shedder, "flood", true) || sheds(shedder, "few", false) || sheds(shedder, "idle", true) {
 			t.Error("the flood's reads and writes must be refused, and nobody else's")
 		}
 		stop()
 		senders.Wait()
 		time.Sleep(time.Second)
-		if shedder.Sheds("flood", false, false) {
+		if sheds(shedder, "flood", false) {
 			t.Error("the flood is over, and its user is still refused")
 		}
 	})
@@ -60,7 +66,7 @@ func TestALineForMemoryOnAnIdleGatewayIsNoOverload(t *testing.T) {
 		reader.pieces.waiting.Push(fair.User{Name: "reader"}, &pieceRequest{}, time.Now(), 1)
 		go shedder.WatchLoad(t.Context())
 		time.Sleep(10 * time.Second)
-		if shedder.Sheds("reader", false, false) {
+		if sheds(shedder, "reader", false) {
 			t.Error("slow instances or a slow bucket get reads refused")
 		}
 	})
@@ -79,16 +85,19 @@ func TestALinkThatUploadsFillRefusesReadsOnlyOnceTheyHaveABacklog(t *testing.T) 
 			}()
 		}
 		time.Sleep(time.Minute)
-		if !shedder.Sheds("ada", true, false) || shedder.Sheds("ada", false, false) {
+		if !sheds(shedder, "ada", true) || sheds(shedder, "ada", false) {
 			t.Error("the uploads must be refused, and the reads not yet")
 		}
-		stream := &Stream{reader: reader, user: user, counted: 2 * limits.LeastRate}
+		if !shedder.Spills("ada", false) || shedder.Spills("bob", true) {
+			t.Error("her agents' reads must leave the link to her uploads, and nobody else's")
+		}
+		stream := &Stream{reader: reader, user: user, counted: 2 * overload.LeastRate}
 		stream.count(1)
-		if !shedder.Sheds("ada", false, false) {
+		if !sheds(shedder, "ada", false) {
 			t.Error("a read is admitted behind two seconds of others")
 		}
 		stream.setSlow(true)
-		if shedder.Sheds("ada", false, false) {
+		if sheds(shedder, "ada", false) {
 			t.Error("a read is refused because of a slow client")
 		}
 	})

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// spilledKeys each have a reader of their own, since readers of one key would share their blocks.
-	spilledKeys = 10
+	spilledKeys, spilledReaders = 5, 10
 	// spilledSize is two stripes, whose last cells are padded.
 	spilledSize = 12*miB + 77
 	spillBeat   = time.Second
@@ -23,16 +22,14 @@ func (t *Traffic) startSpilled(ctx context.Context) error {
 		return errors.New("--spills needs an agent, as in --up=--agents=2")
 	}
 	on := func(key int) history.Op { return history.Op{Key: fmt.Sprint("spilled/", key)} }
-	writer, written := t.newClient(t.agents), 0
+	writer, written := t.newClient(0), 0
 	t.repeat(func() history.Op {
 		written++
-		if written > spilledKeys {
-			sleep(t.running, spillBeat/2)
-		}
+		sleep(t.running, 3*spillBeat/2) // writes cannot spill, and a gateway that they filled would rightly refuse some
 		return writer.put(ctx, on(written%spilledKeys), spilledSize)
 	})
-	for key := range spilledKeys {
-		c := t.newClient(key % t.agents)
+	for i := range spilledReaders {
+		key, c := i%spilledKeys, t.newClient(i%t.agents)
 		t.repeat(func() history.Op {
 			sleep(t.running, time.Duration(c.random.Int64N(int64(spillBeat))))
 			var part span

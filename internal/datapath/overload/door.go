@@ -1,0 +1,93 @@
+package overload
+
+import "time"
+
+// credit is several trips to the bucket, so that the cores and the link always have work. See journal/credits.md.
+const credit = time.Second
+
+// Load is how a gateway stands with one user's reads, or writes.
+type Load struct {
+	// Full says that the gateway's cores or link have had a line nearly all the time lately.
+	Full     bool
+	UnderWay int64   // the user's bytes
+	Rate     float64 // of all users' transfers of that kind, in bytes a second
+}
+
+func (l Load) timeFor(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / l.Rate * float64(time.Second))
+}
+
+// A Door lets one user's reads, or writes, into a full gateway as fast as earlier ones end. The others wait in order of
+// arrival. While its Judge is shedding, it keeps only a short line, and refuses the rest. The zero value is open.
+type Door struct {
+	judge  Judge
+	line   []waiter
+	queued int64 // bytes
+}
+
+type waiter struct {
+	bytes  int64
+	begun  bool
+	waited time.Duration
+	answer chan<- bool
+}
+
+// Knock returns a channel that says, at once or after some Looks, whether a transfer may enter. With begun, it is a
+// later part of an upload or a download.
+func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
+	answer := make(chan bool, 1)
+	switch {
+	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
+		answer <- false
+	case len(d.line) == 0 && d.hasCredit(l):
+		answer <- true
+	default:
+		d.line = append(d.line, waiter{bytes: bytes, begun: begun, answer: answer})
+		d.queued += bytes
+	}
+	return answer
+}
+
+// hasCredit goes on counting while the Judge sheds, since transfers that were let in together end together, and
+// leave the gateway idle for a moment.
+func (d *Door) hasCredit(l Load) bool {
+	return !l.Full && d.judge.shedding == 0 || l.timeFor(l.UnderWay) <= credit
+}
+
+// Look must be called once in each Period, with the longest wait of the work that is inside.
+func (d *Door) Look(l Load, wait time.Duration) {
+	line := d.line
+	d.line, d.queued = nil, 0
+	for _, w := range line {
+		w.waited += Period
+		switch {
+		case len(d.line) == 0 && d.hasCredit(l):
+			l.UnderWay += w.bytes
+			w.answer <- true
+		case d.judge.RefusesBehind(l.timeFor(d.queued), w.begun), d.judge.shedding > 0 && w.waited > begunWait:
+			w.answer <- false
+		default:
+			d.line = append(d.line, w)
+			d.queued += w.bytes
+		}
+	}
+	// Transfers also take long when instances or the bucket are slow, and that must get none refused.
+	if len(d.line) > 0 && l.Full {
+		wait = max(wait, d.line[0].waited)
+	}
+	d.judge.Note(wait)
+}
+
+// IsBehind reports whether transfers wait at the door, or so long inside that new ones will soon be refused.
+func (d *Door) IsBehind() bool { return len(d.line) > 0 || d.judge.wait > targetWait }
+
+// IsIdle reports whether the door is as good as its zero value.
+func (d *Door) IsIdle() bool { return len(d.line) == 0 && d.judge == Judge{} }
+
+// Open lets in all who wait, and leaves the door as its zero value.
+func (d *Door) Open() {
+	for _, w := range d.line {
+		w.answer <- true
+	}
+	*d = Door{}
+}

@@ -1,0 +1,102 @@
+package overload
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// doorway is a gateway that carries a byte in each nanosecond. Its transfers take turns, so that no turn waits long.
+type doorway struct {
+	door    Door
+	backlog time.Duration
+	waiting []knocking
+	now     time.Duration
+}
+
+type knocking struct {
+	at     time.Duration
+	answer <-chan bool
+}
+
+type passage struct{ done, refused, longestBacklog, longestWait, slowestRefusal time.Duration }
+
+const transfer = Period / 10
+
+func (g *doorway) load() Load {
+	return Load{Full: g.backlog > 0, UnderWay: int64(g.backlog), Rate: 1e9}
+}
+
+// offer brings so many times the work that the gateway can do.
+func (g *doorway) offer(times float64, length time.Duration, begun bool) (p passage) {
+	hear := func(k knocking) (answered bool) {
+		if len(k.answer) == 0 {
+			return false
+		}
+		if <-k.answer {
+			g.backlog += transfer
+			p.longestWait = max(p.longestWait, g.now-k.at)
+		} else {
+			p.refused += transfer
+			p.slowestRefusal = max(p.slowestRefusal, g.now-k.at)
+		}
+		return true
+	}
+	for range length / Period {
+		for range int(times * 10) {
+			if k := (knocking{g.now, g.door.Knock(g.load(), int64(transfer), begun)}); !hear(k) {
+				g.waiting = append(g.waiting, k)
+			}
+		}
+		p.longestBacklog = max(p.longestBacklog, g.backlog)
+		p.done += min(g.backlog, Period)
+		g.backlog -= min(g.backlog, Period)
+		g.now += Period
+		g.door.Look(g.load(), min(g.backlog, 200*time.Millisecond))
+		g.waiting = slices.DeleteFunc(g.waiting, hear)
+	}
+	return p
+}
+
+func TestFromItsFirstSecondAnOverloadIsKeptOutsideWithoutLosingThroughput(t *testing.T) {
+	for _, times := range []float64{2, 4, 10} {
+		var g doorway
+		if p := g.offer(times, time.Minute, false); p.longestBacklog > credit+Period || p.done < time.Minute || p.longestWait > 4500*time.Millisecond {
+			t.Errorf("in the first minute at %v times: %+v", times, p)
+		}
+		if p := g.offer(times, time.Minute, false); p.longestBacklog > credit+Period || p.done < time.Minute || p.longestWait > time.Second || p.slowestRefusal > Period {
+			t.Errorf("in the second minute at %v times: %+v", times, p)
+		}
+		g.offer(0.3, 3*time.Second, false)
+		if p := g.offer(0.3, time.Second, false); p.refused > 0 || p.longestWait > 0 || p.longestBacklog > Period {
+			t.Errorf("3 s after %v times: %+v", times, p)
+		}
+	}
+}
+
+func TestABurstWaitsAtTheDoorAndIsNotRefused(t *testing.T) {
+	var g doorway
+	burst, rest := g.offer(10, 400*time.Millisecond, false), g.offer(0, 10*time.Second, false)
+	if burst.refused+rest.refused > 0 || burst.done+rest.done != 4*time.Second || rest.longestWait < 2*time.Second || !g.door.IsIdle() {
+		t.Errorf("a burst gave %+v, and the time after it %+v", burst, rest)
+	}
+}
+
+func TestATransferThatHasBegunWaitsWhereANewOneIsRefused(t *testing.T) {
+	var g doorway
+	g.offer(4, time.Minute, false)
+	if p := g.offer(4, 500*time.Millisecond, true); p.slowestRefusal > 0 || len(g.door.Knock(g.load(), 1, true)) > 0 || <-g.door.Knock(g.load(), 1, false) {
+		t.Errorf("later parts gave %+v", p)
+	}
+}
+
+func TestABacklogIsNoOverloadIfItDoesNotWaitForTheGateway(t *testing.T) {
+	var d Door
+	idle := Load{UnderWay: 60e9, Rate: 1e9}
+	for range time.Minute / Period {
+		d.Look(idle, 0)
+		if answer := d.Knock(idle, 1e7, false); len(answer) == 0 || !<-answer {
+			t.Fatal("a slow bucket keeps transfers out")
+		}
+	}
+}
