@@ -43,3 +43,13 @@ Both are built. Whole stripes come as segments while the table can spare the fra
 
 A line alone lets in too much each time that it empties. A backlog alone spills on a gateway that is merely idle, since its recent rate is low, or whose clients are slow.
 So the rate is measured only from the moment at which a line formed. Large downloads spill from 150 ms on, which keeps the last 50 for small ones.
+
+## What went wrong
+
+- **A linked download broke.** `mayfly check --spills --linked` (seed 782124265) slowed the bucket and overwrote a key under a deferred read. The agent gave the slow GET up, and that GET was all that was left of the version.
+  A gateway now says when an address is the last source, and the agent then waits for it as a client of the bucket would.
+- **Reads that could have spilled got writes refused.** In the same check, reads kept a link just full, which their credit allows, and uploads waited behind them until they were shed. Now a user's reads all spill while that user's writes are behind.
+- **A crowd that arrives at one moment met no pressure**, since no line had stood yet. Reading the rule showed it. Beyond 0.3 s of the link's speed, or of 1.5 GB/s a core, reads now spill regardless.
+- **Presigning was dear.** The SDK's client took 334 µs for an address, which is a quarter of a core at 75 blocks of ten columns a second. The signer alone takes 103 (`go test ./internal/backing -bench Presign`, on a busy machine).
+- **Spilling alone collapsed at four times the capacity**, in one run on a busy machine: 681 reads piled up at the gateway, and 3 % failed. The gateway had let in hundreds of writes, and their kept bodies counted against the frames that spilled reads may have.
+  Those now have a share of their own, and [writes wait outside](credits.md). Which of the two mattered was not measured.

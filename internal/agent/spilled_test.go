@@ -248,3 +248,15 @@ func TestALinkedObjectThatIsReplacedUnderASpilledReadIsNotPassedOffAsTheOldOne(t
 	}
 	s.expect(response, 206, later.cut(0, 2_000_000))
 }
+
+// The open GET is all that is left of the old version, as it would be for a client of the bucket itself.
+func TestASpilledReadThatNobodyElseSecuresOutwaitsASlowBucketAndAnOverwrite(t *testing.T) {
+	s := newSite(t, options{gateways: 1, linked: true, spills: true})
+	key := &s.tier.linked
+	data := key.put(900_000)
+	key.lateAt.Store(500_000)
+	response := s.open("GET /refs/k")
+	key.put(900_001)
+	s.expect(response, 200, data)
+	s.eventually("it was spilled", func() bool { return s.count("SpillRead See Other") == 1 })
+}

@@ -38,6 +38,9 @@ type Spill struct {
 	Addresses []Address     `json:"addresses,omitempty"`
 	Stripe    stripe.Stripe `json:"stripe,omitzero"`
 	Offset    int           `json:"offset,omitempty"` // in Stripe
+	// LastSource says that the GET, once it is open, is all that keeps a linked object's bytes from an overwrite.
+	// The agent must then not give it up for being slow.
+	LastSource bool `json:"last_source,omitempty"`
 }
 
 // Address is a presigned GET of a range.

@@ -46,8 +46,10 @@ func (c agentCall) spill(t ticket.Ticket, reading *store.Reading, offset, length
 	var s protocol.Spill
 	var err error
 	if t.Linked != "" {
+		link := c.links.Find(t.Origin.Bucket)
 		s = protocol.Spill{Length: length, Addresses: make([]protocol.Address, 1)}
-		s.Addresses[0], err = c.links.Find(t.Origin.Bucket).Presign(c.ctx, t.Linked, offset, length)
+		s.LastSource = c.header(protocol.SecuredHeader) != protocol.ByAgent && !link.Immutable(t.Origin.Key)
+		s.Addresses[0], err = link.Presign(c.ctx, t.Linked, offset, length)
 	} else {
 		s, err = c.spillStripe(t, reading.Excerpt(offset, length), offset)
 	}

@@ -3,7 +3,8 @@
 // It guarantees that:
 //   - no byte is handed out unless its cell's checksum holds, which covers the blob and the place in it. For a linked
 //     object, the answer must have the marks of the version that the gateway found;
-//   - it gives a slow or silent bucket up within seconds, so that the gateway can be asked after all;
+//   - it gives a slow or silent bucket up within seconds, so that the gateway can be asked after all, unless that
+//     might no longer have the bytes;
 //   - it waits for no memory, and its connections are bounded.
 package spill
 
@@ -30,6 +31,8 @@ const (
 	// the gateway time to send the bytes within the promised 3 s.
 	patience  = 1500 * time.Millisecond
 	leastRate = 2 << 20 // bytes a second
+	// lastPatience is how long a last source may take over a cell's worth of bytes. It leaves time to fail within 30 s.
+	lastPatience = 20 * time.Second
 	// mostOpen is how many GETs may be under way. With TLS each takes about 100 kB.
 	mostOpen = 512
 	// idleLimit is under the 20 s after which S3 closes a connection.
@@ -80,6 +83,7 @@ type Reader struct {
 	cancel   context.CancelCauseFunc
 	watchdog *owntime.Timer
 	credit   time.Duration // for which the bucket may still keep it waiting
+	last     bool          // see protocol.Spill.LastSource
 	bodies   []io.ReadCloser
 	frames   [][]byte
 	bytes    io.Reader
@@ -87,7 +91,7 @@ type Reader struct {
 
 // Open returns once every address has answered. s must be valid, and have addresses.
 func (b *Bucket) Open(ctx context.Context, s protocol.Spill) (*Reader, error) {
-	r := &Reader{bucket: b, credit: patience, bodies: make([]io.ReadCloser, len(s.Addresses))}
+	r := &Reader{bucket: b, credit: patience, last: s.LastSource, bodies: make([]io.ReadCloser, len(s.Addresses))}
 	b.open.Add(int64(len(r.bodies)))
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.watchdog = owntime.AfterFunc(patience, func() { r.cancel(errSlow) })
@@ -202,8 +206,12 @@ func check(answer *http.Response, a protocol.Address) error {
 	return nil
 }
 
-// Read fills p, which must not be longer than the bytes that are left. What it has returned before an error is good.
+// Read prefers to fill p, which must not be longer than the bytes that are left. What it has returned before an error is good.
 func (r *Reader) Read(p []byte) (int, error) {
+	if r.last {
+		r.credit = lastPatience
+		p = p[:min(len(p), stripe.MaxCell)]
+	}
 	began := time.Now()
 	r.watchdog.Reset(r.credit)
 	n, err := io.ReadFull(r.bytes, p)
