@@ -202,7 +202,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=instances-kill --early-parts --clients=16 --rate=100 --up=--agents=2", validate.RuleWritesSucceed},
 		{"an early part that dies with its gateway", bug{"internal/agent/early.go",
 			"	u.early = sending\n	a.deliver(u)", "	u.early = sending; u.tries = mostTries - 1; a.deliver(u); if u.outcome != nil { return u.judgeOutcome() }"},
-			"--only=^gateway-pause$ --duration=30s --early-parts --clients=16 --rate=100 --up=--agents=3", validate.RuleWritesSucceed},
+			"--only=crash-loop --early-parts --clients=16 --rate=100 --up=--agents=3 --up=--gateways=2", validate.RuleWritesSucceed},
 		{"a spilled read of a wrong version", bug{"internal/s3api/spill.go",
 			"func (c agentCall) spillStripe(", `var firstSpilled, firstLock = map[string]stripe.Blob{}, make(chan bool, 1)
 			func (c agentCall) spillStripe(t ticket.Ticket, wanted store.Excerpt, at int64) (protocol.Spill, error) {
