@@ -22,6 +22,8 @@ In the chosen design the agent hashes nothing, and a bad signature, checksum or 
 - **The client's retries.** The first plan only sent a part again after a gateway's death, as the agent does for any write. But then one 503 would lose the upload, where an SDK would have tried again. So the agent goes on for a minute, each time as a new write. That is safe because the same bytes replace a part.
 - **Order.** The fence that keeps an abandoned write from undoing a later one rests on asking its client, and the agent now says yes in the client's place. So a part waits for an early one of the same number. And a part is not answered early once a later one of its number has arrived, since its client may have given it up just after it was asked.
 - **A failure that stops the client.** It is 400 `InvalidPart`. With a 503, an SDK would repeat the innocent request, succeed, and send perhaps 100 GB before its Complete failed.
+- **No list that may be short.** The independent tester saw that after an agent's restart, ListParts left out parts that had got 200. A client that builds its Complete from that list would publish a short object without an error, and the first version only warned of it.
+  Now an agent lists only uploads that were begun through it since its start. That also stops tools that resume an upload rightly, but nothing tells the two kinds apart. Refusing the Complete instead would have let them send everything in vain. The id's date would have needed clocks that agree.
 - **Nothing for an Abort.** Ending the early parts before the Abort is judged would let an Abort that is refused destroy an upload. After it, the gateways refuse those parts anyway.
 - **A stop.** A new agent may take over the port at once, and could not hold a Complete for its predecessor's parts. So the old one first waits up to a second for them, and stores any others before it exits.
 
@@ -33,3 +35,5 @@ Early parts may hold five eighths of the memory that uploads can borrow. With al
 
 `mayfly check --early-parts` excuses two things: an early answer in the first 5 s of an outage, and a missing part whose own agent was killed.
 Its first run failed in the finale, with 14 violations. Those clients send parts through agents, have the whole cluster destroyed, and finish the uploads by another way, which is exactly what the switch gives up. With the switch they now use the gateways.
+
+Of its two planted bugs, the one that loses a part with its gateway was missed at first, by a run with a single pause of a gateway. That run has only about ten early parts a second, each for a fifth of a second. `crash-loop`, with twelve deaths, catches it.

@@ -88,6 +88,7 @@ type Agent struct {
 	buckets       bucketKinds
 	parts         partsUnderWay
 	uploader      *uploader.Uploader
+	begun         begunUploads
 	held          sync.Map   // of *download, by id. See hold.go.
 	cores         turns.Line // in which large writes to clients take turns
 	renewals      *semaphore.Weighted
@@ -140,7 +141,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
+		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)), begun: newBegunUploads(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},

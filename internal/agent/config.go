@@ -42,7 +42,7 @@ type Config struct {
 	// EarlyParts gains uploads in parts that take a third to a half of the bare bucket's time. It is off because a part's 200 then promises
 	// nothing, and a few clients ignore the failed Complete that follows an agent's death. Turn it on where tasks check their uploads, and die
 	// with their machine anyway. See journal/early-parts.md.
-	EarlyParts bool `help:"Answer an upload's parts before they are durable. A part's 200 is then no acknowledgement: only the Complete's is, and it fails if the agent has died meanwhile. Send all of an upload's requests through one agent. bcftools view and bcftools annotate 1.16 ignore a failed Complete, and exit with 0."`
+	EarlyParts bool `help:"Answer an upload's parts before they are durable. A part's 200 is then no acknowledgement: only the Complete's is, and it fails if the agent has died meanwhile. Send all of an upload's requests through one agent, which lists only the uploads that were begun through it. bcftools view and bcftools annotate 1.16 ignore a failed Complete, and exit with 0."`
 
 	Cache diskcache.Flags `embed:""`
 

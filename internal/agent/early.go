@@ -11,12 +11,17 @@ package agent
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"mayfly/internal/agent/uploader"
+	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 )
 
@@ -28,6 +33,41 @@ const handoverLimit = time.Second
 // enough for the parts that clients send next: by default twelve of 8 MiB.
 func earlyMemory(c Config) int64 { return int64(c.BlockMemory) / 2 * 5 / 8 }
 
+// mostBegun is more uploads than one machine begins while a long one lasts.
+const mostBegun = 1 << 15
+
+const begunElsewhere = "This upload was not begun through this Mayfly agent since its start, so a part that was answered early may be missing. " +
+	"Begin anew, or ask a gateway for the parts and send those that it lacks."
+
+// begunUploads remembers the hashes of the uploads' ids that were made through this agent.
+type begunUploads struct{ ids *lru.Cache[uint64, struct{}] }
+
+func newBegunUploads() begunUploads {
+	ids, _ := lru.New[uint64, struct{}](mostBegun) // fails only for a size of 0
+	return begunUploads{ids}
+}
+
+// learn looks at a gateway's answer to any write.
+func (b begunUploads) learn(r *http.Request, answer *http.Response) {
+	if r.Method != http.MethodPost || !r.URL.Query().Has("uploads") {
+		return
+	}
+	var document struct {
+		ID string `xml:"UploadId"`
+	}
+	if xml.Unmarshal(peekDocument(answer), &document) == nil && document.ID != "" {
+		b.ids.Add(xxhash.Sum64String(document.ID), struct{}{})
+	}
+}
+
+// mayLackParts reports whether an agent that is gone may have answered one of the upload's parts early. Some clients complete whatever
+// ListParts shows, and would then publish a short object. So such an upload is not listed. A linked bucket's ids have another form.
+func (b begunUploads) mayLackParts(id string) bool {
+	_, isOwn := object.UploadContent(id)
+	_, begunHere := b.ids.Get(xxhash.Sum64String(id))
+	return isOwn && !begunHere
+}
+
 // serveUpload serves a request that names a multipart upload, if parts are answered early.
 func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request request, id string) {
 	var err error
@@ -38,6 +78,8 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 		err = a.uploader.Send(r.Context(), uploader.Part{Upload: id, Number: int(number)}, func(ctx context.Context, sending *uploader.Sending) error {
 			return a.writePart(w, r.WithContext(ctx), request, sending)
 		})
+	case r.Method == http.MethodGet && a.begun.mayLackParts(id):
+		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", begunElsewhere) })
 	default:
 		err = a.uploader.Settle(r.Context(), id)
 		if err == nil {

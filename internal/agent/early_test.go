@@ -209,6 +209,19 @@ func TestAPartIsNotEarlyWithoutTheSwitchTheBucketOrMemory(t *testing.T) {
 	}
 }
 
+// A client that completed what it was shown would otherwise publish an object without the parts that died with the first agent.
+func TestAnotherAgentDoesNotListAnUploadWhosePartsMayHaveBeenEarly(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 1})
+	data, end := random(200_000), s.holdNextBody(stored)
+	s.part(1, data).isEarly(true)
+	successor := earlySite{&site{t: t, http: s.http, url: s.startAgent("ada")}, s.upload}
+	successor.awaitReady(1)
+	successor.do("GET "+s.upload, nil).is(400).mentions("may be missing")
+	end(nil)
+	s.do("GET "+s.upload, nil).is(200)
+	successor.complete(data).is(200)
+}
+
 func TestAStoppingAgentStoresItsEarlyParts(t *testing.T) {
 	s := newEarlySite(t, options{gateways: 1})
 	stopping, err := agent.New(s.config, slog.New(slog.DiscardHandler))

@@ -129,6 +129,9 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		return true
 	}
 	a.buckets.learn(u, response)
+	if a.config.EarlyParts {
+		a.begun.learn(u.r, response)
+	}
 	if response.StatusCode/100 == 2 && u.id != earlier { // only a write through the log gets an id
 		a.monitor.noteAcknowledged(c.address)
 	}

@@ -20,6 +20,17 @@ func (t *Traffic) startEarly(ctx context.Context) {
 	}
 }
 
+// pastEarlyAgents returns the client, but on a gateway if its agent answers parts early. It is for uploads that pass
+// between clients: only a gateway's 200 is then an acknowledgement, and only a gateway lists another client's parts.
+func (c *client) pastEarlyAgents() *client {
+	if !c.config.EarlyParts || c.gateway >= c.agents {
+		return c
+	}
+	moved := *c
+	moved.moveTo(c.agents + c.gateway%(len(c.gateways)-c.agents))
+	return &moved
+}
+
 // uploadInHaste sends two to four parts through one agent, and replaces some of them. Half the time it lists them.
 // It then completes the upload, and reads the object back by any way in.
 func (c *client) uploadInHaste(ctx context.Context, op history.Op) history.Op {

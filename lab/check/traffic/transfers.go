@@ -83,12 +83,7 @@ func (t *Traffic) startTransfers(ctx context.Context) {
 // LeaveUploads adds uploaders whose uploads the audit finishes, unless another client has, and returns their end.
 func (t *Traffic) LeaveUploads(ctx context.Context) (stop func()) {
 	const uploaders = 8
-	return t.swarm(ctx, uploaders, func(c *client, i int) history.Op {
-		if t.config.EarlyParts { // only a gateway's 200 is then an acknowledgement
-			c.moveTo(t.agents + i%(len(t.gateways)-t.agents))
-		}
-		return c.uploadAndHandOver(ctx)
-	})
+	return t.swarm(ctx, uploaders, func(c *client, _ int) history.Op { return c.pastEarlyAgents().uploadAndHandOver(ctx) })
 }
 
 func (c *client) uploadAndHandOver(ctx context.Context) history.Op {

@@ -150,6 +150,7 @@ func (c *client) watchUploads(ctx context.Context, uploads *watchedUploads) hist
 // listParts is recorded as a GET of the upload.
 func (c *client) listParts(ctx context.Context, name string) history.Op {
 	key, id, _ := strings.Cut(name, history.UploadMark)
+	c = c.pastEarlyAgents()
 	return c.do(ctx, history.Op{Kind: history.Get, Key: name}, func(ctx context.Context, op *history.Op) error {
 		page, err := c.s3.ListParts(ctx, &s3.ListPartsInput{Bucket: &c.bucket, Key: &key, UploadId: &id})
 		if err == nil {

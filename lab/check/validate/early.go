@@ -13,7 +13,7 @@ import (
 const earlyLimit = 5 * time.Second
 
 // diedWithTheirAgent returns the requests that found a part missing, if the agent that had answered one of the upload's
-// parts early was killed in between. No other fault may lose such a part.
+// parts early was killed in between. No other fault may lose such a part. An agent that was killed since the upload began also refuses to list it.
 func diedWithTheirAgent(h *history.History) map[*history.Op]bool {
 	deaths := map[string]spans{}
 	for _, f := range h.Faults {
@@ -23,16 +23,22 @@ func diedWithTheirAgent(h *history.History) map[*history.Op]bool {
 			}
 		}
 	}
-	excused, firstEarly := map[*history.Op]bool{}, map[int]*history.Op{} // a client has one upload at a time
+	excused := map[*history.Op]bool{}
+	begun, firstEarly := map[int]*history.Op{}, map[int]*history.Op{} // a client has one upload at a time
 	for i := range h.Ops {
 		op := &h.Ops[i]
-		switch early := firstEarly[op.Client]; {
+		since := firstEarly[op.Client]
+		if op.Kind == history.Get {
+			since = begun[op.Client]
+		}
+		switch {
 		case op.Kind == history.Begin:
+			begun[op.Client] = op
 			delete(firstEarly, op.Client)
-		case early == nil && op.Early:
+		case since == nil && op.Early:
 			firstEarly[op.Client] = op
-		case early != nil && op.Code == history.InvalidPart:
-			_, excused[op] = deaths[early.Endpoint()].first(early.Call, op.Return)
+		case since != nil && op.Code == history.InvalidPart:
+			_, excused[op] = deaths[since.Endpoint()].first(since.Call, op.Return)
 		}
 	}
 	return excused

@@ -23,6 +23,8 @@ func TestWhatEarlyPartsExcuse(t *testing.T) {
 	}
 	begin, missing := viaAgent("", request(history.Begin, 199, 199.1, 200)), viaAgent("", request(history.Complete, 200, 200.1, 400))
 	missing.Code = history.InvalidPart
+	earlier, unlisted := viaAgent("", request(history.Begin, 99, 99.1, 200)), missing
+	unlisted.Kind = history.Get
 	for name, c := range map[string]struct {
 		faults []history.Fault
 		ops    []history.Op
@@ -37,6 +39,8 @@ func TestWhatEarlyPartsExcuse(t *testing.T) {
 		"lost from a later upload":        {own, []history.Op{part(99, true), begin, missing}, RuleWritesSucceed},
 		"lost in a pause of its agent":    {paused, []history.Op{part(99, true), missing}, RuleWritesSucceed},
 		"lost with another agent":         {another, []history.Op{part(99, true), missing}, RuleWritesSucceed},
+		"not listed by a new agent":       {own, []history.Op{earlier, unlisted}, ""},
+		"not listed by its own":           {own, []history.Op{begin, unlisted}, RuleReadsSucceed},
 		"lost with a gateway":             {gateway, []history.Op{part(99, true), missing}, RuleWritesSucceed},
 	} {
 		got := slices.DeleteFunc(broken(run(c.faults, c.ops...), Demands{}), func(r Rule) bool { return r == RuleEvidence })
