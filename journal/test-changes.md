@@ -2238,9 +2238,9 @@ A row of `link`'s table of Lambda's answers expected an outage of the platform f
 | --- | --- | --- |
 | `TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers` | It was an expected failure, and must now pass. It has five more cases, each with a bound on its time | a tester who wrote none of it: stricter. It waits 3.5 s as before, and no longer makes a first request for the bucket to have answered |
 | `TestThousandsOfReadsOutlastABucketThatTurnsSecondsLate`, `TestACrowdOutlastsABucketThatIsLateAndThrottles` | They were allowed or expected to fail, and must now pass | a tester who wrote none of it: stricter |
-| `TestALongReadLooksFurtherAheadIntoTheBucket` | It counts the stripes that were asked for, where it divided the requests by the columns. The bounds are the same | awaits an independent check |
-| the pool's transcripts `shares` and `window` | Three counts of hits changed. A scan that comes round again now finds 36 and 37 of its stripes, where it found none. A new hot set finds 2 at its second reading, where it found 4, and still all at its third | awaits an independent check |
-| the three tests of `stalled_test.go` | Unchanged, but their readers no longer join the line for turns. `TestStalledSegmentsWhoseReadersFillTheMemoryHoldUpNoReadOfOthers` now covers that | awaits an independent check |
+| `TestALongReadLooksFurtherAheadIntoTheBucket` | It counts the stripes that were asked for, where it divided the requests by the columns. The bounds are the same | a tester who wrote none of it: as strict. It now counts what its bounds are about |
+| the pool's transcripts `shares` and `window` | Three counts of hits changed. A scan that comes round again now finds 36 and 37 of its stripes, where it found none. A new hot set finds 2 at its second reading, where it found 4, and still all at its third | a tester who wrote none of it: right. They pin a policy, and no promise. The new hot set is a little slower at its second reading, as the row says |
+| the three tests of `stalled_test.go` | Unchanged, but their readers no longer join the line for turns. `TestStalledSegmentsWhoseReadersFillTheMemoryHoldUpNoReadOfOthers` now covers that | a tester who wrote none of it: stricter, since their limits are the same and a fourth is new |
 | `TestAPauseOfTheGatewayIsNotTakenForAStallOfTheBucket` | The same case, and a second whose pause ends just before the limit | a tester who wrote none of it: stricter |
 
 ## Nothing is erased that a command did not make
@@ -2297,29 +2297,17 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestEachWriteWaitsForSoManyTripsToTheBucket`, `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` | A direct write to a new key must take one trip, where it had to take two. New cases demand two for each kind of overwrite | awaiting an independent check |
-| `TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` | **Weaker in one case, by design.** The first PUT of a new key takes one trip, and cannot tell a copy that has the very last entry. An overwrite, an upload and a second new key must still be refused | awaiting an independent check |
-| the planted bug "leave the judge's name out of its entries", in the simulation and in `test/planted` | Raft's verdicts now stop that history too. So the bug is planted together with a mistake in those, and a new test demands that the verdicts suffice alone | awaiting an independent check |
-| the planted bugs "judge without changing the head" and the model's `noSwap` | That step is gone. In their place: a verdict that leaves the head alone, and an entry that is sent before its verdict | awaiting an independent check |
-| the model's list of runs | A direct overwrite now logs its claim, so the bugs that need an unclaimed intent start from an absent key, and every pair runs from both states | awaiting an independent check |
-| the simulation's way `unclaimed` | The leader no longer vouches for an overwrite, so the stand-in for the network sets that flag in the answer, and not in the offer | awaiting an independent check |
-| `linked-copy-tells-an-early-date`, a tester's reproduction | It demands that a linked copy tell its object's date, and that `If-Unmodified-Since` with that date get 200. The first still holds (`TestASlowLinkedCopyTellsItsObjectsDate`). The second now gets 501, so the reproduction fails at its control | awaiting an independent check |
-| `TestARefusedConditionDatesNoVersionAfterItsWrite` | It was expected to fail, and now must pass | awaiting an independent check |
-| `TestAGatewayThatStartsInALeapDatesNothingByIt` | It was expected to fail. Such a gateway dates as the bucket does, so `…DatesByItOnlyWhileItLasts` and `TestALeapOfTheClockDatesNoLaterVersionAndItsDatePassesForNone` replace it | awaiting an independent check |
-| `TestAReadCountsTheTagsThatAnImmutableObjectGotSinceItWasRead` | It was expected to fail, by breaking what a prefix now declares. `TestAnImmutablePrefixCoversTags` replaces it. The tests of the renewal are unchanged | awaiting an independent check |
-| `TestALinkedUploadInPartsIsNotToldWithTheDateOfTheVersionBefore`, `TestOverlappingReadsOfABusyKeyAreNotToldOneDateForTwoVersions` | They were expected to fail. `…IsToldWithTheBucketsDateThoughTheVersionBeforeHadIt` and `TestNoConditionPassesOnTheDateThatAReadOfABusyKeyIsToldAtOnce` demand that no condition pass on the shared date | awaiting an independent check |
-| `TestAConditionByDateTakesNoLaterVersionAndLetsItsHolderGoOn`, `TestTheSecondVersionInASecondGetsADateOfItsOwnOnceThatHasBegun`, `TestADownloadThatIsResumedByDateDoesNotMixVersions` | They demanded 412 for a shared date, and then its move. They now demand 501 for as long as the version lasts, and that a version with a second of its own passes. The first two are merged as `TestAConditionByDateTakesNoLaterVersion` | awaiting an independent check |
-| `TestNoEarlierDateOfAKeyPassesForItsCurrentOne` | It demanded that dates never go back. It now demands the writer's date exactly, and tries three conditions with each earlier date, where it tried one. Its check of the next second is left to `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | awaiting an independent check |
-| `TestNoConditionTakesALateWriteForTheVersionThatWasDownloadedMeanwhile`, `TestAKeyThatWasDeletedAndWrittenAgainHasReplacedSomething` | Their upload now begins just before its Complete, so that it has the date that the test is about. Their demands are unchanged | awaiting an independent check |
-| `TestAReadOfABusyKeyWaitsOnceAndGetsADateThatNoLaterVersionHas`, `TestALinkedListingTellsNoDateThatALaterVersionHas`, `TestTheAttributesOfALinkedObjectTellNoDateThatALaterVersionHas`, `TestALinkedUploadIsNotBegunInTheSecondOfItsKeysVersion` | Removed, since they demanded the waits. `TestNoLinkedRequestWaitsForADate` and `TestADateNamesALinkedVersionOnlyUnderAnImmutablePrefix` are new | awaiting an independent check |
-| `TestAYoungVersionIsSealedOnlyOnceItsSecondHasEnded` | Nothing is sealed. `TestAYoungVersionIsLookedUpAtOnceAndNoneOfItsBytesAreKept` demands that memory get no byte for 2 s | awaiting an independent check |
-| `TestAWrittenVersionIsToldItsOwnDateOnlyIfNoLaterOneHasIt`, `TestTheDateOfALinkedCopyIsNotThatOfALaterVersion` | A copy is told its date at once, and a condition on that gets 501 in place of 412. They are now `TestAWrittenVersionIsToldItsDateAtOnce` and `…PassesForNoLaterVersion` | awaiting an independent check |
-| `TestIfUnmodifiedSinceTellsTwoLinkedVersionsOfOneSecondApart`, `TestALinkedDeleteWhoseSizeOrDateDiffersGets412`, `TestADateIdentifiesNoLinkedVersionOfItsOwnSecond` | A linked object's own date gets 501 where it passed, and a time an hour ahead gets the object where it got 304 | awaiting an independent check |
-| `TestAReaderSeesAllThatTheWriterWasTold`, `TestAReplacementIsUnmodifiedOnlySinceItsOwnSecond`, the migration's comparison, the pinned bytes | They know the new fields. The migration must turn each old mark into a `Rival` | awaiting an independent check |
-| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 200 bytes to 207, which is just the two new times | awaiting an independent check |
-| The checker's rule that dates never go back, `TestADateMayNotGoBack`, and the recorder's like rule | Each now demands a date by the bucket's clock. The checker allows a minute, and the recorder 5 s | awaiting an independent check |
-| The checker's and the recorder's conditions by date | A 501 counts as a refusal, as a 412 did for a shared date. The recorder also reports any `If-Unmodified-Since` that passes on a link | awaiting an independent check |
-| The planted bugs "a date from the writer's clock alone" and "a 304 for another version of the same second" | Their lines have moved. The first now dates by the gateway's machine, and must break the new rule. The second ignores every `Rival`. A first try, which only blinded `SharesDate`, gave no wrong 304 and so was not caught | awaiting an independent check |
-| `TestALastingBacklogIsShedThoughNoTurnWaitsLong`, `TestABacklogIsNoOverloadIfItIsBriefOrDoesNotWaitForTheGateway` | The judge no longer follows the backlog, which the door bounds. The four tests of `overload/door_test.go` take their place: the backlog stays within 1.05 s from the first second, where it was 2 s after a minute; no throughput is lost; a burst and an idle gateway refuse nothing; a transfer that has begun waits | awaiting an independent check |
-| The tests of `reading/shed_test.go` | `Sheds` may now wait before it answers, so "is refused" includes a refusal after a wait at the door. One gains an assertion on spilling | awaiting an independent check |
-| The workload of `mayfly check --spills`, before it was first committed | Its first form sent one gateway of 0.4 Gbit/s more writes than that link carries, and then blamed it for SlowDown (seed 782124265). It now writes a third as much, through an agent, to links of 0.6 Gbit/s. No rule was changed | awaiting an independent check |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket`, `TestACompletionRightBehindItsPartWaitsOnlyForItsOwnCommit` | A direct write to a new key must take one trip, where it had to take two. New cases demand two for each kind of overwrite | a tester who wrote none of it: stricter for new keys, and as strict for overwrites. On real programs, no overwrite was answered while its claim's entry was held back |
+| `TestADirectGatewayThatIsLedToACopyAcknowledgesNoObjectThere` | **Weaker in one case, by design.** The first PUT of a new key takes one trip, and cannot tell a copy that has the very last entry. An overwrite, an upload and a second new key must still be refused | a tester who wrote none of it: **weaker**, and accepted. One trip cannot tell that copy, and only Amazon S3 and the lab's own server make a node direct |
+| the planted bug "leave the judge's name out of its entries", in the simulation and in `test/planted` | Raft's verdicts now stop that history too. So the bug is planted together with a mistake in those, and a new test demands that the verdicts suffice alone | a tester who wrote none of it: right. Each protection is still planted while the other is off, so a loss of either is caught |
+| the planted bugs "judge without changing the head" and the model's `noSwap` | That step is gone. In their place: a verdict that leaves the head alone, and an entry that is sent before its verdict | a tester who wrote none of it: stricter: two bugs for the step that replaces it, and four in the model |
+| the model's list of runs | A direct overwrite now logs its claim, so the bugs that need an unclaimed intent start from an absent key, and every pair runs from both states | a tester who wrote none of it: stricter. Every bug but `noSwap` is still caught, and the one loss that is given up is excused by name, with a run that shows it |
+| the simulation's way `unclaimed` | The leader no longer vouches for an overwrite, so the stand-in for the network sets that flag in the answer, and not in the offer | a tester who wrote none of it: as strict: the gateway still resolves with no logged claim |
+
+## Spilled reads, and a full gateway's door
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestALastingBacklogIsShedThoughNoTurnWaitsLong`, `TestABacklogIsNoOverloadIfItIsBriefOrDoesNotWaitForTheGateway` | The judge no longer follows the backlog, which the door bounds. The four tests of `overload/door_test.go` take their place: the backlog stays within 1.05 s from the first second, where it was 2 s after a minute; no throughput is lost; a burst and an idle gateway refuse nothing; a transfer that has begun waits | a tester who wrote none of it: stricter about the backlog, and right for the new design. **Narrower in two respects:** the burst that refuses nothing is 4 s of work, where any backlog passed for 5 s, and a transfer that has begun is now refused after a long wait at the door, where no backlog refused it |
+| The tests of `reading/shed_test.go` | `Sheds` may now wait before it answers, so "is refused" includes a refusal after a wait at the door. One gains an assertion on spilling | a tester who wrote none of it: as strict about who is refused. They no longer show that a refusal is prompt, which the door's tests do |
+| The workload of `mayfly check --spills`, before it was first committed | Its first form sent one gateway of 0.4 Gbit/s more writes than that link carries, and then blamed it for SlowDown (seed 782124265). It now writes a third as much, through an agent, to links of 0.6 Gbit/s. No rule was changed | a tester who wrote none of it: accepted from its description, since the draft was not kept. Writes beyond a link's speed are promised SlowDown, so the draft was wrong |
