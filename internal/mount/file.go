@@ -49,6 +49,7 @@ type session struct {
 	dated                   bool  // a program has set the time since the last write
 	untried                 bool  // it has changed since the last attempt to publish it
 	failure                 error // of that attempt
+	spoilt                  error // why bytes that were written to a mapping have been lost
 
 	// These need only changing.
 	upload *upload
@@ -71,7 +72,7 @@ func (f *file) stat() (remote.Attributes, int64) {
 func (f *file) standsFor(v remote.Version) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.discarded || f.session != nil && f.failure != nil || v.ETag != f.published.ETag {
+	if f.discarded || f.session != nil && (f.failure != nil || f.spoilt != nil) || v.ETag != f.published.ETag {
 		return false
 	}
 	if v.Exists() && v.Mode&syscall.S_IFMT != f.attributes.Mode&syscall.S_IFMT {
@@ -240,22 +241,39 @@ func (f *file) needScratch() error {
 	return err
 }
 
-// write returns how many bytes it has written, which are all unless it fails.
-func (f *file) write(ctx context.Context, p []byte, offset int64) (int, error) {
+// writeScratch is WriteAt, except that it counts the bytes of a call that a full disk cuts short.
+func (f *file) writeScratch(p []byte, offset int64) (written int, _ error) {
+	if err := f.needScratch(); err != nil {
+		return 0, err
+	}
+	for written < len(p) {
+		n, err := syscall.Pwrite(int(f.scratch.Fd()), p[written:], offset+int64(written))
+		if err != nil && err != syscall.EINTR {
+			return written, fmt.Errorf("--scratch-dir: %w", err)
+		}
+		written += max(n, 0)
+	}
+	return written, nil
+}
+
+// write may write fewer bytes than it is given, and the program then learns why from its next call. But if they come
+// from a mapping, the program has long gone on. The file is then not what it wrote, and is never published again.
+func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (int, error) {
 	if offset > draft.MostBytes-int64(len(p)) {
 		return 0, syscall.EFBIG
 	}
 	f.changing.Lock()
 	defer f.changing.Unlock()
-	if err := f.needScratch(); err != nil {
-		return 0, err
-	}
-	// os.File.WriteAt does not count the bytes of a call that a full disk cuts short, and those must be in the books.
-	n, err := syscall.Pwrite(int(f.scratch.Fd()), p, offset)
-	if n <= 0 {
-		return 0, err
-	}
+	n, err := f.writeScratch(p, offset)
 	f.mu.Lock()
+	if err != nil && mapped {
+		f.spoilt = err
+		f.newBytes = true
+	}
+	if n == 0 {
+		f.mu.Unlock()
+		return 0, err
+	}
 	finished := f.draft.Write(draft.Range{From: offset, To: offset + int64(n)})
 	f.noteNewBytes()
 	wanted := !f.unlinked && f.failure == nil

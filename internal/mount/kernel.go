@@ -205,7 +205,7 @@ func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.R
 
 func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	f := k.file(in.NodeId)
-	n, err := f.write(k.ctx, data, int64(in.Offset))
+	n, err := f.write(k.ctx, data, int64(in.Offset), in.WriteFlags&fuse.WRITE_CACHE != 0)
 	return uint32(n), k.status("write", f.name(), err)
 }
 

@@ -82,7 +82,7 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	}
 	ended := inBackground(server.Serve)
 	if err := server.WaitMount(); err != nil {
-		return errors.Join(err, detach(dir))
+		return errors.Join(fmt.Errorf("cannot use the mount on %s: %w", dir, err), detach(dir))
 	}
 	logger.Info("mounted", "dir", dir)
 

@@ -91,8 +91,8 @@ func (f *file) isUnlinked() bool {
 }
 
 func (f *file) tryToPublish(ctx context.Context) error {
-	if f.isUnlinked() {
-		return nil
+	if f.isUnlinked() || f.spoilt != nil {
+		return f.spoilt
 	}
 	if f.newBytes {
 		err := f.publishBytes(ctx)

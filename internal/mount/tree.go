@@ -92,8 +92,8 @@ func (t *tree) count(n node) {
 	if n.counts().id == 0 {
 		t.lastID++
 		n.counts().id = t.lastID
-		t.nodes[t.lastID] = n
 	}
+	t.nodes[n.counts().id] = n
 	n.counts().lookups++
 }
 
@@ -171,12 +171,20 @@ func (t *tree) lookup(ctx context.Context, key string) (node, error) {
 }
 
 func (t *tree) lookupFile(ctx context.Context, key string) (*file, error) {
-	defer t.names.lock(key)()
+	arrived := time.Now()
+	l, unlock := t.names.take(key)
+	defer unlock()
 	if _, raced := t.raced.Get(key); !raced {
+		// Lookups that have queued behind one another share the first answer that was asked for after they came.
+		if f := t.named(key); f != nil && l.asked.After(arrived) {
+			return t.foundFile(key, f.version()), nil
+		}
+		asked := time.Now()
 		v, err := t.bucket.Head(ctx, key)
 		if err != nil {
 			return nil, err
 		}
+		l.asked = asked
 		return t.foundFile(key, v), nil
 	}
 	open, err := t.bucket.Open(ctx, key)
@@ -337,39 +345,4 @@ func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace 
 	f.key = to
 	f.published = moved
 	return nil
-}
-
-// nameLocks has a lock for each key. It is held from a request about the key until the tree agrees with its answer.
-type nameLocks struct {
-	mu   sync.Mutex
-	busy map[string]*nameLock
-}
-
-type nameLock struct {
-	sync.Mutex
-	wanted int
-}
-
-func (n *nameLocks) lock(key string) (unlock func()) {
-	n.mu.Lock()
-	if n.busy == nil {
-		n.busy = map[string]*nameLock{}
-	}
-	l := n.busy[key]
-	if l == nil {
-		l = &nameLock{}
-		n.busy[key] = l
-	}
-	l.wanted++
-	n.mu.Unlock()
-
-	l.Lock()
-	return func() {
-		l.Unlock()
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if l.wanted--; l.wanted == 0 {
-			delete(n.busy, key)
-		}
-	}
 }

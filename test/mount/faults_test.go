@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
@@ -124,6 +125,26 @@ func closeFails(p *place) {
 			p.stored("f", slices.Concat(data, old, old))
 		}
 	}
+}
+
+// A limit on the size of the mount's files stands for a full disk.
+func fullScratch(p *place) {
+	m, old := p.mount(p.cluster.Agents[0]), randomBytes(mib)
+	p.must(os.WriteFile(m.path("mapped"), old, 0o644))
+	const room = mib/2 + 100
+	p.must(unix.Prlimit(m.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: room, Max: mib}, nil))
+
+	p.fails(os.WriteFile(m.path("written"), old, 0o644), syscall.EFBIG)
+	p.stored("written", old[:room])
+
+	f := p.open(m.path("mapped"), os.O_RDWR)
+	p.must(writeMapped(f, randomBytes(mib), 0))
+	p.must(unix.Prlimit(m.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: mib, Max: mib}, nil))
+	if f.Sync() == nil || f.Close() == nil {
+		p.Error("bytes were lost in silence")
+	}
+	p.reads(m.path("mapped"), old)
+	p.stored("mapped", old)
 }
 
 func lostAnswers(p *place) {

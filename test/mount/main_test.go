@@ -54,6 +54,7 @@ func TestMount(t *testing.T) {
 		{"what cannot work says so", "files", refusals},
 		{"each byte is sent once, and early", "files", sendsOnceAndEarly},
 		{"a close reports a failure", "files", closeFails},
+		{"a full scratch disk fails the write", "files", fullScratch},
 		{"a change whose answer is lost takes effect once", "files", lostAnswers},
 		{"a killed mount leaves only published states", "files", killedMount},
 		{"a signal lets open files finish", "files", signalledMount},
