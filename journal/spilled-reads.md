@@ -53,3 +53,6 @@ So the rate is measured only from the moment at which a line formed. Large downl
 - **Presigning was dear.** The SDK's client took 334 µs for an address, which is a quarter of a core at 75 blocks of ten columns a second. The signer alone takes 103 (`go test ./internal/backing -bench Presign`, on a busy machine).
 - **Spilling alone collapsed at four times the capacity**, in one run on a busy machine: 681 reads piled up at the gateway, and 3 % failed. The gateway had let in hundreds of writes, and their kept bodies counted against the frames that spilled reads may have.
   Those now have a share of their own, and [writes wait outside](credits.md). Which of the two mattered was not measured.
+- **An agent that was itself the limit buried its gateway.** It had a cap on open GETs, and beyond that it simply did not offer to spill. On starved cores, at about 15 times a link of 1 Gbit/s, it reached the cap.
+  Then 872 reads piled up at the gateway, they took up to 80 s, and nothing was served for 9 s after the load had fallen. Reads beyond the cap now wait in the agent.
+- **The scenario's capacity grew with the feature.** It measures capacity through an agent, which now spills: 71 requests a second on a link that carries about 9. Its multiples must be of a fixed number.

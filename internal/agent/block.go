@@ -158,8 +158,8 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 			return nil
 		}
 		// After a failure the block offers less, so this ends.
-		if b.followSpill(found); b.spilled != nil {
-			return nil
+		if err := b.followSpill(found, insist); err != nil || b.spilled != nil {
+			return err
 		}
 	}
 }

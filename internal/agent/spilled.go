@@ -49,35 +49,40 @@ func (a *Agent) spillOffer(way string) string {
 }
 
 // followSpill sets b.spilled, unless the bytes cannot be had where a gateway's answer says.
-func (b *block) followSpill(found *answer) {
+// It fails only if the agent is too busy, and need not insist.
+func (b *block) followSpill(found *answer, insist bool) error {
 	defer found.close()
 	var s protocol.Spill
 	if json.Unmarshal(found.whole, &s) != nil || !s.Valid(b.end-b.next) {
 		b.leaveBucket(errBadSpill)
-		return
+		return nil
 	}
 	if len(s.Addresses) == 0 {
 		edge := *b
 		edge.end = b.next + s.Length
 		edge.spill = ""
 		b.spilled = &spilled{ReadCloser: closingBlock{&edge}, left: s.Length, fromGateway: true}
-		return
+		return nil
 	}
 	unsafe := func(a protocol.Address) bool {
 		return network.IsLoopback(a.URL) && !network.IsLoopback(found.address) || b.pool.tls != nil && !strings.HasPrefix(a.URL, "https:") && !network.IsLoopback(a.URL)
 	}
 	if slices.ContainsFunc(s.Addresses, unsafe) {
 		b.leaveBucket(errUnsafeAddress)
-		return
+		return nil
 	}
 	reader, err := b.bucket.Open(b.ctx, s)
+	if errors.Is(err, spill.ErrBusy) && !insist {
+		return err
+	}
 	if err != nil {
 		b.leaveBucket(err)
-		return
+		return nil
 	}
 	b.bucketBackoff.note(false)
 	b.trace.spills++
 	b.spilled = &spilled{ReadCloser: reader, left: s.Length, paced: !network.IsLoopback(s.Addresses[0].URL)}
+	return nil
 }
 
 // readSpilled returns how much of p it has filled, which may be nothing. It clears b.spilled once that has ended or failed.
@@ -111,7 +116,7 @@ func (b *block) leaveBucket(why error) {
 		return
 	}
 	b.spill = ""
-	if b.ctx.Err() != nil || errors.Is(why, spill.ErrGone) {
+	if b.ctx.Err() != nil || errors.Is(why, spill.ErrGone) || errors.Is(why, spill.ErrBusy) {
 		return
 	}
 	b.bucketBackoff.note(true)

@@ -15,7 +15,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +32,6 @@ const (
 	leastRate = 2 << 20 // bytes a second
 	// lastPatience is how long a last source may take over a cell's worth of bytes. It leaves time to fail within 30 s.
 	lastPatience = 20 * time.Second
-	// mostOpen is how many GETs may be under way. With TLS each takes about 100 kB.
-	mostOpen = 512
 	// idleLimit is under the 20 s after which S3 closes a connection.
 	idleLimit = 15 * time.Second
 )
@@ -59,19 +56,19 @@ type Memory interface {
 type Bucket struct {
 	transport *http.Transport // which follows no redirect, and puts no URL into its errors
 	memory    Memory
-	open      atomic.Int64
+	room      *room
 }
 
 // New returns a Bucket that has no connection yet.
 func New(memory Memory) *Bucket {
-	return &Bucket{memory: memory, transport: &http.Transport{
+	return &Bucket{memory: memory, room: newRoom(), transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: 2 * patience}).DialContext, TLSHandshakeTimeout: 2 * patience, // a dial outlasts its request
 		MaxIdleConns: mostOpen, MaxIdleConnsPerHost: mostOpen, IdleConnTimeout: idleLimit, DisableCompression: true,
 	}}
 }
 
-// HasRoom reports whether more may be opened.
-func (b *Bucket) HasRoom() bool { return b.open.Load() < mostOpen }
+// HasRoom is false while slow clients keep too many GETs open.
+func (b *Bucket) HasRoom() bool { return !b.room.isClogged() }
 
 // Close closes the idle connections.
 func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
@@ -79,6 +76,7 @@ func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
 // Reader has the bytes of one Spill. It is for one goroutine at a time.
 type Reader struct {
 	bucket   *Bucket
+	leave    func() // the room
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *owntime.Timer
@@ -91,8 +89,11 @@ type Reader struct {
 
 // Open returns once every address has answered. s must be valid, and have addresses.
 func (b *Bucket) Open(ctx context.Context, s protocol.Spill) (*Reader, error) {
-	r := &Reader{bucket: b, credit: patience, last: s.LastSource, bodies: make([]io.ReadCloser, len(s.Addresses))}
-	b.open.Add(int64(len(r.bodies)))
+	leave, err := b.room.enter(ctx, int64(len(s.Addresses)))
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{bucket: b, leave: leave, credit: patience, last: s.LastSource, bodies: make([]io.ReadCloser, len(s.Addresses))}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.watchdog = owntime.AfterFunc(patience, func() { r.cancel(errSlow) })
 	defer r.watchdog.Stop()
@@ -118,7 +119,7 @@ func (r *Reader) open(s protocol.Spill) (err error) {
 			return ErrNoMemory
 		}
 	}
-	room := append(net.Buffers(nil), r.frames...)
+	free := append(net.Buffers(nil), r.frames...)
 	columns := make([]io.Reader, s.Stripe.Data)
 	rest := columns
 	var gets errgroup.Group
@@ -127,7 +128,7 @@ func (r *Reader) open(s protocol.Spill) (err error) {
 		rest = rest[len(own):]
 		var early net.Buffers
 		for j := range len(own) - 1 {
-			pieces := take(&room, columnSize)
+			pieces := take(&free, columnSize)
 			early = append(early, pieces...)
 			own[j] = &pieces
 		}
@@ -154,15 +155,15 @@ func (r *Reader) open(s protocol.Spill) (err error) {
 	return nil
 }
 
-// take cuts so many bytes off the front of room.
-func take(room *net.Buffers, size int) (pieces net.Buffers) {
+// take cuts so many bytes off the front of free.
+func take(free *net.Buffers, size int) (pieces net.Buffers) {
 	for size > 0 {
-		first := &(*room)[0]
+		first := &(*free)[0]
 		n := min(size, len(*first))
 		pieces = append(pieces, (*first)[:n])
 		size -= n
 		if *first = (*first)[n:]; len(*first) == 0 {
-			*room = (*room)[1:]
+			*free = (*free)[1:]
 		}
 	}
 	return pieces
@@ -232,7 +233,7 @@ func (r *Reader) Close() error {
 		}
 	}
 	r.cancel(nil)
-	r.bucket.open.Add(-int64(len(r.bodies)))
+	r.leave()
 	if r.frames != nil {
 		r.bucket.memory.ReturnSpared(r.frames)
 	}

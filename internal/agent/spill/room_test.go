@@ -1,0 +1,50 @@
+package spill
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestReadsBeyondTheRoomWaitForItUntilTheirAddressesWouldEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoom()
+		var reads sync.WaitGroup
+		var served, busy atomic.Int64
+		for range 10 {
+			reads.Go(func() {
+				leave, err := r.enter(t.Context(), mostOpen)
+				if errors.Is(err, ErrBusy) {
+					busy.Add(1)
+					return
+				}
+				time.Sleep(1100 * time.Millisecond)
+				served.Add(1)
+				leave()
+			})
+		}
+		reads.Wait()
+		if served.Load() != 7 || busy.Load() != 3 || r.isClogged() {
+			t.Errorf("%d were served, and %d were not", served.Load(), busy.Load())
+		}
+	})
+}
+
+func TestNoReadWaitsLongForASlowClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRoom(), time.Now()
+		slowLeaves, _ := r.enter(t.Context(), mostOpen)
+		leave, err := r.enter(t.Context(), 10)
+		if err != nil || time.Since(began) != longestTurn || !r.isClogged() {
+			t.Fatalf("it entered after %v (%v)", time.Since(began), err)
+		}
+		leave()
+		slowLeaves()
+		if r.isClogged() || !r.turns.TryAcquire(mostOpen) {
+			t.Error("the room has not been given back")
+		}
+	})
+}
