@@ -2311,3 +2311,9 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestALastingBacklogIsShedThoughNoTurnWaitsLong`, `TestABacklogIsNoOverloadIfItIsBriefOrDoesNotWaitForTheGateway` | The judge no longer follows the backlog, which the door bounds. The four tests of `overload/door_test.go` take their place: the backlog stays within 1.05 s from the first second, where it was 2 s after a minute; no throughput is lost; a burst and an idle gateway refuse nothing; a transfer that has begun waits | a tester who wrote none of it: stricter about the backlog, and right for the new design. **Narrower in two respects:** the burst that refuses nothing is 4 s of work, where any backlog passed for 5 s, and a transfer that has begun is now refused after a long wait at the door, where no backlog refused it |
 | The tests of `reading/shed_test.go` | `Sheds` may now wait before it answers, so "is refused" includes a refusal after a wait at the door. One gains an assertion on spilling | a tester who wrote none of it: as strict about who is refused. They no longer show that a refusal is prompt, which the door's tests do |
 | The workload of `mayfly check --spills`, before it was first committed | Its first form sent one gateway of 0.4 Gbit/s more writes than that link carries, and then blamed it for SlowDown (seed 782124265). It now writes a third as much, through an agent, to links of 0.6 Gbit/s. No rule was changed | a tester who wrote none of it: accepted from its description, since the draft was not kept. Writes beyond a link's speed are promised SlowDown, so the draft was wrong |
+
+## The recorder's judge, and a linked batch
+
+| test | change | checked |
+| --- | --- | --- |
+| `judge.py`, of a linked DeleteObjects that gets SlowDown as a whole | It failed a run twice for such a batch, of which one key was in doubt, since it demanded that of all its keys. The guide of b4d63ebe already promises [that answer](bugs/linked-batch-hides-a-slowdown.md) for one such key. So one is now enough, which is looser by just that case. A batch with none still fails the run. The same record was judged again, and no run was repeated | awaits an independent check |

@@ -528,7 +528,9 @@ def main():
                 report(f"P30 {name} failed beside a slow bucket", r)
             if mine or grave:
                 continue
-            if r["bucket"] == "lnk" and writes and code == "SlowDown" and held_up(subjects(r, name), t0, t1):
+            # One key in doubt gives its whole batch SlowDown.
+            causes = [[key] for key in r["keys"]] if name == "DeleteObjects" else [subjects(r, name)]
+            if r["bucket"] == "lnk" and writes and code == "SlowDown" and any(held_up(keys, t0, t1) for keys in causes):
                 excused += 1
                 continue
             if (
