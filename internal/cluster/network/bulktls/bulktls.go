@@ -8,6 +8,7 @@
 // For example, a write of 600 KiB is 38 records. The first 15 are held back, and the 16th goes out
 // with them in one call. The next 16 do the same, and the last record takes the remaining five along.
 // Nothing is held back once a write has returned, so there is no timer and nothing to flush.
+// Reading is in read.go.
 //
 // See journal/encryption-cost.md.
 package bulktls
@@ -31,7 +32,7 @@ const (
 	idleBatches = 64 * batchSize
 )
 
-// Conn is a TLS connection that writes in batches. Only one goroutine may write at a time.
+// Conn is a TLS connection that writes and reads in batches. Only one goroutine may write at a time, and only one may read.
 type Conn struct {
 	*tls.Conn
 	batcher *batcher
@@ -108,6 +109,10 @@ type batcher struct {
 	// coming is how many more bytes the write under way will encrypt after this record.
 	coming atomic.Int64
 	batch  []byte // nil while no record is held back
+
+	// While after is set, reads get received and then that error, and leave the socket alone. See read.go.
+	received []byte
+	after    error
 }
 
 // Write holds a record back if more are coming and the batch has room. Otherwise it sends both.
