@@ -4,6 +4,11 @@ package stripe
 // can share what they fetch. See journal/instance-processor-time.md.
 const PieceRows = 16
 
+// Piece returns the rows of the stripe's piece with that index. Past the last, it begins beyond the stripe's end.
+func (s Stripe) Piece(i int) Span {
+	return Span{Stripe: s, From: i * PieceRows, To: min((i+1)*PieceRows, s.Rows())}
+}
+
 // Cut splits a span at multiples of rows.
 func (s Span) Cut(rows int) (spans []Span) {
 	for from := s.From; from < s.To; {

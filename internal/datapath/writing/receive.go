@@ -24,6 +24,10 @@ import (
 // the largest usual stripe. See journal/slow-clients.md.
 const maxSpooled = 40 << 20
 
+// stepSize is the most that is read from a client and dealt at once. It fits in a core's own cache, and
+// a sender that stalls keeps that much memory even after its eviction. See journal/write-path-cores.md.
+const stepSize = 256 << 10
+
 // intake is one stripe on its way in from a client.
 //
 // It is dealt into columns as it arrives, unless the gate evicts it because its sender
@@ -38,11 +42,12 @@ type intake struct {
 	user    fair.User
 
 	mu      sync.Mutex
-	rows    int           // received so far
-	data    stripe.Grid   // those rows, or
-	spooled *spool.Buffer // their bytes, once evicted
-	err     error         // of the scratch disk
-	ended   bool          // it is too late to evict
+	dealer  *stripe.Dealer // set by the first bytes
+	dealt   int            // bytes that were received into memory
+	data    stripe.Grid    // those bytes
+	spooled *spool.Buffer  // all the bytes instead, once evicted
+	err     error          // of the scratch disk
+	ended   bool           // it is too late to evict
 }
 
 // receive reads one stripe from the client, and waits for its turn at the bucket. If it
@@ -83,7 +88,7 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (stripe.Grid, err
 	return data, err
 }
 
-// readBack reads a stripe that is on the scratch disk. Each row waits for the cores, and the client sees nothing of it.
+// readBack reads a stripe that is on the scratch disk. Each step waits for the cores, and the client sees nothing of it.
 func (w *write) readBack(in *intake, from io.Reader) (err error) {
 	late := w.gate.Stall(w.ctx, func(ctx context.Context) { err = in.readFrom(ctx, from) })
 	return cmp.Or(err, late)
@@ -121,7 +126,7 @@ func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64
 	for size > 0 && ctx.Err() == nil {
 		room, err := to.Extend(size)
 		if err == nil {
-			err = fill(room, body)
+			_, err = readSome(body, room, len(room))
 		}
 		if err != nil {
 			return err
@@ -131,34 +136,33 @@ func spoolFrom(ctx context.Context, to *spool.Buffer, body io.Reader, size int64
 	return context.Cause(ctx)
 }
 
-// fill fills bytes from the body, and fails if that ends early.
-func fill(bytes []byte, body io.Reader) error {
-	_, err := io.ReadFull(body, bytes)
+// readSome reads at least so many bytes of the body, and fails if that ends early.
+func readSome(body io.Reader, into []byte, least int) (int, error) {
+	n, err := io.ReadAtLeast(body, into, least)
 	if err == io.EOF {
 		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {
-		return fmt.Errorf("reading the body: %w", err)
+		return n, fmt.Errorf("reading the body: %w", err)
 	}
-	return nil
+	return n, nil
 }
 
-// readFrom reads the stripe a row at a time, which stays in the processor's cache.
+// readFrom reads the stripe a step at a time.
 func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
-	for _, row := range in.stripe.Whole().Cut(1) {
-		if ctx.Err() != nil {
-			break
-		}
+	for left := int(in.stripe.Size); left > 0 && ctx.Err() == nil; {
 		spooled, err := in.onDisk()
 		if err != nil {
 			return err
 		}
 		if spooled != nil {
-			return spoolFrom(ctx, spooled, body, int64(int(in.stripe.Size)-row.Start()))
+			return spoolFrom(ctx, spooled, body, int64(left))
 		}
-		if err := in.readRow(row, body); err != nil {
+		n, err := in.step(body, min(left, stepSize))
+		if err != nil {
 			return err
 		}
+		left -= n
 	}
 	return context.Cause(ctx)
 }
@@ -170,40 +174,38 @@ func (in *intake) onDisk() (*spool.Buffer, error) {
 	return in.spooled, in.err
 }
 
-func (in *intake) readRow(row stripe.Span, body io.Reader) error {
-	scratch := in.writer.shared.Buffers.Get(row.Size())
+// step takes in up to so many bytes. It does not insist on them all, since their end would often need a read of its own.
+func (in *intake) step(body io.Reader, most int) (int, error) {
+	scratch := in.writer.shared.Buffers.Get(most)
 	defer in.writer.shared.Buffers.Put(scratch)
-	if err := fill(scratch, body); err != nil {
-		return err
+	n, err := readSome(body, scratch, min(most, stepSize/4))
+	if err != nil {
+		return 0, err
 	}
-	return in.add(row, scratch)
+	return n, in.add(scratch[:n])
 }
 
-// add takes the bytes of the next row.
-func (in *intake) add(row stripe.Span, bytes []byte) error {
+// add takes the stripe's next bytes.
+func (in *intake) add(bytes []byte) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.err != nil {
 		return in.err
 	}
-	in.rows++
 	if in.spooled != nil {
 		_, in.err = in.spooled.Write(bytes)
 		return in.err
 	}
-	if row.From == 0 {
+	if in.dealer == nil {
 		in.writer.cfg.MakeRoom()
+		in.dealer = in.writer.cfg.Key.NewDealer(in.stripe)
 	}
-	if row.From%stripe.PieceRows == 0 {
-		piece := stripe.Span{Stripe: in.stripe, From: row.From, To: min(row.From+stripe.PieceRows, in.stripe.Rows())}
-		in.data = append(in.data, in.writer.shared.NewColumns(piece, int(in.stripe.Data)))
+	in.dealt += len(bytes)
+	shared := in.writer.shared
+	for next := in.stripe.Piece(len(in.data)); next.Start() < in.dealt; next = in.stripe.Piece(len(in.data)) {
+		in.data = append(in.data, shared.NewColumns(next, int(in.stripe.Data)))
 	}
-	offset := row.From % stripe.PieceRows * in.stripe.CellSize()
-	cells := make([][]byte, 0, stripe.MaxData)
-	for _, column := range in.data[len(in.data)-1] {
-		cells = append(cells, column[offset:])
-	}
-	in.writer.shared.CoresFor(in.stripe).DoFor(in.user, turns.Coding, len(bytes), func() { in.writer.cfg.Key.Deal(row, bytes, cells) })
+	shared.CoresFor(in.stripe).DoFor(in.user, turns.Coding, len(bytes), func() { in.dealer.Deal(in.data, bytes) })
 	return nil
 }
 
@@ -216,9 +218,9 @@ func (in *intake) evict() {
 		return
 	}
 	in.spooled = in.writer.shared.Spool.NewBufferOf(in.writer.shared.BlockSize())
-	for i, span := range (stripe.Span{Stripe: in.stripe, To: in.rows}).Cut(stripe.PieceRows) {
-		if in.err == nil {
-			_, in.err = buffer.Write(in.spooled, span.Cells(nil, in.data[i], 0, span.Size()))
+	for i, columns := range in.data {
+		if piece := in.stripe.Piece(i); in.err == nil {
+			_, in.err = buffer.Write(in.spooled, piece.Cells(nil, columns, 0, min(piece.Size(), in.dealt-piece.Start())))
 		}
 	}
 	in.spooled.JobSize = in.jobSize

@@ -1,0 +1,3 @@
+Stands
+
+# What a written byte costs, again
