@@ -32,6 +32,9 @@ type Body struct {
 
 	hashes                hashes
 	md5, sha256, checksum hash.Hash
+	// crc is the checksum, if that is a CRC. It is computed as the bytes are read, since it costs a
+	// fifth as much while they are in the processor's cache. See journal/write-path-cores.md.
+	crc hash.Hash
 }
 
 // Digest describes a body that kept its promise.
@@ -51,8 +54,11 @@ func (p Promise) Open(r io.Reader) *Body {
 	if p.sha256 != nil {
 		b.sha256 = b.hashes.add(sha256.New())
 	}
-	if p.Algorithm != "" {
-		b.checksum = b.hashes.add(p.Algorithm.New())
+	b.checksum = p.Algorithm.New()
+	if p.Algorithm.IsCRC() {
+		b.crc = b.checksum
+	} else if b.checksum != nil {
+		b.hashes.add(b.checksum)
 	}
 	return b
 }
@@ -82,6 +88,9 @@ func (b *Body) Read(p []byte) (int, error) {
 		p = p[:min(int64(len(p)), size-b.read)]
 	}
 	n, err := b.in.Read(p)
+	if b.crc != nil {
+		b.crc.Write(p[:n])
+	}
 	b.hashes.write(p[:n])
 	b.read += int64(n)
 	b.err = err
