@@ -87,7 +87,7 @@ func (c *linkedHandler) sendBytes(request linked.Request, promise payload.Promis
 		promise.Algorithm = payload.CRC32
 	}
 	received := promise.Open(from)
-	received.Share(c.hashing, &c.md5s, fair.UserOf(c.ctx))
+	received.Share(c.hashing, c.hashLanes, fair.UserOf(c.ctx))
 	defer received.Close()
 	body := linked.Body{Reader: received, Size: promise.Size, SHA256: promise.SHA256()}
 	if algorithm := promise.Algorithm; algorithm != "" && request.Header.Get(algorithm.Header()) == "" {

@@ -90,7 +90,7 @@ func (c *exchange) measure(p payload.Promise) (payload.Promise, io.Reader, error
 func (c *ownHandler) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	c.served.BytesStored = promise.Size
 	body := promise.Open(from)
-	body.Share(c.hashing, &c.md5s, fair.UserOf(c.ctx))
+	body.Share(c.hashing, c.hashLanes, fair.UserOf(c.ctx))
 	body.TakePlace(c.hashPlaces)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()

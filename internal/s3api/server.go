@@ -51,7 +51,6 @@ import (
 	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/s3api/kms"
-	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/session"
 	"mayfly/internal/s3api/sts"
@@ -173,7 +172,7 @@ type Server struct {
 
 	hashing        payload.Headroom
 	hashPlaces     payload.Headroom
-	md5s           md5lanes.Pool
+	hashLanes      *payload.Lanes
 	downloads      atomic.Int64 // GETs under way
 	expensiveBatch sync.Mutex   // only one at a time is served
 
@@ -228,7 +227,7 @@ func New(config Config) (*Server, error) {
 		relays:     relay.NewHome(config.Agents.MayKeep, config.Cores),
 		hashing:    payload.NewHeadroom(int(shrunk(hashingBudget))),
 		hashPlaces: payload.NewPlaces(int64(placesBudget * scale)),
-		md5s:       md5lanes.Pool{Cores: config.Cores},
+		hashLanes:  payload.NewLanes(config.Cores),
 
 		linkedHeaders: newLinkedHeaders(),
 		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),

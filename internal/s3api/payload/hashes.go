@@ -7,11 +7,11 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/turns"
-	"mayfly/internal/s3api/md5lanes"
+	"mayfly/internal/s3api/hashlanes"
 )
 
 const (
-	blockSize = md5lanes.BlockSize
+	blockSize = hashlanes.BlockSize
 	// The receiver of a body may always be ownBlocks ahead of its slowest hash, and up to
 	// maxQueued with blocks that it borrows. See journal/what-a-write-waits-for.md.
 	ownBlocks = 4
@@ -29,19 +29,24 @@ func NewHeadroom(bytes int) Headroom { return make(Headroom, bytes/blockSize) }
 // NewPlaces returns room for as many bodies as so many bytes can give blocks of their own.
 func NewPlaces(bytes int64) Headroom { return make(Headroom, bytes/((ownBlocks+1)*blockSize)) }
 
+// Lanes is where the bodies of one server are hashed together.
+type Lanes struct {
+	cores *turns.Line
+	pools [2]hashlanes.Pool // by algorithm
+}
+
+// NewLanes returns lanes whose hashing takes turns in cores, which may be nil.
+func NewLanes(cores *turns.Line) *Lanes {
+	return &Lanes{cores, [...]hashlanes.Pool{
+		hashlanes.MD5:    {Algorithm: hashlanes.MD5, Cores: cores},
+		hashlanes.SHA256: {Algorithm: hashlanes.SHA256, Cores: cores},
+	}}
+}
+
 type block struct {
 	bytes [blockSize]byte
 	users atomic.Int32
 	room  Headroom // which counts it while it is queued
-}
-
-// release ends one hash's use of the block.
-func (b *block) release() {
-	left := b.users.Add(-1)
-	if left == 0 {
-		<-b.room
-		blockPool.Put(b)
-	}
 }
 
 var blockPool = sync.Pool{New: func() any { return new(block) }}
@@ -52,12 +57,12 @@ var blockPool = sync.Pool{New: func() any { return new(block) }}
 // An upload that is waiting for its turn holds one block at most.
 type hashes struct {
 	all         []hash.Hash
-	md5         hash.Hash // if set, it is one of all, and is computed in lanes
-	lanes       *md5lanes.Pool
+	algorithms  map[hash.Hash]hashlanes.Algorithm // of those that can be computed in lanes
+	lanes       *Lanes
 	user        fair.User
-	inLanes     *md5lanes.Stream
-	unhashed    chan struct{} // bounds the blocks that are queued there
-	queues      []chan *block // for the other hashes
+	inLanes     []*hashlanes.Stream
+	unhashed    chan struct{} // bounds the blocks that are queued for any hash
+	queues      []chan *block // for the hashes that are not in lanes
 	own, shared Headroom      // own is made for the first full block, and shared may be nil
 	// places, if set, bounds the bodies that have blocks. One that finds no place is hashed in line.
 	places         Headroom
@@ -72,12 +77,20 @@ func (h *hashes) add(one hash.Hash) hash.Hash {
 	return one
 }
 
+func (h *hashes) addInLanes(one hash.Hash, algorithm hashlanes.Algorithm) hash.Hash {
+	if h.algorithms == nil {
+		h.algorithms = map[hash.Hash]hashlanes.Algorithm{}
+	}
+	h.algorithms[one] = algorithm
+	return h.add(one)
+}
+
 func (h *hashes) write(p []byte) {
 	if h.places != nil && !h.placed && !h.inLine {
 		h.takePlace()
 	}
 	if h.inLine {
-		h.lanes.Cores.DoFor(h.user, turns.Coding, len(p), func() { h.hashNow(p) })
+		h.lanes.cores.DoFor(h.user, turns.Coding, len(p), func() { h.hashNow(p) })
 		return
 	}
 	for len(p) > 0 {
@@ -115,19 +128,26 @@ func (h *hashes) handOver() {
 	}
 	b := h.current
 	h.current = nil
+	h.unhashed <- struct{}{}
 	b.room = h.takeRoom()
 	b.users.Store(int32(len(h.all)))
+	h.running.Add(1)
 	for _, queue := range h.queues {
 		queue <- b
 	}
-	if h.inLanes != nil {
-		h.unhashed <- struct{}{}
-		h.running.Add(1)
-		h.inLanes.Add(&b.bytes, func() {
-			b.release()
-			<-h.unhashed
-			h.running.Done()
-		})
+	for _, stream := range h.inLanes {
+		stream.Add(&b.bytes, func() { h.release(b) })
+	}
+}
+
+// release ends one hash's use of a block.
+func (h *hashes) release(b *block) {
+	left := b.users.Add(-1)
+	if left == 0 {
+		<-b.room
+		<-h.unhashed
+		blockPool.Put(b)
+		h.running.Done()
 	}
 }
 
@@ -148,14 +168,14 @@ func (h *hashes) takeRoom() Headroom {
 
 func (h *hashes) start() {
 	h.own = make(Headroom, ownBlocks)
+	h.unhashed = make(chan struct{}, maxQueued)
 	var cores *turns.Line
 	if h.lanes != nil {
-		cores = h.lanes.Cores
+		cores = h.lanes.cores
 	}
 	for _, one := range h.all {
-		if one == h.md5 {
-			h.inLanes = h.lanes.NewStream(one, h.user)
-			h.unhashed = make(chan struct{}, maxQueued)
+		if algorithm, known := h.algorithms[one]; known && h.lanes != nil {
+			h.inLanes = append(h.inLanes, h.lanes.pools[algorithm].NewStream(one, h.user))
 			continue
 		}
 		queue := make(chan *block, maxQueued)
@@ -163,7 +183,7 @@ func (h *hashes) start() {
 		h.running.Go(func() {
 			for b := range queue {
 				cores.DoFor(h.user, turns.Coding, blockSize, func() { one.Write(b.bytes[:]) })
-				b.release()
+				h.release(b)
 			}
 		})
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/base/fair"
-	"mayfly/internal/s3api/md5lanes"
+	"mayfly/internal/s3api/hashlanes"
 )
 
 // Body is a request's body without its framing. Close it when done.
@@ -50,9 +50,9 @@ func (p Promise) Open(r io.Reader) *Body {
 		b.chunks = newChunkReader(r, p.signatures, p.trailer)
 		b.in = b.chunks
 	}
-	b.md5 = b.hashes.add(md5.New())
+	b.md5 = b.hashes.addInLanes(md5.New(), hashlanes.MD5)
 	if p.sha256 != nil {
-		b.sha256 = b.hashes.add(sha256.New())
+		b.sha256 = b.hashes.addInLanes(sha256.New(), hashlanes.SHA256)
 	}
 	b.checksum = p.Algorithm.New()
 	if p.Algorithm.IsCRC() {
@@ -63,12 +63,11 @@ func (p Promise) Open(r io.Reader) *Body {
 	return b
 }
 
-// Share lets the body borrow from room, and has its MD5 computed together with those of the
+// Share lets the body borrow from room, and has its MD5 and SHA-256 computed together with those of the
 // other bodies in lanes, in its user's turn. Call it before the first Read.
-func (b *Body) Share(room Headroom, lanes *md5lanes.Pool, user fair.User) {
+func (b *Body) Share(room Headroom, lanes *Lanes, user fair.User) {
 	b.hashes.user = user
 	b.hashes.shared = room
-	b.hashes.md5 = b.md5
 	b.hashes.lanes = lanes
 }
 

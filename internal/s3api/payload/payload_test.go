@@ -20,7 +20,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/base/fair"
-	"mayfly/internal/s3api/md5lanes"
 	"mayfly/internal/s3api/payload"
 )
 
@@ -60,7 +59,7 @@ func random(n int) []byte {
 }
 
 func TestBodiesThatAreHashedTogetherGetTheirOwnDigests(t *testing.T) {
-	room, lanes := payload.NewHeadroom(4<<20), &md5lanes.Pool{}
+	room, lanes := payload.NewHeadroom(4<<20), payload.NewLanes(nil)
 	var bodies sync.WaitGroup
 	for i := range 24 {
 		data := random(i * 131_072)

@@ -1,9 +1,11 @@
-package md5lanes
+package hashlanes
 
 import (
 	"bytes"
 	"crypto/md5"
+	"crypto/sha256"
 	"fmt"
+	"hash"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -22,26 +24,33 @@ func randomBlocks(n int) [][BlockSize]byte {
 	return blocks
 }
 
+func algorithms() map[Algorithm]func() hash.Hash {
+	return map[Algorithm]func() hash.Hash{MD5: md5.New, SHA256: sha256.New}
+}
+
 func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
 	if !haveLanes() {
 		t.Skip("this processor has no AVX-512")
 	}
 	blocks := randomBlocks(2 * width)
-	for lanes := 1; lanes <= width; lanes++ {
-		jobs := make([]job, lanes)
-		for i := range jobs {
-			jobs[i].stream = &Stream{hash: md5.New()}
-		}
-		for round := range 2 {
+	for algorithm, newHash := range algorithms() {
+		for lanes := 1; lanes <= width; lanes++ {
+			jobs := make([]job, lanes)
 			for i := range jobs {
-				jobs[i].block = &blocks[2*i+round]
+				jobs[i].stream = &Stream{hash: newHash()}
 			}
-			hashTogether(jobs)
-		}
-		for i, j := range jobs {
-			want := md5.Sum(append(blocks[2*i][:], blocks[2*i+1][:]...))
-			if !bytes.Equal(j.stream.hash.Sum(nil), want[:]) {
-				t.Errorf("lane %d of %d is wrong", i, lanes)
+			for round := range 2 {
+				for i := range jobs {
+					jobs[i].block = &blocks[2*i+round]
+				}
+				algorithm.hashTogether(jobs)
+			}
+			for i, j := range jobs {
+				want := newHash()
+				want.Write(append(blocks[2*i][:], blocks[2*i+1][:]...))
+				if !bytes.Equal(j.stream.hash.Sum(nil), want.Sum(nil)) {
+					t.Errorf("lane %d of %d is wrong for algorithm %d", i, lanes, algorithm)
+				}
 			}
 		}
 	}
@@ -76,12 +85,14 @@ func TestHashingTakesATurnButNotBehindACrowd(t *testing.T) {
 }
 
 func TestStreamsThatComeAndGoGetTheirOwnSums(t *testing.T) {
-	var pool Pool
+	pools := []*Pool{{Algorithm: MD5}, {Algorithm: SHA256}}
 	var streams sync.WaitGroup
 	blocks := randomBlocks(64)
-	for i := range 50 {
+	for n := range 100 {
+		i, pool := n/2, pools[n%2]
+		newHash := algorithms()[pool.Algorithm]
 		streams.Go(func() {
-			got, want := md5.New(), md5.New()
+			got, want := newHash(), newHash()
 			stream := pool.NewStream(got, fair.User{})
 			var hashed sync.WaitGroup
 			for n := range i % 14 {
@@ -108,22 +119,24 @@ func TestStreamsThatComeAndGoGetTheirOwnSums(t *testing.T) {
 func BenchmarkStreams(b *testing.B) {
 	const each = 32
 	blocks := randomBlocks(width * each)
-	for _, streams := range []int{1, 2, 3, 8, 16} {
-		b.Run(fmt.Sprint(streams), func(b *testing.B) {
-			var pool Pool
-			b.SetBytes(int64(streams * each * BlockSize))
-			for b.Loop() {
-				var hashed sync.WaitGroup
-				hashed.Add(streams * each)
-				for i := range streams {
-					stream := pool.NewStream(md5.New(), fair.User{})
-					for n := range each {
-						stream.Add(&blocks[i*each+n], hashed.Done)
+	for algorithm, newHash := range algorithms() {
+		for _, streams := range []int{1, 2, 3, 8, 16} {
+			b.Run(fmt.Sprintf("algorithm=%d/streams=%d", algorithm, streams), func(b *testing.B) {
+				pool := Pool{Algorithm: algorithm}
+				b.SetBytes(int64(streams * each * BlockSize))
+				for b.Loop() {
+					var hashed sync.WaitGroup
+					hashed.Add(streams * each)
+					for i := range streams {
+						stream := pool.NewStream(newHash(), fair.User{})
+						for n := range each {
+							stream.Add(&blocks[i*each+n], hashed.Done)
+						}
 					}
+					hashed.Wait()
 				}
-				hashed.Wait()
-			}
-		})
+			})
+		}
 	}
 }
 

@@ -1,13 +1,14 @@
-// Package md5lanes computes the MD5 of many streams for little more than the price of one.
+// Package hashlanes computes the MD5 or the SHA-256 of many streams for much less than each would cost alone.
 //
-// Each step of MD5 needs the result of the one before, so a single stream cannot use a vector
+// Each step of such a hash needs the result of the one before, so a single stream cannot use a vector
 // unit. But AVX-512 can take the same step in sixteen streams at once. A stream then moves more
 // slowly than it would on a core of its own, so this is done only when several have bytes waiting.
 //
 // The package guarantees that a stream's hash ends in the state that writing its blocks to it,
-// in order, would have left; and that a stream or two alone, or any number on a processor without
-// AVX-512, are hashed by crypto/md5, each on a core of its own. See journal/write-cost.md.
-package md5lanes
+// in order, would have left; and that a few streams alone, or any number on a processor without
+// AVX-512, are hashed by the standard library, each on a core of its own.
+// See journal/write-cost.md and journal/write-path-cores.md.
+package hashlanes
 
 import (
 	"hash"
@@ -20,22 +21,34 @@ import (
 	"mayfly/internal/base/turns"
 )
 
-// See journal/slow-clients.md for BlockSize. See journal/write-cost.md for width and leastTogether.
+// See journal/slow-clients.md for BlockSize. See journal/write-cost.md for width.
 const (
 	// BlockSize is the unit in which streams are hashed.
 	BlockSize = 256 << 10
 
 	width = 16
-	// leastTogether is the fewest streams that are cheaper to hash together than apart.
-	leastTogether = 3
 	// On full cores a step lets up to mostPassing others go first, until it has worthGathering streams. An upload takes
 	// about five turns to bring a block. See journal/overload.md.
 	worthGathering, mostPassing = 8, 48
 )
 
-// Pool hashes streams, on goroutines that exist only while there is work. The zero value is
+// Algorithm is a hash that has lanes.
+type Algorithm int
+
+// Their streams must be fresh from md5.New and sha256.New.
+const (
+	MD5 Algorithm = iota
+	SHA256
+)
+
+// leastTogether is the fewest streams that are cheaper to hash together than apart. Processors have instructions
+// for a lone SHA-256, so its lanes pay later.
+func (a Algorithm) leastTogether() int { return [...]int{MD5: 3, SHA256: 7}[a] }
+
+// Pool hashes streams of one algorithm, on goroutines that exist only while there is work. The zero value is
 // ready, and it is safe for concurrent use.
 type Pool struct {
+	Algorithm Algorithm
 	// Cores, if set, is the line in which each step of the work takes a turn. While one waits, more
 	// streams come to have a block ready, so the fuller the cores are, the cheaper hashing becomes.
 	Cores *turns.Line
@@ -45,7 +58,7 @@ type Pool struct {
 	active  int                 // streams that have a block waiting or being hashed
 	workers int
 	// latest are the streams of the last few blocks that were added.
-	latest [leastTogether]*Stream
+	latest [3]*Stream
 }
 
 // Stream is a sequence of blocks for one hash.
@@ -62,7 +75,7 @@ type job struct {
 	done   func()
 }
 
-// NewStream returns a stream that feeds h, which must be fresh from md5.New. The caller may
+// NewStream returns a stream that feeds h, which must be a fresh hash of the pool's algorithm. The caller may
 // use h again once its last block is done.
 func (p *Pool) NewStream(h hash.Hash, user fair.User) *Stream {
 	return &Stream{pool: p, hash: h, user: user}
@@ -86,7 +99,7 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 // plan says how many workers the active streams call for, and how many streams each should take.
 func (p *Pool) plan() (workers, streams int) {
 	streams = 1
-	if p.active >= leastTogether && haveLanes() {
+	if p.active >= p.Algorithm.leastTogether() && haveLanes() {
 		streams = width
 	}
 	return min((p.active+streams-1)/streams, runtime.GOMAXPROCS(0)), streams
@@ -116,8 +129,8 @@ func (p *Pool) hash(jobs []job) []job {
 		jobs = p.awaitTurn(jobs)
 		defer p.Cores.Leave()
 	}
-	if len(jobs) >= leastTogether {
-		hashTogether(jobs)
+	if len(jobs) >= p.Algorithm.leastTogether() {
+		p.Algorithm.hashTogether(jobs)
 	} else {
 		hashApart(jobs)
 	}
