@@ -2,13 +2,13 @@ package backing
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network/nonblock"
 )
@@ -34,6 +34,11 @@ func (c *datedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// WriteBuffers implements buffer.Writer.
+func (c *datedConn) WriteBuffers(buffers *net.Buffers) (int64, error) {
+	return buffer.Drain(c.Conn, buffers)
+}
+
 func (c *datedConn) Close() error {
 	c.closed.Store(true)
 	return c.Conn.Close()
@@ -54,12 +59,14 @@ func (b *breaks) unbrokenSince() time.Time {
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
+type datingDialer = func(ctx context.Context, network, address string) (*datedConn, error)
+
 // dating returns a dialler whose connections are datedConns.
-func (t *transport) dating(dial dialFunc) dialFunc {
+func (t *transport) dating(dial dialFunc) datingDialer {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (*datedConn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
@@ -103,12 +110,7 @@ func withConnectionCheck(ctx context.Context, check connectionCheck, passed func
 	}})
 }
 
-func datedConnOf(got httptrace.GotConnInfo) *datedConn {
-	if secure, ok := got.Conn.(*tls.Conn); ok {
-		return secure.NetConn().(*datedConn)
-	}
-	return got.Conn.(*datedConn)
-}
+func datedConnOf(got httptrace.GotConnInfo) *datedConn { return got.Conn.(*bulkConn).dated }
 
 // withCharging has a request's body take its turns at the cores as the request's user.
 func withCharging(ctx context.Context) context.Context {

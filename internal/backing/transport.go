@@ -50,11 +50,10 @@ func newTransport(c Config, probe func()) *transport {
 		http: &http.Transport{
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleLifetime,
-			TLSHandshakeTimeout: defaultStall,
 			DisableCompression:  true,
 		},
 	}
-	t.http.DialContext = t.dating(c.Dial)
+	dialInBulk(t.http, t.dating(c.Dial))
 	return t
 }
 
