@@ -72,6 +72,9 @@ func WithTurns(b Bucket) *InTurn {
 // ReadsAreThrottled reports whether the bucket has just refused a ranged GET for its rate limit.
 func (b *InTurn) ReadsAreThrottled() bool { return b.gets.throttledLately() }
 
+// WritesAreThrottled is the same for segments and deletes.
+func (b *InTurn) WritesAreThrottled() bool { return b.puts.throttledLately() }
+
 // Lateness is how long the bucket has lately taken to answer a ranged GET, however few it was sent.
 func (b *InTurn) Lateness() time.Duration { return b.gets.ownLateness() }
 

@@ -105,16 +105,20 @@ func (b *S3) probe() {
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if !isSegment(key) || key == mockSegmentKey { // probes of any size share that key
-		return b.put(ctx, key, required, nil, ChecksumOf(body...), body)
+		return b.put(ctx, key, required, nil, ChecksumOf(body...), lend(body))
 	}
-	if err := b.put(ctx, key, required, aws.String("*"), ChecksumOf(body...), body); !errors.Is(err, ErrExists) {
+	return b.putSegment(ctx, key, required, ChecksumOf(body...), lend(body))
+}
+
+func (b *S3) putSegment(ctx context.Context, key string, required object.Encryption, checksum string, body *loan) error {
+	if err := b.put(ctx, key, required, aws.String("*"), checksum, body); !errors.Is(err, ErrExists) {
 		return err
 	}
 	size, err := b.Head(ctx, key, required) // an earlier try has the same size, and a plug has none
 	if err != nil {
 		return fmt.Errorf("put %s: the key is taken, but then: %v", key, err)
 	}
-	if size != totalSize(body) {
+	if size != body.size {
 		return fmt.Errorf("put %s: %w", key, ErrPlugged)
 	}
 	return nil
@@ -122,17 +126,16 @@ func (b *S3) Put(ctx context.Context, key string, required object.Encryption, bo
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, AnyEncryption, aws.String("*"), ChecksumOf(body...), body)
+	return b.put(ctx, key, AnyEncryption, aws.String("*"), ChecksumOf(body...), lend(body))
 }
 
-func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body [][]byte) error {
-	loan := lend(body)
-	defer loan.end()
+func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body *loan) error {
+	defer body.end()
 	// The checksum is signed and covers the body, so hashing that again for the
 	// signature would only cost a core per 1.5 GB/s.
 	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	in := &s3.PutObjectInput{
-		Bucket: b.bucket, Key: &key, Body: loan, ContentLength: aws.Int64(totalSize(body)), IfNoneMatch: ifNoneMatch,
+		Bucket: b.bucket, Key: &key, Body: body, ContentLength: &body.size, IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm), ChecksumCRC32C: &checksum,
 	}
 	if required.KeyID != "" {

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -161,37 +159,6 @@ func (b *receivedBody) Close() error {
 	defer b.cancel(nil)
 	b.watchdog.Stop()
 	return b.ReadCloser.Close()
-}
-
-var errLoanEnded = errors.New("request body was taken back")
-
-// loan lends the caller's buffers to the transport, which may go on reading
-// after a cancelled request has returned. Were the buffers reused by then, a
-// late request could store other bytes under the key.
-type loan struct {
-	mu    sync.Mutex
-	rest  net.Buffers
-	ended bool
-}
-
-func lend(body [][]byte) *loan { return &loan{rest: slices.Clone(body)} }
-
-func (l *loan) Read(p []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case len(l.rest) == 0:
-		return 0, io.EOF
-	case l.ended:
-		return 0, errLoanEnded
-	}
-	return l.rest.Read(p)
-}
-
-func (l *loan) end() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ended = true
 }
 
 // ClockOf returns the clock that follows the answers of a bucket, as Flags.Open returned it.

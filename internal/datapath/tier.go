@@ -36,6 +36,7 @@ type Config struct {
 	Shape     stripe.Shape
 	Key       stripe.Key
 	WideParts int // see writing.Shapes
+	Early     writing.Early
 	// ZoneInstances is the most instances that this gateway's zone can have.
 	ZoneInstances int
 	// MemoryLimit is for the whole process. CacheSize of it, half at most, may
@@ -102,7 +103,7 @@ func New(cfg Config) *Tier {
 		Evicted: cfg.Evicted,
 	})
 	t.Writer = writing.New(t.Shared, writing.Config{
-		Bucket: cfg.Bucket, Directory: cfg.Directory, Gate: t.gate, Key: cfg.Key,
+		Bucket: cfg.Bucket, Early: cfg.Early, Directory: cfg.Directory, Gate: t.gate, Key: cfg.Key,
 		Shapes:   writing.Shapes{Full: cfg.Shape, WideParts: cfg.WideParts, Largest: t.most.Reads / 12},
 		MakeRoom: t.Reader.MakeRoom, Keep: t.Placer.Keep,
 	})

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/datapath/ledger"
 	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet/directory"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
@@ -91,6 +92,7 @@ type gateway struct {
 	unguarded   backing.Bucket // see commitlog.Config
 	clock       *clock.Clock
 	bucketTurns *backing.InTurn
+	announcing  *backing.Announcing
 	etcd        *memberclient.Client
 	roster      *membership.Roster
 	peerServer  *rpc.Server
@@ -177,7 +179,8 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	g.lifecycle = backing.LifecycleOf(bucket)
 	g.way = identity.NewWay(bucket, identity.At(g.config.Bucket), g.noteStranger)
 	g.direct = g.way.Qualify(g.config.Bucket, g.logger)
-	watched := backing.WithWatching(backing.WithMetrics(g.way.Bucket, g.registry))
+	g.announcing = backing.WithAnnouncing(g.way.Bucket)
+	watched := backing.WithWatching(backing.WithMetrics(g.announcing, g.registry))
 	g.unguarded = watched.Also(bucket)
 	g.bucketTurns = backing.WithTurns(backing.WithHedging(watched))
 	g.bucket = backing.WithVetting(backing.WithRetry(g.bucketTurns), bucket)
@@ -232,6 +235,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
 		HearsEvictions: g.roster.Registered, Evicted: g.evictions.note,
+		Early: writing.Early{Bucket: g.announcing, Allowed: func() bool { return g.bucket.Passed() && !g.bucketTurns.WritesAreThrottled() }},
 	})
 	g.roster.OnRejoin = g.tier.Reader.EmptyCache // it may have missed evictions
 	g.memory = ledger.New(int64(c.MemoryLimit), g.tier)

@@ -111,14 +111,25 @@ func (s Stripe) VerifySegment(segment Segment, data []byte) bool {
 // SegmentSum returns the CRC-32C that one of the stripe's segments has if it is sound, whatever its bytes are.
 //
 // Each cell ends in its own CRC-32C. CRCs are linear, so what a cell's bytes add to the sum
-// of the whole, its checksum takes away again. Only the cells' places are left, and zeros can stand for the bytes.
+// of the whole, its checksum takes away again. Only the cells' places are left, so no byte need be read.
 func (s Stripe) SegmentSum(segment Segment) (sum uint32) {
 	sums := newSummer(s)
-	zeros := make([]byte, s.CellSize()-sumSize, s.CellSize())
+	const residue = 0x48674bc7 // the CRC-32C of any bytes that end in their own
+	// shift is x to the power of a cell's bits. Multiplying by it is what a cell of zeros does to a sum.
+	shift := ^crc32.Update(^uint32(1<<31), sums.table, make([]byte, s.CellSize()))
 	for column := segment.From; column < segment.To; column++ {
 		for row := range s.Rows() {
-			sum = crc32.Update(sum, sums.table, binary.LittleEndian.AppendUint32(zeros, sums.sum(column, row, zeros)))
+			sum = multiply(sum^sums.sum(column, row), shift) ^ residue
 		}
 	}
 	return sum
+}
+
+// multiply multiplies two polynomials modulo that of CRC-32C.
+func multiply(a, b uint32) (product uint32) {
+	for ; a != 0; a <<= 1 {
+		product ^= b & -(a >> 31)
+		b = b>>1 ^ crc32.Castagnoli&-(b&1)
+	}
+	return product
 }

@@ -322,6 +322,15 @@ func (p *Pass) AwaitTurn(ctx context.Context) error {
 	return p.wait(ctx, &w.gate.queue.turns)
 }
 
+// WouldHaveTurn reports whether the bucket keeps up, and has room for the stripe at once.
+func (p *Pass) WouldHaveTurn() bool {
+	g := p.writer.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	q, now := g.queue, time.Now()
+	return !p.slow && len(q.turns.waiting) == 0 && q.limiter.keepingUp(now) && q.turns.used+p.size <= q.limiter.forNow(now, q.limit(now))
+}
+
 // Uploaded ends the turn, and says whether the bucket took the bytes.
 func (p *Pass) Uploaded(taken bool) {
 	p.writer.gate.update(func(q *queue) { q.uploaded(time.Now(), p, taken) })

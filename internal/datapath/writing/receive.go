@@ -40,6 +40,7 @@ type intake struct {
 	jobSize int64 // of the whole write
 	pass    *admission.Pass
 	user    fair.User
+	early   *announcement
 
 	mu      sync.Mutex
 	dealer  *stripe.Dealer // set by the first bytes
@@ -52,8 +53,8 @@ type intake struct {
 
 // receive reads one stripe from the client, and waits for its turn at the bucket. If it
 // returns no error, the caller must free the columns and end the turn.
-func (w *write) receive(s stripe.Stripe, pass *admission.Pass) (stripe.Grid, error) {
-	in := &intake{writer: w.Writer, stripe: s, jobSize: w.blob.Size, pass: pass, user: fair.UserOf(w.ctx)}
+func (w *write) receive(s stripe.Stripe, pass *admission.Pass, early *announcement) (stripe.Grid, error) {
+	in := &intake{writer: w.Writer, stripe: s, jobSize: w.blob.Size, pass: pass, user: fair.UserOf(w.ctx), early: early}
 	defer in.close()
 	if pass.Evicted().Err() != nil {
 		in.evict()
@@ -206,6 +207,7 @@ func (in *intake) add(bytes []byte) error {
 		in.data = append(in.data, shared.NewColumns(next, int(in.stripe.Data)))
 	}
 	shared.CoresFor(in.stripe).DoFor(in.user, turns.Coding, len(bytes), func() { in.dealer.Deal(in.data, bytes) })
+	in.early.arrived(in.data, in.dealer.Rows())
 	return nil
 }
 
@@ -217,6 +219,7 @@ func (in *intake) evict() {
 	if in.ended {
 		return
 	}
+	in.early.stop()
 	in.spooled = in.writer.shared.Spool.NewBufferOf(in.writer.shared.BlockSize())
 	for i, columns := range in.data {
 		if piece := in.stripe.Piece(i); in.err == nil {
@@ -240,7 +243,7 @@ func (in *intake) end() error {
 // columnsOf hands over a stripe, which it first reads back if it was evicted.
 func (w *write) columnsOf(in *intake) (stripe.Grid, error) {
 	if in.spooled != nil {
-		again := &intake{writer: in.writer, stripe: in.stripe, user: in.user}
+		again := &intake{writer: in.writer, stripe: in.stripe, user: in.user, early: in.early}
 		defer again.close()
 		if err := w.readBack(again, in.spooled); err != nil {
 			return nil, err
@@ -255,7 +258,10 @@ func (w *write) columnsOf(in *intake) (stripe.Grid, error) {
 // close frees whatever has not been handed over.
 func (in *intake) close() {
 	_ = in.end() // whoever needed the error has had it
-	in.writer.shared.Free(in.data)
+	if in.data != nil {
+		in.early.stop()
+		in.writer.shared.Free(in.data)
+	}
 	if in.spooled != nil {
 		in.spooled.Close()
 	}

@@ -116,12 +116,14 @@ func (w *write) admit(s stripe.Stripe) error {
 	if err != nil {
 		return err
 	}
-	data, err := w.receive(s, pass)
+	announced := w.announce(s, pass)
+	data, err := w.receive(s, pass, announced)
 	if err != nil {
+		announced.withdraw()
 		pass.Leave()
 		return err
 	}
-	w.send(s, data, pass)
+	w.send(s, data, pass, announced)
 	return nil
 }
 
@@ -141,11 +143,12 @@ func (w *write) enter(size int64) (*admission.Pass, error) {
 }
 
 // send puts a stripe into the bucket, in the background, and then into memory.
-func (w *write) send(s stripe.Stripe, data stripe.Grid, pass *admission.Pass) {
+func (w *write) send(s stripe.Stripe, data stripe.Grid, pass *admission.Pass, announced *announcement) {
 	w.sentAny = true
 	w.sent.Go(func() {
 		defer pass.Leave()
 		err := w.upload(s, data)
+		announced.withdraw()
 		if err == nil {
 			w.cfg.Keep(w.ctx, s, data)
 		} else {

@@ -2,6 +2,7 @@
 //
 // It guarantees that Write returns nil only when every byte is durable in the bucket. A body is taken a stripe at a time:
 // package admission gives it memory, receive.go deals it into columns, and write.go uploads its segments.
+// The start of each segment may leave before the stripe has arrived (early.go).
 // The durable stripe is then handed to Config.Keep, and the write waits for no instance.
 package writing
 
@@ -28,6 +29,7 @@ type Directory interface {
 // Config is what a Writer needs.
 type Config struct {
 	Bucket    backing.Bucket // with retries
+	Early     Early
 	Directory Directory
 	Gate      *admission.Gate
 	Shapes    Shapes

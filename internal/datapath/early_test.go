@@ -1,0 +1,137 @@
+package datapath_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/backing/backingtest"
+	"mayfly/internal/base/buffer"
+	"mayfly/internal/datapath/admission"
+	"mayfly/internal/datapath/limits"
+	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/writing"
+	"mayfly/internal/stripe"
+)
+
+// earlyRig is a writer whose segments may leave early, for a server in memory.
+type earlyRig struct {
+	*writing.Writer
+	allowed            atomic.Bool
+	requests, received atomic.Int64
+	stored             sync.Map // bodies by key
+}
+
+func newEarlyRig(t *testing.T) *earlyRig {
+	r := &earlyRig{}
+	r.allowed.Store(true)
+	listener, server := backingtest.Listen(1<<20), &http.Server{Handler: r}
+	go server.Serve(listener)
+	t.Cleanup(func() {
+		server.Close()
+		time.Sleep(time.Minute) // for every timer
+	})
+	bucket := backing.WithAnnouncing(backing.WithGuard(backing.NewS3(backing.Config{
+		Endpoint: "http://s3.test", Region: "us-east-1", Bucket: "bucket",
+		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+		Dial:        func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
+	}), func(context.Context, int, backing.Bucket) error { return nil }))
+	shared := &limits.Shared{Buffers: &buffer.Pool{Limit: 1 << 30}, Spool: &spool.Disk{}}
+	r.Writer = writing.New(shared, writing.Config{
+		Bucket: bucket, Early: writing.Early{Bucket: bucket, Allowed: r.allowed.Load}, Directory: &directory{}, Gate: admission.NewGate(1 << 30),
+		Shapes: writing.Shapes{Full: stripe.Shape{Data: 5, Rows: 128}}, Key: stripe.NewKey(clusterSecret),
+		MakeRoom: func() {}, Keep: func(_ context.Context, _ stripe.Stripe, data stripe.Grid) { shared.Free(data) },
+	})
+	return r
+}
+
+func (r *earlyRig) Write(p []byte) (int, error) { r.received.Add(int64(len(p))); return len(p), nil }
+
+func (r *earlyRig) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	w.Header().Set("ETag", `"1"`)
+	if request.Method != http.MethodPut {
+		return
+	}
+	r.requests.Add(1)
+	if body, err := io.ReadAll(io.TeeReader(request.Body, r)); err == nil {
+		r.stored.Store(strings.TrimPrefix(request.URL.Path, "/bucket/"), body)
+	}
+}
+
+// pacedBody yields 64 KiB in each pause, and calls beforeLast before its last bytes.
+type pacedBody struct {
+	*bytes.Reader
+	pause      time.Duration
+	beforeLast func()
+}
+
+func (b pacedBody) Read(p []byte) (int, error) {
+	time.Sleep(b.pause)
+	p = p[:min(len(p), 64<<10)]
+	if b.Len() <= len(p) {
+		b.beforeLast()
+	}
+	return b.Reader.Read(p)
+}
+
+func TestAPartsFirstColumnsLeaveWhileItArrivesAndCostNoFurtherRequest(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause          time.Duration
+		allowed, early bool
+	}{
+		"a prompt sender":    {time.Millisecond, true, true},
+		"a throttled bucket": {time.Millisecond, false, false},
+		"a slow sender":      {time.Second / 10, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newEarlyRig(t)
+				r.allowed.Store(c.allowed)
+				blob := r.NewBlob(stripe.NewContentID(), 8<<20)
+				s, data := blob.Stripe(0), bytes.Repeat([]byte("abcdefg"), 2<<20)[:blob.Size]
+				var early int64
+				body := pacedBody{bytes.NewReader(data), c.pause, func() { early = r.received.Load() }}
+				if err := r.Writer.Write(t.Context(), blob, writing.Options{}, body); err != nil {
+					t.Fatal(err)
+				}
+				if c.early && early < 2*int64(s.ChunkSize())*9/10 || !c.early && early > 0 || r.requests.Load() != 2 {
+					t.Errorf("%d bytes left early, and there were %d requests", early, r.requests.Load())
+				}
+				for _, segment := range s.Segments() {
+					if body, ok := r.stored.Load(segment.Key); !ok || !s.VerifySegment(segment, body.([]byte)) {
+						t.Errorf("segment %d is missing or wrong", segment.Number)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestABodyThatBreaksOffLeavesNoSegmentThoughSomeOfItHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newEarlyRig(t)
+		blob := r.NewBlob(stripe.NewContentID(), 8<<20)
+		most := pacedBody{bytes.NewReader(make([]byte, blob.Size-1)), time.Millisecond, func() {}}
+		err := r.Writer.Write(t.Context(), blob, writing.Options{}, io.MultiReader(most, iotest.ErrReader(io.ErrClosedPipe)))
+		time.Sleep(time.Minute)
+		if !errors.Is(err, writing.ErrNothingSent) || r.received.Load() == 0 {
+			t.Errorf("%d bytes left, and the write returned %v", r.received.Load(), err)
+		}
+		for key := range r.stored.Range {
+			t.Errorf("%s was stored", key)
+		}
+	})
+}
