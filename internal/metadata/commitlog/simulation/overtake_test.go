@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,8 +40,12 @@ func overtake(forged bool) (*history, error) {
 			h.bucket.Create(h.ctx, first, (&catalog.Entry{Number: 1}).Seal())
 		}
 	})
+	var looked atomic.Bool // The PUT's appender goes on reading the log after the answer, and must not truncate it early.
 	h.bucket.SetHook(func(c backingtest.Call) backingtest.Fault {
-		if c.Op == "get" && strings.HasPrefix(c.Key, "log") {
+		switch {
+		case c.Op == "list" && c.Key == "checkpoints/":
+			looked.Store(true)
+		case c.Op == "get" && strings.HasPrefix(c.Key, "log") && looked.Load():
 			truncate()
 		}
 		return backingtest.None
