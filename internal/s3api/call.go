@@ -75,6 +75,9 @@ func (c *call) run() error {
 	if c.isCopy() {
 		c.chooseCopySource()
 	}
+	if c.isRename() {
+		c.noteRenameSource()
+	}
 	if err != nil {
 		agentCall{c}.proveToEndedKey()
 		return err

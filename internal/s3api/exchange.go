@@ -111,6 +111,8 @@ func (c *exchange) isCopy() bool {
 	return c.served.Operation == "CopyObject" || c.served.Operation == "UploadPartCopy"
 }
 
+func (c *exchange) isRename() bool { return c.served.Operation == "RenameObject" }
+
 // repeated returns how long ago the agent got the request, and the ids of its earlier tries. Both are zero for a first one.
 func (c *exchange) repeated() (held time.Duration, ids []string) {
 	text, rest, _ := strings.Cut(c.header(protocol.RepeatHeader), " ")

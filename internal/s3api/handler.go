@@ -70,7 +70,7 @@ func (c *call) copySourceFor(bucket string) copySource {
 // serveRoute runs the request's operation.
 func (c *call) serveRoute(r route) error {
 	err := c.serveInScope(r)
-	// Only a copy or a GetObjectAttributes fails in this way, when its object is replaced under it. It has then changed nothing.
+	// Only a copy, a rename or a GetObjectAttributes fails in this way, when its object is replaced under it. It has then changed nothing.
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.stallLimit/3; try++ {
 		err = c.serveInScope(r)
 	}
@@ -95,6 +95,15 @@ func (c *call) serveInScope(r route) error {
 			return err
 		}
 		if !c.caller.MayUse(read.bucket, read.key, strings.Contains(source, "?versionId="), "GetObject") {
+			return apierr.AccessDenied()
+		}
+	}
+	if c.isRename() {
+		var err error
+		if read.key, err = c.renameSource(); err != nil {
+			return err
+		}
+		if !c.caller.MayUse(read.bucket, read.key, false, "GetObject", "DeleteObject") {
 			return apierr.AccessDenied()
 		}
 	}

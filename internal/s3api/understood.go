@@ -90,7 +90,8 @@ func isDirective(name string) bool {
 
 // unreadableCondition reports whether a header is a condition that would ask nothing.
 func unreadableCondition(name, value string) bool {
-	isCondition := strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "x-amz-if-") || strings.HasPrefix(name, "x-amz-copy-source-if-")
+	isCondition := strings.HasPrefix(name, "if-") || strings.HasPrefix(name, "x-amz-if-") ||
+		strings.HasPrefix(name, "x-amz-copy-source-if-") || strings.HasPrefix(name, "x-amz-rename-source-if-")
 	return isCondition && (value == "" || strings.HasSuffix(name, "-since") && syntax.ParseTime(value).IsZero())
 }
 

@@ -70,6 +70,8 @@ func newVocabulary() vocabulary {
 		echoed = directives + " x-amz-tagging-count x-amz-expiration"
 		source = "x-amz-copy-source x-amz-source-expected-bucket-owner x-amz-copy-source-if-match x-amz-copy-source-if-none-match" +
 			" x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
+		renamed = "x-amz-rename-source x-amz-rename-source-if-match x-amz-rename-source-if-none-match" +
+			" x-amz-rename-source-if-modified-since x-amz-rename-source-if-unmodified-since"
 		encryption = "x-amz-server-side-encryption x-amz-server-side-encryption-aws-kms-key-id"
 		bucketKey  = "x-amz-server-side-encryption-bucket-key-enabled" // it only saves calls to KMS
 		ifWrite    = "if-match if-none-match"
@@ -107,6 +109,7 @@ func newVocabulary() vocabulary {
 			"GetObjectAttributes":     namesIn(ifRead, "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"),
 			"PutObject":               namesIn(attributes, encryption, ifWrite),
 			"CopyObject":              namesIn(attributes, encryption, ifWrite, source, directives),
+			"RenameObject":            namesIn(ifRead, renamed, "x-amz-client-token"),
 			"DeleteObject":            namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
 			"CreateMultipartUpload":   namesIn(attributes, encryption),
 			"UploadPartCopy":          namesIn(source, "x-amz-copy-source-range"),

@@ -1,8 +1,8 @@
 package store
 
-// A Complete and a copy name bytes that earlier requests have stored. If the bucket has lost those since,
+// A Complete, a copy and a rename name bytes that earlier requests have stored. If the bucket has lost those since,
 // the commit would be acknowledged without them, and the version that it replaced would be collected.
-// So both look for them. See journal/bugs/restore-under-running-members.md.
+// So all three look for them. See journal/bugs/restore-under-running-members.md.
 //
 // Bytes may also be missing because they were released and collected after their record was read. So the
 // record is read again, and if it no longer names them, the log judges the commit as it would have.
@@ -18,13 +18,22 @@ import (
 
 // commitBesideLook commits op if look finds its bytes in the bucket. To save a trip, it stages op while look runs.
 func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bool, look func(context.Context) error) (catalog.Result, error) {
+	if !anyBytes {
+		return w.commitAfterLook(ctx, op, look)
+	}
 	if err := w.checkDate(ctx, op); err != nil {
 		return catalog.Result{}, err
 	}
 	c := &commit{Write: w, bytes: w.store.log.NewBytesCheck(look)}
-	if anyBytes {
-		return c.beside(ctx, op, inBackground(ctx, look))
+	return c.beside(ctx, op, inBackground(ctx, look))
+}
+
+// commitAfterLook is commitBesideLook for an op that cannot be staged.
+func (w *Write) commitAfterLook(ctx context.Context, op catalog.Op, look func(context.Context) error) (catalog.Result, error) {
+	if err := w.checkDate(ctx, op); err != nil {
+		return catalog.Result{}, err
 	}
+	c := &commit{Write: w, bytes: w.store.log.NewBytesCheck(look)}
 	if err := look(ctx); err != nil {
 		return catalog.Result{}, err
 	}

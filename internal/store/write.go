@@ -61,6 +61,13 @@ func (w *Write) Copy(ctx context.Context, b object.BucketRef, key string, c obje
 	return object.Version{Key: key, Size: result.Copied.Size, Modified: result.Modified, Digest: result.Copied.Digest}, nil
 }
 
+// Rename moves a version to another key, in one step.
+func (w *Write) Rename(ctx context.Context, b object.BucketRef, order object.Rename) error {
+	source := object.Copy{From: b, FromKey: order.From}
+	_, err := w.commitAfterLook(ctx, catalog.Rename{Bucket: b, Rename: order}, func(ctx context.Context) error { return w.store.checkSource(ctx, source) })
+	return err
+}
+
 // SetObject changes the tags or ACL of a key's version, if c holds of it.
 func (w *Write) SetObject(ctx context.Context, b object.BucketRef, key string, c object.Condition, settings object.Settings) error {
 	op := catalog.SetObject{Bucket: b, Key: key, Settings: settings, If: c}

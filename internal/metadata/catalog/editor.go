@@ -78,9 +78,9 @@ func (e *Editor) SetBucket(ctx context.Context, b object.Bucket) error {
 	return e.write(ctx, sorted(s.writes))
 }
 
-// Finish drops all that was under way: open uploads, intents, the queue of releases, receipts and fences. Then it counts what is left.
+// Finish drops all that was under way: open uploads, intents, the queue of releases, receipts, tokens and fences. Then it counts what is left.
 func (e *Editor) Finish(ctx context.Context) error {
-	ended := []Range{under(uploadKeys), under(partKeys), under(releaseKeys), under(receiptKeys), under(beganKeys), under(intentKeys)}
+	ended := []Range{under(uploadKeys), under(partKeys), under(releaseKeys), under(receiptKeys), under(tokenKeys), under(beganKeys), under(intentKeys)}
 	head := e.head
 	head.Parts = 0
 	if err := e.catalog.kv.Write(ctx, Batch{If: e.head.guard(), Clears: ended, Writes: []Pair{{headKey, head.record()}}}); err != nil {

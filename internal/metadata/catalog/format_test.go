@@ -70,6 +70,7 @@ func everyOp() (commands []Command) {
 		ExpireUpload{Abort{ref, "k", id}, 4},
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
+		Rename{ref, object.Rename{From: "from", To: "to", FromIf: when, ToIf: when, Token: object.ClientToken{Name: 1 << 63, Request: 5}}, at},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,

@@ -89,6 +89,7 @@ const (
 	judgeKeys    = "j" // a judge's name; only ever deleted; see judge.go
 	linkKeys     = "l" // the name of a linked bucket
 	sourceKeys   = "m" // hash of an upload in a linked bucket; the ETag of its own key, if it copies that
+	tokenKeys    = "n" // slot; the client tokens of the latest renames; see ops_rename.go
 	versionKeys  = "o" // bucket / key
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id

@@ -40,7 +40,7 @@ func (s scope) concerns(bucket string) bool {
 // HasPolicies reports whether any policy limits the caller.
 func (c *Caller) HasPolicies() bool { return c.scope != nil }
 
-// InScope judges a request by the caller's policies. The source of a copy, and each key of a batch, need MayUse too.
+// InScope judges a request by the caller's policies. The source of a copy or a rename, and each key of a batch, need MayUse too.
 func (c *Caller) InScope(r Request) bool {
 	if c.scope == nil {
 		return true
@@ -162,7 +162,7 @@ func actionOf(operation string) string {
 		return operation
 	case "HeadObject":
 		return "GetObject"
-	case "CreateMultipartUpload", "UploadPart", "CompleteMultipartUpload":
+	case "CreateMultipartUpload", "UploadPart", "CompleteMultipartUpload", "RenameObject":
 		return "PutObject"
 	case "ListParts":
 		return "ListMultipartUploadParts"

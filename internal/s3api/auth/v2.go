@@ -184,7 +184,7 @@ func signedInV2(name string) bool {
 	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption",
 		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "location", "logging", "metadataConfiguration",
 		"metadataTable", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy", "policyStatus",
-		"publicAccessBlock", "replication", "requestPayment", "restore", "retention", "select", "select-type", "tagging",
+		"publicAccessBlock", "renameObject", "replication", "requestPayment", "restore", "retention", "select", "select-type", "tagging",
 		"torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website":
 		return true
 	}
