@@ -2318,3 +2318,12 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | test | change | checked |
 | --- | --- | --- |
 | `judge.py`, of a linked DeleteObjects that gets SlowDown as a whole | It failed a run twice for such a batch, of which one key was in doubt, since it demanded that of all its keys. The guide of b4d63ebe already promises [that answer](bugs/linked-batch-hides-a-slowdown.md) for one such key. So one is now enough, which is looser by just that case. A batch with none still fails the run. The same record was judged again, and no run was repeated | awaits an independent check |
+
+## Renames, and copies in parts that store nothing
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestALongCopyShowsLifeAndEndsWithItsOutcome`, `TestACopyDoesNotOutwaitASilentBucket` | Their copied part was number 1, which now neither reads nor stores a byte. It is number 2, which does both, and the demands are the same. The second also tries a range that is only hashed | awaiting an independent check |
+| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 207 bytes to 210 and 16 for each part, which is just the parts' MD5s, their length and a flag | awaiting an independent check |
+| `storetest.CheckAccounts` | It counts a loan in place of its borrowed parts. Any other upload is counted as before | awaiting an independent check |
+| the checker's episode `renames` | It keeps its copies and deletes, and adds renames and copies in parts. The pinned bytes have the new fields | awaiting an independent check |

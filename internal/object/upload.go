@@ -46,9 +46,14 @@ type Part struct {
 	Modified time.Time
 	Digest
 
-	// The bytes are Inline, or else in Blob. Both are empty in a Version's parts.
+	// The bytes are Inline, or in Blob, or else Borrowed. None of these is set in a Version's parts.
 	Blob   stripe.Blob
 	Inline []byte
+	// Borrowed says that the bytes are those at Offset in the upload's loan. See loan.go.
+	Borrowed bool
+	Offset   int64
+	// Loan is all the blobs of the source. It is stored only in the part LoanNumber.
+	Loan []stripe.Blob
 
 	// SourceStamp is set if the part was copied from the upload's own key, and is the stamp that Complete must find there.
 	SourceStamp uint64

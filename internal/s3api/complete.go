@@ -41,7 +41,13 @@ func (c *ownHandler) completeUpload() error {
 		}
 		return asked.digest(u, parts)
 	}
-	v, err := c.change.Complete(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"), asked.parts, c.writeCondition(), finish)
+	id := c.query.Get("uploadId")
+	v, err := c.change.Complete(c.ctx, c.bucket.BucketRef, c.key, id, asked.parts, c.writeCondition(), finish)
+	for try := 1; errors.Is(err, object.ErrLoanRemains) && try < copyTries; try++ {
+		if err = c.storeBorrowedParts(id); err == nil {
+			v, err = c.change.Complete(c.ctx, c.bucket.BucketRef, c.key, id, asked.parts, c.writeCondition(), finish)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -113,7 +119,7 @@ func parseChosenParts(text []byte) ([]object.ChosenPart, error) {
 }
 
 // describes reports whether v is the object that was asked for. The store recognises a repeated Complete by its parts'
-// numbers alone. A version does not keep their ETags, so they are checked here, through the version's own ETag.
+// numbers alone. A version may not have kept their ETags, so they are checked here, through the version's own ETag.
 func (asked completion) describes(v object.Version) bool {
 	for i, p := range asked.parts {
 		if kept := v.Parts[i].Checksum.Value; p.Checksum != "" && kept != "" && p.Checksum != kept {

@@ -26,5 +26,6 @@ func TestACopyDoesNotOutwaitASilentBucket(t *testing.T) {
 	})))
 	c = s.gateway(func(c *s3api.Config) { c.StallLimit = 4 * time.Second })
 	c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA256").is("503 ServiceUnavailable")
-	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: bkt/source").is("503 ServiceUnavailable")
+	c.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: bkt/source").is("503 ServiceUnavailable")
+	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Copy-Source-Range: bytes=0-9").is("503 ServiceUnavailable") // which is only hashed
 }

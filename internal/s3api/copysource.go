@@ -137,12 +137,16 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 	return directive == "REPLACE", nil
 }
 
-// openSource opens bytes that will be stored again. A read outwaits a silent bucket, but a
-// copy is a write, and must be refused within 10 s.
+// openSource opens bytes of the copy's source.
 func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, error) {
 	if err := c.copiesFrom.checkKMS(reading.Version, wanted); err != nil {
 		return nil, err
 	}
+	return c.openToStore(reading, wanted)
+}
+
+// openToStore opens bytes for a write. A read outwaits a silent bucket, but a write must be refused within 10 s.
+func (c *call) openToStore(reading *store.Reading, wanted span) (store.Stream, error) {
 	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
 	defer time.AfterFunc(c.stallLimit/4, giveUp).Stop()
 	return reading.Open(ctx, wanted.offset, wanted.length, store.Intent{Stored: true})

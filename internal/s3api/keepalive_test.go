@@ -45,7 +45,7 @@ func TestALongCopyShowsLifeAndEndsWithItsOutcome(t *testing.T) {
 	held.outcome <- nil
 	c.do("PUT /bkt/source", data).is("200")
 
-	part, whole := "PUT "+c.begin()+"&partNumber=1", "PUT /bkt/copy"
+	part, whole := "PUT "+c.begin()+"&partNumber=2", "PUT /bkt/copy" // a first part would be borrowed
 	for _, k := range []struct {
 		line       string
 		outcome    error

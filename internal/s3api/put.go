@@ -89,16 +89,17 @@ func (c *exchange) measure(p payload.Promise) (payload.Promise, io.Reader, error
 // and are encrypted as the attributes of their object say.
 func (c *ownHandler) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	c.served.BytesStored = promise.Size
+	return c.hashedBody(promise, of, from)
+}
+
+// hashedBody is upload for bytes that are not the request's one body. Several goroutines may call it.
+func (c *ownHandler) hashedBody(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	body := promise.Open(from)
 	body.Share(c.hashing, c.hashLanes, fair.UserOf(c.ctx))
 	body.TakePlace(c.hashPlaces)
 	finish := func() (object.Digest, error) {
 		verified, err := body.Verify()
-		digest := object.Digest{ETag: verified.ETag}
-		if promise.Algorithm != "" {
-			digest.Checksum = object.Checksum{Algorithm: string(promise.Algorithm), Type: fullObject, Value: verified.Checksum}
-		}
-		return digest, err
+		return digestOf(verified, promise.Algorithm), err
 	}
 	fromAgent := c.header(protocol.AskHeader) != ""
 	return store.Body{
@@ -106,4 +107,12 @@ func (c *ownHandler) upload(promise payload.Promise, of object.Attributes, from 
 		Encryption: of.Encryption(), UnderKMS: c.kms.InUse(),
 		CheckStored: func(blob stripe.Blob) error { return c.kms.RequireBody(c.ctx, blob, c.start) },
 	}, body.Close
+}
+
+func digestOf(sums payload.Digest, algorithm payload.Algorithm) object.Digest {
+	digest := object.Digest{ETag: sums.ETag}
+	if algorithm != "" {
+		digest.Checksum = object.Checksum{Algorithm: string(algorithm), Type: fullObject, Value: sums.Checksum}
+	}
+	return digest
 }

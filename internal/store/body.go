@@ -41,6 +41,8 @@ type Body struct {
 	Finish func() (object.Digest, error)
 	// CheckStored, if set, can refuse the bytes once they are in the bucket.
 	CheckStored func(stripe.Blob) error
+
+	repays bool // see catalog.PutPart
 }
 
 // received is a body that has passed its checks. Its last segments may still be on their way to the bucket.

@@ -14,11 +14,12 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
-// commitBesideLook commits op if look finds its bytes in the bucket. To save a trip, it stages op while look runs.
-func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, anyBytes bool, look func(context.Context) error) (catalog.Result, error) {
-	if !anyBytes {
+// commitBesideLook commits op if look finds its bytes in the bucket. To save a trip, it may stage op while look runs.
+func (w *Write) commitBesideLook(ctx context.Context, op catalog.Op, mayStage bool, look func(context.Context) error) (catalog.Result, error) {
+	if !mayStage {
 		return w.commitAfterLook(ctx, op, look)
 	}
 	if err := w.checkDate(ctx, op); err != nil {
@@ -49,14 +50,17 @@ func (w *Write) commitBesideSource(ctx context.Context, op catalog.Copy) (catalo
 	return w.commitBesideLook(ctx, op, anyBytes, func(ctx context.Context) error { return w.store.checkSource(ctx, op.Source) })
 }
 
-// checkParts fails if the bucket has lost one of the parts.
-func (s *Store) checkParts(ctx context.Context, b object.BucketRef, key, id string, parts []object.Part) error {
-	gone, err := s.log.Lacking(ctx, catalog.BlobsOf(parts...))
+// checkParts fails if the bucket has lost one of the blobs that an upload is to be completed with.
+func (s *Store) checkParts(ctx context.Context, b object.BucketRef, key, id string, blobs []stripe.Blob) error {
+	gone, err := s.log.Lacking(ctx, blobs)
 	if err != nil || len(gone) == 0 {
 		return err
 	}
-	_, now, err := s.partRecords(ctx, b, key, id, 0, object.MaxParts)
+	_, now, err := s.partsAndLoan(ctx, b, key, id)
 	for _, p := range now {
+		if len(p.Loan) > 0 && p.Loan[0].Content == gone[0].Content {
+			return fmt.Errorf("%w: the bucket has lost bytes of the source", object.ErrUnavailable)
+		}
 		if slices.Contains(gone, p.Blob) {
 			return fmt.Errorf("%w: the bucket has lost bytes of part %d", object.ErrUnavailable, p.Number)
 		}

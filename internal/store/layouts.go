@@ -21,6 +21,7 @@ type layouts struct {
 type layout struct {
 	blobs   []stripe.Blob
 	parts   []object.Part
+	md5s    []byte
 	readers int
 }
 
@@ -30,10 +31,11 @@ func (l *layouts) share(v *object.Version) (release func()) {
 		return func() {}
 	}
 	content := v.Content
-	shared := l.join(content, &layout{blobs: v.Blobs, parts: v.Parts})
-	if slices.Equal(shared.blobs, v.Blobs) && slices.EqualFunc(shared.parts, v.Parts, samePart) {
+	shared := l.join(content, &layout{blobs: v.Blobs, parts: v.Parts, md5s: v.PartMD5s})
+	if slices.Equal(shared.blobs, v.Blobs) && slices.EqualFunc(shared.parts, v.Parts, samePart) && slices.Equal(shared.md5s, v.PartMD5s) {
 		v.Blobs = shared.blobs
 		v.Parts = shared.parts
+		v.PartMD5s = shared.md5s
 	}
 	return sync.OnceFunc(func() {
 		l.mu.Lock()

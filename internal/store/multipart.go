@@ -37,6 +37,7 @@ func (s *Store) Uploads(ctx context.Context, b object.BucketRef, q object.Query)
 
 // Complete makes the chosen parts the key's version; finish computes its digest.
 // Repeating it gives the same version, for as long as the key holds it.
+// After object.ErrLoanRemains, call Repay and then Complete again.
 func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string, chosen []object.ChosenPart, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (object.Version, error) {
 
@@ -47,13 +48,14 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 	content, _ := object.UploadContent(id)
 	var refused []object.Part
 	for range maxRereads {
-		u, uploaded, err := w.store.partRecords(ctx, b, key, id, 0, object.MaxParts)
+		u, records, err := w.store.partsAndLoan(ctx, b, key, id)
 		if errors.Is(err, object.ErrNoSuchUpload) {
 			return w.completed(ctx, b, key, content, chosen)
 		}
 		if err != nil {
 			return object.Version{}, err
 		}
+		loan, uploaded := object.SplitLoan(records)
 		parts, err := pick(uploaded, chosen)
 		if err != nil {
 			return object.Version{}, err
@@ -61,7 +63,7 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 		if slices.EqualFunc(parts, refused, sameAttempt) {
 			return object.Version{}, object.ErrInvalidPart
 		}
-		v, err := w.completeFrom(ctx, b, key, u, parts, c, finish)
+		v, err := w.completeFrom(ctx, b, key, u, parts, loan, c, finish)
 		if !errors.Is(err, object.ErrInvalidPart) {
 			return v, err
 		}
@@ -73,16 +75,18 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 
 const maxRereads = 8
 
-func sameAttempt(a, b object.Part) bool { return a.Blob == b.Blob }
+func sameAttempt(a, b object.Part) bool {
+	return a.Blob == b.Blob && a.Borrowed == b.Borrowed && a.Offset == b.Offset && a.Size == b.Size
+}
 
-// completeFrom commits a version that is made of these very attempts at its parts.
-func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string, u object.Upload, parts []object.Part, c object.Condition,
+// completeFrom commits a version that is made of these very attempts at its parts. The loan may be nil.
+func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string, u object.Upload, parts []object.Part, loan *object.Part, c object.Condition,
 	finish func(object.Upload, []object.Part) (object.Digest, error)) (_ object.Version, err error) {
 
 	id := u.ID
 	content, _ := object.UploadContent(id)
 	v := object.Version{
-		Key: key, Modified: u.Initiated, Attributes: u.Attributes, Parts: parts,
+		Key: key, Modified: u.Initiated, Attributes: u.Attributes, Parts: parts, PartMD5s: object.MD5sOf(parts),
 		Content: content, Blobs: catalog.BlobsOf(parts...), Inline: parts[0].Inline,
 	}
 	var ranges []object.CopiedRange
@@ -93,6 +97,11 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	}
 	if err := object.CheckCopiedRanges(ranges); err != nil {
 		return object.Version{}, err
+	}
+	for i := range parts {
+		if parts[i].Borrowed && loan != nil {
+			parts[i].Loan = loan.Loan // for finish
+		}
 	}
 	v.Digest, err = finish(u, parts)
 	if err != nil {
@@ -105,7 +114,19 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	if err := w.store.checkCondition(ctx, b, key, id, c); err != nil {
 		return object.Version{}, err
 	}
+	if loan != nil {
+		if !loan.IsMadeOf(parts) {
+			return object.Version{}, object.ErrLoanRemains
+		}
+		v.Upload = content
+		v.Content = loan.Loan[0].Content
+		v.Blobs = loan.Loan
+	}
 	err = w.commitComplete(ctx, b, id, &v, c)
+	if errors.Is(err, object.ErrTooLarge) {
+		v.PartMD5s = nil // they only spare a copy some hashing
+		err = w.commitComplete(ctx, b, id, &v, c)
+	}
 	if errors.Is(err, object.ErrTooLarge) {
 		// The SHA-512s of nearly MaxParts parts overflow a record. Better lose them than the upload.
 		for i := range v.Parts {
@@ -158,8 +179,9 @@ func requireSource(c object.Condition, u object.Upload, parts []object.Part) (ob
 
 // commitComplete gives v the time of the try that took effect.
 func (w *Write) commitComplete(ctx context.Context, b object.BucketRef, id string, v *object.Version, c object.Condition) error {
-	look := func(ctx context.Context) error { return w.store.checkParts(ctx, b, v.Key, id, v.Parts) }
-	result, err := w.commitBesideLook(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, len(v.Blobs) > 0, look)
+	look := func(ctx context.Context) error { return w.store.checkParts(ctx, b, v.Key, id, v.Blobs) }
+	mayStage := len(v.Blobs) > 0 && v.UploadedAs() == v.Content
+	result, err := w.commitBesideLook(ctx, catalog.Complete{Bucket: b, ID: id, Version: *v, If: c}, mayStage, look)
 	v.Completed = result.Modified
 	return err
 }
@@ -172,7 +194,7 @@ func (w *Write) completed(ctx context.Context, b object.BucketRef, key string, c
 	}
 	v := found.Version
 	same := func(p object.Part, c object.ChosenPart) bool { return p.Number == c.Number }
-	if v == nil || v.Content != content || len(chosen) == 0 || !slices.EqualFunc(v.Parts, chosen, same) {
+	if v == nil || v.UploadedAs() != content || len(chosen) == 0 || !slices.EqualFunc(v.Parts, chosen, same) {
 		return object.Version{}, object.ErrNoSuchUpload
 	}
 	// The first try may have failed because its entry went to a copy of the bucket. An empty commit shows that entries

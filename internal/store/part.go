@@ -41,7 +41,7 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	shape := w.store.tier.PartShape(number, body.Size)
 	shape.LargeSegments = shape.LargeSegments || body.Unhurried && int64(number)*body.Size > packedAfter
 	blob := stripe.NewPart(content, number, body.Size, shape)
-	op := catalog.PutPart{Bucket: b, Key: key, ID: id, Began: began}
+	op := catalog.PutPart{Bucket: b, Key: key, ID: id, Began: began, Repays: body.repays}
 	op.Part = object.Part{Number: number, Blob: blob, SourceStamp: body.SourceStamp, Copied: body.Copied}
 	if err := w.checkDate(ctx, op); err != nil {
 		return object.Part{}, err
@@ -62,15 +62,18 @@ func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, a
 		return u, nil, false, err
 	}
 	limit = min(limit, object.MaxParts)
-	u, parts, err = s.partRecords(ctx, b, key, id, after, limit+1)
+	u, snapshot, err := s.catalog.Upload(ctx, b, key, id)
+	if err == nil {
+		parts, err = snapshot.Parts(ctx, u, after, limit+1)
+	}
 	return u, parts[:min(limit, len(parts))], len(parts) > limit, err
 }
 
-func (s *Store) partRecords(ctx context.Context, b object.BucketRef, key, id string, after, limit int) (object.Upload, []object.Part, error) {
+func (s *Store) partsAndLoan(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, []object.Part, error) {
 	u, snapshot, err := s.catalog.Upload(ctx, b, key, id)
 	if err != nil {
 		return u, nil, err
 	}
-	parts, err := snapshot.Parts(ctx, u, after, limit)
+	parts, err := snapshot.PartsAndLoan(ctx, u)
 	return u, parts, err
 }

@@ -51,6 +51,8 @@ func everyOp() (commands []Command) {
 	v.Completed = at
 	v.Rival = at.Add(time.Second)
 	gappy := v
+	gappy.PartMD5s = []byte("sums")
+	gappy.Upload[15] = 9
 	gappy.Parts = slices.Clone(v.Parts)
 	gappy.Parts[len(v.Parts)-1].Number = 700
 	id := object.NewUploadID(at, v.Content)
@@ -58,11 +60,14 @@ func everyOp() (commands []Command) {
 	copying := Copy{ref, "to", when, object.Copy{From: ref, FromKey: "from", FromIf: when, Attributes: attributes, ReplaceMetadata: true, ReplaceTags: true}, at}
 	part := object.Part{Number: 2, Size: 3, Modified: at, Digest: v.Digest, Blob: v.Blobs[0], Inline: []byte("y"), SourceStamp: 9}
 	part.Copied = object.CopiedRange{Key: 1 << 63, Version: 5, FromStart: true, MayCut: true}
+	part.Borrowed = true
+	part.Offset = 300
+	part.Loan = v.Blobs[:2]
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, Stamp: 1}},
 		SetBucket{ref, settings, false}, SetObject{ref, "k", settings, when, false},
 		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4}},
-		PutPart{ref, "k", id, part, 8},
+		PutPart{ref, "k", id, part, 8, true},
 		Abort{ref, "k", id},
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
 		put, copying, deletion, complete, DeleteBucket{ref}, DropUpload{"b", "k", id}, Horizon{6, []Attempt{{v.Content, 5}}},
@@ -71,6 +76,7 @@ func everyOp() (commands []Command) {
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 		Rename{ref, object.Rename{From: "from", To: "to", FromIf: when, ToIf: when, Token: object.ClientToken{Name: 1 << 63, Request: 5}}, at},
+		BorrowPart{ref, "k", id, part, Lender{ref, "from", v.Content, 9}}, EndLoan{ref, "k", id},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,
@@ -230,7 +236,8 @@ func TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor(t *testing.T)
 func TestAnAverageObjectHasASmallRecord(t *testing.T) {
 	v := uploaded()
 	v.Completed = v.Modified.Add(time.Minute)
-	if size := len(codec.Encode(v, codeVersion)); size > 207 {
+	v.PartMD5s = make([]byte, 16*len(v.Parts))
+	if size := len(codec.Encode(v, codeVersion)); size > 210+len(v.PartMD5s) {
 		t.Fatalf("the record takes %d bytes", size)
 	}
 }

@@ -129,15 +129,9 @@ func codeIntent(c *codec.Coder, in *Intent) {
 	codec.Number(c, &in.parts)
 	codeAmount(c, &in.growth)
 	c.Flag(&in.shares)
-	for _, blobs := range []*[]stripe.Blob{&in.Blobs, &in.dropped, &in.released} {
-		some := len(*blobs) > 0
-		c.Flag(&some)
-		if some {
-			packed := Release{Blobs: *blobs}
-			codeRelease(c, &packed)
-			codec.Set(c, blobs, packed.Blobs)
-		}
-	}
+	codeAnyBlobs(c, &in.Blobs)
+	codeAnyBlobs(c, &in.dropped)
+	codeAnyBlobs(c, &in.released)
 }
 
 func codeEncryption(c *codec.Coder, e *object.Encryption) {

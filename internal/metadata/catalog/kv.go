@@ -93,7 +93,7 @@ const (
 	versionKeys  = "o" // bucket / key
 	partKeys     = "p" // content, number
 	receiptKeys  = "r" // entry last seen by the sender, command id
-	shareKeys    = "s" // content; present only while it has more than one version
+	shareKeys    = "s" // content; present only while it has more than one version or loan
 	deletedKeys  = "t" // slot; the deletions of the keys that hash to it
 	uploadKeys   = "u" // bucket / key NUL upload id
 	attemptKeys  = "v" // slot; the latest attempts at calls; see origin.go

@@ -44,11 +44,14 @@ func closingScope(bucket, key, id string) scope {
 // that it clears.
 const fewParts = 100
 
-// closeUpload is given all of the upload's parts.
+// closeUpload is given all of the upload's parts, with its loan. It ends that, and leaves the parts' own blobs to its caller.
 func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID, parts []object.Part) {
 	s.head.Parts -= int64(len(parts))
 	s.count(bucket, Amount{}.minus(amountOfParts(parts...)))
 	s.put(uploadKey(bucket, key, id), nil)
+	if loan, _ := object.SplitLoan(parts); loan != nil {
+		s.drop(loan.Loan)
+	}
 	if len(parts) > fewParts {
 		s.clear(under(partsOf(content)))
 		return
@@ -108,6 +111,8 @@ type PutPart struct {
 	Key, ID string
 	Part    object.Part
 	Began   uint64 // as in Put
+	// Repays says that the part has the bytes of a borrowed one. It is refused if that has been replaced.
+	Repays bool
 }
 
 func (o PutPart) code(c *codec.Coder) Op {
@@ -116,6 +121,7 @@ func (o PutPart) code(c *codec.Coder) Op {
 	c.Hash(&o.ID)
 	codePartRecord(c, &o.Part)
 	codec.Number(c, &o.Began)
+	c.Flag(&o.Repays)
 	return o
 }
 
@@ -142,27 +148,38 @@ func (o PutPart) apply(s *state) error {
 	if err == nil {
 		err = s.admit(BlobsOf(o.Part), o.Began)
 	}
-	key := partKey(content, o.Part.Number)
-	old := load(s, key, codePartRecord)
-	growth := amountOfParts(o.Part)
-	if old != nil {
-		growth = growth.minus(amountOfParts(*old))
+	old := load(s, partKey(content, o.Part.Number), codePartRecord)
+	if err == nil && o.Repays {
+		err = takeOver(&o.Part, old)
 	}
 	if err == nil {
-		err = s.checkQuotas(o.Bucket.Name, growth)
+		err = s.checkQuotas(o.Bucket.Name, growthBy(o.Part, old))
 	}
 	if err != nil {
 		s.release(BlobsOf(o.Part))
 		return err
 	}
-	s.count(o.Bucket.Name, growth)
+	s.replacePart(o.Bucket.Name, content, old, o.Part)
+	return nil
+}
+
+// growthBy is what a part adds in the place of old, which may be nil.
+func growthBy(next object.Part, old *object.Part) Amount {
+	if old == nil {
+		return amountOfParts(next)
+	}
+	return amountOfParts(next).minus(amountOfParts(*old))
+}
+
+// replacePart records a part of the upload of a content, in the place of old, which may be nil.
+func (s *state) replacePart(bucket string, content stripe.ContentID, old *object.Part, next object.Part) {
+	s.count(bucket, growthBy(next, old))
 	if old != nil {
 		s.release(BlobsOf(*old))
 	} else {
 		s.head.Parts++
 	}
-	s.put(key, codec.Encode(o.Part, codePartRecord))
-	return nil
+	s.put(partKey(content, next.Number), codec.Encode(next, codePartRecord))
 }
 
 // Complete turns an upload into a version, and releases the parts left out. The
@@ -208,7 +225,7 @@ func (o Complete) apply(s *state) error {
 	if err != nil {
 		return err
 	}
-	if old != nil && old.Content == v.Content && old.ETag == v.ETag {
+	if old != nil && old.UploadedAs() == v.UploadedAs() && old.ETag == v.ETag {
 		s.dated = old.Written()
 		return nil
 	}
@@ -218,8 +235,9 @@ func (o Complete) apply(s *state) error {
 	}
 	parts := s.parts(content)
 	chosen, unused := choose(parts, v.Parts)
-	if len(chosen) == 0 || len(chosen) != len(v.Parts) || !slices.Equal(BlobsOf(chosen...), v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
-		return object.ErrInvalidPart
+	loan, _ := object.SplitLoan(parts)
+	if err := s.checkChosen(chosen, loan, v); err != nil {
+		return err
 	}
 	if o.If.Stamp != 0 { // a copy onto itself, whose parts an earlier release may have copied
 		o.If.Stamp = load(s, uploadKey(o.Bucket.Name, v.Key, o.ID), codeUploadRecord).RequiredStamp(o.If.Stamp)
@@ -231,8 +249,36 @@ func (o Complete) apply(s *state) error {
 		return err
 	}
 	s.release(BlobsOf(unused...))
+	if loan != nil {
+		s.replaceByCopy(o.Bucket.Name, v.Key, old, &v) // before the loan ends, which may be all that keeps the bytes
+	} else {
+		s.replace(o.Bucket.Name, v.Key, old, &v)
+	}
 	s.closeUpload(o.Bucket.Name, v.Key, o.ID, content, parts)
-	s.replace(o.Bucket.Name, v.Key, old, &v)
+	return nil
+}
+
+// checkChosen fails unless v is made of exactly the chosen parts, as they are now.
+func (s *state) checkChosen(chosen []object.Part, loan *object.Part, v object.Version) error {
+	if len(chosen) == 0 || len(chosen) != len(v.Parts) {
+		return object.ErrInvalidPart
+	}
+	blobs := BlobsOf(chosen...)
+	if loan != nil {
+		// An intent has room to drop only one content, which is that of the version that it replaces.
+		if s.staging != nil || !loan.IsMadeOf(chosen) {
+			return object.ErrLoanRemains
+		}
+		if !slices.EqualFunc(chosen, v.Parts, func(a, b object.Part) bool { return a.Size == b.Size }) {
+			return object.ErrInvalidPart
+		}
+		blobs = loan.Loan
+	} else if slices.ContainsFunc(chosen, isBorrowed) { // the loan's record has been lost
+		return object.ErrInvalidPart
+	}
+	if !slices.Equal(blobs, v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {
+		return object.ErrInvalidPart
+	}
 	return nil
 }
 

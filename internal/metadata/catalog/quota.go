@@ -72,9 +72,12 @@ func amountOf(v *object.Version) Amount {
 	return Amount{Objects: 1, Bytes: v.Size}
 }
 
+// amountOfParts counts a loan in full, since it keeps all its bytes stored, and so nothing for the parts that borrow them.
 func amountOfParts(parts ...object.Part) (sum Amount) {
 	for _, p := range parts {
-		sum.Bytes += p.Size
+		if !p.Borrowed {
+			sum.Bytes += p.Size
+		}
 	}
 	return sum
 }

@@ -233,6 +233,12 @@ func (s *Snapshot) Parts(ctx context.Context, u object.Upload, after, limit int)
 	return collect(ctx, s, Range{first, under(partsOf(content)).To}, limit, codePartRecord)
 }
 
+// PartsAndLoan returns all the records of an upload's parts. Its loan comes first, if it has one.
+func (s *Snapshot) PartsAndLoan(ctx context.Context, u object.Upload) ([]object.Part, error) {
+	content, _ := object.UploadContent(u.ID)
+	return collect(ctx, s, under(partsOf(content)), object.MaxParts+1, codePartRecord)
+}
+
 // Buckets visits every bucket, by name.
 func (s *Snapshot) Buckets(ctx context.Context, visit func(object.Bucket) error) error {
 	buckets, err := collect(ctx, s, under(bucketKeys), math.MaxInt, codeBucket)

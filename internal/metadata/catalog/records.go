@@ -126,6 +126,14 @@ func codeDigest(c *codec.Coder, d *object.Digest) {
 func codeVersion(c *codec.Coder, v *object.Version) {
 	codeUpToParts(c, v)
 	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
+	if len(v.Parts) > 0 && c.Since(8) {
+		c.Bytes(&v.PartMD5s)
+		borrowed := v.Upload != stripe.ContentID{}
+		c.Flag(&borrowed)
+		if borrowed {
+			c.Fixed(v.Upload[:])
+		}
+	}
 }
 
 // skimVersion reads a version but for its parts, which are most of the work.
@@ -278,6 +286,22 @@ func codePartRecord(c *codec.Coder, p *object.Part) {
 	codeBlob(c, &p.Blob)
 	codec.Number(c, &p.SourceStamp)
 	codeCopiedRange(c, &p.Copied)
+	if c.Since(8) {
+		c.Flag(&p.Borrowed)
+		codec.Number(c, &p.Offset)
+		codeAnyBlobs(c, &p.Loan)
+	}
+}
+
+// codeAnyBlobs codes blobs of one content, and takes one byte for none.
+func codeAnyBlobs(c *codec.Coder, blobs *[]stripe.Blob) {
+	some := len(*blobs) > 0
+	c.Flag(&some)
+	if some {
+		packed := Release{Blobs: *blobs}
+		codeRelease(c, &packed)
+		codec.Set(c, blobs, packed.Blobs)
+	}
 }
 
 func codeRelease(c *codec.Coder, r *Release) {

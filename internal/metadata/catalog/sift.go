@@ -134,7 +134,7 @@ func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visi
 	}
 	err := visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error {
 		records++
-		return all(BlobsOf(p))
+		return all(BlobsKeptBy(p))
 	})
 	return records, err
 }

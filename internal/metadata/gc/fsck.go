@@ -206,8 +206,8 @@ func (r *Report) checkBucket(ctx context.Context, snapshot *catalog.Snapshot, bu
 	}
 	return snapshot.Uploads(ctx, bucket, func(u object.Upload) error {
 		r.Uploads++
-		parts, err := snapshot.Parts(ctx, u, 0, object.MaxParts)
-		r.check(Damage{Bucket: bucket, Key: u.Key, Upload: u.ID}, catalog.BlobsOf(parts...), books)
+		parts, err := snapshot.PartsAndLoan(ctx, u)
+		r.check(Damage{Bucket: bucket, Key: u.Key, Upload: u.ID}, catalog.BlobsKeptBy(parts...), books)
 		return err
 	})
 }

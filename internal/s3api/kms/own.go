@@ -87,6 +87,15 @@ func (g *Guard) Require(ctx context.Context, v object.Version) error {
 
 // RequireParts keeps a Complete from replacing an object with one that cannot be read.
 func (g *Guard) RequireParts(ctx context.Context, parts []object.Part) error {
+	if at := slices.IndexFunc(parts, func(p object.Part) bool { return len(p.Loan) > 0 }); at >= 0 {
+		source := object.Version{Content: parts[at].Loan[0].Content, Blobs: parts[at].Loan}
+		for _, b := range source.Blobs {
+			source.Size += b.Size
+		}
+		if err := g.Require(ctx, source); err != nil {
+			return err
+		}
+	}
 	// The answer is not about the upload's whole content, so it is not remembered as that.
 	old := object.Version{Content: stripe.NewContentID()}
 	for _, p := range parts {

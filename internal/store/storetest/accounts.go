@@ -9,7 +9,7 @@ import (
 	"mayfly/internal/object"
 )
 
-// CheckAccounts fails unless each account is the sum of the objects and parts that clients can list.
+// CheckAccounts fails unless each account is the sum of the objects and parts that clients can list. A loan stands for its borrowed parts.
 func CheckAccounts(ctx context.Context, s *catalog.Snapshot) error {
 	want := map[catalog.Holder]catalog.Amount{}
 	err := s.Buckets(ctx, func(b object.Bucket) error {
@@ -22,9 +22,11 @@ func CheckAccounts(ctx context.Context, s *catalog.Snapshot) error {
 			return err
 		}
 		return s.Uploads(ctx, b.Name, func(u object.Upload) error {
-			parts, err := s.Parts(ctx, u, 0, object.MaxParts)
+			parts, err := s.PartsAndLoan(ctx, u)
 			for _, p := range parts {
-				add(0, p.Size)
+				if !p.Borrowed {
+					add(0, p.Size)
+				}
 			}
 			return err
 		})

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -315,3 +316,46 @@ func (NoKMS) KeyOf(context.Context, string) (string, error) { return "", nil }
 
 // TryRead always succeeds.
 func (NoKMS) TryRead(context.Context, ...string) error { return nil }
+
+// Borrow makes a range of a key's bytes a part of an upload. Its ETag is their MD5.
+func (g Gateway) Borrow(ctx context.Context, b object.BucketRef, key, id, from string, part object.Part) (object.Part, error) {
+	source, err := g.Get(ctx, b, from)
+	if err != nil {
+		return part, err
+	}
+	defer source.Close()
+	data, err := ReadRange(ctx, source.Again(), part.Offset, part.Size)
+	if err != nil {
+		return part, err
+	}
+	part.Digest, _ = Body(data).Finish()
+	return g.BorrowPart(ctx, b, key, id, part, source)
+}
+
+// ReadRange returns some of a version's bytes, and closes the reading.
+func ReadRange(ctx context.Context, r *store.Reading, offset, length int64) ([]byte, error) {
+	stream, err := r.Open(ctx, offset, length, store.Intent{})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	return io.ReadAll(stream)
+}
+
+// CompleteWith completes an upload with one part, whose ETag the version gets. It repays a loan that remains.
+func (g Gateway) CompleteWith(ctx context.Context, b object.BucketRef, key, id string, part object.Part) (object.Version, error) {
+	for {
+		v, err := g.Complete(ctx, b, key, id, []object.ChosenPart{{Number: part.Number, ETag: part.ETag}}, object.Condition{},
+			func(object.Upload, []object.Part) (object.Digest, error) { return part.Digest, nil })
+		if !errors.Is(err, object.ErrLoanRemains) {
+			return v, err
+		}
+		err = g.Repay(ctx, b, key, id, func(_ object.Upload, p object.Part, loan *store.Reading) (store.Body, func(), error) {
+			data, err := ReadRange(ctx, loan, p.Offset, p.Size)
+			return Body(data), func() {}, err
+		})
+		if err != nil {
+			return v, err
+		}
+	}
+}

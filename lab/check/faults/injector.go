@@ -32,7 +32,7 @@ type Load interface {
 	OutrunExpiry(ctx context.Context) (stop func())
 	WriteOnce(ctx context.Context, inParts bool)
 	ReplaceInMidStream(ctx context.Context, loseMemory func())
-	Rename(ctx context.Context)
+	Rename(ctx context.Context) (finish func())
 	Hush(ctx context.Context)
 	ThinkAgain(ctx context.Context)
 	BetweenWrites(do func())

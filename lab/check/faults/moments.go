@@ -11,7 +11,7 @@ import (
 func momentEpisodes() []episode {
 	return []episode{
 		{name: "renames", harmless: true, play: func(s *scene) {
-			s.Load.Rename(s.ctx)
+			defer s.Load.Rename(s.ctx)()
 			s.suffer(onAll(labapi.RoleInstance, labapi.Kill), 8*time.Second) // for the collector
 		}},
 		{name: "chased-writes", harmless: true, play: func(s *scene) {

@@ -62,6 +62,7 @@ const (
 	Complete Kind = "complete"
 	Abort    Kind = "abort"
 
+	Rename      Kind = "rename" // its Version is the one that its client has written to the Source
 	DeleteMany  Kind = "delete-many"
 	CopyPart    Kind = "copy-part"
 	ListUploads Kind = "list-uploads" // its Key is an Upload, and its Version exists if that was listed

@@ -92,6 +92,11 @@ func project(op *history.Op, emit func(key string, s step, doubtful bool)) {
 		if op.Outcome.Succeeded() {
 			projectWrite(op, op.Source, step{test: condition(op)}, emit)
 		}
+	case history.Rename:
+		if op.Outcome == history.Done || op.Outcome == history.Failed {
+			emit(op.Key, step{writes: true, next: op.Version}, op.Outcome == history.Failed)
+		}
+		projectWrite(op, op.Source, step{test: condition(op), writes: true}, emit)
 	case history.DeleteMany:
 		for _, each := range op.Each {
 			if op.Outcome != history.Done {

@@ -17,7 +17,6 @@ const (
 	tinySize = 100
 
 	outrunners = 16
-	renamers   = 8
 )
 
 // Chase adds a writer for each gateway, whose key is read there without a break until just after each answer. So
@@ -77,21 +76,6 @@ func (t *Traffic) WriteOnce(ctx context.Context, inParts bool) {
 	} else {
 		c.put(ctx, op, justStriped)
 	}
-}
-
-// Rename copies some new objects and deletes their sources. Nobody replaces the copies, so the audit needs their bytes.
-func (t *Traffic) Rename(ctx context.Context) {
-	var writers sync.WaitGroup
-	for i := range renamers {
-		c := t.newClient(i)
-		writers.Go(func() {
-			source := history.Op{Key: fmt.Sprint("renamed/", c.id)}
-			put := c.put(ctx, source, justStriped)
-			c.copy(ctx, source.Key, source.Key+"-copy", put.Version.Content)
-			c.delete(ctx, source)
-		})
-	}
-	writers.Wait()
 }
 
 // OutrunExpiry sets the rule of the chores, and adds writers that replace each object that it selects by one that it

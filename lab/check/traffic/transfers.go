@@ -93,12 +93,7 @@ func (c *client) uploadAndHandOver(ctx context.Context) history.Op {
 	if last.Outcome != history.Done {
 		return last
 	}
-	u := handover{complete: history.Op{Kind: history.Complete, Key: key, Version: version, Upload: last.Upload}}
-	for offset := int64(0); offset < version.Content.Size(); offset += partSize {
-		body := section(version.Content, offset, partSize)
-		etag := fmt.Sprintf(`"%x"`, digest(body))
-		u.parts = append(u.parts, types.Part{PartNumber: new(int32(len(u.parts) + 1)), ETag: &etag, Size: new(body.Size())})
-	}
+	u := handover{complete: history.Op{Kind: history.Complete, Key: key, Version: version, Upload: last.Upload}, parts: partsOf(version.Content)}
 	// A repeated part has the same bytes, so the lists that the upload can have are all known.
 	for i := range u.parts {
 		last = c.sendWatchedPart(ctx, u, i)
@@ -117,6 +112,15 @@ func (c *client) uploadAndHandOver(ctx context.Context) history.Op {
 		c.handovers.add(u)
 	}
 	return last
+}
+
+func partsOf(content history.Content) (parts []types.Part) {
+	for offset := int64(0); offset < content.Size(); offset += partSize {
+		body := section(content, offset, partSize)
+		etag := fmt.Sprintf(`"%x"`, digest(body))
+		parts = append(parts, types.Part{PartNumber: new(int32(len(parts) + 1)), ETag: &etag, Size: new(body.Size())})
+	}
+	return parts
 }
 
 func (c *client) sendWatchedPart(ctx context.Context, u handover, index int) history.Op {

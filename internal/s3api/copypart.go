@@ -1,0 +1,128 @@
+package s3api
+
+// This file copies a range into a part of an upload in one of the store's own buckets. See object/loan.go.
+
+import (
+	"errors"
+	"io"
+
+	"mayfly/internal/object"
+	"mayfly/internal/s3api/payload"
+	"mayfly/internal/s3api/syntax"
+	"mayfly/internal/store"
+)
+
+// hashedAtOnce is the size of the reads of a range that is only hashed.
+const hashedAtOnce = 256 << 10
+
+func (c *ownHandler) copyPart(u object.Upload, number int) error {
+	if v, made := c.change.MadeEarlier(c.key); made { // and its source may be gone by now
+		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.clock.Now()})
+	}
+	reading, wanted, err := c.readSourceRange()
+	if err != nil {
+		return err
+	}
+	defer reading.Close()
+	part := object.Part{Number: number, Offset: wanted.offset, Size: wanted.length}
+	if part.Copied, err = c.copiedRange(reading, wanted); err != nil {
+		return err
+	}
+	if c.isOwnKey(reading) {
+		part.SourceStamp = u.RequiredStamp(reading.Version.Stamp)
+	}
+	made, err := part, error(object.ErrCannotBorrow)
+	if c.mayBorrow(u, part, reading.Version) {
+		made, err = c.borrowPart(u, part, reading)
+	}
+	if errors.Is(err, object.ErrCannotBorrow) {
+		made, err = c.storeCopiedPart(u, part, reading)
+	}
+	if err != nil {
+		return err
+	}
+	return c.replyCopiedPart(u, made)
+}
+
+// mayBorrow reports whether a part may be one of those that add up to its source. As in copyObject, only a write shows
+// how bytes are encrypted.
+func (c *ownHandler) mayBorrow(u object.Upload, part object.Part, source object.Version) bool {
+	inItsPlace := (part.Number == 1) == (part.Offset == 0)
+	plain := u.Encryption().Algorithm == "" && source.Encryption().Algorithm == ""
+	return c.copiesFrom.isInStore() && len(source.Blobs) > 0 && inItsPlace && plain
+}
+
+func (c *ownHandler) borrowPart(u object.Upload, part object.Part, source *store.Reading) (_ object.Part, err error) {
+	algorithm := u.Checksum.Algorithm
+	if etag, checksum, known := source.Version.SumsOf(part.Offset, part.Size, algorithm); known {
+		part.Digest = digestOf(payload.Digest{ETag: etag, Checksum: checksum}, payload.Algorithm(algorithm))
+		err = c.copiesFrom.checkKMS(source.Version, spanOf(part))
+	} else {
+		part.Digest, err = c.hashRange(u, part, source.Again())
+	}
+	if err != nil {
+		return part, err
+	}
+	return c.change.BorrowPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, part, source)
+}
+
+func (c *ownHandler) hashRange(u object.Upload, part object.Part, source *store.Reading) (object.Digest, error) {
+	stream, err := c.openSource(source, spanOf(part))
+	if err != nil {
+		return object.Digest{}, err
+	}
+	defer stream.Close()
+	body, release := c.hashedBody(promiseOf(u, part), u.Attributes, stream)
+	defer release()
+	defer c.keepAlive(c.start)()
+	nowhere := struct{ io.Writer }{io.Discard} // whose own ReadFrom makes small reads
+	if _, err := io.CopyBuffer(nowhere, body.Reader, make([]byte, hashedAtOnce)); err != nil {
+		return object.Digest{}, err
+	}
+	return body.Finish()
+}
+
+func (c *ownHandler) storeCopiedPart(u object.Upload, part object.Part, source *store.Reading) (object.Part, error) {
+	stream, err := c.openSource(source, spanOf(part))
+	if err != nil {
+		return part, err
+	}
+	defer stream.Close()
+	body, release := c.upload(promiseOf(u, part), u.Attributes, stream)
+	defer release()
+	body.SourceStamp = part.SourceStamp
+	body.Copied = part.Copied
+	defer c.keepAlive(c.start)()
+	return c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, part.Number, body)
+}
+
+func spanOf(part object.Part) span { return span{offset: part.Offset, length: part.Size} }
+
+func promiseOf(u object.Upload, part object.Part) payload.Promise {
+	return payload.Promise{Size: part.Size, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}
+}
+
+func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
+	c.setEncryption(u.Attributes)
+	return c.replyXML("CopyPartResult", copyResult{LastModified: syntax.XMLTime(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
+}
+
+// storeBorrowedParts is for a Complete whose parts are not the whole of their source.
+func (c *ownHandler) storeBorrowedParts(id string) error {
+	defer c.keepAlive(c.start)()
+	return c.store.Repay(c.ctx, c.bucket.BucketRef, c.key, id, func(u object.Upload, part object.Part, loan *store.Reading) (store.Body, func(), error) {
+		if err := c.source().checkKMS(loan.Version, spanOf(part)); err != nil {
+			return store.Body{}, nil, err
+		}
+		stream, err := c.openToStore(loan, spanOf(part))
+		if err != nil {
+			return store.Body{}, nil, err
+		}
+		body, release := c.hashedBody(promiseOf(u, part), u.Attributes, stream)
+		body.Spread = false // all of them are stored from this gateway
+		return body, func() {
+			release()
+			stream.Close()
+		}, nil
+	})
+}
