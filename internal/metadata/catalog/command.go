@@ -68,6 +68,9 @@ var opKinds = [...]Op{
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
 func Grows(op Op) bool { return op.scope().grows }
 
+// BucketOf returns the bucket whose objects or uploads op changes, or "".
+func BucketOf(op Op) string { return op.scope().bucket }
+
 // BroughtBytes counts the bytes that op's own request stores. Those that a copy or a Complete only names do not count.
 func BroughtBytes(op Op) (size int64) {
 	for _, blob := range op.scope().brings {

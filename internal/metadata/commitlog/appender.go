@@ -269,6 +269,7 @@ func jitter(limit time.Duration) time.Duration {
 // flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
 	launched time.Time
+	batched  int                    // its commands that are of batches; see shares.go
 	sealed   chan struct{}          // never closed if the judge fails
 	entry    catalog.Entry          // valid once sealed is closed
 	voids    *catalog.IntentVerdict // likewise; if it is set, the entry is not sent before cleared is closed
@@ -375,7 +376,7 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 		return nil
 	}
 	unasked := len(p.flights) == 0 && (a.intentsDueIn() <= 0 || a.owesEntry)
-	need := a.need()
+	need := a.need(p.batched())
 	if unasked {
 		need = max(need, patient)
 	}
@@ -385,7 +386,7 @@ func (a *appender) launchIfDue(ctx context.Context, p *pipeline) <-chan time.Tim
 	case wait > 0:
 		return time.After(wait)
 	}
-	if requests := a.take(history.MaxCommands, maxBatchBytes); unasked || len(requests) > 0 {
+	if requests := a.takeShares(p.batched()); unasked || len(requests) > 0 {
 		a.owesEntry = false
 		p.judging = a.launch(ctx, p, requests)
 	}
@@ -414,7 +415,7 @@ var errAbandoned = errors.New("the entry was not sent, because raft does not hav
 
 // launch has the judge make the next entry, and sends it.
 func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) *flight {
-	f := &flight{launched: time.Now(), requests: requests, sealed: make(chan struct{}), cleared: make(chan struct{}), finished: make(chan struct{})}
+	f := &flight{launched: time.Now(), batched: batchedIn(requests), requests: requests, sealed: make(chan struct{}), cleared: make(chan struct{}), finished: make(chan struct{})}
 	p.flights = append(p.flights, f)
 	a.pace.note(f.launched)
 	epoch := a.head.Epoch

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
@@ -13,6 +14,7 @@ import (
 const (
 	maxQueued      = 20_000
 	maxQueuedBytes = 64 << 20
+	maxQueuedBatch = 16_000    // of maxQueued, so that batches leave room for single writes
 	maxBatchBytes  = 256 << 10 // passed by one command at most
 )
 
@@ -21,13 +23,17 @@ type request struct {
 	catalog.Command
 	size   int
 	need   need
+	lane   lane
+	queued time.Time
 	caller context.Context
 	result chan catalog.Result
 	entry  *uint64 // may be set before the result is sent
 }
 
-func newRequest(caller context.Context, c catalog.Command, entry *uint64) request {
-	r := request{Command: c, size: c.Size(), need: urgent, caller: caller, result: make(chan catalog.Result, 1), entry: entry}
+func (r *request) isWanted() bool { return r.caller.Err() == nil }
+
+func newRequest(caller context.Context, c catalog.Command, in lane, entry *uint64) request {
+	r := request{Command: c, size: c.Size(), need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
 	if c.Stage && catalog.BroughtBytes(c.Op) >= patientBytes {
 		r.need = patient
 	}
@@ -42,6 +48,8 @@ type queue struct {
 	requests []request
 	size     int
 	losers   losers
+	// lastSingle is when a client last sent a write that was not of a batch. See shares.go.
+	lastSingle time.Time
 }
 
 // submit queues commands and waits for all their results. Of the outcome it fills in only Results and Entries.
@@ -49,7 +57,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	requests := make([]request, len(commands))
 	entries := make([]uint64, len(commands))
 	for i, c := range commands {
-		requests[i] = newRequest(ctx, c, &entries[i])
+		requests[i] = newRequest(ctx, c, laneOf(c, len(commands)), &entries[i])
 	}
 	if len(requests) > 0 {
 		added := q.add(requests)
@@ -69,17 +77,19 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 	return catalog.Outcome{Results: results, Entries: entries}, nil
 }
 
-// need returns how urgently the queue needs an entry. Requests that must wait for a loser do not count.
-func (q *queue) need() need {
+// need returns how urgently the queue needs an entry. Requests that must wait for a loser, or for earlier batches, do not count.
+func (q *queue) need(batchedBefore int) need {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	most := noNeed
+	room := q.roomForBatches(batchedBefore)
 	for i := 0; i < len(q.requests) && most < urgent; i++ {
-		if r := &q.requests[i]; !q.losers.holdBack(r.Command) {
+		if r := &q.requests[i]; (room > 0 || !r.lane.batch) && !q.losers.holdBack(r.Command) {
 			most = r.need
 		}
 	}
-	if most != noNeed && (len(q.requests) >= history.MaxCommands || q.size >= maxBatchBytes) {
+	full := len(q.requests) >= history.MaxCommands || q.size >= maxBatchBytes
+	if most != noNeed && full && (room == history.MaxCommands || len(q.requests)-batchedIn(q.requests) >= history.MaxCommands) {
 		return overfull
 	}
 	return most
@@ -88,8 +98,12 @@ func (q *queue) need() need {
 func (q *queue) add(requests []request) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes {
+	first := &requests[0]
+	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes || first.lane.batch && len(q.requests) >= maxQueuedBatch {
 		return false
+	}
+	if !first.lane.batch && first.Fence != nil {
+		q.lastSingle = first.queued
 	}
 	q.requests = append(q.requests, requests...)
 	q.size += sizeOf(requests)
@@ -107,7 +121,7 @@ func signal(c chan<- struct{}) {
 func (q *queue) putBack(requests []request) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.requests = slices.DeleteFunc(slices.Concat(requests, q.requests), func(r request) bool { return r.caller.Err() != nil })
+	q.requests = slices.DeleteFunc(slices.Concat(requests, q.requests), func(r request) bool { return !r.isWanted() })
 	q.size = sizeOf(q.requests)
 }
 
@@ -115,26 +129,27 @@ func (q *queue) putBack(requests []request) {
 func (q *queue) take(count, size int) []request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	var taken, held []request
-	for len(q.requests) > 0 && len(taken) < count && size > 0 {
-		r := q.requests[0]
-		q.requests[0] = request{}
-		q.requests = q.requests[1:]
-		switch {
-		case r.caller.Err() != nil:
+	return q.takeAdmitted(count, size, func(lane) bool { return true })
+}
+
+// takeAdmitted is take for a caller that holds mu. It passes over the requests that admit refuses.
+func (q *queue) takeAdmitted(count, size int, admit func(lane) bool) (taken []request) {
+	left := 0
+	for i := range q.requests {
+		switch r := &q.requests[i]; {
+		case !r.isWanted():
 			q.size -= r.size
-		case q.losers.holdBack(r.Command):
-			held = append(held, r)
+		case len(taken) == count || size <= 0 || q.losers.holdBack(r.Command) || !admit(r.lane):
+			q.requests[left] = *r
+			left++
 		default:
 			q.losers.noteRetry(r.Command)
-			taken = append(taken, r)
+			taken = append(taken, *r)
 			q.size -= r.size
 			size -= r.size
 		}
 	}
-	if len(held) > 0 {
-		q.requests = append(held, q.requests...)
-	}
+	q.requests = slices.Delete(q.requests, left, len(q.requests))
 	return taken
 }
 
