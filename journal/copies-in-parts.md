@@ -1,0 +1,54 @@
+Stands
+
+# A copy in parts borrows its source, and a rename is one command
+
+## The problem
+
+The AWS CLI copies anything over 8 MB in parts, and so `aws s3 mv` and Nextflow's staging do. Each part was read and stored again, although
+a CopyObject has always shared its source's bytes. In a trial with real tools, renames were slower than on the bare bucket. The mount needed an atomic rename too.
+
+Everything that keeps bytes alive rests on one rule: **a version has all the blobs of exactly one content.** The count of copies, the releases, what a
+gateway has in use, leases, tickets, the sweep's minutes and a backup's pieces are all by content.
+
+## Options
+
+These were weighed on paper. Only the chosen ones were built.
+
+| what a version is | why not |
+| --- | --- |
+| a list of extents of any contents | It would also make an append free. But every reader, ticket and lease needs several contents, the counts must be by blob, and a part of 5 MiB could keep 5 GiB for good |
+| whole blobs of several contents | The same work, and it serves only copies in the source's own parts |
+| **as before; a copy shares only if its parts are the whole source** | chosen: no reader changes, and it works at any part size |
+
+| what keeps the source's bytes until the Complete | why not |
+| --- | --- |
+| nothing | a part that was acknowledged would be lost with its source |
+| a share for each part | the last one to go must release all the content's blobs, and 10,000 parts cannot each list 10,000 |
+| a hidden version | listings, export, salvage and the count of objects would each have to skip it |
+| a field of the upload's record | every part's command reads that, and changing it would cancel the upload's intents |
+| **the record of part 0, called the loan** | chosen: checkpoints, backups, salvage, aborts and the count of lost records already deal with parts. The sweep and `fsck` needed a line each |
+
+If the parts are not the whole source, the Complete's gateway stores the borrowed ones, ends the loan, and completes as before. Each step is a commit
+that no client can see, so a crash in between loses nothing, and a retry goes on. Ending the loan inside the Complete would make it release three
+contents, where the limits of an entry allow for two.
+
+**Quotas count the loan in full**, and its parts not at all. Counting the parts, as before, would let a user keep a terabyte with a part of one byte. A loan is given only
+if there is room for twice the source, so that storing its parts later is not refused.
+
+## What it costs
+
+- **A version keeps its parts' MD5s**, or no copy could be spared its hashing. The record of a 200 MB upload by the CLI grows from 207 bytes to 594.
+  A record of their own would have kept lookups small, but needs its own deletion, and would not serve a copy of a copy in other parts.
+- An upload that mixes copied parts with others, as the mount's append does, moves the same bytes as before, but at its Complete, and ten parts at a time from one gateway.
+  Ranges that were not parts of the source are then read twice.
+- A Complete with a loan looks for the bytes first, and is then logged. An intent has room to drop only one content.
+
+## Renames
+
+A rename is a copy and a delete in one command. It is not staged, because a deletion writes a slot that other keys share, which no resolution may do.
+So it takes a look and then one entry. Against a staged copy that is a look more for a new key, and an entry less for an overwrite.
+
+The AWS SDKs send a client token with every rename. Receipts last only 2,048 entries, which is 40 s of a busy log, so tokens have a table of fixed size, like the attempts.
+AWS's own tools send the source as a bare key, and others as `/BUCKET/KEY`. `BUCKET/KEY` is read as a key: guessing could move the wrong object.
+
+A test of presigned URLs found that version 2 signatures did not cover `?renameObject`, before that was released.
