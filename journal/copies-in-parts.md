@@ -32,6 +32,9 @@ If the parts are not the whole source, the Complete's gateway stores the borrowe
 that no client can see, so a crash in between loses nothing, and a retry goes on. Ending the loan inside the Complete would make it release three
 contents, where the limits of an entry allow for two.
 
+**A range is hashed from memory.** Bytes that are stored again still come from the bucket alone, as they have since before cells had tags. A hash rests on the tags, as a GET does.
+The first version reused that path, and so would have read every byte from the bucket.
+
 **Quotas count the loan in full**, and its parts not at all. Counting the parts, as before, would let a user keep a terabyte with a part of one byte. A loan is given only
 if there is room for twice the source, so that storing its parts later is not refused.
 

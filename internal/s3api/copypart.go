@@ -53,10 +53,12 @@ func (c *ownHandler) mayBorrow(u object.Upload, part object.Part, source object.
 }
 
 func (c *ownHandler) borrowPart(u object.Upload, part object.Part, source *store.Reading) (_ object.Part, err error) {
+	if err := c.copiesFrom.checkKMS(source.Version, spanOf(part)); err != nil {
+		return part, err
+	}
 	algorithm := u.Checksum.Algorithm
 	if etag, checksum, known := source.Version.SumsOf(part.Offset, part.Size, algorithm); known {
 		part.Digest = digestOf(payload.Digest{ETag: etag, Checksum: checksum}, payload.Algorithm(algorithm))
-		err = c.copiesFrom.checkKMS(source.Version, spanOf(part))
 	} else {
 		part.Digest, err = c.hashRange(u, part, source.Again())
 	}
@@ -66,8 +68,9 @@ func (c *ownHandler) borrowPart(u object.Upload, part object.Part, source *store
 	return c.change.BorrowPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, part, source)
 }
 
+// hashRange reads as a GET does, from memory if it can. Each cell's tag is checked, and none of these bytes is stored.
 func (c *ownHandler) hashRange(u object.Upload, part object.Part, source *store.Reading) (object.Digest, error) {
-	stream, err := c.openSource(source, spanOf(part))
+	stream, err := c.openForWrite(source, spanOf(part), store.Intent{Unsent: true})
 	if err != nil {
 		return object.Digest{}, err
 	}
@@ -114,7 +117,7 @@ func (c *ownHandler) storeBorrowedParts(id string) error {
 		if err := c.source().checkKMS(loan.Version, spanOf(part)); err != nil {
 			return store.Body{}, nil, err
 		}
-		stream, err := c.openToStore(loan, spanOf(part))
+		stream, err := c.openForWrite(loan, spanOf(part), store.Intent{Stored: true})
 		if err != nil {
 			return store.Body{}, nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 // uploadSource gives bkt/k two parts, and returns them.
@@ -51,11 +52,22 @@ func TestACopyInTheSamePartsNeitherReadsNorStoresBytes(t *testing.T) {
 	s.expectWrites(2)
 }
 
+// memoryOnly fails a read that insists on the bucket.
+type memoryOnly struct{ store.Tier }
+
+func (m memoryOnly) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
+	if intent.Stored {
+		return nil, object.ErrUnavailable
+	}
+	return m.Tier.Open(ctx, blobs, offset, length, intent)
+}
+
 func TestACopyInOtherPartsOrWithAnotherChecksumIsHashedAndStoresNothing(t *testing.T) {
 	t.Parallel()
 	s, c := withBucket(t)
 	first, last := c.uploadSource("X-Amz-Checksum-Algorithm: CRC32C")
 	all := first + last
+	s.tier.Tier = memoryOnly{s.tier.Tier}
 	for _, cut := range []int{len(first) + 7, len(first) + 7, len(first)} { // each is a copy of the one before, onto itself
 		algorithm := payload.Algorithm([]string{"CRC32", "SHA1"}[cut%2])
 		copying := partCopy{c, "/bkt/k", c.begin("X-Amz-Checksum-Algorithm: "+string(algorithm), fmt.Sprint("X-Amz-Meta-Cut: ", cut))}

@@ -137,19 +137,19 @@ func (c *call) replaces(header string, invalid s3err.InvalidArgErrorCode) (bool,
 	return directive == "REPLACE", nil
 }
 
-// openSource opens bytes of the copy's source.
+// openSource opens bytes of the copy's source that will be stored again.
 func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, error) {
 	if err := c.copiesFrom.checkKMS(reading.Version, wanted); err != nil {
 		return nil, err
 	}
-	return c.openToStore(reading, wanted)
+	return c.openForWrite(reading, wanted, store.Intent{Stored: true})
 }
 
-// openToStore opens bytes for a write. A read outwaits a silent bucket, but a write must be refused within 10 s.
-func (c *call) openToStore(reading *store.Reading, wanted span) (store.Stream, error) {
+// openForWrite gives up sooner than a read. That outwaits a silent bucket, but a write must be refused within 10 s.
+func (c *call) openForWrite(reading *store.Reading, wanted span, intent store.Intent) (store.Stream, error) {
 	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
 	defer time.AfterFunc(c.stallLimit/4, giveUp).Stop()
-	return reading.Open(ctx, wanted.offset, wanted.length, store.Intent{Stored: true})
+	return reading.Open(ctx, wanted.offset, wanted.length, intent)
 }
 
 // readSourceRange resolves the source, and finds the bytes of it that are to be copied.
