@@ -51,6 +51,8 @@ A run has 8 MiB at most. On a link it is two pieces, or 5 MiB.
 
 **The goal of 250 GETs a GB is missed for most own objects.** A stripe of 10 MiB is three objects in the bucket, so 286 is the least. Parts of 8 MiB allow 238, and a stripe in one large segment takes 191.
 Fewer segments would slow writes. A range that covers only part of a stripe still takes a request for each column.
+So `mayfly bench cold-ranges`, which reads files of 10 to 64 MB in ranges, took 2,640 and 2,550 GETs a GB before, and takes 2,680 now. A refill at a quarter of the stripe, in place of half, gave 2,590 and 2,570.
+To mend that, a cold download in ranges would have to fetch whole stripes, and keep them for its other ranges.
 
 ## A full fleet waits for a second read
 

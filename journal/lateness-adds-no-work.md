@@ -28,6 +28,11 @@ One gateway, its instances, agents and clients shared four cores, and read objec
 
 **Cost.** A full gateway notices a stalled holder later. A dead agent costs a few more readers their 70 ms before it is left alone for 30 s.
 
+## What they do not mend
+
+`TestNoRequestStallsOrFailsOnFullCores` still fails as [its known issues](bugs/full-cores-fail-requests.md) say. In one run, at a load average of about 140, it found no wrong answer and no failed read.
+But 207 and 212 writes failed beside 600 clients, and requests stalled for over 3 s in all three cases. Neither change touches writes, or the members' elections.
+
 ## Not built: one budget for hedges, repeats and exclusions
 
 The two changes already keep the extra bytes under a tenth. A shared budget would also let a storm among instances use up the hedges that the bucket's reads need, just when those are many.
