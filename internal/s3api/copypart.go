@@ -5,6 +5,7 @@ package s3api
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"mayfly/internal/object"
 	"mayfly/internal/s3api/payload"
@@ -112,6 +113,8 @@ func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
 
 // storeBorrowedParts is for a Complete whose parts are not the whole of their source.
 func (c *ownHandler) storeBorrowedParts(id string) error {
+	var stored atomic.Int64
+	defer func() { c.served.BytesStored += stored.Load() }()
 	defer c.keepAlive(c.start)()
 	return c.store.Repay(c.ctx, c.bucket.BucketRef, c.key, id, func(u object.Upload, part object.Part, loan *store.Reading) (store.Body, func(), error) {
 		if err := c.source().checkKMS(loan.Version, spanOf(part)); err != nil {
@@ -122,6 +125,7 @@ func (c *ownHandler) storeBorrowedParts(id string) error {
 			return store.Body{}, nil, err
 		}
 		body, release := c.hashedBody(promiseOf(u, part), u.Attributes, stream)
+		stored.Add(part.Size)
 		body.Spread = false // all of them are stored from this gateway
 		return body, func() {
 			release()

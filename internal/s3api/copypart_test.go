@@ -127,7 +127,8 @@ func TestACopyInPartsThatAsksForEncryptionStoresItsBytes(t *testing.T) {
 
 func TestALoanCountsOnceAndInFull(t *testing.T) {
 	t.Parallel()
-	s, c := withBucket(t)
+	logged, lineOf := audited()
+	s, c := withBucket(t, logged)
 	const size = 30_000
 	body := strings.Repeat("a", size)
 	expectUsed := func(want int64) {
@@ -147,7 +148,9 @@ func TestALoanCountsOnceAndInFull(t *testing.T) {
 	s.expectWrites(2)
 	whole.complete(body).is("200")
 	c.do("DELETE /bkt/source", "").is("204")
-	piece.complete(body[:10]).is("200")
+	if line := lineOf(piece.complete(body[:10]).is("200")); line.BytesStored != 10 {
+		t.Errorf("the Complete is billed for %d bytes", line.BytesStored)
+	}
 	expectUsed(size + 10)
 }
 
