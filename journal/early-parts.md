@@ -31,9 +31,56 @@ An outage is noticed in two ways. A gateway that has lost the bucket leaves the 
 
 Early parts may hold five eighths of the memory that uploads can borrow. With all of it, a client's next parts would find no room for their copies, and a gateway's death would fail writes that it does not fail without the switch.
 
+## What it gains
+
+These are medians over the bare bucket's, for three seeds, on 32 cores that did nothing else, with 3 to 5 % withheld. The build is 96050245, whose new keys take one trip, but whose Create still takes its own. No operation failed.
+
+    bin/mayfly bench writes --ways agents,early --rows cli,htslib,handoff.x1,whole --duration 2s --scratch /dev/shm --seed N
+
+| | through agents | with early parts | their p99 | floor | goal |
+| --- | --- | --- | --- | --- | --- |
+| the CLI, 32 MB | 1.24, 1.24, 1.28 | 1.23, 1.18, 1.29 | 1.12, 1.15, 1.15 | 0.58 | 0.8 |
+| 430 MB; the p99 is 1.2 GB | 1.10, 1.15, 1.13 | 0.68, 0.71, 0.83 | 0.54, 0.53, 0.59 | 0.26 | 0.5 |
+| htslib | 1.16, 1.08, 1.23 | 0.52, 0.60, 0.64 | 0.32, 0.38, 0.35 | 0.27 | 0.35 |
+| a hand-off to one stream | 0.50, 0.45, 0.52 | 0.46, 0.47, 0.49 | 0.24, 0.22, 0.32 | 0.23 | 0.45 |
+| whole pipelines by s5cmd | 0.42, 0.27, 0.42 | 0.33, 0.28, 0.41 | 0.30, 0.33, 0.40 | 0.15 | 0.3 |
+| by the Common Runtime | 0.69, 0.72, 0.68 | 0.66, 0.75, 0.69 | 0.89, 0.91, 0.88 | 0.30 | 0.55 |
+| by all ranges at once | 0.88, 0.79, 0.91 | 0.84, 0.81, 0.78 | 1.08, 1.06, 1.11 | 0.39 | 0.7 |
+| the peak's uploads, $ an hour | 31.9, 31.8, 31.8 | 22.0, 22.0, 22.2 | | | 15 |
+
+**No median meets its goal in all three seeds.** The switch helps only a client that sends its parts in several rounds. One that sends them all at once still waits for three things in a row: its Create, its last part and its Complete.
+Those take about 290 ms, which is also four fifths of htslib's median. By arithmetic, a Create without a trip would take 0.11 off htslib's ratio, and 0.27 off that of 32 MB.
+A Complete that is logged as an intent beside its last parts, as a PUT is beside its segments, would take as much off again. That is a change to the log, and was not tried.
+
+A table of 2 GiB in place of 512 MiB gave large uploads 0.63, 0.73 and 0.59. That is within the noise of the rows below, so the default stays.
+
+## Which parts get one large segment
+
+A part in [one segment](segments-of-a-part.md) costs half the fees, and is durable about 40 ms later. Only the Complete waits for that. The first and last rows are from separate runs of the same hour, with under 2 % withheld.
+
+| one segment for | 32 MB | 430 MB | $ an hour |
+| --- | --- | --- | --- |
+| no part | 1.10, 1.15, 1.13 | 0.60, 0.63, 0.62 | 31.8 |
+| **the parts after an upload's first 64 MB** | as above, since it has none | 0.68, 0.71, 0.83 | 22.0 |
+| every early part | 1.36, 1.36, 1.32 | 0.66, 0.69, 0.68 | 17.6 |
+
+The last row makes a small upload a fifth slower with the switch than without it, which nobody would expect. The goal of $15 needs segments that several parts share, which was not built:
+consecutive parts would have to meet on one gateway, and the collector would have to count a segment's users.
+
+## The agent's processor time
+
+For uploads, four fifths of it are in the kernel: two fifths read from the client, and as much writes to the gateway. [A trial](trials/cheaper-uploads-in-the-agent.patch) had three changes, which add up from left to right.
+These are core-seconds a GB without TLS, in two runs each on a busy host that withheld 21 to 31 %, except in the very last, when it withheld none.
+
+| as it is | wake once for each frame | and huge pages | and lend the kept frames by `vmsplice` |
+| --- | --- | --- | --- |
+| 1.16, 1.17 | 1.15, 1.18 | 1.24, 1.09 | 1.13, 0.88 |
+
+The guess was that small reads cost the time, but reads are already nearly whole frames. Lending may gain, though these runs cannot show it. It cannot work under TLS, which deployments use, and a frame must not be used again while a failed try's socket holds it. **Nothing was kept, and the goal of a third less is not met.**
+
 ## The checker
 
-`mayfly check --early-parts` excuses two things: an early answer in the first 5 s of an outage, and a missing part whose own agent was killed.
+`mayfly check --early-parts` excuses an early answer in the first 5 s of an outage, and a missing part or a refused listing whose own agent was killed. It does not look for an early answer in the access log, which has how the try ended.
 Its first run failed in the finale, with 14 violations. Those clients send parts through agents, have the whole cluster destroyed, and finish the uploads by another way, which is exactly what the switch gives up. With the switch they now use the gateways.
 
-Of its two planted bugs, the one that loses a part with its gateway was missed at first, by a run with a single pause of a gateway. That run has only about ten early parts a second, each for a fifth of a second. `crash-loop`, with twelve deaths, catches it.
+Of its two planted bugs, the one that loses a part with its gateway was missed at first, by a run with a single pause of a gateway. That run has only about ten early parts a second, each for a fifth of a second, over three gateways. `crash-loop`, with twelve deaths, catches it.

@@ -2327,3 +2327,5 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestAnAverageObjectHasASmallRecord` | Its limit rises from 207 bytes to 210 and 16 for each part, which is just the parts' MD5s, their length and a flag | awaiting an independent check |
 | `storetest.CheckAccounts` | It counts a loan in place of its borrowed parts. Any other upload is counted as before | awaiting an independent check |
 | the checker's episode `renames` | It keeps its copies and deletes, and adds renames and copies in parts. The pinned bytes have the new fields | awaiting an independent check |
+| the checker, with `--early-parts` alone | A part whose answer says that it is not durable is exempt from `RuleNoBucket` for an outage's first 5 s, and from the access log's rule. `InvalidPart` is excused if the upload's own agent was killed. Clients that pass uploads to each other use gateways: the first run failed because they took an early 200 for an acknowledgement. Without the flag, nothing changes | awaiting an independent check |
+| `lab/bench`'s tests of rows and stages | They follow the rows' new names and a task's list of outputs. One file grows to 8 MiB, since the modelled CLI now sends a smaller one as a single PUT. The demands are the same | awaiting an independent check |
