@@ -83,33 +83,43 @@ func (r *Reader) Close() { r.cancel() }
 
 // Read fills p from an offset on. All of that must lie within the file. After an error, it may be called again.
 func (r *Reader) Read(p []byte, offset int64) error {
-	err := r.readIn(r.join(offset, false), p, offset)
-	if err == errPassed {
-		err = r.readIn(r.join(offset, true), p, offset)
+	if near := r.join(offset); near != nil {
+		near.mu.Lock()
+		if err := r.readAndUnlock(near, p, offset); err != errPassed {
+			return err
+		}
 	}
-	return err
+	return r.readAndUnlock(r.begin(offset), p, offset)
 }
 
-// join returns the run that is nearest to an offset, or else a new one. If fresh, it is a new one.
-func (r *Reader) join(offset int64, fresh bool) *run {
+// join returns the run that is nearest to an offset, or nil.
+func (r *Reader) join(offset int64) (found *run) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var found *run
 	for _, other := range r.runs {
-		if !fresh && other.low <= offset && offset <= other.high && (found == nil || other.low > found.low) {
+		if other.low <= offset && offset <= other.high && (found == nil || other.low > found.low) {
 			found = other
 		}
 	}
-	if found == nil {
-		found = &run{low: offset, high: offset + firstRange, start: offset, at: offset, asked: offset}
-		found.ctx, found.cancel = context.WithCancel(r.ctx)
-	}
-	found.readers++
-	r.runs = append(slices.DeleteFunc(r.runs, func(other *run) bool { return other == found }), found)
-	if idle := slices.IndexFunc(r.runs, func(other *run) bool { return other.readers == 0 }); len(r.runs) > mostRuns && idle >= 0 {
-		r.end(r.runs[idle])
+	if found != nil {
+		found.readers++
+		r.runs = append(slices.DeleteFunc(r.runs, func(other *run) bool { return other == found }), found)
 	}
 	return found
+}
+
+// begin returns a new run. It is locked, so that no other read takes it past its start before the caller has read there.
+func (r *Reader) begin(offset int64) *run {
+	fresh := &run{low: offset, high: offset + firstRange, readers: 1, start: offset, at: offset, asked: offset}
+	fresh.ctx, fresh.cancel = context.WithCancel(r.ctx)
+	fresh.mu.Lock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if idle := slices.IndexFunc(r.runs, func(other *run) bool { return other.readers == 0 }); len(r.runs) >= mostRuns && idle >= 0 {
+		r.end(r.runs[idle])
+	}
+	r.runs = append(r.runs, fresh)
+	return fresh
 }
 
 func (r *Reader) end(ended *run) {
@@ -117,8 +127,7 @@ func (r *Reader) end(ended *run) {
 	r.runs = slices.DeleteFunc(r.runs, func(other *run) bool { return other == ended })
 }
 
-func (r *Reader) readIn(run *run, p []byte, offset int64) error {
-	run.mu.Lock()
+func (r *Reader) readAndUnlock(run *run, p []byte, offset int64) error {
 	defer run.mu.Unlock()
 	err := r.read(run, p, offset)
 
