@@ -30,6 +30,7 @@ import (
 // earlyRig is a writer whose segments may leave early, for a server in memory.
 type earlyRig struct {
 	*writing.Writer
+	shared             *limits.Shared
 	allowed            atomic.Bool
 	requests, received atomic.Int64
 	stored             sync.Map // bodies by key
@@ -49,7 +50,8 @@ func newEarlyRig(t *testing.T) *earlyRig {
 		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 		Dial:        func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
 	}), func(context.Context, int, backing.Bucket) error { return nil }))
-	shared := &limits.Shared{Buffers: &buffer.Pool{Limit: 1 << 30}, Spool: &spool.Disk{}}
+	shared := &limits.Shared{Buffers: &buffer.Pool{Limit: 1 << 30}, Spool: &spool.Disk{}, MemoryLimit: 1 << 30}
+	r.shared = shared
 	r.Writer = writing.New(shared, writing.Config{
 		Bucket: bucket, Early: writing.Early{Bucket: bucket, Allowed: r.allowed.Load}, Directory: &directory{}, Gate: admission.NewGate(1 << 30),
 		Shapes: writing.Shapes{Full: stripe.Shape{Data: 5, Rows: 128}}, Key: stripe.NewKey(clusterSecret),
@@ -134,4 +136,25 @@ func TestABodyThatBreaksOffLeavesNoSegmentThoughSomeOfItHasLeft(t *testing.T) {
 			t.Errorf("%s was stored", key)
 		}
 	})
+}
+
+// measuringBody notes the largest buffer that it is given.
+type measuringBody struct{ largest int }
+
+func (b *measuringBody) Read(p []byte) (int, error) {
+	b.largest = max(b.largest, len(p))
+	return len(p), nil
+}
+
+func TestASenderInACrowdCanHoldOnlyASmallBuffer(t *testing.T) {
+	for others, want := range map[int64]int{0: 256 << 10, 1000: 64 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			r, body := newEarlyRig(t), &measuringBody{}
+			r.shared.Writes.Add(others)
+			err := r.Writer.Write(t.Context(), r.NewBlob(stripe.NewContentID(), 1<<20), writing.Options{}, body)
+			if err != nil || body.largest != want {
+				t.Errorf("beside %d writes it was given a buffer of %d bytes (%v)", others, body.largest, err)
+			}
+		})
+	}
 }

@@ -75,9 +75,14 @@ func (s *Shared) CoresFor(st stripe.Stripe) *turns.Line {
 	return s.Cores
 }
 
+// Crowded reports whether so many transfers are under way that each must make do with small buffers.
+func (s *Shared) Crowded() bool {
+	return (s.Streams.Load()+s.Writes.Load())*memoryPerBlock > s.MemoryLimit
+}
+
 // BlockSize is the size of the block through which a slow client's bytes pass.
 func (s *Shared) BlockSize() int {
-	if (s.Streams.Load()+s.Writes.Load())*memoryPerBlock > s.MemoryLimit {
+	if s.Crowded() {
 		return SmallBlock
 	}
 	return spool.BlockSize

@@ -24,9 +24,9 @@ import (
 // the largest usual stripe. See journal/slow-clients.md.
 const maxSpooled = 40 << 20
 
-// stepSize is the most that is read from a client and dealt at once. It fits in a core's own cache, and
-// a sender that stalls keeps that much memory even after its eviction. See journal/write-path-cores.md.
-const stepSize = 256 << 10
+// A step is the bytes that are read from a client and dealt at once. The largest fits in a core's own cache. A sender
+// that stalls keeps a step's memory even after its eviction, so a crowd takes the smallest. See journal/write-path-cores.md.
+const smallestStep, largestStep = 64 << 10, 256 << 10
 
 // intake is one stripe on its way in from a client.
 //
@@ -159,7 +159,7 @@ func (in *intake) readFrom(ctx context.Context, body io.Reader) error {
 		if spooled != nil {
 			return spoolFrom(ctx, spooled, body, int64(left))
 		}
-		n, err := in.step(body, min(left, stepSize))
+		n, err := in.step(body, left)
 		if err != nil {
 			return err
 		}
@@ -175,11 +175,15 @@ func (in *intake) onDisk() (*spool.Buffer, error) {
 	return in.spooled, in.err
 }
 
-// step takes in up to so many bytes. It does not insist on them all, since their end would often need a read of its own.
-func (in *intake) step(body io.Reader, most int) (int, error) {
+// step takes in some of the bytes that are left. It does not insist on a full buffer, whose end would often need a read of its own.
+func (in *intake) step(body io.Reader, left int) (int, error) {
+	most := min(left, largestStep)
+	if in.writer.shared.Crowded() {
+		most = min(left, smallestStep)
+	}
 	scratch := in.writer.shared.Buffers.Get(most)
 	defer in.writer.shared.Buffers.Put(scratch)
-	n, err := readSome(body, scratch, min(most, stepSize/4))
+	n, err := readSome(body, scratch, min(most, smallestStep))
 	if err != nil {
 		return 0, err
 	}
