@@ -2329,3 +2329,11 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the checker's episode `renames` | It keeps its copies and deletes, and adds renames and copies in parts. The pinned bytes have the new fields | awaiting an independent check |
 | the checker, with `--early-parts` alone | A part whose answer says that it is not durable is exempt from `RuleNoBucket` for an outage's first 5 s, and from the access log's rule. `InvalidPart` is excused if the upload's own agent was killed. Clients that pass uploads to each other use gateways: the first run failed because they took an early 200 for an acknowledgement. Without the flag, nothing changes | awaiting an independent check |
 | `lab/bench`'s tests of rows and stages | They follow the rows' new names and a task's list of outputs. One file grows to 8 MiB, since the modelled CLI now sends a smaller one as a single PUT. The demands are the same | awaiting an independent check |
+
+
+## The write path's processor time
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestEveryLaneAgreesWithTheStandardLibrary`, `TestStreamsThatComeAndGoGetTheirOwnSums` | Each makes its assertions for SHA-256 as well as for MD5 | awaiting an independent check |
+| The planted bug "a segment that is sent without a checksum" | Its line has moved to `putSegment`, which announced segments pass too. It compiles, and was not run against the checker | awaiting an independent check |

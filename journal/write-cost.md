@@ -1,4 +1,4 @@
-Stands, as amended by [small-calls-first](small-calls-first.md)
+Stands, as amended by [small-calls-first](small-calls-first.md) and [write-path-cores](write-path-cores.md)
 
 # What a written byte costs a gateway, and how small calls get past it
 

@@ -2,5 +2,109 @@ Stands
 
 # What a written byte costs under TLS
 
-With TLS on every link and the AWS CLI's checksums, a gateway of b4d63ebe took 7.8 core-seconds for each GB that was written.
-It now takes 6.5. The goal of 2.3 is missed.
+**The result: a gateway fell from 7.8 to 6.6 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from 3.0 to 2.2,
+where the goal was half. The agent's 1.5 hardly moved. This continues [write-cost](write-cost.md), which measured plain links and no checksums.
+
+## The method
+
+    go run -C ../shared/load/cores . --bin $PWD/bin --paths c --set 0.8 --write 2.4 --tls --cli
+
+It sends 48 parts of 8 MiB at a time through an agent, with a signed SHA-256 and a CRC-64, and checks every ETag and every byte.
+The lab's bucket speaks plain HTTP. Two machines were used:
+
+- *The quiet one* is an AMD EPYC. The whole cluster had 8 of its cores, and the hypervisor withheld nothing. It could not be profiled.
+- *The busy one* is an Ice Lake with a load average of 50 to 160. The cluster had 4 cores, and 5 to 33 % were withheld. All profiles are from it, by `perf`.
+
+## The roofline
+
+One thread on the busy machine, in core-seconds a GB, over cells of 16 KiB. Each is the best of three.
+
+| pass | bytes in the core's cache | bytes in memory |
+| --- | --- | --- |
+| a copy from them; into them | 0.02; 0.02 | 0.19; 0.31 |
+| CRC-32C; CRC-64 | 0.05; 0.04 | 0.31; 0.19 |
+| GMAC; AES-GCM | 0.11; 0.19 | 0.27; 0.27 |
+| MD5 alone; in 16 lanes | 1.5 | 1.5; 0.15 |
+| SHA-256 alone; in 16 lanes | 0.81 | 0.81; 0.33 |
+| four columns of parity | | 0.14 |
+
+So a cheap pass costs five to fifteen times as much once its bytes have left the cache, and b4d63ebe let them leave it about ten times.
+
+A gateway that wasted nothing would decrypt (0.19), hash in full lanes (0.52), deal and tag (0.47), make parity (0.14) and encrypt 1.4 GB (0.38).
+That is 1.7. It would also receive 1 GB and send 2.4, for which the kernel took 1.6 on loopback. **So the floor on that machine is about 3.3, against
+9.5 to 9.8 for b4d63ebe.** At that ratio the quiet machine's floor is 2.7. The goal of 2.3 therefore needs pages that are lent to the kernel, and not copied.
+
+## What each change gains
+
+Each row adds one change to the row above. The builds ran in turn on the quiet machine, three times.
+
+| | the gateway | its reads and writes a MB | instances |
+| --- | --- | --- | --- |
+| before | 8.21, 7.82, 7.78 | 80 | 4.27, 2.92, 2.98 |
+| 1. many TLS records in one read | 7.60, 7.26, 7.81 | 64 | 2.33, 2.27, 2.42 |
+| 2. a stripe is dealt in steps of 256 KiB | 6.69, 6.92, 6.87 | 53 | 2.09, 2.23, 2.14 |
+| 3. the CRC is computed as the bytes are read | 7.07, 6.73, 6.85 | 53 | 2.26, 2.06, 2.18 |
+| 4. SHA-256 in lanes | 6.83, 6.97, 6.90 | 53 | 2.18, 2.20, 2.19 |
+| 5. segments are sent 256 KiB at a time | 6.46, 6.88, 6.70 | 26 | 2.08, 2.23, 2.21 |
+| 6. a segment's checksum by arithmetic, and [its early start](segments-of-a-part.md) | 6.47, 6.36, 7.24 | 26 | 2.09, 2.04, 2.41 |
+| *rejected:* an instance asks for a chunk's pages in one call | 6.57, 6.88, 6.60 | 26 | 2.21, 2.33, 2.27 |
+
+The last two rows have the same gateway, and their median is the 6.6. Runs differ by about 0.4, so **only changes 1 and 2 are proved there.**
+Throughput rose from 0.44 to 0.50 GB/s. On the busy machine the gateway fell from 9.5, 9.7, 9.8 and 11.2 to 7.3 in one run.
+Its two profiles, of the runs with 11.2 and 7.3, show what the smaller changes do:
+
+| core-seconds a GB | before | after |
+| --- | --- | --- |
+| SHA-256 | 1.49 | 0.79 |
+| CRC-64 | 0.26 | 0.10 |
+| CRC-32C | 0.35 | 0.04 |
+| copies in user space | 1.7 | 1.2 |
+| system calls | 2.3 | 1.6 |
+
+1. **Bulk reads** ([`bulktls/read.go`](../internal/cluster/network/bulktls/read.go)). `crypto/tls` returns one record from each read. Each read of an upload also paid for a
+   turn at the cores, a deadline, and several readings of the clock. A read buffer under `crypto/tls` [had lost](encryption-cost.md), and would cost memory for each
+   stalled client. So the encrypted bytes are received into the caller's own buffer, and decrypted towards its front. The cryptography is still the standard library's.
+   Every large read on a TLS link gains, but only writes were measured.
+2. **Steps.** A step used to be one row. Each row set up its own cipher and HMAC, and filling it exactly needed short reads. A stalled sender now keeps 256 KiB
+   where it kept a row of 80 or 160. So beyond one transfer for each 2 MB of the memory limit, a step is 64 KiB. That rule came after the measurements, which never reach it.
+3. **The CRC** had a goroutine, turns and a pass over memory of its own.
+4. **SHA-256 in lanes** is our own vector code, for the same reasons as [MD5's](write-cost.md#md5-sixteen-streams-on-one-core). It pays from seven streams, and by the profile its lanes
+   were half full. It gained nothing on the quiet machine, and we do not know why: we did not record whether that has AVX-512.
+5. **Large writes to the bucket** had [lost before](write-cost.md#what-lost), and again gain too little to prove on plain HTTP. They stay because a real bucket speaks TLS, where
+   `net/http` made a system call and took a turn for each 16 KiB. The lab cannot time that.
+6. **The checksum** of a segment follows from its cells' places alone. The bucket now also refuses a segment that has changed in memory since it was dealt.
+
+## What lost, and what I guessed wrong
+
+- **I expected these six to halve the cost.** I priced a copy within the cache at 0.02, as the table has it. In a working gateway, on cores that other
+  threads share, the two in a TLS read cost 0.07 and 0.10. I also left out all that is paid for each request and each chunk.
+- **Asking for pages in one call** ([the patch](trials/populate-chunks.patch)). Page faults were 38 % of a young instance's profile, but `MADV_POPULATE_WRITE` gained nothing.
+  Probably the cost is the hypervisor's and the zeroing, and not the faults.
+- **Huge pages** made copies to and from memory 15 to 30 % cheaper, and first use two to three times as dear. No arena was built.
+- **Stores that bypass the cache** took 0.08 where a copy into memory took 0.16. Two passes could use them, for about 3 %. Not built.
+- **One turn for all of a step's passes** was designed and not built. The turn would have to be held across `net/http`'s body and every wrapper of it, and given up
+  wherever one of them can block. One forgotten place deadlocks a gateway. Today one goroutine does receive, decrypt, sum and deal each step, but on full cores it may wait in between.
+  MD5 and SHA-256 cannot join it, since their lanes need many bodies at once.
+
+## Where the rest is
+
+| % of the gateway, on the busy machine | | what could take it |
+| --- | --- | --- |
+| system calls | 22 | lending pages, which needs links without TLS |
+| Go code, the scheduler, allocation and stacks | 26 | fewer requests: a GB has 119 parts, 240 PUTs and 1,700 chunks |
+| copies in user space | 16 | hashing from the columns (2.4), sending from them (3), and a record layer of our own (6) |
+| MD5 and SHA-256 | 16 | fuller lanes, at the price of a later commit |
+| AES-GCM and GMAC | 12 | a cipher that uses VAES, which Go's does not |
+| CRCs and parity | 4 | |
+| page faults and interrupts | 4 | |
+
+No row is large, so no single redesign reaches the goal. The next step is a profile of the quiet machine, whose gain was half of the busy one's.
+
+## Sealing each cell once
+
+**This is an estimate from the profile. No prototype of a write was built.** Encrypting for instances is 8 % of a gateway's write, with its two copies. Sealing would
+replace GMAC by AES-GCM (+1 %), and the kernel would then copy from memory and not from the cache (+3 %). So a gateway's writes would gain about 4 %.
+Instances would lose the quarter of their time that goes to TLS. A bare prototype of a read, from the review of b4d63ebe, took a gateway from 1.49 to 0.48.
+
+**The recommendation is to leave it out of format 8, and to judge it by reads.** It needs no room now. A later flag in a blob's shape can mark sealed blobs, as the key's id marks tagged ones.
+If cells are sealed only in memory, the bucket does not change at all, and `fsck` and `export` need no secret. But then only gateways can rebuild a lost chunk.
