@@ -2303,7 +2303,7 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the planted bugs "judge without changing the head" and the model's `noSwap` | That step is gone. In their place: a verdict that leaves the head alone, and an entry that is sent before its verdict | a tester who wrote none of it: stricter: two bugs for the step that replaces it, and four in the model |
 | the model's list of runs | A direct overwrite now logs its claim, so the bugs that need an unclaimed intent start from an absent key, and every pair runs from both states | a tester who wrote none of it: stricter. Every bug but `noSwap` is still caught, and the one loss that is given up is excused by name, with a run that shows it |
 | the simulation's way `unclaimed` | The leader no longer vouches for an overwrite, so the stand-in for the network sets that flag in the answer, and not in the offer | a tester who wrote none of it: as strict: the gateway still resolves with no logged claim |
-| `TestACheckpointOvertakesARebuild` | Since a PUT answers sooner, its own appender set off the truncation before the rebuilder had looked for a checkpoint, and the planted bug "replay without looking at the checkpoint again" escaped. The truncation now waits for that look, and the bug is caught again. The checks are unchanged | awaiting an independent check |
+| `TestACheckpointOvertakesARebuild` | Since a PUT answers sooner, its own appender set off the truncation before the rebuilder had looked for a checkpoint, and the planted bug "replay without looking at the checkpoint again" escaped. The truncation now waits for that look, and the bug is caught again. The checks are unchanged | a reader who wrote none of it: stricter, since the race that the test is named for happens again, and no demand has changed |
 
 ## Spilled reads, and a full gateway's door
 
@@ -2317,7 +2317,7 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `judge.py`, of a linked DeleteObjects that gets SlowDown as a whole | It failed a run twice for such a batch, of which one key was in doubt, since it demanded that of all its keys. The guide of b4d63ebe already promises [that answer](bugs/linked-batch-hides-a-slowdown.md) for one such key. So one is now enough, which is looser by just that case. A batch with none still fails the run. The same record was judged again, and no run was repeated | awaits an independent check |
+| `judge.py`, of a linked DeleteObjects that gets SlowDown as a whole | It failed a run twice for such a batch, of which one key was in doubt, since it demanded that of all its keys. The guide of b4d63ebe already promises [that answer](bugs/linked-batch-hides-a-slowdown.md) for one such key. So one is now enough, which is looser by just that case. A batch with none still fails the run. The same record was judged again, and no run was repeated | a reader who wrote none of it: right. The changelog of b4d63ebe promises 503 for the whole batch if one key is left, so the old rule was wrong |
 
 ## Renames, and copies in parts that store nothing
 
