@@ -29,3 +29,5 @@ counts as an export's if its date stands for its own MD5, as earlier releases' f
 A store's few fixed keys, such as `whole/end` and `00/-probe`, are its own by name.
 
 **Cost.** An export reads a file of the right size even if its date differs. That was not measured.
+
+**A regression of this fix.** At first a member kept its credentials among its scratch files. But the guide and the stack's boot script read them from `tls/`, so no member of a stack ever signalled that it served. The stack's test found that. They lie in `tls/` again, unless the authority there is not Mayfly's.

@@ -10,16 +10,20 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"io/fs"
 	"math/big"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
 // ServerName is in every node's certificate. Nodes are equally trusted, so a
 // caller checks that it reached the cluster, not which node.
 const ServerName = "node.mayfly.internal"
+
+const authorityName = "Mayfly cluster"
 
 // identity is a node's certificate, signed by an authority whose key every
 // node derives from the cluster secret. There are no files to hand out, and
@@ -37,7 +41,7 @@ func newIdentity(secret string, addresses []string) (*identity, error) {
 		return nil, err
 	}
 	caKey := ed25519.NewKeyFromSeed(seed)
-	ca := template("Mayfly cluster")
+	ca := template(authorityName)
 	ca.SerialNumber = big.NewInt(1)
 	ca.KeyUsage = x509.KeyUsageCertSign
 	ca.IsCA = true
@@ -112,13 +116,31 @@ func (n *Network) AuthorityPEM() []byte {
 // Files are the paths of a node's credentials, in PEM.
 type Files struct{ CA, Cert, Key string }
 
+func filesIn(dir string) Files {
+	return Files{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "node.pem"), filepath.Join(dir, "node-key.pem")}
+}
+
+// MayWriteFiles reports whether WriteFiles would replace nothing in dir but what a node has written there.
+func MayWriteFiles(dir string) bool {
+	files := filesIn(dir)
+	text, _ := os.ReadFile(files.CA) // an absent one has no block
+	if block, _ := pem.Decode(text); block != nil {
+		ca, err := x509.ParseCertificate(block.Bytes)
+		return err == nil && ca.Subject.CommonName == authorityName
+	}
+	return !slices.ContainsFunc([]string{files.CA, files.Cert, files.Key}, func(path string) bool {
+		info, err := os.Lstat(path)
+		return !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() > 0) // a loss of power may leave a file empty
+	})
+}
+
 // WriteFiles stores the node's credentials in dir, for libraries that read
 // them from disk. It returns the zero Files when links are plain.
 func (n *Network) WriteFiles(dir string) (Files, error) {
 	if n.identity == nil {
 		return Files{}, nil
 	}
-	files := Files{filepath.Join(dir, "ca.pem"), filepath.Join(dir, "node.pem"), filepath.Join(dir, "node-key.pem")}
+	files := filesIn(dir)
 	return files, errors.Join(
 		os.MkdirAll(dir, 0o700),
 		os.WriteFile(files.CA, n.identity.caPEM, 0o600),

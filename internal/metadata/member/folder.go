@@ -4,6 +4,7 @@ package member
 //
 // All scratch files lie in etcd/, under names that begin with a random tag. Only such names are ever removed.
 // Beside etcd/ there are the lock, to which nothing is written, and the note, which lineage.Notebook.CheckOwn vouches for.
+// Its credentials lie in tls/, where operators use them to ask for its status, unless another program's are there.
 
 import (
 	"crypto/rand"
@@ -15,12 +16,14 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/metadata/catalog/tables"
 	"mayfly/internal/metadata/identity/lineage"
 )
 
 const (
 	scratchFolder = "etcd"
+	tlsFolder     = "tls"
 	lockFile      = "lock"
 )
 
@@ -61,7 +64,11 @@ func (m *Member) renewScratch() (err error) {
 	if err := errors.Join(err, os.MkdirAll(m.scratch, 0o700)); err != nil {
 		return err
 	}
-	m.files, err = m.cfg.Network.WriteFiles(m.scratch)
+	credentials := filepath.Join(m.cfg.Dir, tlsFolder)
+	if !network.MayWriteFiles(credentials) {
+		credentials = m.scratch
+	}
+	m.files, err = m.cfg.Network.WriteFiles(credentials)
 	return errors.Join(err, tables.CheckDir(m.scratch))
 }
 

@@ -41,7 +41,7 @@ func useFolder(t *testing.T, dir string) error {
 
 func TestAMemberTouchesNoFileThatItDidNotMake(t *testing.T) {
 	for name, isInTheWay := range map[string]bool{
-		"etcd/member/snap/db": false, "tls/ca.pem": false, "probe": false, "link-test": false, "link-test.2": false, "lock": false,
+		"etcd/member/snap/db": false, "tls/ca.pem": false, "tls/node-key.pem": false, "tls": false, "probe": false, "link-test": false, "link-test.2": false, "lock": false,
 		"history": true, "history.new": true, "history.latest": true,
 	} {
 		dir := folderWith(t, name)
@@ -51,6 +51,19 @@ func TestAMemberTouchesNoFileThatItDidNotMake(t *testing.T) {
 				t.Errorf("%s holds %q: %v", name, text, err)
 			}
 		}
+	}
+}
+
+func TestAMemberKeepsItsCredentialsWhereTheGuideSays(t *testing.T) {
+	dir := t.TempDir()
+	var earlier []byte
+	for range 2 { // each time with another cluster secret
+		err := useFolder(t, dir)
+		text, _ := os.ReadFile(filepath.Join(dir, "tls", "ca.pem"))
+		if err != nil || len(text) == 0 || string(text) == string(earlier) {
+			t.Errorf("tls/ca.pem holds %q: %v", text, err)
+		}
+		earlier = text
 	}
 }
 
