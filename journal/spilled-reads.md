@@ -44,6 +44,32 @@ Both are built. Whole stripes come as segments while the table can spare the fra
 A line alone lets in too much each time that it empties. A backlog alone spills on a gateway that is merely idle, since its recent rate is low, or whose clients are slow.
 So the rate is measured only from the moment at which a line formed. Large downloads spill from 150 ms on, which keeps the last 50 for small ones.
 
+## Figures
+
+One gateway on one core, with no cache, and one agent. Objects of 10 MB arrive at random, four reads to a write, and clients try three times. Each load lasts 7 s. b4d63ebe and this design, with [credits](credits.md),
+ran in turn three times on a machine of their own, with the `aws` profile. The loads are multiples of what b4d63ebe carried in its first run: 38 requests a second on the core, and 9.2 on a link of 1 Gbit/s.
+The new build also has the other changes of the same day, so the table does not show what spilling gains alone.
+
+Each cell has the reads' p99 in ms, and the share that failed, for the three runs. The hypervisor withheld 0, 0 and 11 to 15 % of the cores from b4d63ebe, and 0, 20 to 24, and 3 % from the new build.
+
+| limit | load | b4d63ebe | spilled | the bare bucket |
+| --- | --- | --- | --- | --- |
+| the core | 1 | 763; 651; 19,209 | 137; 477; 331 | 192 to 219 |
+| | 2 | 17,104, 29 %; 18,505; 16,421, 66 % | 290; **1,329**; 161 | 193 to 195 |
+| | 4 | all failed; 13,314, 14 %; 2,785, 99.9 % | 194; **5,268**; 184 | 192 to 221 |
+| the link | 1 | 689; 536; 448 | 208; **660**; 199 | 192 to 196 |
+| | 2 | 2,694, 18 %; 3,209, 18 %; 3,304, 28 % | 216; **592**; 178 | 191 to 196 |
+| | 4 | 3,271, 61 %; 3,980, 64 %; 3,567, 65 % | 221; 208; 240 | 192 to 195 |
+
+No read of the new build failed. Its p99 was within twice the bucket's in the two calm runs, and **not in the one from which a quarter of the cores was withheld**.
+A spilled read still needs two answers from the gateway and a lookup, and passes through the agent, so it waits when those get no core. That cause was not traced.
+Addresses in the GET's own answer would save one of the two trips. That was not built.
+
+`mayfly check --spills --small --linked --only '^(agent|gateway)-(kill|pause)$' --clients=16 --rate=100 --up=--agents=2` ran four times with seed 782124265, each time after a change, on a machine with a load average of 80 to 200.
+About 4,000 reads spilled, and none gave a wrong byte or version. The planted read of a wrong version is caught. **None of the four runs passed.** The first three found what the next section lists, and a workload that was wrong.
+In the last no read failed, but one write got SlowDown from a full gateway, and twelve writes on all gateways stalled together for 3.0 to 3.5 s. Those were not traced.
+The checker has no row for a full gateway, so it holds these narrow links to the promises of idle ones. The run is not part of `make test`.
+
 ## What went wrong
 
 - **A linked download broke.** `mayfly check --spills --linked` (seed 782124265) slowed the bucket and overwrote a key under a deferred read. The agent gave the slow GET up, and that GET was all that was left of the version.
@@ -54,5 +80,5 @@ So the rate is measured only from the moment at which a line formed. Large downl
 - **Spilling alone collapsed at four times the capacity**, in one run on a busy machine: 681 reads piled up at the gateway, and 3 % failed. The gateway had let in hundreds of writes, and their kept bodies counted against the frames that spilled reads may have.
   Those now have a share of their own, and [writes wait outside](credits.md). Which of the two mattered was not measured.
 - **An agent that was itself the limit buried its gateway.** It had a cap on open GETs, and beyond that it simply did not offer to spill. On starved cores, at about 15 times a link of 1 Gbit/s, it reached the cap.
-  Then 872 reads piled up at the gateway, they took up to 80 s, and nothing was served for 9 s after the load had fallen. Reads beyond the cap now wait in the agent.
+  Then 872 reads piled up at the gateway, they took up to 80 s, and every new read failed for 9 s after the load had fallen. Reads beyond the cap now wait in the agent.
 - **The scenario's capacity grew with the feature.** It measures capacity through an agent, which now spills: 71 requests a second on a link that carries about 9. Its multiples must be of a fixed number.
