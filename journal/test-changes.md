@@ -2323,17 +2323,17 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestALongCopyShowsLifeAndEndsWithItsOutcome`, `TestACopyDoesNotOutwaitASilentBucket` | Their copied part was number 1, which now neither reads nor stores a byte. It is number 2, which does both, and the demands are the same. The second also tries a range that is only hashed | awaiting an independent check |
-| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 207 bytes to 210 and 16 for each part, which is just the parts' MD5s, their length and a flag | awaiting an independent check |
-| `storetest.CheckAccounts` | It counts a loan in place of its borrowed parts. Any other upload is counted as before | awaiting an independent check |
-| the checker's episode `renames` | It keeps its copies and deletes, and adds renames and copies in parts. The pinned bytes have the new fields | awaiting an independent check |
-| the checker, with `--early-parts` alone | A part whose answer says that it is not durable is exempt from `RuleNoBucket` for an outage's first 5 s, and from the access log's rule. `InvalidPart` is excused if the upload's own agent was killed. Clients that pass uploads to each other use gateways: the first run failed because they took an early 200 for an acknowledgement. Without the flag, nothing changes | awaiting an independent check |
-| `lab/bench`'s tests of rows and stages | They follow the rows' new names and a task's list of outputs. One file grows to 8 MiB, since the modelled CLI now sends a smaller one as a single PUT. The demands are the same | awaiting an independent check |
+| `TestALongCopyShowsLifeAndEndsWithItsOutcome`, `TestACopyDoesNotOutwaitASilentBucket` | Their copied part was number 1, which now neither reads nor stores a byte. It is number 2, which does both, and the demands are the same. The second also tries a range that is only hashed | a tester who wrote none of it: as strict for a part that stores bytes, and stricter by the hashed range. Nothing here shows that a part which is only borrowed gets 503 without the bucket, but it is a plain commit |
+| `TestAnAverageObjectHasASmallRecord` | Its limit rises from 207 bytes to 210 and 16 for each part, which is just the parts' MD5s, their length and a flag | a tester who wrote none of it: a limit was raised again, by just the new fields. Accepted, though a record of 24 parts nearly triples |
+| `storetest.CheckAccounts` | It counts a loan in place of its borrowed parts. Any other upload is counted as before | a tester who wrote none of it: as strict. It still adds the records up by itself |
+| the checker's episode `renames` | It keeps its copies and deletes, and adds renames and copies in parts. The pinned bytes have the new fields | a tester who wrote none of it: stricter |
+| the checker, with `--early-parts` alone | A part whose answer says that it is not durable is exempt from `RuleNoBucket` for an outage's first 5 s, and from the access log's rule. `InvalidPart` is excused if the upload's own agent was killed. Clients that pass uploads to each other use gateways: the first run failed because they took an early 200 for an acknowledgement. Without the flag, nothing changes | a tester who wrote none of it: right. Each excuse needs an answer that says it is early, and a Complete gets none. The workload was changed after a failed run, but it had broken the switch's own rule of one agent for an upload |
+| `lab/bench`'s tests of rows and stages | They follow the rows' new names and a task's list of outputs. One file grows to 8 MiB, since the modelled CLI now sends a smaller one as a single PUT. The demands are the same | a tester who wrote none of it: as strict |
 
 
 ## The write path's processor time
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestEveryLaneAgreesWithTheStandardLibrary`, `TestStreamsThatComeAndGoGetTheirOwnSums` | Each makes its assertions for SHA-256 as well as for MD5 | awaiting an independent check |
-| The planted bug "a segment that is sent without a checksum" | Its line has moved to `putSegment`, which announced segments pass too. It compiles, and was not run against the checker | awaiting an independent check |
+| `TestEveryLaneAgreesWithTheStandardLibrary`, `TestStreamsThatComeAndGoGetTheirOwnSums` | Each makes its assertions for SHA-256 as well as for MD5 | a tester who wrote none of it: stricter |
+| The planted bug "a segment that is sent without a checksum" | Its line has moved to `putSegment`, which announced segments pass too. It compiles, and was not run against the checker | a tester who wrote none of it: the same bug, by reading. Whether the checker still catches it is not shown |
