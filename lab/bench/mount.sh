@@ -48,7 +48,7 @@ signed -X PUT "$agent/$bucket"
 mayfly mount "s3://$bucket" own --endpoint "$gateway" --log-level warn &
 mayfly mount "s3://$bucket" shared --endpoint "$agent" --log-level warn &
 mayfly mount "s3://$bucket" cached --endpoint "$gateway" --log-level warn --cache-dir cache &
-env -u AWS_CA_BUNDLE rclone mount -q --config '' --s3-provider Other --s3-env-auth --s3-endpoint "$agent" --vfs-cache-mode writes --vfs-write-back 0s \
+env -u AWS_CA_BUNDLE rclone mount -q --config '' --s3-provider Other --s3-env-auth --s3-endpoint "$agent" --vfs-cache-mode writes --vfs-write-back 100ms \
 	--cache-dir rclone-cache ":s3:$bucket" rclone &
 AWSACCESSKEYID=$AWS_ACCESS_KEY_ID AWSSECRETACCESSKEY=$AWS_SECRET_ACCESS_KEY s3fs -f "$bucket" "$PWD/s3fs" -o "url=$agent,use_path_request_style" >/dev/null &
 for m in own shared cached rclone s3fs; do timeout 20 sh -c "until mountpoint -q $m; do sleep 0.1; done"; done
@@ -99,7 +99,11 @@ END
 }
 durable_task() {
 	task "$1" "$1.$2"
-	until signed -I "$agent/$bucket/$1.$2" >/dev/null 2>&1; do sleep 0.05; done # rclone uploads after the close
+	local deadline=$((SECONDS + 60))
+	until signed -I "$agent/$bucket/$1.$2" >/dev/null 2>&1; do # rclone uploads after the close
+		[ $SECONDS -lt $deadline ] || return 1
+		sleep 0.05
+	done
 }
 staged_task() {
 	bare cp "s3://$bucket/in.bam" staged/ && task staged out && bare cp staged/out "s3://$bucket/"
