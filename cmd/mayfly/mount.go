@@ -9,12 +9,15 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 
 	"mayfly/internal/agent"
 	"mayfly/internal/agent/diskcache"
@@ -84,6 +87,9 @@ func (c *mountCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkKey(ctx, found, name); err != nil {
+		return errors.Join(err, stop())
+	}
 	bucket := remote.New(found, name)
 	bucket.ReadHeld = own.ReadHeld
 	return errors.Join(mount.Run(ctx, c.Config, bucket, prefix, logger), stop())
@@ -103,6 +109,22 @@ func findKey(ctx context.Context, agentURL string) (aws.Config, error) {
 		err = errors.New("there is no key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE")
 	}
 	return found, err
+}
+
+// checkKey asks the gateway itself, since an agent takes a refusal of its key for an outage, and waits. The agent
+// deals with any other failure.
+func (c *mountCommand) checkKey(ctx context.Context, found aws.Config, bucket string) error {
+	client := s3.NewFromConfig(found, func(o *s3.Options) {
+		o.BaseEndpoint = &c.Endpoint
+		o.UsePathStyle = true
+		o.Retryer = aws.NopRetryer{}
+	})
+	_, err := client.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: &bucket})
+	refusal, refused := errors.AsType[smithy.APIError](err)
+	if refused && slices.Contains([]string{"InvalidAccessKeyId", "SignatureDoesNotMatch", "AuthorizationHeaderMalformed"}, refusal.ErrorCode()) {
+		return fmt.Errorf("the gateway refuses the key, or AWS_REGION: %w", refusal)
+	}
+	return nil
 }
 
 // isAgent tells an agent from a gateway.

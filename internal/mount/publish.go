@@ -43,6 +43,9 @@ func (f *file) publishLocked(ctx context.Context) error {
 	if !errors.Is(err, syscall.ESTALE) || len(f.doubts) > 0 {
 		err = f.tryToPublish(ctx)
 	}
+	if remote.PartsLost(err) { // the scratch file still has them
+		err = f.tryToPublish(ctx)
+	}
 	if errors.Is(err, syscall.ESTALE) && len(f.doubts) > 0 {
 		if err = f.resolveDoubts(ctx); err == nil {
 			err = f.tryToPublish(ctx)

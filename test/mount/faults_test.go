@@ -24,8 +24,9 @@ import (
 
 // spy stands between a mount and the cluster's agent.
 type spy struct {
-	url  string
-	sent atomic.Int64 // bytes of the PUTs that have been answered
+	url     string
+	sent    atomic.Int64 // bytes of the PUTs that have been answered
+	changes atomic.Int64 // requests that would take effect
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
 }
@@ -44,7 +45,8 @@ func (p *place) startSpy() *spy {
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var m *mishap
-		if query := r.URL.Query(); r.Method != http.MethodGet && r.Method != http.MethodHead && !query.Has("uploads") && !query.Has("partNumber") && !(r.Method == http.MethodDelete && query.Has("uploadId")) {
+		if takesEffect(r) {
+			s.changes.Add(1)
 			m = s.next.Swap(nil)
 		}
 		if m == nil {
@@ -64,6 +66,13 @@ func (p *place) startSpy() *spy {
 	p.Cleanup(server.Close)
 	s.url = server.URL
 	return s
+}
+
+func takesEffect(r *http.Request) bool {
+	if query := r.URL.Query(); query.Has("uploadId") || query.Has("uploads") {
+		return r.Method == http.MethodPost && query.Has("uploadId")
+	}
+	return r.Method == http.MethodPut || r.Method == http.MethodDelete
 }
 
 func (s *spy) awaitSent(p *place, least int) {
@@ -87,6 +96,9 @@ func sendsOnceAndEarly(p *place) {
 	p.write(f, data[3*part+500:])
 	p.must(f.Close())
 	p.must(os.Rename(m.path("f"), m.path("g")))
+	if changes := s.changes.Load(); changes != 3 {
+		p.Errorf("two closes and a rename made %d changes", changes)
+	}
 	p.must(os.Chmod(m.path("g"), 0o600))
 
 	f = p.open(m.path("g"), os.O_WRONLY)
@@ -166,7 +178,9 @@ func lostAnswers(p *place) {
 			p.Fatal("no answer was lost")
 		}
 	}
-	for name, want := range map[string][]byte{"short": short, "d/long": long, "long": nil, "link": nil} {
+	s.next.Store(&mishap{status: 400, code: "InvalidPart"})
+	p.must(os.WriteFile(m.path("sent twice"), long, 0o644))
+	for name, want := range map[string][]byte{"sent twice": long, "short": short, "d/long": long, "long": nil, "link": nil} {
 		p.stored(name, want)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"mayfly/lab/cluster/labtest"
 )
 
 // twoMounts returns one that has its own agent, and one that uses the cluster's.
@@ -183,4 +187,12 @@ func refusals(p *place) {
 	p.fails(os.Rename(m.path("d/f"), m.path("\xff")), syscall.EILSEQ)
 	p.fails(os.Rename(m.path("d/f"), m.path(strings.Repeat("n", 1020))), syscall.ENAMETOOLONG)
 	p.stored("d/f", []byte("kept"))
+
+	for want, secret := range map[string]string{"SignatureDoesNotMatch": "wrong", "NoSuchBucket": p.cluster.SecretKey} {
+		cmd := exec.CommandContext(p.Context(), filepath.Join(labtest.Bin(p), "mayfly"), "mount", "s3://absent", p.TempDir(), "--endpoint", p.cluster.S3[0], "--log-level=error")
+		cmd.Env = []string{"AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=" + p.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY=" + secret}
+		if said, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(said), want) {
+			p.Errorf("a mount that should fail with %s said %q (%v)", want, said, err)
+		}
+	}
 }

@@ -148,6 +148,8 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 		return syscall.EDQUOT, false
 	case "NotImplemented":
 		return syscall.EOPNOTSUPP, false
+	case "BadDigest": // the file has been written to while a part was being sent early
+		return syscall.EIO, true
 	case "ConditionalRequestConflict", "RequestTimeout", "IncompleteBody":
 		return syscall.EIO, statusOf(err) != http.StatusPreconditionFailed
 	}
@@ -155,6 +157,13 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 		return syscall.EACCES, false
 	}
 	return syscall.EIO, statusOf(err) >= http.StatusInternalServerError
+}
+
+// PartsLost reports whether an upload has failed for want of parts that it had taken. An agent that answers early can
+// lose some, and a lifecycle rule can abort it.
+func PartsLost(err error) bool {
+	refusal, refused := errors.AsType[smithy.APIError](err)
+	return refused && (refusal.ErrorCode() == "InvalidPart" || refusal.ErrorCode() == "NoSuchUpload")
 }
 
 func statusOf(err error) int {
