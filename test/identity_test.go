@@ -176,9 +176,10 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 
 	must(t, e.put(t.Context(), "kept", []byte("kept")))
 	kept := slices.Max(storedKeys(t, c, c.Backing.Bucket, "log/"))
+	must(t, e.put(t.Context(), "lost-too", []byte("tiny")))
 	must(t, e.put(t.Context(), "lost", randomBytes(mb)))
 	inject(t, c, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Wipe, Count: labapi.All})
-	// The PUT's intent and its claim were applied. A third entry, which settles it, need not have been.
+	// Each PUT's entry was applied. A third entry, which settles the second, need not have been.
 	lost := slices.DeleteFunc(storedKeys(t, c, c.Backing.Bucket, "log/"), func(key string) bool { return key <= kept })
 	for _, key := range lost {
 		lose(t, c, key, strings.Replace(key, "log/", "log-copies/", 1))
@@ -205,6 +206,7 @@ func TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt(t *testing.T) {
 	}
 	e.eventuallyHolds(t, "kept", []byte("kept"))
 	expectGone(t, e, "lost")
+	expectGone(t, e, "lost-too")
 	must(t, e.put(t.Context(), "new", randomBytes(mb)))
 	must(t, direct(t, c, c.Etcd, &found, "fsck"))
 	expectNoCrashes(t, c)
