@@ -106,6 +106,7 @@ Read these in order, and the rest when you need them.
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
 | [format-8](format-8.md) | Why does format 8 stop all nodes, and rewrite nothing? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
+| [cors-and-classes](cors-and-classes.md) | Where do CORS rules and storage classes live, and which two faults of clients are left? |
 | [copies-in-parts](copies-in-parts.md) | How does a copy in parts, or a rename, store no bytes? |
 | [leaders-queue](leaders-queue.md) | What keeps a bulk delete from stalling other writes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -178,6 +179,7 @@ func (c *exportCommand) list(ctx context.Context, cfg export.Config, out io.Writ
 		err = export.List(ctx, cfg, func(v object.Version) error {
 			return line(map[string]any{
 				"key": v.Key, "size": v.Size, "modified": v.Modified, "etag": v.ETag, "headers": v.Headers, "metadata": v.Metadata, "tags": v.Tags,
+				"storage_class": cmp.Or(v.StorageClass, "STANDARD"),
 			}, v.Modified, v.Size, v.Key)
 		})
 	}

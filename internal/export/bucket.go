@@ -190,6 +190,9 @@ func (w *objectWriter) withAttributes(o *s3.Options) {
 			set(name, value)
 		}
 	}
+	if v.StorageClass != "" && o.BaseEndpoint == nil { // most other servers refuse S3's classes
+		set("X-Amz-Storage-Class", v.StorageClass)
+	}
 	for name, value := range metadataOf(v) {
 		set("X-Amz-Meta-"+name, value)
 	}

@@ -24,6 +24,7 @@ type Bucket struct {
 	ACL       string // in the front end's own encoding
 	Tags      map[string]string
 	Lifecycle []Rule
+	CORS      []CORSRule
 	// Stamp changes whenever the bucket's settings do.
 	Stamp uint64
 }
@@ -74,5 +75,6 @@ func (r Rule) Aborts(u Upload) bool {
 type Settings struct {
 	ACL       *string
 	Tags      *map[string]string
-	Lifecycle *[]Rule // buckets only
+	Lifecycle *[]Rule     // buckets only
+	CORS      *[]CORSRule // likewise
 }

@@ -27,7 +27,6 @@ func routesOfAbsentFeatures() []route {
 		setting("GetBucketRequestPayment", "requestPayment", says("RequestPaymentConfiguration", struct{ Payer string }{"BucketOwner"})),
 		setting("GetBucketVersioning", "versioning", says("VersioningConfiguration", "")),
 
-		setting("GetBucketCors", "cors", neverSet("NoSuchCORSConfiguration")),
 		setting("GetBucketEncryption", "encryption", neverSet("ServerSideEncryptionConfigurationNotFoundError")),
 		setting("GetBucketMetadataConfiguration", "metadataConfiguration", neverSet("MetadataConfigurationNotFound")),
 		setting("GetBucketMetadataTableConfiguration", "metadataTable", neverSet("MetadataTableConfigurationNotFound")),

@@ -55,7 +55,7 @@ func (c *ownHandler) addAttribute(out *objectAttributes, name string, v object.V
 	case "ETag":
 		out.ETag = v.ETag
 	case "StorageClass":
-		out.StorageClass = storageClass
+		out.StorageClass = classOf(v.Attributes)
 	case "ObjectSize":
 		out.ObjectSize = &v.Size
 	case "Checksum":

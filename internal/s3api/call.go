@@ -59,7 +59,7 @@ func (c *call) run() error {
 		return err
 	}
 	if c.r.Method == http.MethodOptions {
-		return refusePreflight(c.r)
+		return c.servePreflight()
 	}
 	if c.isSTSCall() {
 		return c.serveSTS()
@@ -78,9 +78,13 @@ func (c *call) run() error {
 	if c.isRename() {
 		c.noteRenameSource()
 	}
+	corsErr := c.admitPage() // a page may read a refusal too
 	if err != nil {
 		agentCall{c}.proveToEndedKey()
 		return err
+	}
+	if corsErr != nil {
+		return corsErr
 	}
 	c.draftLine()
 	if err := c.enter(); err != nil {

@@ -49,6 +49,7 @@ func (c *ownHandler) copyObject() error {
 		return err
 	}
 	c.setEncryption(order.Attributes)
+	c.set(classHeader, order.Attributes.StorageClass)
 	c.setExpirationOfWritten(v)
 	return c.replyXML("CopyObjectResult", copyResult{syntax.XMLTime(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }

@@ -123,7 +123,7 @@ func (c *call) copyAlgorithm(order object.Copy) (_ payload.Algorithm, mayRewrite
 	}
 	mayRewrite = algorithm != "" || c.header(object.EncryptionHeader) != ""
 	if order.From.Name == c.bucketName && order.FromKey == c.key && !order.ReplaceMetadata && !mayRewrite &&
-		c.header("X-Amz-Storage-Class") == "" && c.header(redirectHeader) == "" {
+		c.header(classHeader) == "" && c.header(redirectHeader) == "" {
 		return "", false, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	return algorithm, mayRewrite, nil

@@ -230,6 +230,7 @@ func (c *call) beginObject(v object.Version, part span) {
 	for _, name := range contentHeaders() {
 		c.set(name, cmp.Or(c.query.Get(overrideOf(name)), v.Headers[name]))
 	}
+	c.set(classHeader, v.StorageClass)
 	c.set("x-amz-website-redirect-location", v.Headers[redirectHeader])
 	for name, value := range v.Metadata {
 		c.w.Header()[metadataPrefix+name] = []string{value}

@@ -24,6 +24,8 @@ type handler interface {
 	checkAllowed() error
 	// isCallers reports whether the bucket exists, and the caller may work in it.
 	isCallers() (bool, error)
+	// corsRules returns the bucket's, to any caller. A bucket that does not exist has none.
+	corsRules() ([]object.CORSRule, error)
 	// mayBeRepeated reports whether an agent may send a failed change to another gateway.
 	mayBeRepeated() bool
 }

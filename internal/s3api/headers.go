@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 const (
 	metadataPrefix     = "x-amz-meta-"
+	classHeader        = "x-amz-storage-class"
 	maxMetadataBytes   = 2 << 10
 	redirectHeader     = object.RedirectHeader
 	defaultContentType = object.DefaultContentType
@@ -30,6 +32,9 @@ func (c *ownHandler) attributes() (a object.Attributes, err error) {
 	a.Headers = storedHeaders(c.r.Header)
 	if to := a.Headers[redirectHeader]; to != "" && !validRedirect(to) {
 		return a, s3err.GetAPIError(s3err.ErrInvalidRedirectLocation)
+	}
+	if class := c.header(classHeader); class != standardClass { // checkStorageClass has seen it
+		a.StorageClass = class
 	}
 	a.Metadata, err = userMetadata(c.r.Header)
 	if err != nil {
@@ -47,6 +52,9 @@ func (c *ownHandler) attributes() (a object.Attributes, err error) {
 	encryption, err := c.encryption.Settle(c.ctx, asked)
 	return a.WithEncryption(encryption), err
 }
+
+// classOf spells a storage class for a document. A header is left out for STANDARD instead.
+func classOf(a object.Attributes) string { return cmp.Or(a.StorageClass, standardClass) }
 
 func validRedirect(to string) bool {
 	return strings.HasPrefix(to, "/") || strings.HasPrefix(to, "http://") || strings.HasPrefix(to, "https://")

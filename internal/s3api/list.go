@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	storageClass = "STANDARD"
-	nullVersion  = "null"
+	standardClass = "STANDARD"
+	nullVersion   = "null"
 )
 
 // listing is the parameters that all listings of keys share.
@@ -109,7 +109,7 @@ func (l listing) objects(versions []object.Version, owner *account) []listedObje
 	out := make([]listedObject, len(versions))
 	for i, v := range versions {
 		out[i] = listedObject{Key: l.spell(v.Key), LastModified: syntax.XMLTime(v.Modified), ETag: quoted(v.ETag), Size: v.Size,
-			ChecksumAlgorithm: v.Checksum.Algorithm, ChecksumType: v.Checksum.Type, Owner: owner, StorageClass: storageClass}
+			ChecksumAlgorithm: v.Checksum.Algorithm, ChecksumType: v.Checksum.Type, Owner: owner, StorageClass: classOf(v.Attributes)}
 	}
 	return out
 }
@@ -279,7 +279,7 @@ type listedUpload struct {
 
 func (c *ownHandler) describeUpload(u object.Upload) listedUpload {
 	return listedUpload{Key: c.echoedKey(), UploadID: u.ID, Initiator: accountOf(u.Initiator), Owner: accountOf(u.Initiator),
-		StorageClass: storageClass, ChecksumAlgorithm: u.Checksum.Algorithm, ChecksumType: u.Checksum.Type}
+		StorageClass: classOf(u.Attributes), ChecksumAlgorithm: u.Checksum.Algorithm, ChecksumType: u.Checksum.Type}
 }
 
 func (c *ownHandler) listUploads() error {

@@ -169,7 +169,7 @@ func TestWhatIsUnsupportedChangesNothing(t *testing.T) {
 	_, c := withBucket(t)
 	c.do("PUT /bkt/k", "kept")
 	for _, line := range []string{"PUT /bkt/k?retention", "PUT /bkt/k?legal-hold", "POST /bkt/k?restore", "POST /bkt/k?select", "GET /bkt/k?torrent",
-		"PUT /bkt?versioning", "PUT /bkt?policy", "PUT /bkt?cors", "DELETE /bkt?policy", "DELETE /bkt?encryption", "PUT /bkt?replication", "POST /bkt"} {
+		"PUT /bkt?versioning", "PUT /bkt?policy", "PUT /bkt?website", "DELETE /bkt?policy", "DELETE /bkt?encryption", "PUT /bkt?replication", "POST /bkt"} {
 		c.do(line, "<X/>").is("501 NotImplemented")
 	}
 	for _, header := range []string{"x-amz-server-side-encryption: AES256", "x-amz-server-side-encryption-customer-key: k",

@@ -138,6 +138,7 @@ func (s *Server) readBucket(ctx context.Context, name string, read func(context.
 		return object.Bucket{}, false, object.ErrNoSuchBucket
 	}
 	b, err := read(ctx, name)
+	b.CORS = nil // they can be large, and cors.go reads them afresh
 	rulesLeftOut = len(b.Lifecycle) > maxCachedRules
 	if rulesLeftOut {
 		s.buckets.Remove(name)

@@ -54,6 +54,7 @@ func (c *ownHandler) putObject() error {
 	c.setChecksum(v.Checksum)
 	c.setEncryption(attributes)
 	rules, _ := c.allRules() // the write has succeeded, and is answered without them if need be
+	c.set(classHeader, attributes.StorageClass)
 	c.setExpiration(rules, object.Version{Key: c.key, Size: promise.Size, Modified: v.Modified, Attributes: attributes})
 	return c.reply(http.StatusOK)
 }

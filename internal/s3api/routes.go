@@ -96,6 +96,9 @@ func routes() []route {
 		{"GetBucketLifecycleConfiguration", get, onBucket, "lifecycle", owner, (*ownHandler).getLifecycle, (*linkedHandler).passSetting},
 		{"PutBucketLifecycleConfiguration", put, onBucket, "lifecycle", owner, (*ownHandler).putLifecycle, notHere},
 		{"DeleteBucketLifecycle", del, onBucket, "lifecycle", owner, (*ownHandler).deleteLifecycle, notHere},
+		{"GetBucketCors", get, onBucket, "cors", owner, (*ownHandler).getCORS, (*linkedHandler).passSetting},
+		{"PutBucketCors", put, onBucket, "cors", owner, (*ownHandler).putCORS, notHere},
+		{"DeleteBucketCors", del, onBucket, "cors", owner, (*ownHandler).deleteCORS, notHere},
 	}, routesOfAbsentFeatures()...)
 }
 
@@ -128,14 +131,6 @@ func (c *call) findRoute() (route, error) {
 		return route{}, apierr.NotImplemented("uploads from HTML forms")
 	}
 	return route{}, s3err.GetAPIError(s3err.ErrMethodNotAllowed)
-}
-
-// refusePreflight answers a browser as a bucket without CORS rules does.
-func refusePreflight(r *http.Request) error {
-	if r.Header.Get("Origin") == "" {
-		return s3err.GetAPIError(s3err.ErrMissingCORSOrigin)
-	}
-	return s3err.GetAPIError(s3err.ErrCORSIsNotEnabled)
 }
 
 // need is what an operation asks of a caller who does not control the bucket.

@@ -176,6 +176,8 @@ type Server struct {
 	downloads      atomic.Int64 // GETs under way
 	expensiveBatch sync.Mutex   // only one at a time is served
 
+	strangersLookups chan struct{} // of CORS rules
+
 	// For the store's own buckets.
 	buckets   *lru.Cache[string, object.Bucket] // each as it was last seen
 	batchKeys *semaphore.Weighted               // keys of the batches being deleted
@@ -185,6 +187,7 @@ type Server struct {
 	// For linked buckets.
 	linkedHeaders linkedHeaders
 	passing       *semaphore.Weighted // requests being passed on
+	linkedRules   sync.Map            // of *linkedRules, by the link's name
 
 	// For agents.
 	demand demand
@@ -228,6 +231,8 @@ func New(config Config) (*Server, error) {
 		hashing:    payload.NewHeadroom(int(shrunk(hashingBudget))),
 		hashPlaces: payload.NewPlaces(int64(placesBudget * scale)),
 		hashLanes:  payload.NewLanes(config.Cores),
+
+		strangersLookups: make(chan struct{}, strangersLookups),
 
 		linkedHeaders: newLinkedHeaders(),
 		passing:       semaphore.NewWeighted(config.MemoryLimit / memoryPerPlace),

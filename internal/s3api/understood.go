@@ -110,10 +110,10 @@ func checkChoice(header, value string) error {
 
 func checkStorageClass(class string) error {
 	switch class {
-	case storageClass:
+	case standardClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR":
 		return nil
-	case "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER", "GLACIER_IR", "DEEP_ARCHIVE":
-		return apierr.NotImplemented("storage classes other than STANDARD")
+	case "GLACIER", "DEEP_ARCHIVE":
+		return apierr.NotImplemented("storage classes whose objects must be restored before they are read")
 	}
 	return apierr.New(http.StatusBadRequest, "InvalidStorageClass", "The storage class you specified is not valid")
 }

@@ -139,7 +139,7 @@ func (w *Write) SetBucket(ctx context.Context, b object.BucketRef, settings obje
 	op := catalog.SetBucket{Bucket: b, Settings: settings}
 	if w.store.catalog.Full(ctx) {
 		now, err := w.store.Bucket(ctx, b.Name)
-		op.NoLarger = err == nil && catalog.Fits(settings, object.Settings{ACL: &now.ACL, Tags: &now.Tags, Lifecycle: &now.Lifecycle})
+		op.NoLarger = err == nil && catalog.Fits(settings, object.Settings{ACL: &now.ACL, Tags: &now.Tags, Lifecycle: &now.Lifecycle, CORS: &now.CORS})
 	}
 	return w.commit(ctx, op)
 }

@@ -18,6 +18,10 @@ import (
 const (
 	maxPage    = 1000
 	timeLayout = "2006-01-02T15:04:05.000Z"
+
+	// A storage class is only told back.
+	classHeader   = "X-Amz-Storage-Class"
+	standardClass = "STANDARD"
 )
 
 var bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
@@ -190,7 +194,7 @@ func (x *exchange) listObjects() error {
 	for _, entry := range page {
 		if o := entry.Object; o != nil {
 			modified := o.Modified.UTC().Format(timeLayout)
-			result.Contents = append(result.Contents, listedObject{encode(entry.Name), modified, quote(o.ETag), "STANDARD", o.Size})
+			result.Contents = append(result.Contents, listedObject{encode(entry.Name), modified, quote(o.ETag), cmp.Or(o.Headers[classHeader], standardClass), o.Size})
 		} else {
 			result.CommonPrefixes = append(result.CommonPrefixes, listedPrefix{encode(entry.Name)})
 		}

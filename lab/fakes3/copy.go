@@ -32,7 +32,7 @@ func (x *exchange) copyObject() error {
 		return err
 	}
 	defer source.Close()
-	if ontoItself && !x.replaces("Metadata") {
+	if ontoItself && !x.replaces("Metadata") && x.r.Header.Get(classHeader) == "" {
 		return newError(400, "InvalidRequest", "A copy onto itself must replace the object's metadata.")
 	}
 	record, crc, err := x.copyBytes(source, 0, source.Size)
@@ -121,7 +121,12 @@ func (x *exchange) headersOfCopy(source map[string]string) map[string]string {
 	headers := map[string]string{}
 	maps.Copy(headers, choose("Metadata"))
 	headers[tagsHeader] = choose("Tagging")[tagsHeader]
-	maps.DeleteFunc(headers, func(name, _ string) bool { return strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") })
+	maps.DeleteFunc(headers, func(name, _ string) bool {
+		return strings.HasPrefix(name, "X-Amz-Server-Side-Encryption") || name == classHeader
+	})
+	if class := given[classHeader]; class != "" {
+		headers[classHeader] = class
+	}
 	maps.Copy(headers, x.encryptionHeaders())
 	return headers
 }

@@ -42,6 +42,9 @@ func (x *exchange) keptHeaders() map[string]string {
 	if encoding := strings.Trim(strings.Replace(strings.Join(x.r.Header["Content-Encoding"], ","), "aws-chunked", "", 1), ", "); encoding != "" {
 		kept["Content-Encoding"] = encoding
 	}
+	if class := x.r.Header.Get(classHeader); class != "" && class != standardClass {
+		kept[classHeader] = class
+	}
 	maps.Copy(kept, x.encryptionHeaders())
 	return kept
 }

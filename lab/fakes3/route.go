@@ -54,7 +54,11 @@ func (x *exchange) route() operation {
 	case "GET bucket?policy":
 		op.run = x.neverSet("NoSuchBucketPolicy")
 	case "GET bucket?cors":
-		op.run = x.neverSet("NoSuchCORSConfiguration")
+		op.run = x.getCORS
+	case "PUT bucket?cors":
+		op.run = x.putCORS
+	case "DELETE bucket?cors":
+		op.run = x.deleteCORS
 	case "GET bucket?tagging":
 		op.run = x.neverSet("NoSuchTagSet")
 	case "GET object", "HEAD object":

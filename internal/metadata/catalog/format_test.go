@@ -36,11 +36,12 @@ func uploaded() object.Version {
 // everyOp has one op of each kind, with every field set.
 func everyOp() (commands []Command) {
 	at, ref, tags := time.UnixMilli(1_800_000_000_456).UTC(), object.BucketRef{Name: "b", Incarnation: 7}, map[string]string{"z": "1", "a": ""}
-	attributes := object.Attributes{Headers: map[string]string{"Content-Type": "text/plain"}, Metadata: tags, Tags: tags, ACL: "private"}
+	attributes := object.Attributes{Headers: map[string]string{"Content-Type": "text/plain"}, Metadata: tags, Tags: tags, ACL: "private", StorageClass: "GLACIER_IR"}
 	sum := object.Checksum{Algorithm: "CRC32", Type: "COMPOSITE", Value: "AAAAAA==-2"}
 	when := object.Condition{Match: []string{"ABCD", "abc"}, NoneMatch: []string{object.Any}, ModifiedSince: time.UnixMilli(-5).UTC(), UnmodifiedSince: time.UnixMilli(0).UTC(), ModifiedAt: at, Size: new(int64(0)), Stamp: 3}
 	rules := []object.Rule{{ID: "r", Disabled: true, Prefix: "p", Tags: tags, AtLeast: 1, SmallerThan: 2, ExpireAfterDays: 3, ExpireOn: at, AbortAfterDays: 4, Source: "<Rule/>"}}
-	settings := object.Settings{ACL: new(""), Tags: &tags, Lifecycle: &rules}
+	cors := []object.CORSRule{{ID: "c", Origins: []string{"*"}, Methods: []string{"GET", "PUT"}, Headers: []string{"range"}, Exposed: []string{"ETag"}, MaxAge: new(0)}}
+	settings := object.Settings{ACL: new(""), Tags: &tags, Lifecycle: &rules, CORS: &cors}
 	v := uploaded()
 	v.Key, v.Attributes, v.Checksum, v.Inline = "k\x00é", attributes, sum, []byte("x")
 	v.Blobs[3].Attempt = 1<<64 - 1
@@ -64,7 +65,7 @@ func everyOp() (commands []Command) {
 	part.Offset = 300
 	part.Loan = v.Blobs[:2]
 	for i, op := range []Op{
-		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, Stamp: 1}},
+		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, CORS: cors, Stamp: 1}},
 		SetBucket{ref, settings, false}, SetObject{ref, "k", settings, when, false},
 		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4}},
 		PutPart{ref, "k", id, part, 8, true},
@@ -221,7 +222,7 @@ func TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor(t *testing.T)
 	for milliseconds, shares := range map[int64]bool{998: false, 999: true} {
 		modified := time.UnixMilli(1_800_000_000_000 + milliseconds)
 		record := codec.Encode(object.Version{Modified: modified}, codeVersion)
-		record = record[:len(record)-2] // of all the zeros that follow its date, format 7 had two fewer
+		record = record[:len(record)-3] // of all the zeros that follow its date, format 7 had three fewer
 		record[0] = 1
 		v, err := codec.Decode(record, codeVersion)
 		if err != nil || v.SharesDate() != shares || !v.Written().Equal(modified) {
@@ -237,7 +238,7 @@ func TestAnAverageObjectHasASmallRecord(t *testing.T) {
 	v := uploaded()
 	v.Completed = v.Modified.Add(time.Minute)
 	v.PartMD5s = make([]byte, 16*len(v.Parts))
-	if size := len(codec.Encode(v, codeVersion)); size > 210+len(v.PartMD5s) {
+	if size := len(codec.Encode(v, codeVersion)); size > 211+len(v.PartMD5s) {
 		t.Fatalf("the record takes %d bytes", size)
 	}
 }

@@ -40,7 +40,7 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 		item: func(_ string, record []byte) (object.Upload, error) {
 			u, err := codec.Decode(record, codeUploadRecord)
 			if q.Summary {
-				u.Attributes = object.Attributes{}
+				u.Attributes = object.Attributes{StorageClass: u.StorageClass}
 			}
 			return u, err
 		},

@@ -47,7 +47,7 @@ func (o CreateBucket) apply(s *state) error {
 	return s.store(BucketRecord(o.Bucket))
 }
 
-// SetBucket changes a bucket's ACL, tags or lifecycle rules.
+// SetBucket changes a bucket's ACL, tags, lifecycle rules or CORS rules.
 type SetBucket struct {
 	Bucket   object.BucketRef
 	Settings object.Settings
@@ -73,12 +73,16 @@ func addsAnything(s object.Settings) bool {
 	acl := s.ACL != nil && *s.ACL != ""
 	tags := s.Tags != nil && len(*s.Tags) > 0
 	rules := s.Lifecycle != nil && len(*s.Lifecycle) > 0
-	return acl || tags || rules
+	cors := s.CORS != nil && len(*s.CORS) > 0
+	return acl || tags || rules || cors
 }
 
 // Fits reports whether a change leaves settings no larger than they are.
 func Fits(next, present object.Settings) bool {
-	after := object.Settings{ACL: cmp.Or(next.ACL, present.ACL), Tags: cmp.Or(next.Tags, present.Tags), Lifecycle: cmp.Or(next.Lifecycle, present.Lifecycle)}
+	after := object.Settings{
+		ACL: cmp.Or(next.ACL, present.ACL), Tags: cmp.Or(next.Tags, present.Tags),
+		Lifecycle: cmp.Or(next.Lifecycle, present.Lifecycle), CORS: cmp.Or(next.CORS, present.CORS),
+	}
 	return len(codec.Encode(after, codeSettings)) <= len(codec.Encode(present, codeSettings))
 }
 
@@ -93,6 +97,7 @@ func (o SetBucket) apply(s *state) error {
 	change(&b.ACL, o.Settings.ACL)
 	change(&b.Tags, o.Settings.Tags)
 	change(&b.Lifecycle, o.Settings.Lifecycle)
+	change(&b.CORS, o.Settings.CORS)
 	b.Stamp = s.head.Stamp
 	return s.store(BucketRecord(*b))
 }

@@ -59,6 +59,9 @@ func codeBucket(c *codec.Coder, b *object.Bucket) {
 	c.Text(&b.ACL)
 	c.Table(&b.Tags)
 	codeRules(c, &b.Lifecycle)
+	if c.Since(8) {
+		codeCORS(c, &b.CORS)
+	}
 }
 
 func codeUpToSettings(c *codec.Coder, b *object.Bucket) {
@@ -89,10 +92,23 @@ func codeRules(c *codec.Coder, rules *[]object.Rule) {
 	})
 }
 
+func codeCORS(c *codec.Coder, rules *[]object.CORSRule) {
+	codec.List(c, rules, func(c *codec.Coder, r *object.CORSRule) {
+		c.Text(&r.ID)
+		codec.List(c, &r.Origins, (*codec.Coder).Text)
+		codec.List(c, &r.Methods, (*codec.Coder).Text)
+		codec.List(c, &r.Headers, (*codec.Coder).Text)
+		codec.List(c, &r.Exposed, (*codec.Coder).Text)
+		codec.Optional(c, &r.MaxAge, codec.Number)
+	})
+}
+
+// codeSettings is only for commands, which are never read in another format.
 func codeSettings(c *codec.Coder, s *object.Settings) {
 	codec.Optional(c, &s.ACL, (*codec.Coder).Text)
 	codec.Optional(c, &s.Tags, (*codec.Coder).Table)
 	codec.Optional(c, &s.Lifecycle, codeRules)
+	codec.Optional(c, &s.CORS, codeCORS)
 }
 
 func codeCondition(c *codec.Coder, k *object.Condition) {
@@ -106,6 +122,18 @@ func codeCondition(c *codec.Coder, k *object.Condition) {
 }
 
 func codeAttributes(c *codec.Coder, a *object.Attributes) {
+	codeClass(c, a)
+	codeUnlisted(c, a)
+}
+
+func codeClass(c *codec.Coder, a *object.Attributes) {
+	if c.Since(8) {
+		c.Text(&a.StorageClass)
+	}
+}
+
+// codeUnlisted codes the attributes that a listing does not show.
+func codeUnlisted(c *codec.Coder, a *object.Attributes) {
 	c.Table(&a.Headers)
 	c.Table(&a.Metadata)
 	c.Table(&a.Tags)
@@ -158,12 +186,13 @@ func codeUpToAttributes(c *codec.Coder, v *object.Version) {
 	codec.Number(c, &v.Size)
 	c.Time(&v.Modified)
 	codeDigest(c, &v.Digest)
+	codeClass(c, &v.Attributes)
 }
 
 func codeUpToParts(c *codec.Coder, v *object.Version) {
 	codeUpToAttributes(c, v)
 	codeDates(c, v)
-	codeAttributes(c, &v.Attributes)
+	codeUnlisted(c, &v.Attributes)
 	c.Bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)
 }

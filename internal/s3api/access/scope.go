@@ -156,7 +156,7 @@ func actionOf(operation string) string {
 	case "GetObject", "GetObjectAttributes", "PutObject", "DeleteObject", "AbortMultipartUpload",
 		"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "GetObjectAcl", "PutObjectAcl",
 		"CreateBucket", "DeleteBucket", "GetBucketLocation", "GetBucketTagging", "PutBucketTagging", "GetBucketAcl",
-		"GetBucketVersioning", "GetBucketRequestPayment", "GetBucketPolicy", "GetBucketCors", "GetBucketWebsite",
+		"GetBucketVersioning", "GetBucketRequestPayment", "GetBucketPolicy", "GetBucketCors", "PutBucketCors", "GetBucketWebsite",
 		"GetBucketAbac", "GetBucketLogging", "GetBucketOwnershipControls", "GetBucketPolicyStatus", "GetBucketMetadataTableConfiguration",
 		"GetObjectLegalHold", "GetObjectRetention", "ListObjectAnnotations":
 		return operation
@@ -174,8 +174,8 @@ func actionOf(operation string) string {
 		return "ListBucketMultipartUploads"
 	case "ListBuckets":
 		return "ListAllMyBuckets"
-	case "DeleteBucketTagging":
-		return "PutBucketTagging"
+	case "DeleteBucketTagging", "DeleteBucketCors":
+		return strings.Replace(operation, "Delete", "Put", 1)
 	case "GetBucketLifecycleConfiguration", "GetBucketAccelerateConfiguration", "GetBucketAnalyticsConfiguration",
 		"GetBucketIntelligentTieringConfiguration", "GetBucketInventoryConfiguration", "GetBucketMetricsConfiguration":
 		return strings.Replace(operation, "Bucket", "", 1)

@@ -34,6 +34,7 @@ const (
 	bucketsTable = "buckets"
 	uploadsTable = "uploads"
 	totalsTable  = "totals"
+	corsTable    = "cors"
 	storedKey    = "stored"
 )
 
@@ -80,7 +81,7 @@ func Open(dir string, stored *atomic.Int64) (*Disk, error) {
 
 func (d *Disk) recover(dir string) error {
 	err := d.index.Update(func(tx *bolt.Tx) error {
-		for _, table := range []string{bucketsTable, uploadsTable, totalsTable} {
+		for _, table := range []string{bucketsTable, uploadsTable, totalsTable, corsTable} {
 			if _, err := tx.CreateBucketIfNotExists([]byte(table)); err != nil {
 				return err
 			}

@@ -35,6 +35,7 @@ func (d *Disk) DeleteBucket(bucket string) error {
 			return ErrBucketNotEmpty
 		}
 		c.dropUploadsOf(bucket)
+		c.check(c.tx.Bucket([]byte(corsTable)).Delete([]byte(bucket)))
 		c.check(c.tx.Bucket([]byte(bucketsTable)).DeleteBucket([]byte(bucket)))
 		return nil
 	})
