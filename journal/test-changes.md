@@ -2351,3 +2351,4 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | --- | --- | --- |
 | `TestWhatIsUnsupportedChangesNothing` | `PUT ?cors` is now supported, so `PUT ?website` takes its place | awaiting an independent check |
 | `TestAnAverageObjectHasASmallRecord`, `TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor` | A record has one more byte, the length of its storage class. The first test's limit rises by one, and the second cuts one more zero to make a record of format 7. The pinned bytes of format 8 have the new fields | awaiting an independent check |
+| four tests of the users and links files, in `linked/set_test.go`, `s3api/access_test.go`, `s3api/rights_test.go` and `cmd/mayfly/input_test.go` | Their buckets had names of one or two letters, which are now refused. They have longer ones, and the same demands | awaiting an independent check |

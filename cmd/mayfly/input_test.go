@@ -168,13 +168,13 @@ func TestACatalogThatDoesNotAnswerComesWithWhatToCheck(t *testing.T) {
 }
 
 func TestAFaultInTheUsersOrLinksFileComesWithItsLine(t *testing.T) {
-	const user, link = `{"name": "a", "access_key": "k", "secret_key": "s"}`, `{"bucket": "b", "readers": ["a"]}`
+	const user, link = `{"name": "a", "access_key": "k", "secret_key": "s"}`, `{"bucket": "one", "readers": ["a"]}`
 	for _, second := range []string{user, `{"name": "b"}`, `{"name": 7}`, `{"name": null}`, `{"name" "b"}`} {
 		if _, err := users.Load(writeFile(t, "[\n"+user+",\n"+second+"]")); !strings.Contains(fmt.Sprint(err), "line 3") {
 			t.Errorf("the user %s: %v", second, err)
 		}
 	}
-	for _, second := range []string{link, `{"bucket": "c"}`, `{"bucket": "c", "users": "a"}`} {
+	for _, second := range []string{link, `{"bucket": "two"}`, `{"bucket": "two", "users": "a"}`, `{"bucket": "two*", "readers": ["a"]}`} {
 		if _, err := linked.Load(writeFile(t, "[\n"+link+",\n"+second+"]")); !strings.Contains(fmt.Sprint(err), "line 3") {
 			t.Errorf("the link %s: %v", second, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"mayfly/internal/base/strictjson"
+	"mayfly/internal/object"
 )
 
 // Link is one entry of the operator's file.
@@ -96,11 +97,11 @@ func (l Link) sameButForNames(other Link) bool {
 }
 
 func (l Link) check() error {
-	switch {
+	switch badName := object.CheckBucketName(l.Bucket); {
 	case l.Bucket == "":
 		return errors.New("it names no bucket")
-	case strings.Contains(l.Bucket, "/"):
-		return errors.New("give the bucket's name alone, without s3:// or a folder")
+	case badName != nil:
+		return badName
 	case (l.AccessKey == "") != (l.SecretKey == ""), l.AccessKey != "" && l.Profile != "":
 		return errors.New("give an access_key and a secret_key, or a profile, or none of them")
 	case l.Anonymous && (l.AccessKey != "" || l.Profile != "" || len(l.Users) > 0):

@@ -65,7 +65,7 @@ func TestAnAnonymousLinkHasNoCredentialsAndNoUsers(t *testing.T) {
 }
 
 func TestALinkNamesAWholeBucket(t *testing.T) {
-	for _, name := range []string{"s3://refs", "refs/", "refs/GRCh38"} {
+	for _, name := range []string{"s3://refs", "refs/", "refs/GRCh38", "refs*", "refs ", "arn:aws:s3:::refs", "r"} {
 		link := linked.Link{Bucket: name, Readers: []string{"ada"}, Anonymous: true, IsS3: true}
 		if _, err := linked.New(t.Context(), linked.Config{Region: "us-east-1", Links: []linked.Link{link}}); err == nil || !strings.Contains(err.Error(), "name alone") {
 			t.Errorf("%s: got %v", name, err)

@@ -70,25 +70,25 @@ func TestOnlyTheLinksThatHaveChangedAreOpenedAnew(t *testing.T) {
 }
 
 func TestABrokenLinksFileGrantsNothingAndStillRevokes(t *testing.T) {
-	in, out := entry("in", `"readers": ["a", "b"]`), entry("out", `"users": ["a", "b"]`)
-	const before = "in:ab out:AB "
+	in, out := entry("input", `"readers": ["a", "b"]`), entry("out", `"users": ["a", "b"]`)
+	const before = "input:ab out:AB "
 	for text, want := range map[string]string{
 		string(file(in, out)) + ",":                                                        before,
 		string(file(in, out, entry("mayfly", `"users": ["a"]`))):                           before,
 		string(file(in, out, in)):                                                          before,
-		string(file(in, entry("out", `"users": ["a", "b", "c"], "x": 1`))):                 "in:ab ",
-		string(file(in, entry("out", `"users": ["a"], "x": 1`))):                           "in:ab ",
-		string(file(in, entry("out", `"users": ["a"] "readers": ["b"]`))):                  "in:ab out:Ab ",
-		string(file(entry("in", `"users": ["a"], "x": "out"`))):                            "",
-		string(file(in, "\n// "+out+"\n")):                                                 "in:ab ",
-		string(file(in, entry("out", `"users": ["a" /* , "b" */]`))):                       "in:ab out:A ",
-		string(file(entry("in", `"readers": ["a"]`), out[1:])):                             "in:a ",
-		string(file(strings.TrimSuffix(entry("in", `"readers": ["a"]`), "}"), out)):        "out:AB ",
+		string(file(in, entry("out", `"users": ["a", "b", "c"], "x": 1`))):                 "input:ab ",
+		string(file(in, entry("out", `"users": ["a"], "x": 1`))):                           "input:ab ",
+		string(file(in, entry("out", `"users": ["a"] "readers": ["b"]`))):                  "input:ab out:Ab ",
+		string(file(entry("input", `"users": ["a"], "x": "out"`))):                         "",
+		string(file(in, "\n// "+out+"\n")):                                                 "input:ab ",
+		string(file(in, entry("out", `"users": ["a" /* , "b" */]`))):                       "input:ab out:A ",
+		string(file(entry("input", `"readers": ["a"]`), out[1:])):                          "input:a ",
+		string(file(strings.TrimSuffix(entry("input", `"readers": ["a"]`), "}"), out)):     "out:AB ",
 		string(file(in, entry("out", `"users": ["a", "b", "c",]`))):                        before,
-		string(file(in, entry("out", `"users": ["a",]`))):                                  "in:ab out:A ",
-		string(file(entry("in", `"users": ["a"],`))):                                       "in:a ",
-		string(file(in, out, entry("out", `"users": ["a"`))):                               "in:ab ",
-		string(file(in, entry("out", `"users": ["a", "b"], "immutable_prefixes": [""],`))): "in:ab ",
+		string(file(in, entry("out", `"users": ["a",]`))):                                  "input:ab out:A ",
+		string(file(entry("input", `"users": ["a"],`))):                                    "input:a ",
+		string(file(in, out, entry("out", `"users": ["a"`))):                               "input:ab ",
+		string(file(in, entry("out", `"users": ["a", "b"], "immutable_prefixes": [""],`))): "input:ab ",
 		"": "",
 	} {
 		set := following(t, file(in, out))

@@ -4,6 +4,7 @@
 package object
 
 import (
+	"fmt"
 	"strings"
 	"time"
 )
@@ -77,4 +78,14 @@ type Settings struct {
 	Tags      *map[string]string
 	Lifecycle *[]Rule     // buckets only
 	CORS      *[]CORSRule // likewise
+}
+
+// CheckBucketName fails for a name that no bucket can have, own or linked. It allows the capitals, underscores and
+// lengths that only S3's oldest buckets have.
+func CheckBucketName(name string) error {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
+	if len(name) < 3 || len(name) > 255 || strings.Trim(name, allowed) != "" {
+		return fmt.Errorf("no bucket can be named %q: give the bucket's name alone, without s3://, a folder or a wildcard. It has 3 or more letters, digits, dots and hyphens", name)
+	}
+	return nil
 }

@@ -166,7 +166,7 @@ func TestTLS(t *testing.T) {
 func TestUsersFile(t *testing.T) {
 	const ada = `"name":"ada","access_key":"A","secret_key":"hunter2"`
 	for text, valid := range map[string]bool{
-		`[{` + ada + `,"buckets":["a"],"read_only":true}]`: true,
+		`[{` + ada + `,"buckets":["abc"],"read_only":true}]`: true,
 		`[]`:                                false,
 		`[{"name":"ada","access_key":"A"}]`: false,
 		`[{` + ada + `,"readonly":true}]`:   false,

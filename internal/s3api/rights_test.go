@@ -42,11 +42,11 @@ func TestAChangeIsJudgedByTheRightsOfItsCommit(t *testing.T) {
 	const before, refused = `"name": "ci", "buckets": ["bkt"]`, "503 ServiceUnavailable"
 	_, ada := withBucket(t, issuesKeys)
 	for after, want := range map[string]string{
-		before + `, "read_only": true`:          refused,
-		`"name": "ci", "buckets": ["other"]`:    refused,
-		`"name": "ci"`:                          refused,
-		`"name": "other", "buckets": ["bkt"]`:   refused,
-		`"name": "ci", "buckets": ["bkt", "b"]`: "200",
+		before + `, "read_only": true`:              refused,
+		`"name": "ci", "buckets": ["other"]`:        refused,
+		`"name": "ci"`:                              refused,
+		`"name": "other", "buckets": ["bkt"]`:       refused,
+		`"name": "ci", "buckets": ["bkt", "other"]`: "200",
 	} {
 		ada.reload(ci(before))
 		ada.do("PUT /bkt/k", "x").is("200")

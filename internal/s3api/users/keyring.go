@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"mayfly/internal/base/strictjson"
+	"mayfly/internal/object"
 	"mayfly/internal/s3api/policy"
 	"mayfly/internal/s3api/webidentity"
 	"mayfly/internal/stripe"
@@ -141,6 +142,11 @@ func (k *Keyring) add(i int, u User) error {
 		return fmt.Errorf("user %q: the access key is already taken", u.Name)
 	case u.Buckets != nil && len(u.Buckets) == 0:
 		return fmt.Errorf("user %q: an empty list of buckets would reach nothing; leave it out for no limit", u.Name)
+	}
+	for _, bucket := range u.Buckets {
+		if err := object.CheckBucketName(bucket); err != nil {
+			return fmt.Errorf("user %q: %w", u.Name, err)
+		}
 	}
 	k.users[u.AccessKey] = u
 	if err := k.addWeight(u); err != nil {
