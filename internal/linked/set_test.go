@@ -131,11 +131,11 @@ func TestReadersAreRevokedWhateverBecomesOfAProfile(t *testing.T) {
 	withProfile := func(bucket, readers string) string {
 		return fmt.Sprintf(`{"bucket": %q, "endpoint": "http://127.0.0.1:1", "is_s3": true, "profile": "refs", "readers": [%s]}`, bucket, readers)
 	}
-	set := following(t, file(withProfile("in", `"a", "b", "c"`)))
+	set := following(t, file(withProfile("input", `"a", "b", "c"`)))
 	if err := os.Remove(path); err != nil {
 		t.Fatal(err)
 	}
-	if !read(t, set, file(withProfile("in", `"a", "b"`)), 0) || rights(set) != "in:ab " {
+	if !read(t, set, file(withProfile("input", `"a", "b"`)), 0) || rights(set) != "input:ab " {
 		t.Errorf("without the profile the links are %q, with the trouble %q", rights(set), set.Trouble())
 	}
 
@@ -146,7 +146,7 @@ func TestReadersAreRevokedWhateverBecomesOfAProfile(t *testing.T) {
 		pipe, _ := os.OpenFile(path, os.O_RDWR, 0) // lets the readers go
 		pipe.Close()
 	})
-	text := file(withProfile("new", `"a"`), withProfile("in", `"a"`))
+	text := file(withProfile("new", `"a"`), withProfile("input", `"a"`))
 	read(t, set, text[:1], 0)
 	if read(t, set, text, settled) || rights(set) != "in:a " || !strings.Contains(set.Trouble(), "hangs") {
 		t.Errorf("while the profile hangs the links are %q, with the trouble %q", rights(set), set.Trouble())
