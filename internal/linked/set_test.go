@@ -148,7 +148,7 @@ func TestReadersAreRevokedWhateverBecomesOfAProfile(t *testing.T) {
 	})
 	text := file(withProfile("new", `"a"`), withProfile("input", `"a"`))
 	read(t, set, text[:1], 0)
-	if read(t, set, text, settled) || rights(set) != "in:a " || !strings.Contains(set.Trouble(), "hangs") {
+	if read(t, set, text, settled) || rights(set) != "input:a " || !strings.Contains(set.Trouble(), "hangs") {
 		t.Errorf("while the profile hangs the links are %q, with the trouble %q", rights(set), set.Trouble())
 	}
 }

@@ -80,6 +80,13 @@ func TestALinkHasItsBucketsCORSRules(t *testing.T) {
 	c := newLinkRig(t)
 	c.direct.do("PUT /refs?cors", corsDocument).is("200")
 	expectCORSRulesToHold(c.client, "/refs")
+	before := c.requests.Load()
+	for range 50 {
+		c.as("").do("OPTIONS /refs/k", "", viewer, asksToGet).is("200")
+	}
+	if asked := c.requests.Load() - before; asked > 25 {
+		t.Errorf("a stranger's 50 preflights cost the bucket %d requests", asked)
+	}
 	c.do("PUT /refs?cors", corsDocument).is("403 AccessDenied")
 	c.do("DELETE /refs?cors", "").is("403 AccessDenied")
 }

@@ -228,6 +228,18 @@ func TestSalvageCarriesOutNoCompleteThatWasRefusedForWhatTheCheckpointHolds(t *t
 	}
 }
 
+func TestSalvageKeepsCORSRules(t *testing.T) {
+	s := newScript(t)
+	rules := []object.CORSRule{{ID: "viewer", Origins: []string{"*"}, Methods: []string{"GET"}}}
+	s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{CORS: &rules}})
+	lost := s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{ACL: new("")}})
+	s.mark()
+	_, c := s.salvage(lost)
+	if b, err := c.Bucket(t.Context(), "a"); err != nil || len(b.CORS) != 1 || b.CORS[0].ID != "viewer" {
+		t.Errorf("the bucket has the rules %v (%v)", b.CORS, err)
+	}
+}
+
 func TestSalvageRevivesNoLifecycleRule(t *testing.T) {
 	s := newScript(t)
 	rules := []object.Rule{{ExpireAfterDays: 1, Source: "the rule"}}
