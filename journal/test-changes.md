@@ -2343,8 +2343,6 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | test | change | checked |
 | --- | --- | --- |
 | `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` | It lost the two entries of one PUT, and demanded that salvage name a range. A new key's PUT now has one entry before its answer, and salvage rightly named just that. A second PUT supplies the second entry, and must be gone too. No demand has changed | awaiting an independent check |
-| `TestEveryLaneAgreesWithTheStandardLibrary`, `TestStreamsThatComeAndGoGetTheirOwnSums` | Each makes its assertions for SHA-256 as well as for MD5 | awaiting an independent check |
-| The planted bug "a segment that is sent without a checksum" | Its line has moved to `putSegment`, which announced segments pass too. It compiles, and was not run against the checker | awaiting an independent check |
 
 ## CORS rules and storage classes
 
