@@ -2342,12 +2342,12 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` | It lost the two entries of one PUT, and demanded that salvage name a range. A new key's PUT now has one entry before its answer, and salvage rightly named just that. A second PUT supplies the second entry, and must be gone too. No demand has changed | awaiting an independent check |
+| `TestALostEntryStopsARebuildUntilTheOperatorAcceptsIt` | It lost the two entries of one PUT, and demanded that salvage name a range. A new key's PUT now has one entry before its answer, and salvage rightly named just that. A second PUT supplies the second entry, and must be gone too. No demand has changed | a tester who wrote none of it: as strict. The workload was changed after a failure, but only to lose two entries again, as the test means to |
 
 ## CORS rules and storage classes
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestWhatIsUnsupportedChangesNothing` | `PUT ?cors` is now supported, so `PUT ?website` takes its place | awaiting an independent check |
-| `TestAnAverageObjectHasASmallRecord`, `TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor` | A record has one more byte, the length of its storage class. The first test's limit rises by one, and the second cuts one more zero to make a record of format 7. The pinned bytes of format 8 have the new fields | awaiting an independent check |
-| four tests of the users and links files, in `linked/set_test.go`, `s3api/access_test.go`, `s3api/rights_test.go` and `cmd/mayfly/input_test.go` | Their buckets had names of one or two letters, which are now refused. They have longer ones, and the same demands | awaiting an independent check |
+| `TestWhatIsUnsupportedChangesNothing` | `PUT ?cors` is now supported, so `PUT ?website` takes its place | a tester who wrote none of it: as strict |
+| `TestAnAverageObjectHasASmallRecord`, `TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor` | A record has one more byte, the length of its storage class. The first test's limit rises by one, and the second cuts one more zero to make a record of format 7. The pinned bytes of format 8 have the new fields | a tester who wrote none of it: right: the limit rises by just the new field |
+| four tests of the users and links files, in `linked/set_test.go`, `s3api/access_test.go`, `s3api/rights_test.go` and `cmd/mayfly/input_test.go` | Their buckets had names of one or two letters, which are now refused. They have longer ones, and the same demands | a tester who wrote none of it: as strict |

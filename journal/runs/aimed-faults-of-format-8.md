@@ -20,6 +20,22 @@ The machine's load was 100 to 180 on 32 cores, so no time is judged here. Where 
 | the agent's disk | 611cda57, before | 2,087 reads were right and current, while 80 of its files were flipped, cut, swapped or removed, and a link was written directly. `evict` emptied it. A stranger and a revoked key got no new read |
 | the mount | 6ed35f5a | 283 sessions of random writes, truncations, syncs and renames agreed with a model, through five kills of the mount and faults of nodes. The store held only states that had been closed or synced. tar, git, SQLite, `sed -i` and odd names worked. Of 24 appends through two mounts, 18 were acknowledged, and the file had just those |
 | copies in parts by reference, and renames | a draft | 303 copies, aborts and renames were right, though their sources were deleted during or after them. Whole, partial, reordered and mixed copies had true ETags. No segment was left in two runs |
+| the same, with open uploads | 49574a45 | An upload that was all that kept its deleted source outlasted the collector, wiped members, a backup, and gateways that were killed during its Complete |
+| the write path, and short ranges | 49574a45 | 796 bodies of odd sizes, at uneven paces and with three kinds of checksum, came back whole, with TLS and without. All 230 that had a flipped bit got 400, and left nothing. 11,497 ranges were right, while instances were killed, paused and corrupted |
+| the mount, again | 49574a45 | `msync` and `munmap` published. An `fsync` in an outage got EIO after 43 s, and the later close published the whole file |
+| later storms | 6ed35f5a | 2,096 more new keys outlasted 21 faults, half of them in the witnessed way. A backup that was opened through eight kills after its epoch record was paused. An agent of b4d63ebe read and wrote |
+
+## The recorder
+
+[The list of promises](../../docs/testing/promise-list.md) was the measure. Both runs had 28 clients, eight cores and the agents' disk cache. Neither was repeated.
+
+| commit, and seed | requests, and faults | verdict |
+| --- | --- | --- |
+| 6ed35f5a, 7 | 8,296, and 24 | **Failed** for two linked batches that got SlowDown as a whole. [The judge's rule was stale](../test-changes.md#the-recorders-judge-and-a-linked-batch), and the same record holds with the new one |
+| 49574a45, 11, `--wide` | 16,700, and 43 | **Failed** for 13 writes that took 3.1 to 4.5 s, where 3 are promised. All were in the first 26 s, with only 4 to 7 % of the cores idle, and twelve were on contested linked keys. That fits [the known stalls on full cores](../bugs/full-cores-stall-requests.md), but was not traced further |
+
+In both, no byte, order, date, listing or status was wrong, no acknowledged write was lost through the two rebuilds at the end, and no node crashed.
+The recorder sends no rename, uses no mount or early parts, and does not force a spill. Only the trials above judge those.
 
 ## What broke
 
@@ -35,5 +51,6 @@ The machine's load was 100 to 180 on 32 cores, so no time is judged here. Where 
 
 ## Not judged
 
-A real loss of power, since every kill left the kernel's pages. Any time limit. `mmap` on the mount, and a close during an outage of the bucket. KMS. The lab's flag on versitygw, which only the project's own test tries.
-A rebuild that is killed between a backup's pause and its start: the kills all came earlier.
+A real loss of power, since every kill left the kernel's pages. KMS, zones, CORS and storage classes. The lab's flag on versitygw, which only the project's own test tries.
+A rebuild that is killed between a backup's pause and its start: the kills all came earlier. A salvage with an open loan.
+The promises of speed, cost, memory, access and deployment, and the recorder's other trials.
