@@ -55,3 +55,16 @@ The AWS SDKs send a client token with every rename. Receipts last only 2,048 ent
 AWS's own tools send the source as a bare key, and others as `/BUCKET/KEY`. `BUCKET/KEY` is read as a key: guessing could move the wrong object.
 
 A test of presigned URLs found that version 2 signatures did not cover `?renameObject`, before that was released.
+
+## Measurements
+
+boto3 moves 2 GB that was just uploaded in parts of 8 MiB, through an agent, ten parts at a time. Each build ran three times in turn on 32 quiet cores, and the table has medians. Every ETag was checked.
+
+| parts of the copy | before | after | the bare bucket | read from the bucket, before; after | stored, before; after |
+| --- | --- | --- | --- | --- | --- |
+| 8 MiB, whose sums are known | 6.35 s | 2.79 s | 3.93 s | 2,003; 0.5 MB | 2,002; 0.2 MB |
+| 16 MiB, hashed | 3.47 s | 2.26 s | 3.23 s | 2,002; 0.3 MB | 2,002; 0.1 MB |
+| 100 MiB, hashed | not reached | 1.25 s | 2.72 s, in two runs | 207 MB after | 0.0 MB after |
+
+**The goal of half the bucket's time is missed** at 8 and 16 MiB, where the copy takes 0.7 of it. Each part still waits for its entry in the log, and the client has 24 rounds of parts.
+With parts of 100 MiB a tenth of the bytes came from the bucket although they were in memory, which misses the goal of 1 %. The cause has not been found.
