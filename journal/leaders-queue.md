@@ -30,3 +30,8 @@ A stress test deletes 30,000 keys in eight streams of batches, beside 10 PUTs of
 | after | 82 ms | 131; 206 ms | 6,205 |
 
 With cores to spare, the limit holds deletes to about 800 for each trip to the bucket, for as long as others write. That was not measured.
+
+## One batch by itself
+
+At first every batch yielded for 2 s after any single write. So a lone DeleteObjects of 1,000 keys just after a PUT took five entries, and gained nobody anything.
+An outside reproduction, which needs one large entry, could no longer set its case up. A batch that finds no other on its way or in the queue now goes whole. The figures above were not taken again.

@@ -5,7 +5,7 @@ package commitlog
 // A request waits in the lane of its signer and bucket. If more wait than an entry holds, every lane gets an equal share
 // of that entry. But entries are applied in order, so a write also waits for all that is on its way already. A few bulk
 // deletes would fill the pipeline with thousands of commands. So while clients send single writes, only a few hundred
-// commands of batches are on their way at a time.
+// commands of batches are on their way at a time. One batch by itself fills no pipeline, and goes in one entry.
 //
 // This is only an order among concurrent commands, and no answer depends on it. See journal/leaders-queue.md.
 
@@ -48,7 +48,8 @@ func laneOf(c catalog.Command, sentWith int) lane {
 // roomForBatches returns how many commands of batches the next entry may have, if so many are on their way. The caller holds mu.
 func (q *queue) roomForBatches(onTheirWay int) int {
 	oldest := slices.IndexFunc(q.requests, func(r request) bool { return r.lane.batch })
-	if oldest < 0 || time.Since(q.lastSingle) > yieldFor || time.Since(q.requests[oldest].queued) > longestYield {
+	alone := onTheirWay == 0 && batchedIn(q.requests) <= history.MaxCommands
+	if oldest < 0 || alone || time.Since(q.lastSingle) > yieldFor || time.Since(q.requests[oldest].queued) > longestYield {
 		return history.MaxCommands
 	}
 	return max(0, min(batchedPerEntry, batchedOnTheirWay-onTheirWay))

@@ -68,6 +68,15 @@ func TestBatchesYieldToSingleWritesButNotForEver(t *testing.T) {
 	})
 }
 
+func TestOneBatchByItselfGoesInOneEntry(t *testing.T) {
+	q := &queue{}
+	batch, single := lane{bucket: "a", batch: true}, lane{bucket: "a"}
+	offer(t, q, single, 1)
+	expectEntry(t, q, 0, map[lane]int{single: 1})
+	offer(t, q, batch, history.MaxCommands)
+	expectEntry(t, q, 0, map[lane]int{batch: history.MaxCommands})
+}
+
 func TestBatchesCannotFillTheQueue(t *testing.T) {
 	q := &queue{}
 	for offer(t, q, lane{bucket: "a", batch: true}, history.MaxCommands) {
