@@ -27,14 +27,16 @@ The machine's load was 100 to 180 on 32 cores, so no time is judged here. Where 
 
 ## The recorder
 
-[The list of promises](../../docs/testing/promise-list.md) was the measure. Both runs had 28 clients, eight cores and the agents' disk cache. Neither was repeated.
+[The list of promises](../../docs/testing/promise-list.md) was the measure. Each run had 28 clients and the agents' disk cache. The first two had eight cores, and the last twelve.
 
 | commit, and seed | requests, and faults | verdict |
 | --- | --- | --- |
 | 6ed35f5a, 7 | 8,296, and 24 | **Failed** for two linked batches that got SlowDown as a whole. [The judge's rule was stale](../test-changes.md#the-recorders-judge-and-a-linked-batch), and the same record holds with the new one |
 | 49574a45, 11, `--wide` | 16,700, and 43 | **Failed** for 13 writes that took 3.1 to 4.5 s, where 3 are promised. All were in the first 26 s, with only 4 to 7 % of the cores idle, and twelve were on contested linked keys. That fits [the known stalls on full cores](../bugs/full-cores-stall-requests.md), but was not traced further |
+| ecd051d5, 11, `--wide` | 14,308, and 38 | Holds. It had the same seed, 100 s of faults in place of 170, and more cores. It does not undo the failure above |
 
-In both, no byte, order, date, listing or status was wrong, no acknowledged write was lost through the two rebuilds at the end, and no node crashed.
+In all three, no byte, order, date, listing or status was wrong, no acknowledged write was lost through the two rebuilds at the end, and no node crashed.
+Of 24 slow downloads of a deleted key, five broke off, which the judge excused by their faults.
 The recorder sends no rename, uses no mount or early parts, and does not force a spill. Only the trials above judge those.
 
 ## What broke
@@ -46,6 +48,7 @@ The recorder sends no rename, uses no mount or early parts, and does not force a
 ## Runs that failed for other reasons
 
 - After three runs that read through an agent and then restarted the cluster, 79 to 193 segments of deleted objects were still there after 45 to 150 s. One of them had no copies by reference. Without the agent or the restart, none was left. Saved leases would explain that, but it was not traced.
+- A run of copies in parts at 49574a45 reached the tester's own time limit before it printed a verdict, most likely in that same wait.
 - A salvage after a detour put up to four acknowledged keys in doubt, whose settling entries had gone to the copy. That is how salvage is meant to work.
 - The tester's own mistakes: members that named the bucket differently and so never met, a condition that its SDK lacks, a segment that was released before its plug, a misspelt flag, and programs that were started before they were built.
 
