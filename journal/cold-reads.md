@@ -79,3 +79,6 @@ Those two runs drew different traces. On one trace, in `BenchmarkAWorkingSetOfTh
 Most of the unread copies that are left are of writes. In `mayfly-lab simulate --steady --gateways 2 --scale 0.04 --max-instances 200 --instance-memory 96MiB --read-lag 8s --churn 0`, the share from memory went from 85.0 to 84.5 %, on different draws of traffic.
 
 **Cost.** In a full fleet, a cold object's second reader misses too, unless a gateway's cache has it. Before, it hit if it came soon enough.
+
+**A regression.** The pool forgot a protected stripe when it evicted it, so its next read passed for a first one. The tail of an object that was read every 25 s then never
+came back whole: 206 and 216 of its 256 MiB in two runs of an outside reproduction, which held before. An evicted stripe that a client has read now leaves a ghost, and two runs held.

@@ -186,6 +186,29 @@ func TestTheTailOfAnObjectThatIsReadEvery25SecondsReturnsToAFullPool(t *testing.
 	}
 }
 
+func TestATailThatWasReadAndThenEvictedReturnsAtItsNextRead(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 14, InstanceMemory: 64 << 20}, 0)
+	for i := range 40 { // starts of objects, which outlast a tail that is used later
+		start := pooltest.Stripe("old", 0, 10)
+		start.ID = stripe.ID{Content: stripe.ContentID{1, byte(i)}}
+		w.write(start)
+	}
+	tail := pooltest.Stripe("large", 20, 10)
+	w.write(tail)
+	w.advance(time.Second)
+	w.read(tail)
+	w.advance(25 * time.Second)
+	holders := func() int { return len(w.pool.Locate(w.now(), tail, fleet.Use{}).Holders) }
+	for i := 0; i < 100 && holders() > 0; i++ {
+		w.write(pooltest.Stripe(fmt.Sprint("new", i), 0, 10))
+	}
+	hit := w.read(tail)
+	w.advance(time.Second)
+	if hit || holders() == 0 {
+		t.Errorf("its read came from memory: %v, and %d instances hold it afterwards", hit, holders())
+	}
+}
+
 func TestAnEvictionReachesInstancesThatTheOwnerDoesNotKnowOf(t *testing.T) {
 	for owners := 1; owners <= 2; owners++ {
 		w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)

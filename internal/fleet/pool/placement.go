@@ -206,11 +206,11 @@ func (p *Pool) evictFor(e *entry) bool {
 		p.counters.Evicted++
 		p.evictedAt = p.now
 	}
-	if victim.queue != probation {
+	if victim.queue == forgotten || victim.queue != probation && !victim.read {
 		p.remove(victim)
 		return true
 	}
-	// If it is read again soon, it will be known for more than part of a scan.
+	// If it is read again soon, it will be known for more than part of a scan, and be brought back though the pool is full.
 	p.dropCopies(victim, func(chunkCopy) bool { return true })
 	p.addGhost(victim)
 	return true
