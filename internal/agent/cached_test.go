@@ -11,6 +11,9 @@ import (
 	"mayfly/internal/agent/blocks"
 )
 
+// These tests run one at a time. Under the race detector their caches' buffers stall the whole process, and with it
+// the tests beside them.
+
 // cacheDir is TempDir for a folder that may still get its last writes while it is removed.
 func cacheDir(t *testing.T) string {
 	dir := t.TempDir()
@@ -31,6 +34,7 @@ func (s *site) comesFromDisk(read func()) {
 	var linkedOpens atomic.Int64
 	s.tier.linked.onOpen.Store(new(func(int64) { linkedOpens.Add(1) }))
 	work := func() int64 { return s.tier.opened.Load() + s.tier.linked.gets.Load() + linkedOpens.Load() }
+	read()
 	s.eventually("a read has come from the disk alone", func() bool {
 		before := work()
 		read()
@@ -40,7 +44,7 @@ func (s *site) comesFromDisk(read func()) {
 
 func TestEveryKindOfReadComesFromTheDisk(t *testing.T) {
 	const size = 20<<20 + 3
-	s := newSite(t, options{gateways: 2, cache: true})
+	s := startSite(t, options{gateways: 2, cache: true})
 	data := s.putLong("/bkt/k", size)
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
 	s.url = s.startAgent("ada") // on the same folder
@@ -52,13 +56,13 @@ func TestEveryKindOfReadComesFromTheDisk(t *testing.T) {
 }
 
 func TestWhatASkimmingClientReadsIsKeptToo(t *testing.T) {
-	s := newSite(t, options{gateways: 1, cache: true})
+	s := startSite(t, options{gateways: 1, cache: true})
 	data := s.putLong("/bkt/k", 5<<20)
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "Range: bytes=777-"), 206, data.cut(777, 5<<20)) })
 }
 
 func TestTheDiskDecidesNeitherTheVersionNorTheRights(t *testing.T) {
-	s := newSite(t, options{gateways: 1, cache: true})
+	s := startSite(t, options{gateways: 1, cache: true})
 	old := s.putLong("/bkt/k", 3<<20)
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, old) })
 	s.do("GET /bkt/k", nil, "As: bob").is(403)
@@ -70,7 +74,7 @@ func TestTheDiskDecidesNeitherTheVersionNorTheRights(t *testing.T) {
 
 func TestALinkedObjectComesFromTheDiskUntilItIsReplacedDirectly(t *testing.T) {
 	const size = 40 << 20 // too long to be held in the table
-	s := newSite(t, options{gateways: 1, cache: true, linked: true})
+	s := startSite(t, options{gateways: 1, cache: true, linked: true})
 	old := s.tier.linked.put(size)
 	s.comesFromDisk(func() { s.expect(s.open("GET /refs/k"), 200, old) })
 	latest := s.tier.linked.put(size)
@@ -78,7 +82,7 @@ func TestALinkedObjectComesFromTheDiskUntilItIsReplacedDirectly(t *testing.T) {
 }
 
 func TestASlowClientKeepsToTheDisk(t *testing.T) {
-	s := newSite(t, options{gateways: 1, cache: true})
+	s := startSite(t, options{gateways: 1, cache: true})
 	data := s.putLong("/bkt/k", 30<<20)
 	s.comesFromDisk(func() {
 		response := s.open("GET /bkt/k")
@@ -89,7 +93,7 @@ func TestASlowClientKeepsToTheDisk(t *testing.T) {
 
 func TestARevocationEndsADownloadFromTheDisk(t *testing.T) {
 	const size = 60 << 20
-	s := newSite(t, options{gateways: 1, cache: true})
+	s := startSite(t, options{gateways: 1, cache: true})
 	data := s.putLong("/bkt/k", size)
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
 	response := s.open("GET /bkt/k")
