@@ -29,12 +29,20 @@ A linked object that can be replaced has a spare GET opened for each long downlo
 alone would be several times a small reference. So a download that lies wholly on the disk opens none. If its file is then damaged and its
 object is replaced as well, that download breaks.
 
+## Measured
+
+[The results](../docs/results.md#a-reference-on-one-machine) have three runs of [the trial](trials/reference-on-one-machine.sh) on a quiet machine. The bytes and the first read meet their goals.
+A repeated read of 500 MB takes 0.19 to 0.23 s, where a third of the rival's time is 0.12. That is 2.2 to 2.6 GB/s in one stream, so I take the one socket to the client for the limit, and have not profiled it.
+The trial has 50 tasks, and the goal speaks of 300.
+
 ## Wrong guesses
 
 - **Files were first named by their object and offset alone.** The test of damaged files failed in 3 of 16 cases on a busy machine: the
   removal of the damaged file came after its successor had been written, and took that. Each name now has a random part.
 - **Read-ahead made every file look reused.** For a client that reads in ranges, the agent stores bytes before the client's GET for them
   begins, and that GET then counted as a second reader. Found by reading. Guessed bytes now count as unread.
+- **Its six tests through an agent failed a whole CI run**, in which the hypervisor withheld a fifth of the cores, and took a neighbour with them. Side by side under the race detector, each took
+  13 to 36 s, most of it in the kernel and the detector. One at a time, the small ones take half a second. They now run so.
 - I meant to tell a slow disk from starved cores by the process's count of blocks read. That says nothing on NFS or FUSE. So on starved
   cores the cache can turn itself off for 10 s, which costs only bytes.
 

@@ -2351,3 +2351,9 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestWhatIsUnsupportedChangesNothing` | `PUT ?cors` is now supported, so `PUT ?website` takes its place | a tester who wrote none of it: as strict |
 | `TestAnAverageObjectHasASmallRecord`, `TestAVersionOfFormatSevenStillSharesTheDateThatItWasMarkedFor` | A record has one more byte, the length of its storage class. The first test's limit rises by one, and the second cuts one more zero to make a record of format 7. The pinned bytes of format 8 have the new fields | a tester who wrote none of it: right: the limit rises by just the new field |
 | four tests of the users and links files, in `linked/set_test.go`, `s3api/access_test.go`, `s3api/rights_test.go` and `cmd/mayfly/input_test.go` | Their buckets had names of one or two letters, which are now refused. They have longer ones, and the same demands | a tester who wrote none of it: as strict |
+
+## The tests of an agent's disk cache
+
+| test | change | checked |
+| --- | --- | --- |
+| the six of `agent/cached_test.go` | They run one at a time, and the read that fills the cache comes before their 20 s begin. [Side by side they starved their process](agents-disk-cache.md#wrong-guesses) under the race detector. No demand has changed | awaiting an independent check |

@@ -31,3 +31,7 @@ Both held when run alone.
 - **C22 got 507.** Its agent's case alone took 25.4 GB of disk, and 25.6 GB on 505ead59. The gateway's has twice the parts. Together they need more than the machine had free, and a member refuses writes on a full disk.
 - **C3's log was not truncated.** Its 1,100 overwrites of one key took 549 s while a second write [waited for its second's end](moved-date-hides-an-edit.md), and 24 s on 505ead59. That wait is gone.
   The truncation followed within 4 s on both builds, so the failure itself is unexplained. The case ignores the answers to its batches, and if two are refused, no checkpoint is due.
+
+## On format 8
+
+[The record of the outside reproductions](../runs/reproductions-at-21c38b79.md) has a salvage after which some keys got 503. [A tester's record](../runs/aimed-faults-of-format-8.md) has stalled writes and segments that stayed.

@@ -50,3 +50,4 @@ Each of these records what was measured, checked or read at one commit. None des
 | [promises-at-beecf9ca](promises-at-beecf9ca.md) | And which after the last fix, with most of those that nobody had judged? |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [aimed-faults-of-format-8](aimed-faults-of-format-8.md) | What held, and what broke, when a tester aimed faults at each change after b4d63ebe? |
+| [reproductions-at-21c38b79](reproductions-at-21c38b79.md) | Do the outside reproductions hold on format 8? |
