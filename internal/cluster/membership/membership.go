@@ -39,11 +39,12 @@ var ErrNameTaken = errors.New("another live gateway has this --name")
 // Gateway is one live gateway.
 type Gateway struct {
 	Name     string `json:"name"`
-	Peer     string `json:"peer"`           // host:port for calls from other gateways
-	Link     string `json:"link"`           // host:port that instances dial
-	S3       string `json:"s3"`             // host:port that agents dial
-	Zone     string `json:"zone,omitempty"` // empty in a store without zones
-	Boot     string `json:"boot"`           // set by New; differs after every restart
+	Peer     string `json:"peer"`            // host:port for calls from other gateways
+	Link     string `json:"link"`            // host:port that instances dial
+	S3       string `json:"s3"`              // host:port that agents dial
+	Hosts    string `json:"hosts,omitempty"` // host:port that hosts dial; empty on Lambda
+	Zone     string `json:"zone,omitempty"`  // empty in a store without zones
+	Boot     string `json:"boot"`            // set by New; differs after every restart
 	Draining bool   `json:"draining,omitempty"`
 	NoBucket bool   `json:"no_bucket,omitempty"` // it cannot use the bucket
 	Format   int    `json:"format,omitempty"`    // of the store, as far as it knows them; 0 before format 4

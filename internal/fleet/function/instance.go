@@ -59,7 +59,7 @@ func Run(dial Dial) {
 	if err != nil {
 		log.Fatal("AWS_LAMBDA_FUNCTION_MEMORY_SIZE is not set: this program runs as a Lambda function")
 	}
-	debug.SetMemoryLimit(heapLimit + megabytes<<20/64)
+	LimitHeap(megabytes << 20)
 	in, err := New(wire.Capacity(megabytes<<20), dial)
 	if err != nil {
 		log.Fatal(err)
@@ -78,8 +78,13 @@ func Run(dial Dial) {
 	})
 }
 
+// LimitHeap keeps this process's heap inside what an instance of a memory size leaves for it.
+func LimitHeap(memory int64) { debug.SetMemoryLimit(heapLimit + memory/64) }
+
 // Instance is one copy of the function.
 type Instance struct {
+	resident bool // see NewResident
+
 	boot   wire.Boot
 	dial   Dial
 	memory *memory
@@ -231,7 +236,7 @@ func (in *Instance) serve(w wire.Wake) {
 	}
 	// The process runs on for a moment before it is frozen. It must not confirm
 	// a hold in that moment, or the gateway would not invoke it again.
-	in.awake = false
+	in.awake = in.resident
 	in.demand.Sleep(time.Now())
 	for _, l := range in.links {
 		l.held = false

@@ -15,6 +15,7 @@ func (h *Hub) TakeBill() bill.Counts { return h.bill.Take() }
 // bills the start of a new copy, and a copy that dies reports nothing, so for those the whole call counts.
 func (h *Hub) billInvocation(w wire.Wake, woke wire.Woke, took time.Duration, err error) {
 	switch {
+	case h.cfg.Resident:
 	case err == nil && woke.Boot == w.Instance.Boot:
 		h.pay(woke.Ran)
 	case err == nil, errors.Is(err, ErrExited):

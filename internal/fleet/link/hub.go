@@ -69,6 +69,8 @@ type Config struct {
 	Secret    []byte // shared by all gateways
 	CA        string // PEM; if set, instances dial with TLS
 	Invoker   Invoker
+	// Resident says that the instances run on hosts. They never sleep and cost nothing, so one is invoked only by a probe, or to make it dial.
+	Resident bool
 	// Gateways returns the advertised addresses to which a slot's instance should keep sockets.
 	Gateways func(wire.Slot) []string
 	// ZoneGateways returns those of all the gateways in this one's zone.

@@ -39,6 +39,8 @@ type remote struct {
 	hub  *Hub
 	slot wire.Slot
 	boot wire.Boot
+	// resident is Config.Resident.
+	resident bool
 
 	mu         sync.Mutex
 	generation wire.Generation // the newest known for the slot
@@ -67,7 +69,7 @@ type wakePeriod struct {
 }
 
 func newRemote(h *Hub, inst wire.Instance) *remote {
-	r := &remote{hub: h, slot: inst.Slot, boot: inst.Boot, generation: inst.Generation}
+	r := &remote{hub: h, slot: inst.Slot, boot: inst.Boot, resident: h.cfg.Resident, generation: inst.Generation}
 	r.timer = time.AfterFunc(time.Hour, func() { r.update(func() {}) })
 	r.timer.Stop()
 	return r
@@ -157,7 +159,12 @@ func (r *remote) join(why purpose) (s *wakePeriod, err error) {
 
 // putOff is how long to wait for a hold to be confirmed before invoking.
 func (r *remote) putOff(why purpose) time.Duration {
-	if why != urgent && r.socket != nil && !r.onlyHome {
+	switch {
+	case r.socket == nil, r.resident && r.introduce: // its host keeps an instance for as long as probes invoke it
+		return 0
+	case r.resident:
+		return quietPing
+	case why != urgent && !r.onlyHome:
 		return listening
 	}
 	return 0
@@ -289,6 +296,9 @@ func (r *remote) invoke(w wire.Wake) {
 		if err != nil {
 			r.fail(err)
 		} else if again {
+			if r.resident {
+				r.period.invokeAt = time.Now().Add(r.putOff(urgent))
+			}
 			r.sendHold()
 		}
 	})
