@@ -11,8 +11,9 @@ ARCH  ?= amd64
 
 STAMP := -X mayfly/internal/base/version.stamp=$(shell git describe --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: large-catalog soak planted dist image build up bench peak crowd quick test tools lint unit models simulate-races simulate stack s3server released clients installation e2e clean
-.PHONY: upgrades full-cores slow-motion simulate-seeds simulate-the-rest replay quick-unit quick-e2e unit-alone unit-together stages unit-then-the-rest the-rest untimed clusters before-e2e
+.PHONY: build up bench peak crowd slow-motion dist image clean
+.PHONY: quick quick-unit quick-e2e test tools lint unit models simulate replay stack s3server released clients installation e2e
+.PHONY: the-rest untimed clusters before-e2e upgrades full-cores large-catalog soak planted
 
 build: ## every program, into BIN
 ifneq ($(SLOW),1)
@@ -47,37 +48,32 @@ quick: build ## between commits: lint, the packages' tests without the race dete
 	+$(SIDE_BY_SIDE) lint quick-unit quick-e2e
 
 quick-unit:
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(PACKAGES) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports ./test/docs
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(call ONE_FOR,4) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports ./test/docs
 
 quick-e2e:
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -short ./test -run '^Test(MainJob|AStoreOfFormat.*Opens)$$'
 	$(TEST) $(SIMULATION) -run '^TestSeeds$$' -seeds 1000
 
-# Every stage runs, whichever fail, and the failures are listed again at the end.
+# The unit tests have the machine to themselves. Then clusters run, which mostly wait, and what no delay can fail
+# gets the cores that they leave. Every stage runs, whichever fail, and the failures are listed again at the end.
 test: ## install what the tests need, then run them all
 	@mkdir -p results
-	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules build stages 2>&1 | tee results/test.log' || \
+	+bash -o pipefail -c '$(IN_TURN) tools deploy/aws/node_modules unit the-rest 2>&1 | tee results/test.log' || \
 		{ echo 'What failed:'; grep -aE '^( *--- FAIL|FAIL|not ok|make.*\*\*\*)' results/test.log; exit 1; }
+
+the-rest:
+	+$(SIDE_BY_SIDE) untimed clusters
+untimed:
+	+nice -n 19 $(IN_TURN) simulate models slow-motion
+clusters:
+	+$(IN_TURN) before-e2e e2e
+# These take every core for moments, which an end-to-end test could take for a stall of the store.
+before-e2e:
+	+$(SIDE_BY_SIDE) lint clients installation stack s3server released
 
 IN_TURN = $(MAKE) --no-print-directory --keep-going --jobs=1
 # On a small machine the stages would starve each other, so there they take turns after all.
 SIDE_BY_SIDE = $(IN_TURN) --jobs=$(shell echo $$(( $$(nproc) >= 24 ? 4 : 1 )))
-
-# What no delay can fail runs beside the tests on the real clock, at the lowest priority.
-# The race detector leaves the unit tests the least slack, so only a few cores' worth runs beside those.
-stages:
-	+$(IN_TURN) --jobs=3 simulate-races simulate-seeds unit-then-the-rest
-unit-then-the-rest:
-	+$(IN_TURN) unit the-rest
-the-rest:
-	+$(SIDE_BY_SIDE) untimed clusters
-untimed:
-	+nice -n 19 $(IN_TURN) models simulate-the-rest slow-motion
-clusters:
-	+$(IN_TURN) before-e2e e2e
-# These take every core for moments, which could pass for a stall of the store.
-before-e2e:
-	+$(SIDE_BY_SIDE) lint clients installation stack s3server released
 
 tools: ## install the linters, Helm and the real S3 clients that the tests drive, where missing
 	.ci/install-tools
@@ -92,53 +88,31 @@ lint: deploy/aws/node_modules
 
 # go test, which also lists its skips, and fails on one that is not expected.
 TEST = go run ./test/skips
-RACE = $(TEST) -race -p $(PACKAGES)
-# How many packages are tested at once.
-PACKAGES = $(shell echo $$(( $$(nproc) / 4 > 2 ? $$(nproc) / 4 : 2 )))
-# These run on a fake clock or on none: they take every core, and no delay can fail them.
+# $(call ONE_FOR,N) is one for each N cores, and at least two.
+ONE_FOR = $(shell echo $$(( $$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2 )))
+# $(call APART,N) is go test with a process for each test, and one test at a time for each N cores.
+APART = MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -p $(call ONE_FOR,4) -timeout 80m -exec 'go run mayfly/test/apart $(call ONE_FOR,$(1))'
+
+# These run on a fake clock or on none: they take all the cores that they get, and no delay can fail them.
 MODELS := ./internal/datapath/admission ./internal/metadata/commitlog ./internal/fleet/pool ./internal/fleet/ownership ./lab/bench/load ./lab/bench/daysim
 SIMULATION := ./internal/metadata/commitlog/simulation
-# All other packages but those of test/. The slowest come first, so that nobody waits for them at the end.
-SLOWEST := ./internal/s3api ./internal/store ./internal/datapath ./internal/metadata/member
-REAL_CLOCK = $(SLOWEST) $$(go list ./... | grep -vxF "$$(go list $(SLOWEST) $(MODELS) $(SIMULATION) ./test/...)")
+# All other packages but those of test/.
+REAL_CLOCK = $$(go list ./... | grep -vxF "$$(go list $(MODELS) $(SIMULATION) ./test/...)")
 
-# Many of the others run whole clusters in real time, so each gets a few cores, and the models wait.
-unit: build
-	+$(IN_TURN) unit-alone unit-together
-# Beside the other packages under the race detector, an agent takes the gateways in its own process for silent.
-ALONE := internal/agent
-unit-alone:
-	$(RACE) -parallel $$(( ($$(nproc) + 3) / 2 )) -timeout 15m ./$(ALONE)
-unit-together:
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(RACE) -timeout 15m $$(go list $(REAL_CLOCK) | grep -vxF mayfly/$(ALONE))
+unit: build ## the packages whose tests run on the real clock, under the race detector
+	$(call APART,2) -race $(REAL_CLOCK)
 
-models:
-	nice $(RACE) -timeout 45m $(MODELS)
+models: ## the others, likewise
+	$(call APART,4) -race $(MODELS) $(SIMULATION)
 
-# It takes one core for ten minutes, so it runs beside all else, on what that leaves.
-simulate-races:
-	nice -n 19 $(TEST) -race -timeout 80m $(SIMULATION)
-
-# With this runtime a seed gives one trace. That takes a single thread, so each test gets a process.
+# With this runtime a seed gives one trace.
 EXACT = -overlay $(BIN)/exact/$@/overlay.json
 WRITE_EXACT = go run $(SIMULATION)/replay/overlay $(BIN)/exact/$@
-EACH_EXACTLY = xargs -P $(PACKAGES) -I {} $(TEST) $(EXACT) -timeout 80m $(SIMULATION) -parallel 2 -run '^{}$$'
-MANY_SEEDS = printf '%s\n' TestSeeds TestUploadSeeds
 
-simulate: simulate-seeds simulate-the-rest ## all the seeds, which the race detector makes too slow, and the planted bugs
-
-# These take a core each for as long as simulate-races, and run beside it.
-simulate-seeds: export GOMAXPROCS = 4
-simulate-seeds:
-	$(WRITE_EXACT)
-	nice -n 19 go test $(EXACT) -run '^$$' $(SIMULATION)
-	$(MANY_SEEDS) | nice -n 19 $(EACH_EXACTLY)
-
-simulate-the-rest:
+simulate: ## all the seeds, which the race detector makes too slow, and the planted bugs
 	$(TEST) ./internal/metadata/commitlog/intentmodel
 	$(WRITE_EXACT)
-	go test $(EXACT) -list '^Test' $(SIMULATION) > $(BIN)/exact/tests
-	grep '^Test' $(BIN)/exact/tests | grep -vxF "$$($(MANY_SEEDS))" | $(EACH_EXACTLY)
+	$(call APART,4) $(EXACT) $(SIMULATION) -parallel 2
 
 replay: RUN = TestSeeds
 replay: SEED = 0

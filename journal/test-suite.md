@@ -112,3 +112,29 @@ Nor can the longest test be made to start first, since Go wakes parallel tests i
 `make quick` took 130 s at its first run, with no test's result cached, at a load of 100 to 200.
 
 The first whole run, at 799dabb, took 792 s beside other work, of which package `test` was 472 s. It failed, and listed all five failures, in two stages. The new order has not been run on two cores.
+
+## A process for each test
+
+Three runs of the suite in a row failed, the last two only because a test starved in its own process. In the last, a copy of 5 MB in memory took 57 s and met the limit of a commit.
+Go runs a package's serial tests first, and then up to 32 parallel ones at once. In `s3api` that was 170 s on one core, and then a burst of 25 s in which
+the collector's cycles took up to 0.7 s each. A test of 3 s took 10 s there on a good day.
+
+| option | verdict |
+| --- | --- |
+| `t.Parallel` taken from each heavy test, as was done for the agent's disk cache | It cures one test after each failure, and makes the serial part longer. |
+| `-parallel 4` | Not tried. It would end the burst, but the serial part would stay, and so would the list of slow packages that start first. |
+| `synctest` everywhere | It is right where it fits, but these tests use the kernel's sockets, real disks or other processes. |
+| **a process for each test, with one queue for all packages** ([`test/apart`](../test/apart/main.go)) | Chosen. It is a program for `go test -exec`, so building, vetting and reporting stay Go's. |
+
+| `s3api` under the race detector, at a load of about 45 | took | user and system time | the test that had failed |
+| --- | --- | --- | --- |
+| in one process | 198 s | 337 and 147 s | 9.8 s |
+| apart, twelve at a time, with the build | 64 s | 278 and 78 s | under 3.9 s |
+
+Each is one run. The other real-clock packages, 1,551 tests, then took 250 s at twelve at a time. A test gets four threads, so at most four of its subtests run at once.
+The Makefile lost its list of slowest packages, the stage in which the agent ran alone, and the three stages that gave the simulation's tests processes by hand.
+The cost is that results are not cached, so `make quick` still uses plain `go test`, which needs no race detector.
+
+That run found another cause of chance failures: **a data race inside etcd 3.7.4**, when a member that is still starting refuses a snapshot. etcd closes the request's body while `net/http` reads it,
+and its `Close` reads a count only to choose an error that nobody looks at. The members' rig [suppresses that one function](../internal/metadata/member/testdata/harmless-races.txt).
+A trial program with that race and another one reported both without the file, and only the other with it.

@@ -239,7 +239,7 @@ func (c *cluster) start(members ...int) {
 		text, err := json.Marshal(n.settings)
 		c.must(err)
 		n.process = exec.Command(os.Args[0])
-		n.process.Env = append(os.Environ(), settingsVariable+"="+string(text))
+		n.process.Env = append(os.Environ(), settingsVariable+"="+string(text), "GORACE=suppressions=testdata/harmless-races.txt")
 		n.process.Stderr = c.log
 		_, err = n.process.StdinPipe()
 		c.must(errors.Join(err, n.process.Start()))
