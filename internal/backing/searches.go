@@ -2,10 +2,8 @@ package backing
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -69,16 +67,13 @@ func (s *Searches) Lacking(ctx context.Context, scope string, blobs []stripe.Blo
 	if len(blobs) == 0 {
 		return nil, nil
 	}
-	name := append(slices.Clone(blobs[0].Content[:]), scope...)
-	for _, b := range blobs {
-		name = binary.BigEndian.AppendUint64(name, b.Attempt)
-	}
-	shared := s.join(string(name), func() ([]stripe.Blob, error) {
+	name := stripe.NameOf(blobs).String() + scope
+	shared := s.join(name, func() ([]stripe.Blob, error) {
 		return s.inTurn(context.WithoutCancel(ctx), blobs)
 	})
 	select {
 	case <-shared.done:
-		s.forget(string(name), shared)
+		s.forget(name, shared)
 		return shared.gone, shared.err
 	case <-time.After(longestSearchWait):
 		return nil, fmt.Errorf("%w: the segments are still being looked for", object.ErrBusy)

@@ -21,6 +21,8 @@ type Upload struct {
 	// Stamp is that of the version which the key held when the upload began, or NoVersion. Earlier releases kept
 	// only a bound above that stamp, or 0.
 	Stamp uint64
+	// Continues, unless it is zero, is the content of the upload's loan, in which its new parts are stored. See loan.go.
+	Continues stripe.ContentID
 }
 
 // NoVersion is a stamp that no version has, since a store's first command finds no bucket to write to.

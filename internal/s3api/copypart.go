@@ -3,11 +3,16 @@ package s3api
 // This file copies a range into a part of an upload in one of the store's own buckets. See object/loan.go.
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"strconv"
 	"sync/atomic"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
@@ -19,6 +24,9 @@ const hashedAtOnce = 256 << 10
 func (c *ownHandler) copyPart(u object.Upload, number int) error {
 	if v, made := c.change.MadeEarlier(c.key); made { // and its source may be gone by now
 		return c.replyCopiedPart(u, object.Part{Digest: v.Digest, Modified: c.clock.Now()})
+	}
+	if c.header(partCountHeader) != "" {
+		return c.copyWholeParts(u, number)
 	}
 	reading, wanted, err := c.readSourceRange()
 	if err != nil {
@@ -66,8 +74,55 @@ func (c *ownHandler) borrowPart(u object.Upload, part object.Part, source *store
 	if err != nil {
 		return part, err
 	}
-	return c.change.BorrowPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, part, source)
+	parts := []object.Part{part}
+	err = c.change.BorrowParts(c.ctx, c.bucket.BucketRef, c.key, u.ID, parts, source)
+	return parts[0], err
 }
+
+// partCountHeader extends UploadPartCopy, so that an append need not send a request for each part that it keeps.
+const partCountHeader = "X-Amz-Mayfly-Part-Count"
+
+// copyWholeParts borrows some of the source's own parts, under their own numbers, and answers for the first. If that would
+// take any work on their bytes, it refuses, and the client copies them one by one.
+func (c *ownHandler) copyWholeParts(u object.Upload, first int) error {
+	count, err := strconv.Atoi(c.header(partCountHeader))
+	if err != nil || count < 1 || count > catalog.MaxBorrowed || !c.namesSource() || c.header(copySourceHeader+"-Range") != "" {
+		return apierr.InvalidRequest(fmt.Sprintf("%s must be from 1 to %d, and needs the source's ETag and no range.", partCountHeader, catalog.MaxBorrowed))
+	}
+	from, err := c.findCopied()
+	if err != nil {
+		return err
+	}
+	source, err := c.readSource(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	parts := source.Version.PartsToBorrow(first, count, u.Checksum.Algorithm)
+	if parts == nil || !c.mayBorrow(u, parts[0], source.Version) {
+		return errPartsNotShared
+	}
+	last := parts[count-1]
+	if err := c.copiesFrom.checkKMS(source.Version, span{offset: parts[0].Offset, length: last.Offset + last.Size - parts[0].Offset}); err != nil {
+		return err
+	}
+	for i, p := range parts {
+		parts[i].Digest = digestOf(payload.Digest{ETag: p.ETag, Checksum: p.Checksum.Value}, payload.Algorithm(u.Checksum.Algorithm))
+		if c.isOwnKey(source) {
+			parts[i].SourceStamp = u.RequiredStamp(source.Version.Stamp)
+		}
+	}
+	err = c.change.BorrowParts(c.ctx, c.bucket.BucketRef, c.key, u.ID, parts, source)
+	if errors.Is(err, object.ErrCannotBorrow) {
+		return errPartsNotShared
+	}
+	if err != nil {
+		return err
+	}
+	return c.replyCopiedPart(u, parts[0])
+}
+
+var errPartsNotShared = apierr.NotImplemented("sharing these parts, which can still be copied one by one")
 
 // hashRange reads as a GET does, from memory if it can. Each cell's tag is checked, and none of these bytes is stored.
 func (c *ownHandler) hashRange(u object.Upload, part object.Part, source *store.Reading) (object.Digest, error) {
@@ -96,6 +151,7 @@ func (c *ownHandler) storeCopiedPart(u object.Upload, part object.Part, source *
 	defer release()
 	body.SourceStamp = part.SourceStamp
 	body.Copied = part.Copied
+	body.Continues = u.Continues
 	defer c.keepAlive(c.start)()
 	return c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, part.Number, body)
 }
@@ -103,7 +159,7 @@ func (c *ownHandler) storeCopiedPart(u object.Upload, part object.Part, source *
 func spanOf(part object.Part) span { return span{offset: part.Offset, length: part.Size} }
 
 func promiseOf(u object.Upload, part object.Part) payload.Promise {
-	return payload.Promise{Size: part.Size, Algorithm: payload.Algorithm(u.Checksum.Algorithm)}
+	return payload.Promise{Size: part.Size, Algorithm: payload.Algorithm(cmp.Or(part.Checksum.Algorithm, u.Checksum.Algorithm))}
 }
 
 func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
@@ -111,7 +167,7 @@ func (c *ownHandler) replyCopiedPart(u object.Upload, part object.Part) error {
 	return c.replyXML("CopyPartResult", copyResult{LastModified: syntax.XMLTime(part.Modified), ETag: quoted(part.ETag), Checksum: checksumElement(part.Checksum)})
 }
 
-// storeBorrowedParts is for a Complete whose parts are not the whole of their source.
+// storeBorrowedParts is for a Complete whose version cannot have the content of its upload's loan.
 func (c *ownHandler) storeBorrowedParts(id string) error {
 	var stored atomic.Int64
 	defer func() { c.served.BytesStored += stored.Load() }()

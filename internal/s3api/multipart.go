@@ -100,6 +100,7 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 	}
 	body, release := c.upload(promise, u.Attributes, from)
 	defer release()
+	body.Continues = u.Continues
 	if c.header(protocol.EarlyHeader) != "" {
 		c.previewPart(u, &body)
 	}

@@ -112,7 +112,7 @@ func newVocabulary() vocabulary {
 			"RenameObject":            namesIn(ifRead, renamed, "x-amz-client-token"),
 			"DeleteObject":            namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
 			"CreateMultipartUpload":   namesIn(attributes, encryption),
-			"UploadPartCopy":          namesIn(source, "x-amz-copy-source-range"),
+			"UploadPartCopy":          namesIn(source, "x-amz-copy-source-range x-amz-mayfly-part-count"),
 			"CompleteMultipartUpload": namesIn(ifWrite, "x-amz-mp-object-size"),
 			"PutObjectAcl":            namesIn(grants),
 			"PutBucketAcl":            namesIn(grants),

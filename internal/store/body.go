@@ -36,6 +36,8 @@ type Body struct {
 	SourceStamp uint64
 	// Copied is for a part too.
 	Copied object.CopiedRange
+	// Continues is that of the part's upload, as it was at some moment.
+	Continues stripe.ContentID
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
 	Finish func() (object.Digest, error)

@@ -58,7 +58,7 @@ func (s *Store) checkParts(ctx context.Context, b object.BucketRef, key, id stri
 	}
 	_, now, err := s.partsAndLoan(ctx, b, key, id)
 	for _, p := range now {
-		if len(p.Loan) > 0 && p.Loan[0].Content == gone[0].Content {
+		if slices.ContainsFunc(p.Loan, func(b stripe.Blob) bool { return slices.Contains(gone, b) }) {
 			return fmt.Errorf("%w: the bucket has lost bytes of the source", object.ErrUnavailable)
 		}
 		if slices.Contains(gone, p.Blob) {
@@ -79,7 +79,7 @@ func (s *Store) checkSource(ctx context.Context, from object.Copy) error {
 		return err
 	}
 	now, err := s.catalog.Lookup(ctx, from.From, from.FromKey)
-	if err == nil && now.Version != nil && now.Version.Content == found.Version.Content {
+	if err == nil && object.SameBytes(now.Version, found.Version) {
 		return fmt.Errorf("%w: the bucket has lost bytes of the source", object.ErrUnavailable)
 	}
 	return unlessRefusal(err)

@@ -43,13 +43,13 @@ func IDOf(blobs []stripe.Blob) string {
 
 // ID names the bytes of the version, which must not be empty or inline.
 //
-// It does not hash every blob, which for 10,000 parts would be slow for each range. The content's id is nearly enough,
+// It does not hash every blob, which for 10,000 parts would be slow for each range. The upload's id is nearly enough,
 // since an upload is completed once. The size, the ETag and the outer blobs are added in case the log is restored to an
 // earlier state, and the upload is then completed with other parts.
 func (r *Reading) ID() string {
 	v := &r.Version
 	ends := catalog.PackBlobs([]stripe.Blob{v.Blobs[0], v.Blobs[len(v.Blobs)-1]})
-	sum := sha256.Sum256(fmt.Appendf(ends, "%x %d %s", v.Content[:], v.Size, v.ETag))
+	sum := sha256.Sum256(fmt.Appendf(ends, "%s %d %s", v.UploadedAs(), v.Size, v.ETag))
 	return hex.EncodeToString(sum[:16])
 }
 

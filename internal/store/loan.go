@@ -10,25 +10,27 @@ import (
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 // repaidAtOnce is as many parts as the AWS CLI would have copied at a time.
 const repaidAtOnce = 10
 
-// BorrowPart is PutPart for a part whose Size, Offset and Digest are those of a range of the source. After
-// object.ErrCannotBorrow, the caller can still store the bytes.
-func (w *Write) BorrowPart(ctx context.Context, b object.BucketRef, key, id string, part object.Part, source *Reading) (object.Part, error) {
-	part.Borrowed = true
-	part.Modified = w.store.now()
-	v := &source.Version
-	from := catalog.Lender{Bucket: source.Bucket.BucketRef, Key: v.Key, Content: v.Content, Size: v.Size}
-	return part, w.commit(ctx, catalog.BorrowPart{Bucket: b, Key: key, ID: id, Part: part, From: from})
+// BorrowParts is PutPart for up to catalog.MaxBorrowed parts whose Size, Offset and Digest are those of ranges of the source.
+// It dates them. After object.ErrCannotBorrow, the caller can still store the bytes.
+func (w *Write) BorrowParts(ctx context.Context, b object.BucketRef, key, id string, parts []object.Part, source *Reading) error {
+	for i := range parts {
+		parts[i].Borrowed = true
+		parts[i].Modified = w.store.now()
+	}
+	from := catalog.Lender{Bucket: source.Bucket.BucketRef, Key: source.Version.Key, Blobs: stripe.NameOf(source.Version.Blobs)}
+	return w.commit(ctx, catalog.BorrowParts{Bucket: b, Key: key, ID: id, Parts: parts, From: from})
 }
 
-// BodyOfBorrowed opens a borrowed part's bytes, which are in the loan, to be stored as a part of its upload.
-type BodyOfBorrowed func(u object.Upload, part object.Part, loan *Reading) (_ Body, release func(), _ error)
+// BodyOfBorrowed opens a part's bytes, which are at its Offset in the source, to be stored in its upload's own content.
+type BodyOfBorrowed func(u object.Upload, part object.Part, source *Reading) (_ Body, release func(), _ error)
 
-// Repay stores the bytes of an upload's borrowed parts, and ends its loan. No client can tell the difference, so this is
+// Repay stores the bytes of the parts that need an upload's loan, and ends that. No client can tell the difference, so this is
 // no client's write. It may be interrupted, or run on several gateways at once. If parts are borrowed meanwhile, the loan remains.
 func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, open BodyOfBorrowed) error {
 	found := s.inUse.lookingUp()
@@ -42,14 +44,20 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 	defer source.Close()
 	found()
 
+	content, _ := object.UploadContent(id)
 	repaying, wanted := errgroup.WithContext(ctx)
 	repaying.SetLimit(repaidAtOnce)
 	for _, part := range parts {
-		if !part.Borrowed || wanted.Err() != nil {
+		if !part.IsOwed(content) || wanted.Err() != nil {
 			continue
 		}
 		repaying.Go(func() error {
-			body, release, err := open(u, part, source.Again())
+			from := source.Again()
+			if !part.Borrowed {
+				from = s.Resume(Excerpt{Blobs: []stripe.Blob{part.Blob}})
+				defer from.Close()
+			}
+			body, release, err := open(u, part, from)
 			if err != nil {
 				return err
 			}
@@ -69,4 +77,15 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 		return nil
 	}
 	return err
+}
+
+// blobsWithLoan returns those of a version that has the loan's content, or nil if the parts cannot make one.
+func blobsWithLoan(u object.Upload, parts []object.Part, loan *object.Part) []stripe.Blob {
+	switch {
+	case loan.IsMadeOf(parts):
+		return loan.Loan
+	case u.Continues == loan.Loan[0].Content:
+		return loan.ContinuedBy(parts)
+	}
+	return nil
 }

@@ -27,6 +27,36 @@ type lenders struct {
 	whole, repaid atomic.Int64 // Completes
 }
 
+// play lets up to four clients take steps at once, and checks the store between rounds. In the end nothing may be left.
+func (l *lenders) play(step func(*rand.Rand)) {
+	ctx := l.t.Context()
+	l.must(l.CreateBucket(ctx, object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
+	b, err := l.Bucket(ctx, "b")
+	l.must(err)
+	l.bucket = b.BucketRef
+	ever := map[stripe.Blob]bool{}
+	for round := uint64(0); round < 150 && !l.t.Failed(); round++ {
+		var clients sync.WaitGroup
+		for client := range 1 + round%4 {
+			r := rand.New(rand.NewPCG(round, client))
+			clients.Go(func() {
+				for range 3 {
+					step(r)
+				}
+			})
+		}
+		clients.Wait()
+		l.check(ever)
+	}
+	for key := range 3 {
+		l.must(l.Delete(ctx, l.bucket, fmt.Sprint(key), object.Condition{}))
+	}
+	l.must(l.DeleteBucket(ctx, l.bucket)) // and its uploads
+	if live := l.check(ever); live > 0 || l.whole.Load() < 3 || l.repaid.Load() < 3 {
+		l.t.Errorf("%d blobs are left, after %d Completes that shared and %d that repaid", live, l.whole.Load(), l.repaid.Load())
+	}
+}
+
 func (l *lenders) must(err error) {
 	l.t.Helper()
 	if _, refused := errors.AsType[object.Refusal](err); err != nil && !refused {
@@ -141,31 +171,7 @@ func TestBytesAreReleasedOnceAndOnlyWhenNoVersionOrLoanHasThem(t *testing.T) {
 	storetest.InBothWays(t, func(t *testing.T, direct bool) {
 		synctest.Test(t, func(t *testing.T) {
 			l := &lenders{Rig: storetest.NewIn(t, direct), t: t}
-			l.must(l.CreateBucket(t.Context(), object.Bucket{BucketRef: object.BucketRef{Name: "b"}}))
-			b, err := l.Bucket(t.Context(), "b")
-			l.must(err)
-			l.bucket = b.BucketRef
-			ever := map[stripe.Blob]bool{}
-			for round := uint64(0); round < 150 && !t.Failed(); round++ {
-				var clients sync.WaitGroup
-				for client := range 1 + round%4 {
-					r := rand.New(rand.NewPCG(round, client))
-					clients.Go(func() {
-						for range 3 {
-							l.step(r)
-						}
-					})
-				}
-				clients.Wait()
-				l.check(ever)
-			}
-			for key := range 3 {
-				l.must(l.Delete(t.Context(), l.bucket, fmt.Sprint(key), object.Condition{}))
-			}
-			l.must(l.DeleteBucket(t.Context(), l.bucket)) // and its uploads
-			if live := l.check(ever); live > 0 || l.whole.Load() < 3 || l.repaid.Load() < 3 {
-				t.Errorf("%d blobs are left, after %d Completes that shared and %d that repaid", live, l.whole.Load(), l.repaid.Load())
-			}
+			l.play(l.step)
 		})
 	})
 }

@@ -115,12 +115,11 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 		return object.Version{}, err
 	}
 	if loan != nil {
-		if !loan.IsMadeOf(parts) {
-			return object.Version{}, object.ErrLoanRemains
-		}
 		v.Upload = content
 		v.Content = loan.Loan[0].Content
-		v.Blobs = loan.Loan
+		if v.Blobs = blobsWithLoan(u, parts, loan); v.Blobs == nil {
+			return object.Version{}, object.ErrLoanRemains
+		}
 	}
 	err = w.commitComplete(ctx, b, id, &v, c)
 	if errors.Is(err, object.ErrTooLarge) {

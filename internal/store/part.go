@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -37,6 +38,7 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 	if err != nil {
 		return object.Part{}, err
 	}
+	content = cmp.Or(body.Continues, content)
 	defer w.store.inUse.hold(content)()
 	shape := w.store.tier.PartShape(number, body.Size)
 	shape.LargeSegments = shape.LargeSegments || body.Unhurried && int64(number)*body.Size > packedAfter

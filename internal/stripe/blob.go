@@ -21,13 +21,14 @@ package stripe
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 )
 
-// ContentID names the bytes of one PUT or one multipart upload.
+// ContentID names the bytes of one PUT or one multipart upload, and of the uploads that have continued it.
 type ContentID [16]byte
 
 // NewContentID returns an id that has never been used.
@@ -178,6 +179,19 @@ func (id ID) Hash() uint64 {
 }
 
 func ceilDiv[T int | int64](a, b T) T { return (a + b - 1) / b }
+
+// NameOf tells a list of blobs, all of one content, from any other. The content's id does not, since an upload may continue it.
+func NameOf(blobs []Blob) ContentID {
+	list := make([]byte, 0, len(ContentID{})+8*len(blobs))
+	for i, b := range blobs {
+		if i == 0 {
+			list = append(list, b.Content[:]...)
+		}
+		list = binary.BigEndian.AppendUint64(list, b.Attempt)
+	}
+	sum := sha256.Sum256(list)
+	return ContentID(sum[:])
+}
 
 // CountSegments returns how many objects the blobs take in the bucket.
 func CountSegments(blobs []Blob) (count int) {

@@ -93,7 +93,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"s.replace(o.Bucket.Name, o.From, source, nil)", ""},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleLinearizable},
 		{"a loan that does not keep its source's bytes", bug{"internal/metadata/catalog/ops_loan.go",
-			"s.keep(o.From.Content)", ""},
+			"s.keep(source.Content)", ""},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
 		{"a new leader that is slow to append", bug{"internal/metadata/member/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},

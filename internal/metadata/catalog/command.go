@@ -62,7 +62,7 @@ var opKinds = [...]Op{
 	LinkName{}, UnlinkName{}, ChangeLinked{}, SetLinkedSource{}, ReplaceNote{},
 	Claim{}, Withdraw{}, Recall{},
 	SetQuota{}, TryQuota{},
-	Rename{}, BorrowPart{}, EndLoan{},
+	Rename{}, BorrowParts{}, EndLoan{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

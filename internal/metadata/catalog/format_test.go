@@ -67,7 +67,7 @@ func everyOp() (commands []Command) {
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, CORS: cors, Stamp: 1}},
 		SetBucket{ref, settings, false}, SetObject{ref, "k", settings, when, false},
-		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4}},
+		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4, Continues: v.Content}},
 		PutPart{ref, "k", id, part, 8, true},
 		Abort{ref, "k", id},
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},
@@ -77,7 +77,7 @@ func everyOp() (commands []Command) {
 		LinkName{"name"}, UnlinkName{"name", 5}, ChangeLinked{"b/k"}, SetLinkedSource{"b/u", "t"}, ReplaceNote{"name", "old", "new"},
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 		Rename{ref, object.Rename{From: "from", To: "to", FromIf: when, ToIf: when, Token: object.ClientToken{Name: 1 << 63, Request: 5}}, at},
-		BorrowPart{ref, "k", id, part, Lender{ref, "from", v.Content, 9}}, EndLoan{ref, "k", id},
+		BorrowParts{ref, "k", id, []object.Part{part}, Lender{ref, "from", v.Content}}, EndLoan{ref, "k", id},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,

@@ -21,7 +21,7 @@ const (
 	maxRelease = 28*object.MaxParts + 64
 
 	// One command makes a page of small writes at most. Or else it writes one record, the small ones beside
-	// it, and two releases: a Complete has one for the parts that it leaves out, and one for the old version.
+	// it, and the blobs of two releases: a Complete gives up the parts that it leaves out, and the old version.
 	mostWrites = 2 * object.MaxPage
 	mostBytes  = MaxCommand + 2*maxRelease + 16*maxKey
 )

@@ -22,6 +22,11 @@ func (s *state) openUpload(b object.BucketRef, key, id string) (stripe.ContentID
 	return content, nil
 }
 
+// upload returns the record of one that is known to be open.
+func (s *state) upload(b object.BucketRef, key, id string) *object.Upload {
+	return load(s, uploadKey(b.Name, key, id), codeUploadRecord)
+}
+
 func (s *state) parts(content stripe.ContentID) []object.Part {
 	var parts []object.Part
 	for _, p := range s.all(partsOf(content)) {
@@ -111,7 +116,7 @@ type PutPart struct {
 	Key, ID string
 	Part    object.Part
 	Began   uint64 // as in Put
-	// Repays says that the part has the bytes of a borrowed one. It is refused if that has been replaced.
+	// Repays says that the part has the bytes of one that needs the upload's loan. It is refused if that has been replaced.
 	Repays bool
 }
 
@@ -131,7 +136,7 @@ func (o PutPart) scope() scope {
 	part := partOf(o.ID, o.Part.Number)
 	return scope{
 		bucket:   name,
-		reads:    []string{bucketKey(name), uploadKey(name, o.Key, o.ID), partKey(content, o.Part.Number), tombstoneKey(content, o.Part.Blob.Attempt)},
+		reads:    []string{bucketKey(name), uploadKey(name, o.Key, o.ID), partKey(content, o.Part.Number), tombstoneKey(o.Part.Blob.Content, o.Part.Blob.Attempt)},
 		key:      o.Key,
 		changes:  []string{partKey(content, o.Part.Number)},
 		made:     &Copied{o.Part.Size, o.Part.Digest},
@@ -148,9 +153,12 @@ func (o PutPart) apply(s *state) error {
 	if err == nil {
 		err = s.admit(BlobsOf(o.Part), o.Began)
 	}
+	if err == nil && o.Part.IsOwed(content) && s.upload(o.Bucket, o.Key, o.ID).Continues != o.Part.Blob.Content {
+		err = object.ErrCondemned // the loan has ended, so no version could have this blob
+	}
 	old := load(s, partKey(content, o.Part.Number), codePartRecord)
 	if err == nil && o.Repays {
-		err = takeOver(&o.Part, old)
+		err = takeOver(&o.Part, old, content)
 	}
 	if err == nil {
 		err = s.checkQuotas(o.Bucket.Name, growthBy(o.Part, old))
@@ -159,7 +167,7 @@ func (o PutPart) apply(s *state) error {
 		s.release(BlobsOf(o.Part))
 		return err
 	}
-	s.replacePart(o.Bucket.Name, content, old, o.Part)
+	s.release(s.replacePart(o.Bucket.Name, content, old, o.Part))
 	return nil
 }
 
@@ -172,14 +180,16 @@ func growthBy(next object.Part, old *object.Part) Amount {
 }
 
 // replacePart records a part of the upload of a content, in the place of old, which may be nil.
-func (s *state) replacePart(bucket string, content stripe.ContentID, old *object.Part, next object.Part) {
+// The caller must release what it returns.
+func (s *state) replacePart(bucket string, content stripe.ContentID, old *object.Part, next object.Part) (replaced []stripe.Blob) {
 	s.count(bucket, growthBy(next, old))
 	if old != nil {
-		s.release(BlobsOf(*old))
+		replaced = BlobsOf(*old)
 	} else {
 		s.head.Parts++
 	}
 	s.put(partKey(content, next.Number), codec.Encode(next, codePartRecord))
+	return replaced
 }
 
 // Complete turns an upload into a version, and releases the parts left out. The
@@ -236,11 +246,11 @@ func (o Complete) apply(s *state) error {
 	parts := s.parts(content)
 	chosen, unused := choose(parts, v.Parts)
 	loan, _ := object.SplitLoan(parts)
-	if err := s.checkChosen(chosen, loan, v); err != nil {
+	if err := s.checkChosen(chosen, loan, old, v); err != nil {
 		return err
 	}
 	if o.If.Stamp != 0 { // a copy onto itself, whose parts an earlier release may have copied
-		o.If.Stamp = load(s, uploadKey(o.Bucket.Name, v.Key, o.ID), codeUploadRecord).RequiredStamp(o.If.Stamp)
+		o.If.Stamp = s.upload(o.Bucket, v.Key, o.ID).RequiredStamp(o.If.Stamp)
 	}
 	if err := o.If.Check(old); err != nil {
 		return err
@@ -250,6 +260,7 @@ func (o Complete) apply(s *state) error {
 	}
 	s.release(BlobsOf(unused...))
 	if loan != nil {
+		s.release(without(loan.Loan, v.Blobs))
 		s.replaceByCopy(o.Bucket.Name, v.Key, old, &v) // before the loan ends, which may be all that keeps the bytes
 	} else {
 		s.replace(o.Bucket.Name, v.Key, old, &v)
@@ -259,21 +270,21 @@ func (o Complete) apply(s *state) error {
 }
 
 // checkChosen fails unless v is made of exactly the chosen parts, as they are now.
-func (s *state) checkChosen(chosen []object.Part, loan *object.Part, v object.Version) error {
+func (s *state) checkChosen(chosen []object.Part, loan *object.Part, old *object.Version, v object.Version) error {
 	if len(chosen) == 0 || len(chosen) != len(v.Parts) {
 		return object.ErrInvalidPart
 	}
 	blobs := BlobsOf(chosen...)
 	if loan != nil {
+		blobs = s.blobsWithLoan(chosen, loan, old)
 		// An intent has room to drop only one content, which is that of the version that it replaces.
-		if s.staging != nil || !loan.IsMadeOf(chosen) {
+		if s.staging != nil || blobs == nil {
 			return object.ErrLoanRemains
 		}
 		if !slices.EqualFunc(chosen, v.Parts, func(a, b object.Part) bool { return a.Size == b.Size }) {
 			return object.ErrInvalidPart
 		}
-		blobs = loan.Loan
-	} else if slices.ContainsFunc(chosen, isBorrowed) { // the loan's record has been lost
+	} else if slices.ContainsFunc(chosen, owedBy(v.UploadedAs())) { // the loan's record has been lost
 		return object.ErrInvalidPart
 	}
 	if !slices.Equal(blobs, v.Blobs) || !bytes.Equal(chosen[0].Inline, v.Inline) {

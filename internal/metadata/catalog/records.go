@@ -156,11 +156,7 @@ func codeVersion(c *codec.Coder, v *object.Version) {
 	codeCompletedParts(c, v.Checksum.Algorithm, v.Blobs, &v.Parts)
 	if len(v.Parts) > 0 && c.Since(8) {
 		c.Bytes(&v.PartMD5s)
-		borrowed := v.Upload != stripe.ContentID{}
-		c.Flag(&borrowed)
-		if borrowed {
-			c.Fixed(v.Upload[:])
-		}
+		codeAnyContent(c, &v.Upload)
 	}
 }
 
@@ -297,6 +293,18 @@ func codeUploadRecord(c *codec.Coder, u *object.Upload) {
 	codeAttributes(c, &u.Attributes)
 	codeChecksum(c, &u.Checksum)
 	codec.Number(c, &u.Stamp)
+	if c.Since(8) {
+		codeAnyContent(c, &u.Continues)
+	}
+}
+
+// codeAnyContent takes one byte for the zero id.
+func codeAnyContent(c *codec.Coder, content *stripe.ContentID) {
+	some := *content != stripe.ContentID{}
+	c.Flag(&some)
+	if some {
+		c.Fixed(content[:])
+	}
 }
 
 func codeCopiedRange(c *codec.Coder, r *object.CopiedRange) {

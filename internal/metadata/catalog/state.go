@@ -370,21 +370,38 @@ func (s *state) share(content stripe.ContentID, change int) int {
 	return n
 }
 
-// release queues blobs of one content for collection. An op releases at most
-// twice (unused parts, and the version that it replaces), hence two ids a stamp.
+// release queues blobs for collection.
 func (s *state) release(blobs []stripe.Blob) {
-	if len(blobs) == 0 {
-		return
-	}
 	if s.staging != nil {
 		s.staging.released = append(s.staging.released, blobs...)
 		return
 	}
+	for len(blobs) > 0 {
+		var alike, others []stripe.Blob // a release is of one content
+		for _, b := range blobs {
+			if b.Content == blobs[0].Content && len(alike) < object.MaxParts {
+				alike = append(alike, b)
+			} else {
+				others = append(others, b)
+			}
+		}
+		id := s.newRelease()
+		s.put(releaseKey(id), codec.Encode(Release{ID: id, Blobs: alike}, codeRelease))
+		blobs = others
+	}
+}
+
+// newRelease returns an unused id. A stamp has two, so the rare op that needs more takes another stamp.
+func (s *state) newRelease() uint64 {
 	id := s.head.NextRelease()
 	if s.writes[releaseKey(id)] != nil {
 		id++
 	}
-	s.put(releaseKey(id), codec.Encode(Release{ID: id, Blobs: blobs}, codeRelease))
+	if s.writes[releaseKey(id)] == nil {
+		return id
+	}
+	s.head.Stamp++
+	return s.head.NextRelease()
 }
 
 // admit refuses blobs that the collector may have deleted.

@@ -138,7 +138,7 @@ func (c *Collector) hasHole(ctx context.Context, k recentKey) (bool, error) {
 	}
 	// It may have been replaced and collected since the lookup.
 	now, err := c.current(ctx, k)
-	return now != nil && now.Content == v.Content, err
+	return object.SameBytes(now, v), err
 }
 
 // current returns nil if the key or its bucket is gone.

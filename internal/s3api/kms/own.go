@@ -4,7 +4,6 @@ package kms
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"mayfly/internal/base/clock"
-	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -66,9 +64,6 @@ func (g *Guard) CheckExcerpt(ctx context.Context, v object.Version, wanted Span)
 		return nil
 	}
 	age := g.ageOfContent(v) + time.Minute // it may be an upload's
-	// A ticket may have only some of a content's blobs, so the answers are not remembered as those of the whole.
-	name := sha256.Sum256(catalog.PackBlobs(v.Blobs))
-	copy(v.Content[:], name[:])
 	return g.check(ctx, v, age, wanted)
 }
 
@@ -96,8 +91,7 @@ func (g *Guard) RequireParts(ctx context.Context, parts []object.Part) error {
 			return err
 		}
 	}
-	// The answer is not about the upload's whole content, so it is not remembered as that.
-	old := object.Version{Content: stripe.NewContentID()}
+	var old object.Version
 	for _, p := range parts {
 		if p.Blob.Size > 0 && g.ageOf(p.Modified) >= Bound {
 			old.Blobs = append(old.Blobs, p.Blob)
@@ -113,7 +107,7 @@ func (g *Guard) RequireBody(ctx context.Context, blob stripe.Blob, began time.Ti
 	if time.Since(began) < Bound {
 		return nil
 	}
-	body := object.Version{Content: stripe.NewContentID(), Size: blob.Size, Blobs: []stripe.Blob{blob}}
+	body := object.Version{Size: blob.Size, Blobs: []stripe.Blob{blob}}
 	if err := g.Require(ctx, body); err != nil {
 		return fmt.Errorf("%w: %v", object.ErrUnavailable, err)
 	}
@@ -149,7 +143,7 @@ func (g *Guard) ageOfContent(v object.Version) time.Duration {
 
 // keyQuestions is what the bucket is asked about some bytes: the key of each stripe, once, and now and then whether they work.
 type keyQuestions struct {
-	content stripe.ContentID
+	content stripe.ContentID              // the name of their blobs
 	stripes iter.Seq2[int, stripe.Stripe] // none if ask covers every segment
 	ask     func(context.Context) error
 }
@@ -162,7 +156,7 @@ func (g *Guard) questionsAbout(v object.Version, wanted Span) keyQuestions {
 	if len(v.Blobs) == 0 {
 		return keyQuestions{stripes: noStripes, ask: func(ctx context.Context) error { return g.bucket.TryRead(ctx) }}
 	}
-	content, ends := v.Content, endsOf(v.Blobs)
+	content, ends := stripe.NameOf(v.Blobs), endsOf(v.Blobs)
 	q := keyQuestions{content: content, stripes: noStripes, ask: func(ctx context.Context) error {
 		return g.bucket.TryRead(ctx, slices.Concat(ends, g.own.Samples(content))...)
 	}}

@@ -329,7 +329,9 @@ func (g Gateway) Borrow(ctx context.Context, b object.BucketRef, key, id, from s
 		return part, err
 	}
 	part.Digest, _ = Body(data).Finish()
-	return g.BorrowPart(ctx, b, key, id, part, source)
+	parts := []object.Part{part}
+	err = g.BorrowParts(ctx, b, key, id, parts, source)
+	return parts[0], err
 }
 
 // ReadRange returns some of a version's bytes, and closes the reading.
@@ -350,12 +352,16 @@ func (g Gateway) CompleteWith(ctx context.Context, b object.BucketRef, key, id s
 		if !errors.Is(err, object.ErrLoanRemains) {
 			return v, err
 		}
-		err = g.Repay(ctx, b, key, id, func(_ object.Upload, p object.Part, loan *store.Reading) (store.Body, func(), error) {
-			data, err := ReadRange(ctx, loan, p.Offset, p.Size)
-			return Body(data), func() {}, err
-		})
-		if err != nil {
+		if err := g.RepayAll(ctx, b, key, id); err != nil {
 			return v, err
 		}
 	}
+}
+
+// RepayAll is Repay, for parts without checksums.
+func (g Gateway) RepayAll(ctx context.Context, b object.BucketRef, key, id string) error {
+	return g.Repay(ctx, b, key, id, func(_ object.Upload, p object.Part, source *store.Reading) (store.Body, func(), error) {
+		data, err := ReadRange(ctx, source, p.Offset, p.Size)
+		return Body(data), func() {}, err
+	})
 }

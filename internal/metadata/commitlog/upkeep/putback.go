@@ -97,10 +97,11 @@ type versionAt struct {
 	bucket  object.BucketRef
 	key     string
 	content stripe.ContentID
+	blobs   stripe.ContentID // their name
 }
 
 func (r *recentVersions) add(b object.BucketRef, v object.Version) {
-	r.versions = append(r.versions, versionAt{b, v.Key, v.Content})
+	r.versions = append(r.versions, versionAt{b, v.Key, v.Content, stripe.NameOf(v.Blobs)})
 	r.blobs = append(r.blobs, v.Blobs...)
 	r.segments += stripe.CountSegments(v.Blobs)
 }
@@ -139,7 +140,7 @@ func (k *Keeper) lostEntry(ctx context.Context, last uint64) (m manifest, lost u
 // stillHolds is false for a version that has been replaced, whose bytes may have been collected.
 func (k *Keeper) stillHolds(ctx context.Context, v versionAt) (bool, error) {
 	found, err := k.cfg.Catalog.Lookup(ctx, v.bucket, v.key)
-	return found.Version != nil && found.Version.Content == v.content, err
+	return found.Version != nil && stripe.NameOf(found.Version.Blobs) == v.blobs, err
 }
 
 // partIsGone is false for a part that has been replaced.
