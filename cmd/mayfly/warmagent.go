@@ -75,7 +75,7 @@ func readAllOf(ctx context.Context, store *s3.Client, target string) (r machineR
 		for _, listed := range page.Contents {
 			r.Objects++
 			r.Bytes += *listed.Size
-			if *listed.Size < protocol.LeastPlanned {
+			if *listed.Size <= protocol.SmallBody {
 				r.TooSmall += *listed.Size
 				continue
 			}

@@ -80,6 +80,7 @@ type Agent struct {
 	serving       context.Context // ends when the agent is told to stop
 	table         *blocks.Table
 	cache         *diskcache.Cache // nil unless the operator has named a folder
+	lastFound     lastFound
 	crowd         crowd
 	relays        *relay.Server // nil if the operator has turned them off
 	relayBackoff  backoff
@@ -140,7 +141,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	signer := newSigner(c)
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
-		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, crowd: crowd{memory: memory},
+		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(), crowd: crowd{memory: memory},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)), begun: newBegunUploads(),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
 		trustedUsers: []int{os.Geteuid(), 0},

@@ -27,7 +27,7 @@ const lastSourceGrace = time.Second
 
 var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", object.ErrChanged)
 
-// block is a run of a download's bytes that comes from one gateway.
+// block is a run of a download's bytes that comes from one source at a time, which is usually a gateway.
 //
 // The problem is that the client has been promised a length and an ETag, and then the
 // gateway fails. Asking another for the key could yield a different version. So blocks are
@@ -43,16 +43,16 @@ var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", objec
 // The agent posts the ticket to B, and asks for the last megabyte. The bytes are still in
 // the bucket, because the download has been renewing a lease on two gateways.
 //
-// A full gateway may send the block to the bucket instead: see spilled.go.
+// The agent's disk comes first, for as far as it has the bytes: see cached.go. A full gateway may send the block to the
+// bucket instead: see spilled.go.
 //
 // A block is for one goroutine at a time.
 type block struct {
 	*Agent
-	ctx    context.Context
-	ticket *atomic.Pointer[string]
-	holder string // of the ticket
-	key    route.Key
-	slack  time.Duration // how long its bytes can be put off at this machine's link
+	ctx   context.Context
+	lease *lease
+	key   route.Key
+	slack time.Duration // how long its bytes can be put off at this machine's link
 	// ahead is further slack, for a block that its client does not need yet. due is its place in the line for the link.
 	// They are set only for a large download's blocks in the table, which then come one after another.
 	ahead time.Duration
@@ -67,6 +67,7 @@ type block struct {
 	next, end int64    // the offsets in the body of the bytes that are still to come
 	source    *answer  // nil when it has to be replaced
 	spilled   *spilled // takes the place of source, unless it is nil
+	disk      diskSource
 	trace     blockTrace
 }
 
@@ -76,6 +77,11 @@ func (b *block) isOpen() bool { return b.source != nil || b.spilled != nil }
 
 // Close implements blocks.Source.
 func (b *block) Close() {
+	b.dropSource()
+	b.disk.flush()
+}
+
+func (b *block) dropSource() {
 	b.source.close()
 	b.source = nil
 	if b.spilled != nil {
@@ -98,6 +104,16 @@ func (b *block) Read(p []byte) (int, error) { return b.read(p, true) }
 // read returns at least one byte or an error. With whole, it prefers to fill p.
 func (b *block) read(p []byte, whole bool) (int, error) {
 	p = p[:min(int64(len(p)), b.end-b.next)]
+	if n := b.readDisk(p); n > 0 {
+		return n, nil
+	}
+	offset := b.next
+	n, err := b.readRemote(p, whole)
+	b.disk.store(offset, p[:n])
+	return n, err
+}
+
+func (b *block) readRemote(p []byte, whole bool) (int, error) {
 	for {
 		if b.spilled != nil {
 			if n, err := b.readSpilled(p, whole); n > 0 || err != nil {
@@ -117,7 +133,7 @@ func (b *block) read(p []byte, whole bool) (int, error) {
 			}
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
 				b.logger.Debug("resuming a read", "gateway", b.source.address, "offset", b.next, "error", err)
-				b.Close()
+				b.dropSource()
 			}
 		}
 		if err := b.findSource(true, nil); err != nil {
@@ -142,7 +158,12 @@ func (b *block) advance(n int) {
 }
 
 // Open implements blocks.Source.
-func (b *block) Open() error { return b.findSource(!b.impatient, nil) }
+func (b *block) Open() error {
+	if b.isOpen() || b.isOnDisk() {
+		return nil
+	}
+	return b.findSource(!b.impatient, nil)
+}
 
 // findSource waits for the present source, if there is one, or for another gateway to answer.
 // extra is added to each request. Unless it fails, either b.source or b.spilled is then set.
@@ -172,7 +193,7 @@ func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
 	}
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
 	resume := func(ctx context.Context, address string, mayTurnAway bool, secured string) (*answer, error) {
-		r := b.signer.own(ctx, b.holder, http.MethodPost, address, protocol.ResumePath, *b.ticket.Load())
+		r := b.lease.request(ctx, address, protocol.ResumePath)
 		r.header.Set(protocol.OffsetHeader, strconv.FormatInt(offset, 10))
 		r.header.Set(protocol.LengthHeader, strconv.FormatInt(length, 10))
 		if secured != "" {

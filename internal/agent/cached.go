@@ -1,20 +1,20 @@
 package agent
 
-// This file puts the disk cache (package diskcache) between a download and the gateways.
+// This file makes the disk cache (package diskcache) the first source of a block.
 //
-// A run of the body comes from the disk for as far as the disk has it. The rest is fetched as usual, and stored as it
-// passes. The client's GET has been judged by a gateway before any of that, as every GET is.
+// A block comes from the disk for as far as the disk has it. The rest is fetched as usual, and stored as it passes.
+// The client's GET has been judged by a gateway before any of that, as every GET is.
 
 import (
 	"context"
 	"encoding/json"
-	"net"
+	"hash/maphash"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
-	"mayfly/internal/agent/blocks"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/owntime"
@@ -29,145 +29,100 @@ const (
 )
 
 const (
-	// rightsLast is how long a download is served from the disk on a gateway's last word that its ticket is good.
-	// So a revocation ends it as soon as it would end one whose blocks come from gateways.
-	rightsLast = blocks.Life
 	// evictionsEvery is how long `mayfly evict` takes to reach the disk.
 	evictionsEvery = time.Second
+	mostPaths      = 1 << 14
 )
 
-// onDisk is a download's object in the cache.
+// lastFound remembers which bytes each path last led to. It only decides what to tell a gateway (protocol.Kept), so an
+// entry that is out of date does no harm.
+type lastFound struct {
+	seed  maphash.Seed
+	names *lru.Cache[uint64, diskcache.Name]
+}
+
+func newLastFound() lastFound {
+	names, _ := lru.New[uint64, diskcache.Name](mostPaths) // fails only for a size of 0
+	return lastFound{maphash.MakeSeed(), names}
+}
+
+// keptAt returns what the disk has from an offset on, of the object that a path last led to.
+func (a *Agent) keptAt(path string, offset int64) protocol.Kept {
+	name, known := a.lastFound.names.Get(maphash.String(a.lastFound.seed, path))
+	if !known {
+		return protocol.Kept{}
+	}
+	return onDisk{a.cache.Object(name, diskcache.Use{}), offset}.kept()
+}
+
+// onDisk is a download's body in the cache. Its methods take offsets in the body. The zero onDisk has and keeps nothing.
 type onDisk struct {
-	*diskcache.Object
-
-	mu      sync.Mutex // held while a gateway is asked
-	asked   time.Time
-	allowed bool
+	object *diskcache.Object
+	start  int64 // of the body, in the object
 }
 
-// findOnDisk is for a download whose GET has just been allowed. It returns nil if its bytes stay off the disk.
-func (d *download) findOnDisk() *onDisk {
-	use := diskcache.Use{UnderKMS: d.place.UnderKMS, Large: d.slack > 0, Guess: d.guesses}
-	object := d.cache.Object(diskcache.Name{Content: d.place.Content, Object: d.place.Object}, use)
-	if object == nil {
-		return nil
+func (d *download) findOnDisk(place protocol.Place) onDisk {
+	name := diskcache.Name{Content: place.Content, Object: place.Object}
+	object := d.cache.Object(name, diskcache.Use{UnderKMS: place.UnderKMS, Large: d.slack > 0, Guess: d.guesses})
+	if object != nil {
+		d.lastFound.names.Add(maphash.String(d.lastFound.seed, d.path), name)
 	}
-	return &onDisk{Object: object, asked: d.began, allowed: true}
+	return onDisk{object, place.Offset}
 }
 
-// diskHas reports whether the disk has all of the body's bytes [from, to).
-func (d *download) diskHas(from, to int64) bool {
-	return d.disk != nil && d.disk.Has(d.place.Offset+from, d.place.Offset+to)
-}
+func (o onDisk) has(from, to int64) bool { return o.object.Has(o.start+from, o.start+to) }
 
-// readDisk reads bytes of the body from the disk, and returns how many. After 0, they must come from a gateway.
-func (d *download) readDisk(ctx context.Context, reader *diskcache.Reader, p []byte, offset int64) int {
-	n := reader.ReadAt(ctx, p, d.place.Offset+offset)
-	if n > 0 && !d.stillAllowed(ctx) {
-		return 0
+func (o onDisk) noteRead(length int64) { o.object.NoteRead(o.start, o.start+length) }
+
+func (o onDisk) kept() protocol.Kept {
+	if o.object == nil {
+		return protocol.Kept{}
 	}
-	return n
+	return protocol.Kept{Object: o.object.Name().Object, From: o.start, To: o.object.Reach(o.start)}
 }
 
-func (d *download) stillAllowed(ctx context.Context) bool {
-	d.disk.mu.Lock()
-	defer d.disk.mu.Unlock()
-	if time.Since(d.disk.asked) < rightsLast {
-		return d.disk.allowed
+// diskSource is one block's use of the cache.
+type diskSource struct {
+	onDisk
+	reader diskcache.Reader
+	writer *diskcache.Writer // nil until bytes have come from elsewhere
+}
+
+func (o onDisk) source() diskSource { return diskSource{onDisk: o, reader: o.object.Reader()} }
+
+// store must be given consecutive bytes.
+func (s *diskSource) store(offset int64, p []byte) {
+	if s.object == nil {
+		return
 	}
-	found, err := d.newSearch(ctx, route.Search{Key: route.AnyKey()}).run(func(ctx context.Context, address string) (*answer, error) {
-		return d.fetch(ctx, address, d.signer.own(ctx, d.holder, http.MethodPost, address, protocol.RenewPath, *d.ticket.Load()), false)
-	})
-	if ctx.Err() != nil {
-		found.close()
-		return false
+	if s.writer == nil {
+		s.writer = s.object.Writer(s.start + offset)
 	}
-	d.disk.asked = time.Now()
-	d.disk.allowed = err == nil && found.StatusCode == http.StatusOK
-	found.close()
-	return d.disk.allowed
+	s.writer.Write(p)
 }
 
-// throughDisk returns a source of the body's bytes [from, to), for the table. fetch makes one for those from an offset on,
-// and is told whether the client may have been promised them already.
-func (d *download) throughDisk(ctx context.Context, from, to int64, fetch func(from int64, promised bool) blocks.Source) blocks.Source {
-	if d.disk == nil {
-		return fetch(from, from > 0)
-	}
-	return &cachedSource{download: d, ctx: ctx, next: from, end: to, fetch: fetch, reader: d.disk.Reader()}
-}
-
-// cachedSource implements blocks.Source. It may outlive its download, of which it uses only what never changes.
-type cachedSource struct {
-	download  *download
-	ctx       context.Context
-	next, end int64
-	fetch     func(from int64, promised bool) blocks.Source
-	reader    *diskcache.Reader
-
-	// These are set once the disk has run out.
-	fetched blocks.Source
-	writer  *diskcache.Writer
-}
-
-func (s *cachedSource) Open() error {
-	if s.download.diskHas(s.next, s.next+1) {
-		return nil
-	}
-	return s.leaveDisk(s.next > 0)
-}
-
-func (s *cachedSource) leaveDisk(promised bool) error {
-	s.writer = s.download.disk.Writer(s.download.place.Offset + s.next)
-	s.fetched = s.fetch(s.next, promised)
-	return s.fetched.Open()
-}
-
-func (s *cachedSource) Read(p []byte) (int, error) {
-	if s.fetched == nil {
-		if n := s.download.readDisk(s.ctx, s.reader, p, s.next); n > 0 {
-			s.next += int64(n)
-			return n, nil
-		}
-		if err := s.leaveDisk(true); err != nil {
-			return 0, err
-		}
-	}
-	n, err := s.fetched.Read(p)
-	s.writer.Write(p[:n])
-	return n, err
-}
-
-func (s *cachedSource) Close() {
-	if s.fetched != nil {
-		s.fetched.Close()
+func (s *diskSource) flush() {
+	if s.writer != nil {
 		s.writer.Flush()
 	}
 }
 
-// sendFromDisk sends what the disk has of a block outside the table, unless a gateway is sending that already.
-// It returns a writer for the rest.
-func (d *download) sendFromDisk(client net.Conn, b *block) (*diskcache.Writer, error) {
-	if d.disk == nil {
-		return new(diskcache.Writer), nil
+// mayUseDisk reports whether the block has had no other source yet.
+func (b *block) mayUseDisk() bool { return b.disk.writer == nil && !b.isOpen() }
+
+func (b *block) isOnDisk() bool { return b.mayUseDisk() && b.disk.has(b.next, b.next+1) }
+
+// readDisk returns how much of p it has filled. After 0, the bytes must come from a gateway.
+func (b *block) readDisk(p []byte) int {
+	if !b.mayUseDisk() {
+		return 0
 	}
-	reader := d.disk.Reader()
-	for slow := false; !b.done() && !b.isOpen(); {
-		buffer, release := d.buffers.get(slow)
-		n := d.readDisk(d.ctx, reader, buffer[:min(int64(len(buffer)), b.end-b.next)], b.next)
-		b.next += int64(n)
-		before := d.waited
-		err := d.give(client, buffer[:n])
-		release()
-		if err != nil {
-			return nil, err
-		}
-		if n == 0 {
-			break
-		}
-		slow = d.waited-before > quietLimit
+	n := b.disk.reader.ReadAt(b.ctx, p, b.disk.start+b.next)
+	if n == 0 || !b.lease.isGood(b.ctx) {
+		return 0
 	}
-	return d.disk.Writer(d.place.Offset + b.next), nil
+	b.next += int64(n)
+	return n
 }
 
 // followEvictions removes from the disk what operators evict, until ctx ends.

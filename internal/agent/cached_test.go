@@ -61,6 +61,32 @@ func TestWhatASkimmingClientReadsIsKeptToo(t *testing.T) {
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "Range: bytes=777-"), 206, data.cut(777, 5<<20)) })
 }
 
+func TestAReadWithoutAPlanTakesOneTripAndIsKept(t *testing.T) {
+	const size = 200_000
+	s := startSite(t, options{gateways: 1, cache: true})
+	for range 2 { // the second version replaces one that is on the disk
+		var data *pattern
+		s.eventually("a first read has taken one trip", func() bool { // on starved cores it may be hedged
+			data = s.putLong("/bkt/k", size)
+			resumed := s.count("ResumeRead OK")
+			s.expect(s.open("GET /bkt/k", "User-Agent: htslib/1.21"), 200, data)
+			return s.count("ResumeRead OK") == resumed
+		})
+		s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
+		s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "Range: bytes=-50000"), 206, data.cut(size-50000, size)) })
+		s.do("GET /bkt/k", nil, "As: bob").is(403)
+	}
+}
+
+func TestASkimOfALinkedObjectComesFromTheDiskUntilItIsReplacedDirectly(t *testing.T) {
+	const size = 3 << 20
+	s := startSite(t, options{gateways: 1, cache: true, linked: true})
+	for range 2 {
+		data := s.tier.linked.put(size)
+		s.comesFromDisk(func() { s.expect(s.open("GET /refs/k", "Range: bytes=777-"), 206, data.cut(777, size)) })
+	}
+}
+
 func TestTheDiskDecidesNeitherTheVersionNorTheRights(t *testing.T) {
 	s := startSite(t, options{gateways: 1, cache: true})
 	old := s.putLong("/bkt/k", 3<<20)

@@ -8,18 +8,14 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/route"
-	"mayfly/internal/base/owntime"
-	"mayfly/internal/base/sleep"
 	"mayfly/internal/protocol"
 	"mayfly/internal/spare"
 )
 
-// See journal/agent.md for leaseHolders.
 const (
 	// slowWait is how long a client may keep a block waiting. It is under the 2 s for which
 	// read-ahead may be kept.
@@ -29,13 +25,6 @@ const (
 	// A client that will probably hang up early is given its first skimmed bytes as they arrive, without waiting for a
 	// full buffer.
 	skimmed = 512 << 10
-
-	// The first renewal must come before the collector can miss the first gateway,
-	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
-	firstRenewal = 500 * time.Millisecond
-	laterRenewal = 8 * time.Second
-	// leaseHolders is how many gateways keep a download's bytes from being collected.
-	leaseHolders = 2
 )
 
 // journal/agents-table.md has the reasons for these.
@@ -71,21 +60,20 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
-	holder  string // of its ticket
 	ctx     context.Context
 	path    string
 	slack   time.Duration
 	skims   bool // the client will probably hang up early
 	guesses bool // it has no client. See ahead.go.
 
-	ticket       atomic.Pointer[string] // the latest
+	lease        *lease
+	disk         onDisk
 	began        time.Time
 	length, sent int64
 	waited       time.Duration // for the client, in all
 
 	reader *blocks.Reader // nil unless the body comes in the plan's blocks
 	place  protocol.Place
-	disk   *onDisk       // nil unless the cache may have its bytes. See cached.go.
 	plan   protocol.Plan // what has not been asked for
 	asked  int64         // the offset at which that begins
 	pieces []*piece      // what has been asked for, and is still to be sent
@@ -113,42 +101,55 @@ func (p *piece) close() {
 	}
 }
 
-// takeOver takes over the first gateway's answer. If that has a plan, the download enters the table.
+// takeOver takes over the first gateway's answer. With a plan, the download enters the table. Without one, its body
+// is one piece.
 func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	slack, _ := strconv.ParseInt(found.Header.Get(protocol.SlackHeader), 10, 64) // absent is 0
 	d.slack = time.Duration(slack) * time.Millisecond
 	d.began = time.Now()
-	d.holder = found.holder
-	d.ticket.Store(new(takeTicket(found.Header)))
-	time.AfterFunc(firstRenewal, d.keepRenewing)
-	if deferred := found.Header.Get(protocol.DeferredHeader); deferred != "" {
-		found.close()
-		d.length, err = strconv.ParseInt(deferred, 10, 64)
-		d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, 0, d.length)}}
-		return err
+	d.lease = d.newLease(found.holder, takeTicket(found.Header))
+	d.lease.keepUntil(d.ctx)
+
+	place, placeErr := protocol.ParsePlace(found.Header.Get(protocol.PlaceHeader))
+	if placeErr == nil {
+		d.disk = d.findOnDisk(place)
 	}
 	if found.Header.Get(protocol.PlanHeader) == "" {
-		d.length = found.ContentLength
-		d.pieces = []*piece{{key: key, end: d.length, direct: d.newBlock(d.ctx, key, 0, d.length)}}
-		d.pieces[0].direct.source = found
-		return nil
+		return d.takeBody(found, key, place)
 	}
-
 	found.close()
+	d.place = place
 	d.plan, err = protocol.ParsePlan(found.Header.Get(protocol.PlanHeader), found.Header.Get(protocol.PositionsHeader))
-	if err != nil {
+	if err = cmp.Or(err, placeErr); err != nil {
 		return err
 	}
-	d.place, err = protocol.ParsePlace(found.Header.Get(protocol.PlaceHeader))
-	if err != nil {
-		return err
-	}
-	d.disk = d.findOnDisk()
 	for _, length := range d.plan.Lengths {
 		d.length += length
 	}
 	d.enterTable()
 	return nil
+}
+
+// takeBody is for an answer without a plan. The body follows that answer, unless the gateway has deferred it.
+func (d *download) takeBody(found *answer, key route.Key, place protocol.Place) (err error) {
+	deferred := found.Header.Get(protocol.DeferredHeader)
+	d.length = found.ContentLength
+	if deferred != "" {
+		d.length, err = strconv.ParseInt(deferred, 10, 64)
+	}
+	body := d.newBlock(d.ctx, key, 0, d.length)
+	if deferred != "" || d.disk.kept().Serves(place, d.length, d.skims) {
+		found.close()
+	} else {
+		body.source = found
+	}
+	d.sendAs(body)
+	return err
+}
+
+// sendAs makes one block all that is left of the body.
+func (d *download) sendAs(rest *block) {
+	d.pieces = []*piece{{key: rest.key, end: rest.end, direct: rest}}
 }
 
 func (d *download) enterTable() {
@@ -157,7 +158,7 @@ func (d *download) enterTable() {
 	})
 }
 
-// awaitStart returns once the client may be promised a planned body.
+// awaitStart returns once the client may be promised the body.
 func (d *download) awaitStart() error {
 	if d.mustBeSecured() {
 		return d.secure()
@@ -165,27 +166,13 @@ func (d *download) awaitStart() error {
 	return d.openFirst()
 }
 
-// skim is topUp and awaitStart for a client that will probably hang up early. Its body is one block, outside the table.
-func (d *download) skim(key route.Key) error {
-	d.leaveTable()
-	whole := d.newBlock(d.ctx, key, 0, d.length)
-	d.pieces = []*piece{{key: key, end: d.length, direct: whole}}
-	if d.mustBeSecured() {
-		return handOver(whole)
-	}
-	return d.openFirst()
-}
-
-// openFirst returns once a gateway has agreed to send the first piece, or the disk has its start.
+// openFirst returns once the first piece has a source.
 func (d *download) openFirst() error {
 	first := d.pieces[0]
 	if first.claim != nil {
 		if err := first.claim.Opened(d.ctx); !d.goesOnAlone(first, err, d.began) {
 			return err
 		}
-	}
-	if d.diskHas(d.sent, d.sent+1) {
-		return nil
 	}
 	first.direct.impatient = true
 	return first.direct.Open()
@@ -201,7 +188,7 @@ func takeTicket(header http.Header) string {
 }
 
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
-	b := &block{Agent: d.Agent, ctx: ctx, ticket: &d.ticket, holder: d.holder, key: key, slack: d.slack, next: from, end: to}
+	b := &block{Agent: d.Agent, ctx: ctx, lease: d.lease, disk: d.disk.source(), key: key, slack: d.slack, next: from, end: to}
 	b.spill = protocol.InSegments
 	if d.skims { // it would wait for a whole stripe, and waste most of that
 		b.spill = protocol.InColumns
@@ -254,19 +241,20 @@ func (d *download) topUp() {
 func (d *download) fetchAt(key route.Key, depth float64) blocks.Fetch {
 	start := d.place.Offset // of the body, in the object
 	return func(ctx context.Context, from, to int64) blocks.Source {
-		return d.throughDisk(ctx, from-start, to-start, func(next int64, promised bool) blocks.Source {
-			b := d.newBlock(ctx, key, next, to-start)
-			b.impatient = !promised
-			if d.slack > 0 {
-				b.ahead = time.Duration(depth * float64(protocol.MostAhead))
-				b.due = time.Now().Add(d.slack + b.ahead)
-			}
-			var source blocks.Source = b
-			if d.relays != nil && next == from-start { // relays hash whole frames of the extent
-				source = &sharedBlock{block: b, object: d.place.Object, start: start}
-			}
-			return d.logIfSlow(d.inlet.counting(source, d.slack), b)
-		})
+		b := d.newBlock(ctx, key, from-start, to-start)
+		b.impatient = from == start
+		if d.slack > 0 {
+			b.ahead = time.Duration(depth * float64(protocol.MostAhead))
+			b.due = time.Now().Add(d.slack + b.ahead)
+		}
+		var source blocks.Source = b
+		if b.isOnDisk() { // it needs neither the link nor another agent
+			return source
+		}
+		if d.relays != nil {
+			source = &sharedBlock{block: b, object: d.place.Object, start: start}
+		}
+		return d.logIfSlow(d.inlet.counting(source, d.slack), b)
 	}
 }
 
@@ -319,7 +307,7 @@ func (d *download) sendBody(client net.Conn) (int64, error) {
 		if d.crowd.crowded() {
 			d.table.Trim()
 		}
-		d.pieces = []*piece{{key: d.rest.key, end: d.length, direct: d.rest}}
+		d.sendAs(d.rest)
 		err = d.sendPieces(client)
 	}
 	if errors.Is(err, errGone) && d.spare != nil {
@@ -356,15 +344,9 @@ func (d *download) send(client net.Conn, p *piece) error {
 			return err
 		}
 	}
-	store, err := d.sendFromDisk(client, p.direct)
-	if err != nil {
-		return err
-	}
-	defer store.Flush()
 	for slow := false; !p.direct.done(); {
 		buffer, release := d.buffers.get(slow)
 		n, err := p.direct.read(buffer, !d.skims || d.sent >= skimmed)
-		store.Write(buffer[:n])
 		before := d.waited
 		if err == nil {
 			err = d.give(client, buffer[:n])
@@ -384,7 +366,7 @@ func (d *download) send(client net.Conn, p *piece) error {
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()
-		if d.reader != nil && (d.tooSlow() || d.inTheWay()) && !d.staysWide && !d.diskHas(d.sent, d.sent+1) {
+		if d.reader != nil && (d.tooSlow() || d.inTheWay()) && !d.staysWide && !d.disk.has(d.sent, d.sent+1) {
 			if err := d.narrow(); !errors.Is(err, errGone) {
 				return err
 			}
@@ -422,53 +404,4 @@ func (d *download) narrow() error {
 		return cmp.Or(handOver(d.rest), errNarrow)
 	}
 	return errNarrow
-}
-
-// keepRenewing keeps the ticket good, and its bytes in the bucket. A download whose client takes nothing ends at stallLimit.
-func (d *download) keepRenewing() {
-	ctx, cancel := context.WithDeadline(d.ctx, d.began.Add(protocol.LongestDownload))
-	defer cancel()
-	key := route.AnyKey()
-	for ctx.Err() == nil {
-		pause := laterRenewal
-		renewed := d.renew(ctx, key)
-		if !renewed {
-			pause = firstRenewal
-		}
-		sleep.For(ctx, pause)
-	}
-}
-
-// renew asks the first few gateways at once, and reports whether they all agreed.
-func (d *download) renew(ctx context.Context, key route.Key) bool {
-	if d.renewals.Acquire(ctx, 1) != nil {
-		return false
-	}
-	defer d.renewals.Release(1)
-	ranked := d.monitor.view().Rank(key)
-	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
-	defer cancel()
-	holders := ranked[:min(leaseHolders, len(ranked))]
-	errs := make(chan error, len(holders))
-	for _, g := range holders {
-		go func() { errs <- d.renewAt(ctx, g.Address) }()
-	}
-	var failures error
-	for range holders {
-		failures = errors.Join(failures, <-errs)
-	}
-	return failures == nil && len(holders) > 0
-}
-
-func (d *download) renewAt(ctx context.Context, address string) error {
-	r := d.signer.own(ctx, d.holder, http.MethodPost, address, protocol.RenewPath, *d.ticket.Load())
-	r.header.Set(protocol.ProlongHeader, "1")
-	header, _, err := d.pool.call(ctx, address, r)
-	if err != nil {
-		d.monitor.await(address)
-	}
-	if prolonged := header.Get(protocol.TicketHeader); err == nil && prolonged != "" {
-		d.ticket.Store(&prolonged)
-	}
-	return err
 }

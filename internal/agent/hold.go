@@ -46,7 +46,7 @@ func (d *download) hold(w http.ResponseWriter, found *answer) error {
 	return errNotHeld
 }
 
-// openHeld begins a download of the bytes [from, to) of a held version. It renews its own ticket until ctx ends.
+// openHeld begins a download of the bytes [from, to) of a held version. It renews the lease until ctx ends.
 func (a *Agent) openHeld(ctx context.Context, id string, from, to int64) (*download, error) {
 	value, _ := a.held.Load(id)
 	whole, _ := value.(*download)
@@ -54,14 +54,13 @@ func (a *Agent) openHeld(ctx context.Context, id string, from, to int64) (*downl
 		return nil, errNotHeld
 	}
 	d := &download{
-		Agent: a, ctx: ctx, holder: whole.holder, path: whole.path, place: whole.place, disk: whole.disk, began: time.Now(),
+		Agent: a, ctx: ctx, lease: whole.lease, path: whole.path, place: whole.place, disk: whole.disk, began: time.Now(),
 		plan: whole.plan.Cut(from, to), asked: from, sent: from, length: to,
 	}
 	if to-from > protocol.UsualBlock {
 		d.slack = whole.slack
 	}
-	d.ticket.Store(whole.ticket.Load())
-	time.AfterFunc(firstRenewal, d.keepRenewing)
+	d.lease.keepUntil(ctx)
 	d.enterTable()
 	d.topUp()
 	if err := d.openFirst(); err != nil {

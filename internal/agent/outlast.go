@@ -33,7 +33,7 @@ const (
 )
 
 // mustBeSecured reports whether an overwrite could take bytes of the body that the disk lacks.
-func (d *download) mustBeSecured() bool { return d.place.MayVanish && !d.diskHas(0, d.length) }
+func (d *download) mustBeSecured() bool { return d.place.MayVanish && !d.disk.has(0, d.length) }
 
 // secure returns once the whole body is safe from an overwrite: either the table holds all of it, or a spare GET is
 // open.
@@ -78,6 +78,7 @@ func (d *download) openSpare(ctx context.Context, at int64) (spare.GET, error) {
 	b := d.newBlock(ctx, route.AnyKey(), at, d.length)
 	b.secured = protocol.AsSpare
 	b.spill = ""
+	b.disk = diskSource{}
 	b.impatient = true
 	lost := func() bool { return d.monitor.awaitedHealth(b.source.address) == route.Silent }
 	return spare.GET{ReadCloser: closingBlock{b}, Lost: lost}, b.Open()
@@ -103,5 +104,5 @@ func handOver(rest *block) error {
 	rest.secured = protocol.ByGateway
 	rest.spill = ""
 	defer func() { rest.secured = "" }() // if that gateway fails, whatever another still has is better than nothing
-	return rest.Open()
+	return rest.findSource(true, nil)
 }

@@ -74,7 +74,7 @@ func (r *answer) refused() bool {
 // read serves a request that changes nothing, and so may be sent to several gateways.
 func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	how := inBlocks
-	if skims(r) && a.cache == nil { // only a plan names the bytes on the disk
+	if skims(r) {
 		how = inOnePiece
 	}
 	err := a.readOnce(w, r, request, how)
@@ -97,6 +97,9 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	}
 	if offer := a.spillOffer(protocol.InColumns); r.Method == http.MethodGet && how != atOnce && offer != "" {
 		request = request.with(protocol.SpillHeader, offer)
+	}
+	if r.Method == http.MethodGet && how != atOnce && a.cache != nil {
+		request = request.with(protocol.KeptHeader, a.keptAt(r.URL.Path, first).String())
 	}
 	key := keyOf(r, block)
 	found, err := a.askFirst(r.Context(), request, key)
@@ -167,15 +170,16 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 	if err == nil && d.reader != nil && asksToHold(r) {
 		return d.hold(w, found)
 	}
-	hit := err == nil && d.diskHas(0, d.length)
-	if err == nil && d.reader != nil && d.skims {
-		err = d.skim(key)
-	} else if err == nil && d.reader != nil {
+	hit := d.disk.has(0, d.length)
+	if hit {
+		d.disk.noteRead(d.length)
+	}
+	if d.reader != nil {
 		d.topUp()
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))
+	}
+	if err == nil {
 		err = d.awaitStart()
-	} else if err == nil && d.pieces[0].direct.source == nil { // the gateway has deferred the body
-		err = d.openFirst()
 	}
 	if errors.Is(err, errGone) {
 		return errGoneAtOnce

@@ -143,6 +143,7 @@ func (b *sharedBlock) readFrame(p []byte) error {
 		return err
 	}
 	_, _ = b.hashes.conn.in.Discard(len(hash)) // it is in the buffer
+	b.disk.store(b.next, p)
 	b.next += int64(len(p))
 	if b.done() {
 		b.pool.put(b.hashes.conn)

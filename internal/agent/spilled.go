@@ -61,6 +61,7 @@ func (b *block) followSpill(found *answer, insist bool) error {
 		edge := *b
 		edge.end = b.next + s.Length
 		edge.spill = ""
+		edge.disk = diskSource{}
 		b.spilled = &spilled{ReadCloser: closingBlock{&edge}, left: s.Length, fromGateway: true}
 		return nil
 	}
@@ -101,7 +102,7 @@ func (b *block) readSpilled(p []byte, whole bool) (int, error) {
 		return n, err
 	}
 	if err != nil || b.spilled.left == 0 {
-		b.Close()
+		b.dropSource()
 	}
 	if err != nil {
 		b.leaveBucket(err)

@@ -160,7 +160,7 @@ const (
 	PlanHeader = HeaderPrefix + "Plan"
 	// PositionsHeader comes with a plan, and holds its Positions.
 	PositionsHeader = HeaderPrefix + "Positions"
-	// PlaceHeader comes with a plan, and holds a Place.
+	// PlaceHeader holds a Place. It comes with a plan, and in answer to a KeptHeader.
 	PlaceHeader = HeaderPrefix + "Place"
 	// SourceHeader comes with StatusReferred, and holds a relay.Source.
 	SourceHeader = HeaderPrefix + "Source"

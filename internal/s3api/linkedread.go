@@ -86,6 +86,7 @@ func (c *linkedHandler) passObject(r route) error {
 	}
 	if c.r.Method == http.MethodGet && v.ETag != "" && len(v.Blobs) > 0 { // an agent can finish it through the data path
 		c.r.Header.Del(protocol.BlockHeader)
+		c.r.Header.Del(protocol.KeptHeader)
 		c.r.Header.Del(protocol.CrowdHeader)
 		c.r.Header.Del(protocol.SpillHeader)
 		reading := c.source.readingOf(found, v)

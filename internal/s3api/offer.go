@@ -36,19 +36,24 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (defe
 	excerpt := reading.Excerpt(part.offset, part.length)
 	intent := c.intent(reading.Version, part)
 	ownKey := holder == c.caller.Holder()
-	switch {
-	case c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned:
-		deferred = true
-		var plan protocol.Plan
-		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
-		c.set(protocol.PlanHeader, plan.String())
-		c.set(protocol.PositionsHeader, plan.EncodePositions())
+	planned := c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
+	onAgentsDisk := false
+	if kept := c.header(protocol.KeptHeader); planned || kept != "" {
 		place := protocol.Place{
 			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: ownKey,
 			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: reading.Version.Encryption().UsesKMS(),
 		}
 		c.set(protocol.PlaceHeader, place.String())
-	case c.spills(c.caller.User.Name, part.length, intent.Slack):
+		onAgentsDisk = !planned && protocol.ParseKept(kept).Serves(place, part.length, c.skims(part))
+	}
+	switch {
+	case planned:
+		deferred = true
+		var plan protocol.Plan
+		plan.First, plan.Lengths, plan.Positions = reading.Blocks(part.offset, part.length)
+		c.set(protocol.PlanHeader, plan.String())
+		c.set(protocol.PositionsHeader, plan.EncodePositions())
+	case onAgentsDisk || c.spills(c.caller.User.Name, part.length, intent.Slack):
 		deferred = true
 		c.set(protocol.DeferredHeader, strconv.FormatInt(part.length, 10))
 	default:

@@ -85,15 +85,14 @@ func (x *index) find(n Name, offset, most int64) (_ *run, missing int64) {
 	return nil, min(most, runs[i].from-offset)
 }
 
-// cover returns the runs that hold all of the bytes [from, to), or nil.
+// cover returns the runs that hold the bytes [from, to), up to the first that is missing.
 func (x *index) cover(n Name, from, to int64) []*run {
 	runs, first := x.after(n, from)
-	for i := first; i < len(runs) && runs[i].from <= from; i++ {
-		if from = runs[i].end(); from >= to {
-			return runs[first : i+1]
-		}
+	end := first
+	for ; end < len(runs) && runs[end].from <= from && from < to; end++ {
+		from = runs[end].end()
 	}
-	return nil
+	return runs[first:end]
 }
 
 // begin adds a run of bytes that are missing, or returns nil if they deserve no room.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"time"
 
 	"mayfly/internal/base/owntime"
@@ -40,18 +41,34 @@ func (c *Cache) Object(n Name, use Use) *Object {
 	return &Object{cache: c, name: n, began: time.Now(), use: use}
 }
 
-// Has reports whether the cache holds all of the bytes [from, to). They then count as read, and so will be the last to go.
-func (o *Object) Has(from, to int64) (has bool) {
+// Name returns the name of the object's bytes.
+func (o *Object) Name() Name { return o.name }
+
+// Has reports whether the cache holds all of the bytes [from, to).
+func (o *Object) Has(from, to int64) bool { return from < to && o.reach(from, to) >= to }
+
+// Reach returns the offset up to which the cache holds all bytes from another on.
+func (o *Object) Reach(from int64) int64 { return o.reach(from, math.MaxInt64) }
+
+func (o *Object) reach(from, enough int64) int64 {
 	if o == nil || o.cache.reading.off.Load() {
-		return false
+		return from
 	}
+	o.cache.mu.Lock()
+	defer o.cache.mu.Unlock()
+	if runs := o.cache.index.cover(o.name, from, enough); len(runs) > 0 {
+		return runs[len(runs)-1].end()
+	}
+	return from
+}
+
+// NoteRead counts the bytes [from, to) as read, before they are. So they will be the last to make room.
+func (o *Object) NoteRead(from, to int64) {
 	o.cache.change(func(x *index) {
 		for _, r := range x.cover(o.name, from, to) {
 			x.noteRead(r, o.began, time.Now())
-			has = true
 		}
 	})
-	return has
 }
 
 // patience adds up how long the disk has taken over the last run's worth of bytes.
@@ -77,7 +94,7 @@ type Reader struct {
 }
 
 // Reader returns a reader, which needs no closing.
-func (o *Object) Reader() *Reader { return &Reader{object: o} }
+func (o *Object) Reader() Reader { return Reader{object: o} }
 
 // cellsRead is the outcome of one call of the disk. Its buffer is borrowed from the lane.
 type cellsRead struct {
