@@ -40,7 +40,7 @@ func (b *S3) verifyChecksums(ctx context.Context) error {
 		return err
 	}
 	defer b.Delete(ctx, key) // at worst five bytes stay behind
-	switch err := b.put(ctx, key, AnyEncryption, nil, ChecksumOf(whole), lend([][]byte{whole[:2]})); {
+	switch err := b.put(ctx, key, AnyEncryption, false, ChecksumOf(whole), lend([][]byte{whole[:2]})); {
 	case err == nil:
 		return ErrUnchecked
 	case statusOf(err) != http.StatusBadRequest:

@@ -78,7 +78,7 @@ func (b *S3) copyOverAProbe(ctx context.Context) error {
 // ReplaceSegment stores a segment in one step over whatever has its key, which Put never does. It takes a bucket as
 // Flags.Open returned it. Only a backup's may be given, since a store's plugs must stay.
 func ReplaceSegment(ctx context.Context, bare Bucket, key string, data []byte) error {
-	return servers(bare)[PlaceOf(bare, key)].put(ctx, key, AnyEncryption, nil, ChecksumOf(data), lend([][]byte{data}))
+	return servers(bare)[PlaceOf(bare, key)].put(ctx, key, AnyEncryption, false, ChecksumOf(data), lend([][]byte{data}))
 }
 
 // HasSum reports whether a server says that it stored a segment with that CRC-32C. Not every server tells.

@@ -5,10 +5,8 @@ package backing
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync/atomic"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"mayfly/internal/object"
 )
@@ -31,8 +29,20 @@ func meets(stored, required object.Encryption) bool {
 // it, the answer would be "none", and writes that ask for encryption would be refused.
 type answerKey struct{}
 
-func encryptionOf(algorithm types.ServerSideEncryption, keyID *string) object.Encryption {
-	return object.Encryption{Algorithm: string(algorithm), KeyID: aws.ToString(keyID)}
+const algorithmHeader, keyHeader = "X-Amz-Server-Side-Encryption", "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"
+
+// require has a request ask for an encryption.
+func require(request http.Header, required object.Encryption) {
+	if required.Algorithm != "" {
+		request.Set(algorithmHeader, required.Algorithm)
+	}
+	if required.KeyID != "" {
+		request.Set(keyHeader, required.KeyID)
+	}
+}
+
+func encryptionOf(answer http.Header) object.Encryption {
+	return object.Encryption{Algorithm: answer.Get(algorithmHeader), KeyID: answer.Get(keyHeader)}
 }
 
 // DefaultEncryption writes a few bytes, and returns what the bucket says that it applied to them.

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-
 	"mayfly/internal/object"
 )
 
@@ -216,17 +214,18 @@ type conditionalReader struct {
 }
 
 func (r conditionalReader) Get(ctx context.Context, key string) ([]byte, error) {
-	in := &s3.GetObjectInput{Bucket: r.bucket, Key: &key}
+	conditions := http.Header{}
 	seen := r.seen.Load()
-	if seen != nil && seen.key == key && seen.etag != "" {
-		in.IfNoneMatch = &seen.etag
+	known := seen != nil && seen.key == key && seen.etag != ""
+	if known {
+		conditions.Set("If-None-Match", seen.etag)
 	}
-	data, etag, err := r.get(ctx, in)
-	if in.IfNoneMatch != nil && statusOf(err) == http.StatusNotModified {
+	data, etag, err := r.get(ctx, key, conditions)
+	if known && statusOf(err) == http.StatusNotModified {
 		return seen.data, nil
 	}
-	if in.IfNoneMatch != nil && errors.Is(err, object.ErrKeyRefused) && r.storeAnew(ctx, seen) {
-		data, etag, err = r.get(ctx, &s3.GetObjectInput{Bucket: r.bucket, Key: &key})
+	if known && errors.Is(err, object.ErrKeyRefused) && r.storeAnew(ctx, seen) {
+		data, etag, err = r.get(ctx, key, http.Header{})
 	}
 	if err == nil {
 		r.seen.Store(&seenObject{key, etag, data})

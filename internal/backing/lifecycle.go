@@ -87,9 +87,9 @@ type lifecycleEvidence struct {
 }
 
 // note takes the header of an answer about key, which is nil if it had none.
-func (e *lifecycleEvidence) note(key string, header *string) {
-	if header != nil {
-		e.expiry.Store(&expiry{key, *header})
+func (e *lifecycleEvidence) note(key, header string) {
+	if header != "" {
+		e.expiry.Store(&expiry{key, header})
 	} else if known := e.expiry.Load(); known != nil && known.key == key {
 		e.expiry.CompareAndSwap(known, nil)
 	}
@@ -167,7 +167,7 @@ func (b *S3) recheckExpiry(ctx context.Context) {
 	}
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &known.key})
 	if err == nil {
-		b.lifecycle.note(known.key, out.Expiration)
+		b.lifecycle.note(known.key, aws.ToString(out.Expiration))
 	} else if statusOf(err) == http.StatusNotFound {
 		// It was a scratch object, or garbage. The verdict stands until a probe has been written.
 		b.lifecycle.expiry.CompareAndSwap(known, &expiry{reachKey, known.header})
@@ -187,7 +187,7 @@ func (b *S3) sample(ctx context.Context, folder string) (key *string) {
 func (b *S3) askAbout(ctx context.Context, key *string) (found bool) {
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: key})
 	if err == nil {
-		b.lifecycle.note(aws.ToString(key), out.Expiration)
+		b.lifecycle.note(aws.ToString(key), aws.ToString(out.Expiration))
 	}
 	return err == nil
 }

@@ -7,13 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -55,14 +54,15 @@ type endpoint struct {
 	sawKMS    atomic.Bool
 	lifecycle lifecycleEvidence
 
-	// See presign.go.
-	root        atomic.Pointer[url.URL]
-	rangeSigner awsconfig.Signer
+	// See signed.go.
+	location func() (location, error)
+	signer   awsconfig.Signer
 }
 
 // NewS3 returns a client for the bucket, without contacting it.
 func NewS3(c Config) *S3 {
 	b := &S3{endpoint: &endpoint{config: c, bucket: &c.Bucket}}
+	b.location = sync.OnceValues(func() (location, error) { return locate(c) })
 	b.transport = newTransport(c, b.probe)
 	b.sender = b.transport
 	options := s3.Options{
@@ -73,8 +73,6 @@ func NewS3(c Config) *S3 {
 		Retryer:                    aws.NopRetryer{},
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-		// "Expect: 100-continue" would add a round trip to every segment.
-		ContinueHeaderThresholdBytes: -1,
 	}
 	if c.Endpoint != "" {
 		options.BaseEndpoint = &c.Endpoint
@@ -83,7 +81,7 @@ func NewS3(c Config) *S3 {
 	// A signed URL's holder sends no headers. It can only read, and checks what it gets.
 	b.presigner = s3.NewPresignClient(s3.New(options), func(o *s3.PresignOptions) { o.Presigner = new(awsconfig.Signer) })
 	if c.Owner != "" {
-		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Expected-Bucket-Owner", c.Owner))
+		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue(ownerHeader, c.Owner))
 	}
 	b.client = s3.New(options)
 	return b
@@ -105,13 +103,13 @@ func (b *S3) probe() {
 // Put implements Bucket.
 func (b *S3) Put(ctx context.Context, key string, required object.Encryption, body ...[]byte) error {
 	if !isSegment(key) || key == mockSegmentKey { // probes of any size share that key
-		return b.put(ctx, key, required, nil, ChecksumOf(body...), lend(body))
+		return b.put(ctx, key, required, false, ChecksumOf(body...), lend(body))
 	}
 	return b.putSegment(ctx, key, required, ChecksumOf(body...), lend(body))
 }
 
 func (b *S3) putSegment(ctx context.Context, key string, required object.Encryption, checksum string, body *loan) error {
-	if err := b.put(ctx, key, required, aws.String("*"), checksum, body); !errors.Is(err, ErrExists) {
+	if err := b.put(ctx, key, required, true, checksum, body); !errors.Is(err, ErrExists) {
 		return err
 	}
 	size, err := b.Head(ctx, key, required) // an earlier try has the same size, and a plug has none
@@ -126,29 +124,27 @@ func (b *S3) putSegment(ctx context.Context, key string, required object.Encrypt
 
 // Create implements Bucket.
 func (b *S3) Create(ctx context.Context, key string, body ...[]byte) error {
-	return b.put(ctx, key, AnyEncryption, aws.String("*"), ChecksumOf(body...), lend(body))
+	return b.put(ctx, key, AnyEncryption, true, ChecksumOf(body...), lend(body))
 }
 
-func (b *S3) put(ctx context.Context, key string, required object.Encryption, ifNoneMatch *string, checksum string, body *loan) error {
+// put is conditional if onlyNew is set.
+func (b *S3) put(ctx context.Context, key string, required object.Encryption, onlyNew bool, checksum string, body *loan) error {
 	defer body.end()
-	// The checksum is signed and covers the body, so hashing that again for the
-	// signature would only cost a core per 1.5 GB/s.
-	unsigned := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
-	in := &s3.PutObjectInput{
-		Bucket: b.bucket, Key: &key, Body: body, ContentLength: &body.size, IfNoneMatch: ifNoneMatch,
-		ServerSideEncryption: types.ServerSideEncryption(required.Algorithm), ChecksumCRC32C: &checksum,
+	header := http.Header{"X-Amz-Checksum-Crc32c": {checksum}, "Content-Type": {"application/octet-stream"}}
+	if onlyNew {
+		header.Set("If-None-Match", "*")
 	}
-	if required.KeyID != "" {
-		in.SSEKMSKeyId = &required.KeyID
-	}
-	out, err := b.client.PutObject(ctx, in, unsigned, b.viaSender)
+	require(header, required)
+	answer, err := b.request(ctx, http.MethodPut, key, header, body)
 	if err != nil {
 		return b.noteRefusal(Classify("put", key, err))
 	}
+	answer.Body.Close()
 	b.lifecycle.puts.Add(1)
-	b.lifecycle.note(key, out.Expiration)
-	b.versioned.Store(out.VersionId != nil && *out.VersionId != "null")
-	applied := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	b.lifecycle.note(key, answer.Header.Get(expirationHeader))
+	version := answer.Header.Get("X-Amz-Version-Id")
+	b.versioned.Store(version != "" && version != "null")
+	applied := encryptionOf(answer.Header)
 	noteEncryption(ctx, applied)
 	b.noteKMS(applied)
 	if !meets(applied, required) {
@@ -159,22 +155,22 @@ func (b *S3) put(ctx context.Context, key string, required object.Encryption, if
 
 // Get implements Bucket.
 func (b *S3) Get(ctx context.Context, key string) ([]byte, error) {
-	data, _, err := b.get(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key})
+	data, _, err := b.get(ctx, key, http.Header{})
 	return data, err
 }
 
-func (b *S3) get(ctx context.Context, in *s3.GetObjectInput) (data []byte, etag string, _ error) {
-	out, err := b.client.GetObject(ctx, in, b.viaSender)
+func (b *S3) get(ctx context.Context, key string, conditions http.Header) (data []byte, etag string, _ error) {
+	answer, err := b.request(ctx, http.MethodGet, key, conditions, nil)
 	if err != nil {
-		return nil, "", b.noteRefusal(Classify("get", *in.Key, err))
+		return nil, "", b.noteRefusal(Classify("get", key, err))
 	}
-	defer out.Body.Close()
-	b.lifecycle.note(*in.Key, out.Expiration)
-	data, err = io.ReadAll(out.Body)
+	defer answer.Body.Close()
+	b.lifecycle.note(key, answer.Header.Get(expirationHeader))
+	data, err = io.ReadAll(answer.Body)
 	if err != nil {
-		return nil, "", Classify("get", *in.Key, err)
+		return nil, "", Classify("get", key, err)
 	}
-	return data, aws.ToString(out.ETag), nil
+	return data, answer.Header.Get("Etag"), nil
 }
 
 // GetRange implements Bucket.
@@ -183,19 +179,19 @@ func (b *S3) GetRange(ctx context.Context, key string, offset, length int64) (io
 		return nil, fmt.Errorf("get %s: %w: range %d+%d", key, ErrRejected, offset, length)
 	}
 	span := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &key, Range: &span}, b.viaSender)
+	answer, err := b.request(ctx, http.MethodGet, key, http.Header{"Range": {span}}, nil)
 	if err != nil {
 		return nil, b.noteRefusal(Classify("get", key, err))
 	}
-	stored := encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId)
+	stored := encryptionOf(answer.Header)
 	noteEncryption(ctx, stored)
 	b.noteKMS(stored)
-	return out.Body, nil
+	return answer.Body, nil
 }
 
 // Head implements Bucket.
 func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (int64, error) {
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &key}, b.viaSender)
+	answer, err := b.request(ctx, http.MethodHead, key, http.Header{}, nil)
 	switch status := statusOf(err); { // the answer has no body, and so no error's code
 	case status == http.StatusNotFound:
 		return 0, b.explainMissing(ctx, key)
@@ -203,10 +199,12 @@ func (b *S3) Head(ctx context.Context, key string, required object.Encryption) (
 		return 0, fmt.Errorf("head %s: %w", key, ErrThrottled)
 	case err != nil:
 		return 0, Classify("head", key, err)
-	case !meets(encryptionOf(out.ServerSideEncryption, out.SSEKMSKeyId), required):
+	}
+	answer.Body.Close()
+	if !meets(encryptionOf(answer.Header), required) {
 		return 0, fmt.Errorf("head %s: %w", key, errStoredOtherwise)
 	}
-	return aws.ToInt64(out.ContentLength), nil
+	return max(0, answer.ContentLength), nil
 }
 
 // explainMissing follows a HEAD's 404, which may be a proxy's own. Only the code in a GET's answer shows that the key is missing.

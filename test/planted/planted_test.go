@@ -121,7 +121,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			"--only=denied-segments --transfers --clients=16 --rate=100", validate.RuleDurable},
 		// The probe keeps its checksum, or no gateway would start.
 		{"a segment that is sent without a checksum", bug{"internal/backing/s3.go",
-			`required, aws.String("*"), checksum, body)`, `required, aws.String("*"), "", body)`},
+			`required, true, checksum, body)`, `required, true, "", body)`},
 			"--only=garbled-bodies --transfers --clients=16 --rate=100", validate.RuleDurable},
 		{"a late write whose attempt's number is ignored", bug{"internal/s3api/origin.go",
 			`id != "" {`, `id != "" && false {`},

@@ -56,6 +56,12 @@ func (c *Clock) At(moment time.Time) time.Time {
 	return believed.correct(moment)
 }
 
+// Told dates signatures. It follows the bucket's latest answers through any leap, since the bucket judges them by its own clock.
+func (c *Clock) Told() time.Time {
+	told, _ := c.readings()
+	return told.correct(time.Now())
+}
+
 // Steady dates writes. It is Now without the bucket's passing leaps, since an object keeps its date for good.
 func (c *Clock) Steady() time.Time {
 	if c == nil {
