@@ -121,7 +121,7 @@ groups:
           summary: The catalog is full, and refuses new objects. Reads and deletes go on.
 
       - alert: MayflyFunctionsUnreachable
-        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|functions-slow|budget-reached|link-blocked"}) > 0
+        expr: max by (problem) (mayfly_problem{problem=~"functions-missing|functions-unreachable|functions-broken|functions-slow|hosts-short|budget-reached|link-blocked"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -80,6 +80,10 @@ func printPlatform(w io.Writer, p health.Platform) {
 	if p.Bandwidth > 0 {
 		bandwidth = fmt.Sprintf("%.0f MB/s", p.Bandwidth/1e6)
 	}
+	if p.OnHosts {
+		fmt.Fprintf(w, "\nAn instance's bandwidth\t%s\n", bandwidth)
+		return
+	}
 	switch limit := p.Calls; {
 	case limit == nil:
 	case limit.Limited:

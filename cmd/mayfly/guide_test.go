@@ -18,7 +18,7 @@ func TestTheGuideListsEveryFlag(t *testing.T) {
 	app := kong.Must(&commands{}).Model
 	want := "\n## Every command\n" + flagTables(app.Flags)
 	for _, command := range app.Children {
-		if slices.Contains([]string{"gateway", "catalog", "agent", "mount"}, command.Name) {
+		if slices.Contains([]string{"gateway", "catalog", "agent", "host", "mount"}, command.Name) {
 			want += fmt.Sprintf("\n## mayfly %s\n%s", command.Name, flagTables(command.Flags))
 		}
 	}

@@ -26,10 +26,12 @@ type commands struct {
 	Bench labCommand `cmd:"" passthrough:"" group:"Try it on this machine" help:"Measure any S3 endpoint."`
 	Check labCommand `cmd:"" passthrough:"" group:"Try it on this machine" help:"Check the store's promises under load and faults."`
 
-	Gateway gatewayCommand `cmd:"" group:"Run a node" help:"Run a gateway: an S3 endpoint."`
-	Catalog catalogCommand `cmd:"" group:"Run a node" help:"Run a member of the embedded catalog."`
-	Agent   agentCommand   `cmd:"" group:"Run a node" help:"Run an agent: an S3 endpoint on a pipeline's own machine."`
-	Mount   mountCommand   `cmd:"" group:"Run a node" help:"Show a bucket, or a prefix of one, as a folder."`
+	Gateway  gatewayCommand  `cmd:"" group:"Run a node" help:"Run a gateway: an S3 endpoint."`
+	Catalog  catalogCommand  `cmd:"" group:"Run a node" help:"Run a member of the embedded catalog."`
+	Agent    agentCommand    `cmd:"" group:"Run a node" help:"Run an agent: an S3 endpoint on a pipeline's own machine."`
+	Host     hostCommand     `cmd:"" group:"Run a node" help:"Lend this machine's spare memory to the store, in place of Lambda."`
+	Instance instanceCommand `cmd:"" hidden:""`
+	Mount    mountCommand    `cmd:"" group:"Run a node" help:"Show a bucket, or a prefix of one, as a folder."`
 
 	Status    statusCommand    `cmd:"" group:"Operate a cluster" help:"Show problems, traffic, the fleet, recovery and cost."`
 	Doctor    doctorCommand    `cmd:"" group:"Operate a cluster" help:"Check a deployment end to end, measure its platform, and say what to fix."`
@@ -68,7 +70,7 @@ func run(ctx context.Context, args []string, out, stderr io.Writer) error {
 	if err != nil {
 		return report(stderr, err)
 	}
-	isNode := slices.Contains([]string{"gateway", "catalog", "agent", "mount"}, command.Selected().Name)
+	isNode := slices.Contains([]string{"gateway", "catalog", "agent", "host", "mount"}, command.Selected().Name)
 	if isNode {
 		signal.Ignore(syscall.SIGPIPE) // or the death of whatever reads a log would end the node
 		var queue *logqueue.Writer

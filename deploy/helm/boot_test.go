@@ -30,30 +30,58 @@ import (
 // patience is for a busy machine. On a quiet one, each wait takes a few seconds.
 const patience = 90 * time.Second
 
-// release is the chart's pods, on the lab's bucket and Lambda.
+// release is the chart's pods, on the lab's bucket.
 type release struct {
 	*cluster
 	objectServer              string
 	members, gateways, agents []*pod
 }
 
-func install(t *testing.T) *release {
+func install(t *testing.T, platform func(*cluster) (values string)) *release {
 	c := newCluster(t)
 	lab := c.net + ".200"
 	r := &release{cluster: c, objectServer: "http://" + lab + ":9200"}
 	c.background("objectserver", exec.Command(filepath.Join(c.bin, "mayfly-lab"), "objectserver", "--listen="+lab+":9200", "--profile=brief",
 		"--dir="+c.dir+"/buckets", "--panel="+c.dir+"/panel", "--bucket=store,results", "--access-key=role", "--secret-key=of-the-role"))
-	c.background("scheduler", exec.Command(filepath.Join(c.bin, "mayfly-lab"), "scheduler", "--listen="+lab+":9300", "--control-listen="+lab+":9301",
-		"--profile=brief", "--instance-memory=128MiB"))
 
 	c.manifests = render(t, "--set=credentialsSecret=aws,maxInstances=16,gateways.memoryMiB=1024,gateways.drainSeconds=2",
 		"--set=bucketEndpoint="+r.objectServer, "--set=zones={east,west}",
-		"--set=gateways.flags.lambda-endpoint=http://"+lab+":9300,gateways.flags.instance-memory=128MiB,gateways.flags.min-instances=16")
+		"--set="+platform(c), "--set=gateways.flags.instance-memory=128MiB,gateways.flags.min-instances=16")
 	c.manifests["Secret/aws"] = &manifest{Data: map[string][]byte{"AWS_ACCESS_KEY_ID": []byte("role"), "AWS_SECRET_ACCESS_KEY": []byte("of-the-role")}}
 	r.members = c.schedule("StatefulSet/mayfly-member", 3)
 	r.gateways = c.schedule("Deployment/mayfly-gateway", 2)
 	r.agents = c.schedule("DaemonSet/mayfly-agent", 2)
 	return r
+}
+
+// onLambda starts the lab's scheduler.
+func onLambda(c *cluster) string {
+	lab := c.net + ".200"
+	c.background("scheduler", exec.Command(filepath.Join(c.bin, "mayfly-lab"), "scheduler", "--listen="+lab+":9300", "--control-listen="+lab+":9301",
+		"--profile=brief", "--instance-memory=128MiB"))
+	return "gateways.flags.lambda-endpoint=http://" + lab + ":9300"
+}
+
+func TestTheRenderedHostsRunTheInstancesOfTheirZones(t *testing.T) {
+	t.Parallel()
+	r := install(t, func(*cluster) string { return "hosts.enabled=true,hosts.memoryMiB=1056" })
+	hosts := r.schedule("DaemonSet/mayfly-host", 2)
+	for _, p := range slices.Concat(hosts, r.members, r.gateways) {
+		r.start(p)
+	}
+	// Each host has room for its own zone's eight instances alone.
+	for _, p := range r.gateways {
+		r.awaitReady(p)
+		labtest.Eventually(t, patience, func() error {
+			text, err := r.page("https://" + p.ip + ":9090/metrics")
+			if err == nil && !(strings.Contains(text, "\nmayfly_hosts 2\n") && strings.Contains(text, "\nmayfly_instance_sockets 8\n")) {
+				return fmt.Errorf("%s has %q", p.name, regexp.MustCompile(`(?m)^mayfly_(hosts|instance).*`).FindAllString(text, -1))
+			}
+			return err
+		})
+	}
+	must(t, hosts[0].process.Process.Signal(syscall.SIGTERM))
+	must(t, hosts[0].exit(patience))
 }
 
 func (r *release) awaitReady(pods ...*pod) {
@@ -81,7 +109,8 @@ func (r *release) client(node int, secret, accessKey, secretKey string) *s3.Clie
 }
 
 func TestTheRenderedPodsFormAStoreAndOutlastAnUpdate(t *testing.T) {
-	r, ctx := install(t), t.Context()
+	t.Parallel()
+	r, ctx := install(t, onLambda), t.Context()
 	for _, p := range slices.Concat(r.members[:1], r.gateways, r.agents) {
 		r.start(p)
 	}

@@ -179,6 +179,24 @@ func TestAgentsServeOnlyTheirNodeAndHoldNoSecretOfTheStore(t *testing.T) {
 	}
 }
 
+func TestHostsAreOffByDefaultAndHoldOnlyTheirOwnSecret(t *testing.T) {
+	if render(t)["DaemonSet/mayfly-host"] != nil {
+		t.Error("hosts run by default")
+	}
+	all := render(t, "--set=credentialsSecret=aws,hosts.enabled=true")
+	pod := all["DaemonSet/mayfly-host"].Spec.Template
+	text, err := yaml.Marshal(pod)
+	must(t, err)
+	for name, m := range all {
+		if m.Kind == "Secret" && bytes.Contains(text, []byte(m.Metadata.Name)) != (name == "Secret/mayfly-host") {
+			t.Errorf("a host has the wrong access to %s", name)
+		}
+	}
+	if pod.Spec.HostNetwork || pod.Spec.Containers[0].EnvFrom != nil {
+		t.Errorf("a host has the node's network or the bucket's credentials:\n%s", text)
+	}
+}
+
 func TestAStoppedReleaseRunsNoMemberAndNoGateway(t *testing.T) {
 	for name, m := range render(t, "--set=stopped=true") {
 		if m.Spec.Replicas != 0 {

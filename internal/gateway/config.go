@@ -57,6 +57,7 @@ type Config struct {
 	Links     LinkFlags     `embed:"" group:"Other nodes"`
 	Bucket    backing.Flags `embed:"" group:"Backing bucket"`
 	Functions FunctionFlags `embed:"" group:"Functions (the same on every gateway)"`
+	Hosts     HostFlags     `embed:"" group:"Hosts, in place of Lambda"`
 	Tuning    TuningFlags   `embed:"" group:"Tuning"`
 }
 
@@ -173,6 +174,7 @@ func (c Config) check() error {
 	}
 	return cmp.Or(
 		f.CheckZones(),
+		c.checkHosts(),
 		c.Links.RequireSecret(),
 		admin.CheckExposure(c.Operators.AdminListen, c.Operators.AdminPassword),
 		checkDialable("peer", c.Links.peerAddress()),

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/config"
-
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
+
 	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/fleet/link"
+	"mayfly/internal/fleet/pool"
+	"mayfly/internal/fleet/wire"
 )
 
 // Each running invocation holds a connection, so a busy gateway has thousands.
@@ -20,6 +23,20 @@ const idleInvokeConnections = 4096
 // idleInvokeLifetime is the SDK's own. It outlasts a lull, after which a crowd of
 // reads would otherwise dial a connection for each instance that it wakes. See journal/runs/scaling-out.md.
 const idleInvokeLifetime = 90 * time.Second
+
+// newInvoker returns the platform that runs the instances.
+func (g *gateway) newInvoker(ctx context.Context, fleet pool.Fleet) (link.Invoker, error) {
+	c := g.config
+	if c.Hosts.HostListen != "" {
+		g.hosts = g.newHosts(fleet)
+		return g.hosts, nil
+	}
+	lambdas, err := c.Functions.LambdaClients(ctx, c.Bucket.Region, g.network.Dial)
+	if err != nil {
+		return nil, err
+	}
+	return link.NewLambda(ctx, lambdas, func(s wire.Slot) string { return fleet.Function(c.Functions.FunctionPrefix, s) })
+}
 
 // LambdaClients returns a client for each endpoint, or one for AWS itself. They
 // set no deadline: an invocation is silent for as long as it runs.

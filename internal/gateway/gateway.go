@@ -34,6 +34,7 @@ import (
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/writing"
 	"mayfly/internal/fleet/directory"
+	"mayfly/internal/fleet/host/platform"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/gateway/bucketwatch"
@@ -103,6 +104,7 @@ type gateway struct {
 	linked           *linked.Set
 
 	// buildMemory
+	hosts  *platform.Hosts // nil on Lambda
 	hub    *link.Hub
 	keeper *directory.Keeper
 	tier   *datapath.Tier
@@ -193,7 +195,7 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 	}
 	self := membership.Gateway{
 		Name: g.config.Name, Peer: links.peerAddress(), Link: links.linkAddress(), S3: g.config.s3Address(),
-		Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat,
+		Hosts: g.config.Hosts.address(), Zone: g.config.Zone, NoBucket: true, Format: identity.StoreFormat,
 	}
 	g.roster = membership.New(g.etcd.Client, self, g.logger)
 	g.peerServer = rpc.NewServer(links.ClusterSecret)
@@ -207,18 +209,14 @@ func (g *gateway) connect(ctx context.Context) (err error) {
 // buildMemory makes the data path: links to instances, their directory, and the tier.
 func (g *gateway) buildMemory(ctx context.Context) error {
 	c := g.config
-	lambdas, err := c.Functions.LambdaClients(ctx, c.Bucket.Region, g.network.Dial)
-	if err != nil {
-		return err
-	}
 	fleet := c.fleet()
-	invoker, err := link.NewLambda(ctx, lambdas, func(s wire.Slot) string { return fleet.Function(c.Functions.FunctionPrefix, s) })
+	invoker, err := g.newInvoker(ctx, fleet)
 	if err != nil {
 		return err
 	}
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
-		Invoker: invoker, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
+		Invoker: invoker, Resident: g.hosts != nil, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
 		ZoneGateways: func() []string { return g.keeper.ZoneLinks() },
 		Budget: link.Budget{
 			DollarsPerHour: c.Tuning.FunctionBudget, Gateways: func() int { return len(g.roster.Members()) }, InstanceMemory: int64(c.Functions.InstanceMemory),
@@ -281,7 +279,7 @@ func (g *gateway) buildFront() error {
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
 	g.examiner = doctor.NewExaminer(doctor.Config{
-		Store: g.store, Directory: g.keeper, Hub: g.hub, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
+		Store: g.store, Directory: g.keeper, Hub: g.hub, OnHosts: g.hosts != nil, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
 	})
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: accounts, Region: g.config.Bucket.Region, Domains: c.Domain,

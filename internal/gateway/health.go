@@ -156,6 +156,7 @@ func (g *gateway) observations() health.Observations {
 			Crashed: health.Streak(trouble.Crashed), Unlinked: health.Streak(trouble.Unlinked), Slow: health.Streak(trouble.Slow),
 		},
 	}
+	o.Functions.Hosts = g.observeHosts()
 	o.GarbageAwaitsBackup = g.collector.AwaitsBackup()
 	o.LifecyclePaused, o.PausedRules = g.collector.LifecyclePause()
 	o.Catalog.Silence = g.etcd.Silence()

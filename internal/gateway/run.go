@@ -71,6 +71,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(g.onceAdmitted(ctx, g.roster.Run))
 	parts.Go(func() error { return g.peerServer.Serve(ctx, l.peer) })
 	parts.Go(func() error { return g.hub.Serve(ctx, l.link) })
+	parts.Go(func() error { return g.serveHosts(ctx, l.hosts) })
 	parts.Go(g.onceAdmitted(ctx, func(ctx context.Context) error { return g.keeper.Run(ctx, g.tier.Placer) }))
 	parts.Go(g.onceAdmitted(ctx, g.commits.Run))
 	parts.Go(g.onceAdmitted(ctx, g.upkeep.Run))
@@ -130,7 +131,7 @@ func (g *gateway) adminConfig() admin.Config {
 	}
 }
 
-type listeners struct{ s3, admin, peer, link net.Listener }
+type listeners struct{ s3, admin, peer, link, hosts net.Listener }
 
 // listen opens every port before anything starts, so that a taken one is
 // reported before the gateway has joined the cluster.
@@ -149,11 +150,15 @@ func (g *gateway) listen() (l listeners, err error) {
 		return l, err
 	}
 	l.link, err = g.network.ListenForInstances(c.Links.LinkListen)
+	if err != nil {
+		return l, err
+	}
+	l.hosts, err = c.Hosts.listen()
 	return l, err
 }
 
 func (l listeners) close() {
-	for _, listener := range []net.Listener{l.s3, l.admin, l.peer, l.link} {
+	for _, listener := range []net.Listener{l.s3, l.admin, l.peer, l.link, l.hosts} {
 		if listener != nil {
 			listener.Close()
 		}

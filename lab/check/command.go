@@ -122,6 +122,7 @@ func (*Command) Help() string {
     mayfly check --slow-clients 1000 --time-scale 1 --up=--gateway-cache=256MiB
     mayfly check --only '.-slow$' --up=--agents=3 --up=--gateways=3
     mayfly check --only '^zone-' --up=--zones=3 --up=--agents=3 --up=--gateways=3
+    mayfly check --up=--hosts=14
     mayfly check --clocks
     mayfly check --days 3 --time-scale 2880
     mayfly check --slips

@@ -84,7 +84,7 @@ func (c *Command) runInLab(ctx context.Context, recorder *history.Recorder, dir 
 	defer stopSampling()
 
 	injector.Load = load
-	if err := c.play(ctx, injector, load); err != nil {
+	if err := injector.WhileHostsDie(ctx, func(ctx context.Context) error { return c.play(ctx, injector, load) }); err != nil {
 		return err
 	}
 	err = injector.Finale(ctx, func() {

@@ -25,11 +25,13 @@ const (
 const (
 	schedulerHost    = 1
 	firstCatalogHost = 10
+	firstLendingHost = 20
 	firstGatewayHost = 100
 
 	lambdaPort, controlPort            = 21001, 21002
 	catalogClientPort, catalogPeerPort = 21003, 21004
 	gatewayPeerPort, gatewayLinkPort   = 21005, 21006
+	gatewayHostPort                    = 21007
 )
 
 // subnet is the a and b of 127.a.b.0/24.

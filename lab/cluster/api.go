@@ -7,6 +7,7 @@ import (
 
 	"mayfly/internal/cluster/network"
 	"mayfly/lab/cluster/labapi"
+	"mayfly/lab/fakelambda/ledger"
 )
 
 // api is the lab API. Its two GETs only read memory, so no fault can delay them.
@@ -49,6 +50,7 @@ func answer(w http.ResponseWriter, body any, err error) {
 }
 
 func (c *cluster) stats() labapi.Stats {
+	c.sweep()
 	stats := labapi.Stats{
 		Instances: c.ledger.Stats(),
 		Backing:   c.panel.Stats(),
@@ -60,6 +62,18 @@ func (c *cluster) stats() labapi.Stats {
 	return stats
 }
 
+// sweep brings the ledger up to date, where no scheduler does.
+func (c *cluster) sweep() {
+	if c.hosted != nil {
+		c.hosted.Sweep()
+	}
+}
+
+func (c *cluster) instances() []ledger.Instance {
+	c.sweep()
+	return c.ledger.Instances()
+}
+
 func (c *cluster) processes() []labapi.Process {
 	processes := []labapi.Process{}
 	for _, n := range c.nodes {
@@ -67,7 +81,7 @@ func (c *cluster) processes() []labapi.Process {
 			processes = append(processes, labapi.Process{Role: n.role, Name: n.name, PID: p.PID, Zone: n.zone.String()})
 		}
 	}
-	for _, instance := range c.ledger.Instances() {
+	for _, instance := range c.instances() {
 		zone := c.switches.Zones.OfName(instance.Function)
 		processes = append(processes, labapi.Process{Role: labapi.RoleInstance, Name: instance.Name, PID: instance.PID, Zone: zone.String()})
 	}

@@ -16,13 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/lab/cluster/border"
 	"mayfly/lab/cluster/counters"
 	"mayfly/lab/cluster/flowcap"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/partition"
 	"mayfly/lab/cluster/process"
-	"mayfly/lab/fakelambda"
 	"mayfly/lab/fakelambda/ledger"
 	"mayfly/lab/fakes3"
 )
@@ -44,7 +44,11 @@ type cluster struct {
 	network partition.Network // nil with --cut-by=none
 	ledger  *ledger.Ledger
 	panel   *fakes3.Panel
-	control fakelambda.Client
+	control control
+
+	// These are nil without --hosts.
+	hosted      *ledger.Hosted
+	hostsJoined probe
 
 	switches     *ledger.Switches
 	switchesPath string
@@ -99,6 +103,10 @@ func (c *cluster) prepare() (api net.Listener, err error) {
 	}
 	if c.ledger, err = ledger.New(); err != nil {
 		return nil, err
+	}
+	if c.flags.Hosts > 0 {
+		c.hosted = c.ledger.Host()
+		c.control = hostedControl{c.hosted}
 	}
 	if c.switches, c.switchesPath, err = counters.New[ledger.Switches]("mayfly-switches"); err != nil {
 		return nil, err
@@ -178,16 +186,18 @@ func (c *cluster) withRole(role labapi.Role) (nodes []*node) {
 
 // targets is the table of what can happen to whom.
 func (c *cluster) targets() map[labapi.Role]target {
-	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), setBacking: c.panel.SetFaults}
+	faults := &activeFaults{gateways: c.withRole(labapi.RoleGateway), members: c.withRole(labapi.RoleCatalog), hosts: c.withRole(labapi.RoleHost), setBacking: c.panel.SetFaults}
 	faults.delayInvocations = func(delay time.Duration) { c.switches.ExtraDelay.Store(int64(delay)) }
 	onProcess := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Slow}
 	onStore := []labapi.Action{labapi.Kill, labapi.Pause, labapi.Slow, labapi.Wipe, labapi.Rollback, labapi.Skew, labapi.WrongBucket}
 	onBacking := []labapi.Action{labapi.Kill, labapi.Pause}
 	onGateways := []labapi.Action{labapi.Drain}
+	onHosts := []labapi.Action{labapi.Kill, labapi.Pause}
 	var onMembers []labapi.Action
 	if c.network != nil {
 		faults.isolate = c.network.Isolate
 		onStore = append(onStore, labapi.Cut)
+		onHosts = append(onHosts, labapi.Cut)
 		onGateways = append(onGateways, labapi.CutPeers)
 		onMembers = []labapi.Action{labapi.CutPeers, labapi.CutGateways}
 	}
@@ -204,8 +214,8 @@ func (c *cluster) targets() map[labapi.Role]target {
 		}
 	}
 	schedulers := c.withRole(labapi.RoleScheduler)
-	fleet := &fleet{scheduler: schedulers[0], control: c.control, ledger: c.ledger, depth: map[instanceFault]int{}}
-	return map[labapi.Role]target{
+	fleet := &fleet{schedulers: schedulers, control: c.control, instances: c.instances, depth: map[instanceFault]int{}}
+	targets := map[labapi.Role]target{
 		labapi.RoleInstance:  fleet,
 		labapi.RoleZone:      &zoneTarget{zones: &c.switches.Zones, nodes: c.nodes, fleet: fleet},
 		labapi.RoleGateway:   &nodeTarget{nodes: faults.gateways, faults: faults, actions: slices.Concat(onStore, onGateways)},
@@ -214,12 +224,20 @@ func (c *cluster) targets() map[labapi.Role]target {
 		labapi.RoleScheduler: &nodeTarget{nodes: schedulers, faults: faults, resumed: fleet.flush, actions: onProcess},
 		labapi.RoleBacking:   &nodeTarget{nodes: c.withRole(labapi.RoleBacking), faults: faults, actions: onBacking},
 	}
+	if c.hosted != nil {
+		hosts := &hostTarget{nodeTarget{nodes: faults.hosts, faults: faults, actions: onHosts}, fleet}
+		targets[labapi.RoleHost], targets[labapi.RoleScheduler] = hosts, allHosts{hosts}
+	}
+	return targets
 }
 
 func (c *cluster) run(ctx context.Context) error {
 	starting, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	c.abort = abort
+	if c.hosted != nil {
+		sleep.Every(ctx, sweepPeriod, func() bool { c.hosted.Sweep(); return true })
+	}
 	if err := c.start(starting); err != nil {
 		if starting.Err() != nil {
 			return context.Cause(starting)
@@ -246,7 +264,7 @@ func (c *cluster) run(ctx context.Context) error {
 
 // start brings up the stand-ins, then the store, then the agents, and waits for the floor of instances.
 func (c *cluster) start(ctx context.Context) error {
-	standIns := append(c.withRole(labapi.RoleBacking), c.withRole(labapi.RoleScheduler)...)
+	standIns := slices.Concat(c.withRole(labapi.RoleBacking), c.withRole(labapi.RoleScheduler), c.withRole(labapi.RoleHost))
 	store := append(c.withRole(labapi.RoleCatalog), c.withRole(labapi.RoleGateway)...)
 	for _, stage := range [][]*node{standIns, store, c.withRole(labapi.RoleAgent)} {
 		for _, n := range stage {
@@ -258,6 +276,11 @@ func (c *cluster) start(ctx context.Context) error {
 			if err := n.ready.await(ctx, readyLimit); err != nil {
 				return fmt.Errorf("%s did not get ready (see %s): %w", n.name, n.log.Name(), err)
 			}
+		}
+	}
+	if c.hostsJoined != nil {
+		if err := c.hostsJoined.await(ctx, floorLimit); err != nil {
+			return err
 		}
 	}
 	if err := probe(c.floorAlive).await(ctx, floorLimit); err != nil && ctx.Err() == nil {
@@ -301,7 +324,7 @@ func (c *cluster) nodeCrashed(err error) {
 func (c *cluster) stop() error {
 	os.Remove(c.home.path(labapi.ClusterFile))
 	c.injector.close()
-	for _, role := range []labapi.Role{labapi.RoleAgent, labapi.RoleGateway, labapi.RoleCatalog, labapi.RoleScheduler, labapi.RoleBacking} {
+	for _, role := range []labapi.Role{labapi.RoleAgent, labapi.RoleGateway, labapi.RoleCatalog, labapi.RoleHost, labapi.RoleScheduler, labapi.RoleBacking} {
 		var stopping sync.WaitGroup
 		for _, n := range c.withRole(role) {
 			stopping.Go(func() { n.stop(stopGrace) })

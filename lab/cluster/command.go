@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakelambda"
+	"mayfly/lab/fakelambda/ledger"
 )
 
 const (
@@ -39,6 +40,9 @@ type Command struct {
 	Port     int    `default:"9000" help:"First port to use; 0 takes free ports."`
 	Gateways int    `default:"2" help:"S3 endpoints; any of them serves any key."`
 	Zones    int    `default:"1" help:"Zones, a round trip of 1 ms apart. The gateway, member or agent with the number i is in zone i mod N."`
+	// Hosts gain a cluster with no stand-in for Lambda. There are none by default, because the store's default is Lambda. Set it to try
+	// `mayfly host`. See journal/hosts.md.
+	Hosts int `default:"0" help:"Run the instances on so many hosts, and no scheduler. A size in DIR/host-I.memory lowers that host's limit."`
 	// Agents gain reads that outlive a gateway and spread over all of them. There are none by default, because each is a process with a port of
 	// its own. Add some to try the way in that pipelines should use. journal/agent.md has the figures.
 	Agents int `default:"0" help:"Agents that act for the first user: further S3 endpoints, which forward to the gateways."`
@@ -89,6 +93,7 @@ type Command struct {
 	LoneMember    bool     `help:"Run one catalog member, and not three."`
 	CatalogFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for catalog members."`
 	AgentFlag     []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
+	HostFlag      []string `sep:"none" placeholder:"FLAG" help:"The same for hosts."`
 	SchedulerFlag []string `sep:"none" placeholder:"FLAG" help:"The same for the scheduler."`
 	Product       string   `type:"existingdir" placeholder:"DIR" help:"Take the store's programs, mayfly and mayfly-sandbox, from another build's folder."`
 	FunctionsAt   string   `hidden:"" help:"Endpoints that gateways invoke in place of the scheduler. mayfly-lab control sets it."`
@@ -136,6 +141,10 @@ func (c *Command) checkNumbers() error {
 		return fmt.Errorf("--zones must be from 1 to %d", zones.Most)
 	case c.Agents < 0 || c.Agents > maxAgents:
 		return fmt.Errorf("--agents must be from 0 to %d", maxAgents)
+	case c.Hosts < 0 || c.Hosts > ledger.MostHosts:
+		return fmt.Errorf("--hosts must be from 0 to %d", ledger.MostHosts)
+	case c.Hosts > 0 && c.Hosts < c.Zones:
+		return errors.New("--hosts must give each of the --zones a host")
 	case c.EarlyParts && c.Agents == 0:
 		return errors.New("--early-parts needs --agents")
 	case c.MinInstances < 0:
@@ -188,6 +197,7 @@ func (c *Command) values() map[string]string {
 		"gateways":            strconv.Itoa(c.Gateways),
 		"zones":               strconv.Itoa(c.Zones),
 		"agents":              strconv.Itoa(c.Agents),
+		"hosts":               strconv.Itoa(c.Hosts),
 		"early-parts":         strconv.FormatBool(c.EarlyParts),
 		"max-instances":       strconv.Itoa(*c.MaxInstances),
 		"min-instances":       strconv.Itoa(c.MinInstances),

@@ -8,18 +8,23 @@ import (
 	"time"
 
 	"mayfly/lab/cluster/labapi"
-	"mayfly/lab/fakelambda"
 	"mayfly/lab/fakelambda/ledger"
 )
 
 // controlTimeout allows for duplicating thousands of instances on a busy machine.
 const controlTimeout = time.Minute
 
-// fleet injects faults into instances, through their scheduler.
+// control carries out the faults of instances.
+type control interface {
+	Inject(ctx context.Context, action string, names []string) error
+	Undo(ctx context.Context, action string, names []string) error
+}
+
+// fleet injects faults into instances.
 type fleet struct {
-	scheduler *node
-	control   fakelambda.Client
-	ledger    *ledger.Ledger
+	schedulers []*node // one, or none with --hosts
+	control    control
+	instances  func() []ledger.Instance
 
 	// depth counts overlapping hits, since the scheduler's own do not nest.
 	depth map[instanceFault]int
@@ -51,7 +56,7 @@ func (f *fleet) admit(fault labapi.Fault) error {
 }
 
 func (f *fleet) live() (names []string) {
-	for _, instance := range f.ledger.Instances() {
+	for _, instance := range f.instances() {
 		names = append(names, instance.Name)
 	}
 	return names
@@ -59,7 +64,7 @@ func (f *fleet) live() (names []string) {
 
 // pids returns the processes of those named that are alive.
 func (f *fleet) pids(names []string) (pids []int) {
-	for _, instance := range f.ledger.Instances() {
+	for _, instance := range f.instances() {
 		if slices.Contains(names, instance.Name) {
 			pids = append(pids, instance.PID)
 		}
@@ -89,7 +94,7 @@ func (f *fleet) hit(fault labapi.Fault, victims []string) (undo, error) {
 }
 
 func (f *fleet) kill(victims []string) error {
-	if f.scheduler.paused() {
+	if slices.ContainsFunc(f.schedulers, (*node).paused) {
 		// Their pids cannot be reused: a stopped parent reaps nothing.
 		for _, pid := range f.pids(victims) {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
@@ -105,7 +110,7 @@ func (f *fleet) call(c controlCall) error {
 
 // flush sends the backlog, unless the scheduler is paused.
 func (f *fleet) flush() (err error) {
-	if f.scheduler.paused() {
+	if slices.ContainsFunc(f.schedulers, (*node).paused) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)

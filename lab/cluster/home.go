@@ -32,6 +32,8 @@ type home struct {
 	dir     string
 	lock    *os.File
 	secrets secrets
+	// hostSecret is new in each run, since nothing that is stored depends on it.
+	hostSecret string
 }
 
 // secrets are drawn once for a directory.
@@ -91,7 +93,7 @@ func openHome(dir string) (*home, error) {
 		lock.Close()
 		return nil, fmt.Errorf("%s is in use by another cluster", dir)
 	}
-	h := &home{dir: dir, lock: lock}
+	h := &home{dir: dir, lock: lock, hostSecret: rand.Text()}
 	if err := errors.Join(os.RemoveAll(h.path(labapi.ClusterFile)), os.RemoveAll(h.path(panelFile)), h.loadSecrets()); err != nil {
 		h.close()
 		return nil, err

@@ -78,7 +78,7 @@ func (in *injector) admit(fault labapi.Fault) error {
 	case in.closed:
 		return errors.New("the cluster is stopping")
 	case !known:
-		return refuse("unknown role %q: use instance, gateway, agent, catalog, backing, scheduler or zone", fault.Role)
+		return refuse("unknown role %q: use instance, gateway, agent, catalog, backing, scheduler, zone or, with --hosts, host", fault.Role)
 	case fault.Count < labapi.All:
 		return refuse("count must be positive, or -1 for all")
 	case min(fault.OverS, fault.ForS) < 0 || max(fault.OverS, fault.ForS) > longestFault:

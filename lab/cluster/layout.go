@@ -19,6 +19,7 @@ import (
 	"mayfly/internal/linked"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/zones"
+	"mayfly/lab/fakelambda"
 )
 
 const (
@@ -46,6 +47,7 @@ type layout struct {
 	web              *http.Client // for probes
 	certificateFlags []string
 	linkFlags        []string
+	hostAddresses    []string // where hosts dial the gateways
 }
 
 // layOut fills in c.nodes and c.description. It starts nothing.
@@ -66,10 +68,16 @@ func (c *cluster) layOut(labURL string) error {
 	l.secure()
 	l.addBacking()
 	l.link()
-	l.addScheduler()
+	if c.flags.Hosts == 0 {
+		l.addScheduler()
+	}
 	l.addCatalog()
 	for i := range c.flags.Gateways {
 		l.addGateway(i)
+	}
+	if c.flags.Hosts > 0 {
+		l.addHosts()
+		c.hostsJoined = hostsJoined(l.web, c.description.Metrics, c.flags.Hosts)
 	}
 	for i := range c.flags.Agents {
 		l.addAgent(i)
@@ -141,7 +149,7 @@ func (l *layout) addScheduler() {
 	ip := l.host("scheduler", schedulerHost)
 	lambda, exposed := l.internal(ip, lambdaPort)
 	control := netip.AddrPortFrom(ip, controlPort)
-	l.description.Lambda, l.control.URL = url(exposed), url(control)
+	l.description.Lambda, l.control = url(exposed), fakelambda.Client{URL: url(control)}
 	l.add(labapi.RoleScheduler, "scheduler", answers(l.web, url(control)+"/stats"),
 		append(l.flags.pass("profile", "seed", "time-scale", "instance-memory"), l.flags.SchedulerFlag...),
 		filepath.Join(l.bin, "mayfly-lab"), "scheduler", "--listen", lambda.String(), "--control-listen", control.String(),
@@ -188,16 +196,17 @@ func (l *layout) addGateway(i int) {
 	l.description.Metrics = append(l.description.Metrics, adminURL+"/metrics")
 
 	shared := l.flags.pass("min-instances", "max-instances", "instance-memory", "time-scale", "gateway-cache")
-	n := l.add(labapi.RoleGateway, name, answers(l.web, adminURL+"/readyz"), slices.Concat(l.storeFlags(name, ip), shared, l.certificateFlags, l.linkFlags, l.flags.GatewayFlag),
+	n := l.add(labapi.RoleGateway, name, answers(l.web, adminURL+"/readyz"), slices.Concat(l.storeFlags(name, ip), shared, l.platformFlags(ip), l.certificateFlags, l.linkFlags, l.flags.GatewayFlag),
 		filepath.Join(l.product, "mayfly"), "gateway", "--s3-listen", s3.String(), "--admin-listen", admin.String(),
 		"--peer-listen", peer.String(), "--peer-advertise", exposedPeer.String(),
 		"--link-listen", link.String(), "--link-advertise", exposedLink.String(),
-		"--etcd", strings.Join(l.description.Etcd, ","), "--lambda-endpoint", cmp.Or(l.flags.FunctionsAt, l.description.Lambda),
+		"--etcd", strings.Join(l.description.Etcd, ","),
 		"--users-file", l.home.path(usersFile), "--allow-public-acls", "--lab-url", l.description.Lab,
 		"--network-gbit", loopbackGbit)
 	if _, ownMachine := l.flags.Machines[name]; !ownMachine {
 		n.env = append(n.env, fmt.Sprint("GOMAXPROCS=", l.gatewayCores()))
 	}
+	n.env = append(n.env, l.hostSecret())
 	// It is no flag, because --product may name a build from before the access log.
 	n.env = append(n.env, "MAYFLY_ACCESS_LOG="+l.home.path("logs", "access-"+name+".jsonl"))
 	l.tellZone(n)
@@ -225,14 +234,17 @@ func (l *layout) addAgent(i int) {
 	n := l.add(labapi.RoleAgent, name, follows(url(address)+agent.ReadyPath, l.flags.Gateways), flags,
 		filepath.Join(l.product, "mayfly"), "agent", "--listen", address.String(), "--gateway", strings.Join(l.description.S3, ","),
 		"--region", region, "--ca="+l.description.CA)
-	n.env = slices.DeleteFunc(n.env, func(entry string) bool {
-		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
-	})
-	n.env = append(n.env, "MAYFLY_ACCESS_KEY="+user.AccessKey, "MAYFLY_SECRET_KEY="+user.SecretKey)
+	n.env = append(withoutSecrets(n.env), "MAYFLY_ACCESS_KEY="+user.AccessKey, "MAYFLY_SECRET_KEY="+user.SecretKey)
 	if size, _ := humanize.ParseBytes(l.flags.AgentCache); size > 0 { // it has been checked
 		n.env = append(n.env, "MAYFLY_CACHE_DIR="+l.home.path(name+"-cache"), "MAYFLY_CACHE_SIZE="+l.flags.AgentCache)
 	}
 	l.tellZone(n)
+}
+
+func withoutSecrets(env []string) []string {
+	return slices.DeleteFunc(env, func(entry string) bool {
+		return strings.HasPrefix(entry, "AWS_") || strings.HasPrefix(entry, "MAYFLY_")
+	})
 }
 
 // tellZone uses no flags, because --product may name a build that knows no zones.

@@ -26,7 +26,7 @@ type node struct {
 	role labapi.Role
 	name string
 	zone zones.Zone
-	ip   netip.Addr     // only gateways and catalog members have their own
+	ip   netip.Addr     // only gateways, catalog members and hosts have their own
 	s3   netip.AddrPort // where a gateway's clients reach it
 	argv []string
 	// once are further arguments for its first start only.

@@ -188,11 +188,11 @@ type condition struct {
 
 // activeFaults keeps the network and the stand-ins in line with the conditions in force.
 type activeFaults struct {
-	gateways, members []*node
-	isolate           func(partition.Cut) error
-	setBacking        func(fakes3.Faults) error
-	delayInvocations  func(time.Duration)
-	conditions        []*condition
+	gateways, members, hosts []*node
+	isolate                  func(partition.Cut) error
+	setBacking               func(fakes3.Faults) error
+	delayInvocations         func(time.Duration)
+	conditions               []*condition
 }
 
 func (w *activeFaults) add(c *condition) (undo, error) {
@@ -216,7 +216,7 @@ func (w *activeFaults) apply(changed labapi.Role) error {
 }
 
 func (w *activeFaults) cut() partition.Cut {
-	everyone := slices.Concat(w.gateways, w.members)
+	everyone := slices.Concat(w.gateways, w.members, w.hosts)
 	cut := partition.Cut{
 		Isolated:    addressesOf(w.victims(labapi.Cut, everyone)),
 		Deaf:        addressesOf(w.victims(labapi.CutIn, everyone)),

@@ -70,7 +70,7 @@ func (t *zoneTarget) kill(victims []string) (killed []*node, err error) {
 		}
 	}
 	var instances []string
-	for _, instance := range t.fleet.ledger.Instances() {
+	for _, instance := range t.fleet.instances() {
 		if slices.Contains(victims, t.zones.OfName(instance.Function).String()) {
 			instances = append(instances, instance.Name)
 		}

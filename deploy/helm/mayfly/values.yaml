@@ -66,3 +66,13 @@ agents:
   pod:
     tolerations:
       - operator: Exists
+
+hosts:
+  # Runs the instances in a pod on each node, in place of Lambda. That needs no AWS, and no read waits for a function to wake. It is off
+  # because it takes memoryMiB from every node, by night too. Turn it on where nodes have memory to spare. See journal/hosts.md.
+  enabled: false
+  cpu: 500m
+  # Five instances of the gateways' usual --instance-memory.
+  memoryMiB: 7744
+  flags: {}
+  pod: {}

@@ -37,6 +37,7 @@ type Config struct {
 	Store     *store.Store
 	Directory *directory.Keeper
 	Hub       *link.Hub
+	OnHosts   bool
 	Roster    *membership.Roster
 	Server    *rpc.Server
 	Client    *rpc.Client
@@ -70,7 +71,7 @@ func (e *Examiner) Examine(ctx context.Context, bucket, key string) (health.Plat
 	if err != nil {
 		return health.Platform{}, err
 	}
-	p := health.Platform{Unread: e.readEverywhere(ctx, s)}
+	p := health.Platform{OnHosts: e.cfg.OnHosts, Unread: e.readEverywhere(ctx, s)}
 	if p.Unread[e.cfg.Roster.Self().Name] == "" {
 		s.measure(ctx, e.cfg.Hub, &p)
 	}

@@ -113,6 +113,14 @@ type Functions struct {
 	// Slow are those that the platform took longer to deliver than a read of the bucket takes.
 	Slow     Streak
 	AtBudget bool
+	Hosts    *Hosts // nil on Lambda
+}
+
+// Hosts are those of the gateway's zone that are connected to it.
+type Hosts struct {
+	Count int
+	// Room is how many instances they can hold, and Needed how many a stripe takes.
+	Room, Needed int
 }
 
 // Streak is a run of failures that no success has interrupted.
@@ -193,10 +201,14 @@ func Judge(o Observations) []Problem {
 
 	f := o.Functions
 	l.addIf(f.failing(f.Missing), FunctionsMissing, "Functions are missing, so reads come from the bucket: %s", f.Missing.Cause)
-	l.addIf(f.failing(f.Refused), FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
+	if h := f.Hosts; h != nil {
+		l.addIf(h.Room < h.Needed, HostsShort, "A gateway's %d hosts have room for %d instances, and a stripe needs %d, so reads come from the bucket", h.Count, h.Room, h.Needed)
+	}
+	l.addIf(f.failing(f.Refused) && f.Hosts == nil, FunctionsUnreachable, "Functions cannot be invoked, so reads come from the bucket: %s", f.Refused.Cause)
 	l.addIf(f.failing(f.Crashed), FunctionsBroken, "Functions fail when invoked, so reads come from the bucket: %s", f.Crashed.Cause)
 	l.addIf(f.AtBudget, BudgetReached, "The budget for instances is used up, so some reads come from the bucket")
-	l.addIf(f.failing(f.Slow), FunctionsSlow, "Invocations are slow, so reads come from the bucket: %s", f.Slow.Cause)
+	l.addIf(f.failing(f.Slow) && f.Hosts != nil, FunctionsSlow, "Hosts are slow to answer, so lost instances come back late: %s", f.Slow.Cause)
+	l.addIf(f.failing(f.Slow) && f.Hosts == nil, FunctionsSlow, "Invocations are slow, so reads come from the bucket: %s", f.Slow.Cause)
 	l.addIf(f.failing(f.Unlinked), LinkBlocked, "Instances run but cannot connect to %s, so reads come from the bucket", f.LinkAddress)
 
 	l.addIf(o.DegradedStripes > 0 && !Has(l, OfFunctions()...), Recovering, "Some stripes in memory are below full redundancy")

@@ -41,6 +41,7 @@ const (
 	FunctionsUnreachable Kind = "functions-unreachable"
 	FunctionsBroken      Kind = "functions-broken"
 	FunctionsSlow        Kind = "functions-slow"
+	HostsShort           Kind = "hosts-short"
 	BudgetReached        Kind = "budget-reached"
 	LinkBlocked          Kind = "link-blocked"
 	GatewayNotReady      Kind = "gateway-not-ready"
@@ -63,7 +64,7 @@ const (
 func Watched() []Kind {
 	return []Kind{
 		BucketUnreachable, BucketExpires, BucketVersioned, LinkedBucketUnusable, CatalogUnreachable, CatalogFull, CatalogNearlyFull, CatalogDamaged, MemberDown, MemberWithoutBucket, MemberSlow,
-		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, BudgetReached, LinkBlocked, TrafficCrossesZones,
+		FunctionsMissing, FunctionsUnreachable, FunctionsBroken, FunctionsSlow, HostsShort, BudgetReached, LinkBlocked, TrafficCrossesZones,
 		GatewayUnreachable, GatewaysDisagree,
 		GatewayNotReady, GatewaySlow, UsersFileBroken, HistoryAtRisk, BytesMissing, KeysMissing, SweepStopped, GarbageStays, GarbageAwaitsGateway, GarbageAwaitsBackup, LifecyclePaused, RequestsFailing, Recovering,
 	}
@@ -71,7 +72,7 @@ func Watched() []Kind {
 
 // OfFunctions lists the kinds that keep objects out of memory.
 func OfFunctions() []Kind {
-	return []Kind{FunctionsMissing, FunctionsUnreachable, FunctionsBroken, LinkBlocked}
+	return []Kind{FunctionsMissing, FunctionsUnreachable, FunctionsBroken, HostsShort, LinkBlocked}
 }
 
 // The kinds that only a gateway finds which collects the others' reports.
@@ -118,9 +119,11 @@ func (k Kind) advice() (Severity, string) {
 	case FunctionsUnreachable:
 		return Warning, "Check the gateways' route to Lambda, their right lambda:InvokeFunction, and the account's concurrency quota."
 	case FunctionsBroken:
-		return Warning, "Run `mayfly provision` with the zip of the gateways' own version, built for the functions' architecture."
+		return Warning, "Run `mayfly provision` with the zip of the gateways' own version, built for the functions' architecture. Hosts must run that version too."
+	case HostsShort:
+		return Warning, "Start more hosts, raise their --memory, or lower --instance-memory. A host's log says which gateways it cannot reach, and why. With --zones, each host needs its --zone."
 	case FunctionsSlow:
-		return Warning, "Check Lambda's health in the region, and the gateways' route to it. Reads return to memory by themselves."
+		return Warning, "Check Lambda's health in the region, or the hosts' load, and the gateways' route there. Reads return to memory by themselves."
 	case BudgetReached:
 		return Warning, "Raise --function-budget, or accept slower reads. They return to memory by themselves when the load falls."
 	case LinkBlocked:

@@ -36,6 +36,8 @@ type Platform struct {
 	// Unread has the reason for each gateway that could not read the object from its instances.
 	// If this gateway is among them, it has measured nothing.
 	Unread map[string]string `json:"unread,omitempty"`
+	// OnHosts says that the instances never sleep and have no limit on calls, so only Bandwidth means anything.
+	OnHosts bool `json:"on_hosts,omitempty"`
 
 	// WakeUps counts the instances that were found asleep. The next three figures are about them.
 	WakeUps        int     `json:"wake_ups"`

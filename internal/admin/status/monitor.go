@@ -47,16 +47,17 @@ type Vitals struct {
 // Totals are the counters that become rates.
 type Totals struct {
 	FromMemory, FromBucket float64 // bytes fetched
-	Invocations            float64 // that ran
+	Invocations            float64 // that ran on Lambda
 	GBSeconds              float64
 }
 
 func (v Vitals) totals() Totals {
-	return Totals{
-		FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes - v.Tier.MissedBytes[reading.Loaded]),
-		Invocations: float64(v.Links.Invocations - v.Links.Busy - v.Links.Limited),
-		GBSeconds:   v.Links.Awake.Seconds() * float64(v.InstanceMemory) / (1 << 30),
+	t := Totals{FromMemory: float64(v.Tier.MemoryBytes), FromBucket: float64(v.Tier.BucketBytes - v.Tier.MissedBytes[reading.Loaded])}
+	if v.Observed.Functions.Hosts == nil {
+		t.Invocations = float64(v.Links.Invocations - v.Links.Busy - v.Links.Limited)
+		t.GBSeconds = v.Links.Awake.Seconds() * float64(v.InstanceMemory) / (1 << 30)
 	}
+	return t
 }
 
 // Activity is what happened over some seconds.

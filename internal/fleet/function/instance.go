@@ -68,9 +68,7 @@ func Run(dial Dial) {
 	platform := http.DefaultTransport.(*http.Transport)
 	platform.DialContext = nonblock.Dialer(platform.DialContext)
 	lambda.StartHandlerFunc(func(_ context.Context, w wire.Wake) (wire.Woke, error) {
-		start := time.Now()
 		woke, err := in.Invoke(w)
-		woke.Ran = time.Since(start)
 		if errors.Is(err, ErrDismissed) {
 			os.Exit(0) // the platform resets the copy: a new process takes its place
 		}
@@ -128,6 +126,7 @@ func (in *Instance) Invoke(w wire.Wake) (wire.Woke, error) {
 	if w.Version != wire.Version {
 		return wire.Woke{}, fmt.Errorf("payload has version %d, this function speaks %d", w.Version, wire.Version)
 	}
+	start := time.Now()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	firstMiss := false
@@ -147,7 +146,7 @@ func (in *Instance) Invoke(w wire.Wake) (wire.Woke, error) {
 		firstMiss = !in.missed
 		in.missed = true
 	}
-	return wire.Woke{Boot: in.boot, Generation: in.generation, Capacity: int64(len(in.memory.arena)), FirstMiss: firstMiss}, nil
+	return wire.Woke{Boot: in.boot, Generation: in.generation, Capacity: int64(len(in.memory.arena)), FirstMiss: firstMiss, Ran: time.Since(start)}, nil
 }
 
 func (in *Instance) raise(g wire.Generation) {

@@ -113,5 +113,5 @@ func (d *delayRecord) summary() Streak {
 }
 
 // PlatformIsSlow reports whether waking an instance takes longer than reading the bucket would,
-// through no fault of this gateway's.
-func (h *Hub) PlatformIsSlow() bool { return h.delays.slow.Load() }
+// through no fault of this gateway's. On hosts, a read wakes none.
+func (h *Hub) PlatformIsSlow() bool { return !h.cfg.Resident && h.delays.slow.Load() }

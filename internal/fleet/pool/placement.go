@@ -48,12 +48,13 @@ func (p *Pool) Place(now time.Duration, s stripe.Stripe, why fleet.Reason, patie
 		p.repairAfter(e, topUpDelay)
 		return nil, false
 	}
-	var chosen []*instance
-	if why != fleet.Restored {
-		chosen = p.dealInBatch(e, open, len(columns))
-	} else {
-		chosen = p.deal(s.ID.Content, open, len(columns))
-	}
+	never := func(*instance) bool { return false }
+	chosen := p.acrossHosts(e, open, len(columns), never, func(open []*instance, n int) []*instance {
+		if why == fleet.Restored {
+			return p.deal(s.ID.Content, open, n)
+		}
+		return p.dealInBatch(e, open, n)
+	})
 	p.noteCalls(len(chosen))
 	e.copies = slices.Grow(e.copies, len(chosen))
 	targets = make([]fleet.Target, len(chosen))
@@ -139,7 +140,7 @@ func (p *Pool) admit(s stripe.Stripe, why fleet.Reason) *entry {
 
 // candidates lists the young instances that can take a chunk of e. The slice is
 // good until the next call.
-func (p *Pool) candidates(e *entry) []*instance { return p.withRoom(e, true) }
+func (p *Pool) candidates(e *entry) []*instance { return p.widenToHosts(e, p.withRoom(e, true)) }
 
 func (p *Pool) withRoom(e *entry, onlyYoung bool) []*instance {
 	var taken slotSet

@@ -14,6 +14,7 @@
 //	directory.go  stripes, their holders, and what readers report
 //	placement.go  choosing instances, and making room at the cap
 //	deal.go       spreading an object's chunks over them
+//	hosts.go      keeping a stripe's chunks on distinct hosts
 //	window.go     ageing of stripes and of instances
 //	position.go   which parts of an object are evicted first
 //	shares.go     whose stripes are evicted first

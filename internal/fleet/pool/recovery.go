@@ -270,8 +270,11 @@ func bytesToFill(c stripe.Chunk) int {
 }
 
 func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
-	open = slices.DeleteFunc(open, func(in *instance) bool { return in.fills >= fillsPerInstance || in.filling >= fillBytes })
-	for i, in := range p.dealInBatch(e, open, len(columns)) { // fills that go together share the wait for the bucket
+	busy := func(in *instance) bool { return in.fills >= fillsPerInstance || in.filling >= fillBytes }
+	// Fills that go together share the wait for the bucket.
+	inBatch := func(open []*instance, n int) []*instance { return p.dealInBatch(e, open, n) }
+	chosen := p.acrossHosts(e, open, len(columns), busy, inBatch)
+	for i, in := range chosen {
 		p.addCopy(e, columns[i], in, false)
 		p.budget.spend(fillRequests(e, columns[i:i+1]))
 		in.fills++
@@ -279,7 +282,7 @@ func (p *Pool) fill(e *entry, columns []uint8, open []*instance) bool {
 		p.backlog.fills++
 		p.do(Action{Kind: Fill, Instance: in.id, Chunk: e.chunk(columns[i]), Drop: in.takeDrops()})
 	}
-	return len(open) >= len(columns)
+	return len(chosen) >= len(columns)
 }
 
 // filled takes in the result of an instance's try at rebuilding a chunk from the bucket.

@@ -61,7 +61,7 @@ func Every() []string {
 }
 
 func (in *Injector) chosen(only *regexp.Regexp) (all, short []episode) {
-	all = slices.Concat(agentEpisodes(len(in.Cluster.Agents)), episodes(), slowEpisodes(len(in.Cluster.Agents)), zoneEpisodes(in.Cluster))
+	all = slices.Concat(hostEpisodes(in.Cluster), agentEpisodes(len(in.Cluster.Agents)), episodes(), slowEpisodes(len(in.Cluster.Agents)), zoneEpisodes(in.Cluster))
 	all = slices.DeleteFunc(all, func(e episode) bool {
 		if only == nil {
 			return e.aimed
@@ -124,7 +124,7 @@ func (in *Injector) drawRound(only *regexp.Regexp, random *rand.Rand) (acts []ac
 		acts = append(acts, act{episodes: []episode{e}})
 	}
 	short = slices.DeleteFunc(short, func(e episode) bool { return e.alone })
-	mild := short[:min(len(short), len(agentEpisodes(len(in.Cluster.Agents)))+len(memoryEpisodes())+len(singleNodeEpisodes()))]
+	mild := short[:min(len(short), len(hostEpisodes(in.Cluster))+len(agentEpisodes(len(in.Cluster.Agents)))+len(memoryEpisodes())+len(singleNodeEpisodes()))]
 	for range len(short) / 2 {
 		first, second := short[random.IntN(len(short))], mild[random.IntN(len(mild))]
 		acts = append(acts, act{episodes: []episode{first, second}, drizzle: true})

@@ -76,7 +76,7 @@ func newActiveFaults(h *history.History) *activeFaults {
 	for i, f := range faults {
 		recovered := f.Undone + recoveryLimit
 		switch f.Role {
-		case labapi.RoleInstance, labapi.RoleScheduler:
+		case labapi.RoleInstance, labapi.RoleHost, labapi.RoleScheduler:
 			w.memoryFault = w.memoryFault.with(f.Asked, f.Undone)
 		case labapi.RoleGateway:
 			w.nodeFault = w.nodeFault.with(f.Asked, recovered)

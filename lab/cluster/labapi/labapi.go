@@ -146,6 +146,7 @@ const (
 	RoleCatalog   Role = "catalog"
 	RoleBacking   Role = "backing"
 	RoleScheduler Role = "scheduler"
+	RoleHost      Role = "host"
 	// RoleZone is for faults alone. Its victims are named zone-0, zone-1 and so on.
 	RoleZone Role = "zone"
 )

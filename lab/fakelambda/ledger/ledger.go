@@ -38,9 +38,10 @@ type Totals struct {
 	BytesIn, BytesOut                                               atomic.Int64
 }
 
-// Row describes one instance. Only the scheduler writes it.
+// Row describes one instance. Only the scheduler writes it, but see hosted.go.
 type Row struct {
 	Running, Cut, Corrupt atomic.Bool
+	Duplicated            atomic.Bool // on a host, where the second copy shares the process
 	// Forgets counts the times that its flows were dropped. A flow lives while the count
 	// is what it was at the dial.
 	Forgets atomic.Int64
@@ -66,6 +67,7 @@ func (r *Row) Vacate() bool {
 	r.Running.Store(false)
 	r.Cut.Store(false)
 	r.Corrupt.Store(false)
+	r.Duplicated.Store(false)
 	r.Forgets.Store(0)
 	return r.serial.Swap(0) != 0
 }
@@ -184,15 +186,19 @@ func (l *Ledger) Instances() []Instance {
 		return instances
 	}
 	for i := range l.Rows {
-		row := &l.Rows[i]
-		serial := row.serial.Load()
-		if serial == 0 {
-			continue
-		}
-		function, pid := string(bytes.TrimRight(row.function[:], "\x00")), int(row.pid.Load())
-		if row.serial.Load() == serial { // else the row changed hands while it was read
-			instances = append(instances, Instance{InstanceName(function, serial), function, pid, row.Running.Load()})
+		if instance, listed := l.Rows[i].instance(); listed {
+			instances = append(instances, instance)
 		}
 	}
 	return instances
+}
+
+func (r *Row) instance() (_ Instance, listed bool) {
+	serial := r.serial.Load()
+	if serial == 0 {
+		return Instance{}, false
+	}
+	function, pid := string(bytes.TrimRight(r.function[:], "\x00")), int(r.pid.Load())
+	// The row may have changed hands while it was read.
+	return Instance{InstanceName(function, serial), function, pid, r.Running.Load()}, r.serial.Load() == serial
 }

@@ -1,4 +1,4 @@
-{{/* Most of these take a list: the chart's root, and "member", "gateway" or "agent". */}}
+{{/* Most of these take a list: the chart's root, and "member", "gateway", "agent" or "host". */}}
 
 {{- define "mayfly.labels" -}}
 app.kubernetes.io/name: mayfly
@@ -73,6 +73,11 @@ resources:
 {{- define "mayfly.zoneVariable" -}}
 - name: MAYFLY_ZONE
   valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+{{- end }}
+
+{{- define "mayfly.hostSecret" -}}
+- name: MAYFLY_HOST_SECRET
+  valueFrom: {secretKeyRef: {name: {{ .Release.Name }}-host, key: secret}}
 {{- end }}
 
 {{/* What members and gateways share. These take the chart's root alone. */}}

@@ -49,6 +49,9 @@ spec:
             - --admin-listen=:9090
             - --peer-listen=$(POD_IP):9400
             - --link-listen=$(POD_IP):9500
+            {{- if .Values.hosts.enabled }}
+            - --host-listen=$(POD_IP):9700
+            {{- end }}
             - --tls-cert=/etc/mayfly/tls/tls.crt
             - --tls-key=/etc/mayfly/tls/tls.key
             - --users-file=/etc/mayfly/users/users.json
@@ -64,6 +67,9 @@ spec:
             {{- include "mayfly.lastFlags" $gateway | nindent 12 }}
           {{- include "mayfly.storeEnvironment" . | nindent 10 }}
             {{- include "mayfly.zoneVariable" . | nindent 12 }}
+            {{- if .Values.hosts.enabled }}
+            {{- include "mayfly.hostSecret" . | nindent 12 }}
+            {{- end }}
             - name: MAYFLY_ETCD
               value: {{ include "mayfly.memberHosts" . | fromJsonArray | join ":2379," }}:2379
             - name: MAYFLY_ADMIN_PASSWORD

@@ -20,8 +20,8 @@ metadata: {{- include "mayfly.metadata" $gateway | nindent 2 }}
 spec:
   podSelector: {{- include "mayfly.selector" $gateway | nindent 4 }}
   ingress:
-    # Clients, operators and functions may be outside the cluster. Each of these ports has TLS and asks for a secret.
-    - ports: [{port: 9000}, {port: 9090}, {port: 9500}]
+    # Clients, operators, functions and hosts may be outside the cluster. Each of these ports has TLS and asks for a secret.
+    - ports: [{port: 9000}, {port: 9090}, {port: 9500}, {port: 9700}]
     - ports: [{port: 9400}]
       from:
         - podSelector: {{- include "mayfly.selector" $gateway | nindent 12 }}

@@ -30,7 +30,10 @@ type Platform struct {
 	// Overflows counts the chunks that a copy had to discard by itself, to make room.
 	Overflows int
 
-	rng   *rand.Rand
+	rng *rand.Rand
+	// HostOf, if set, puts the copies on hosts.
+	HostOf func(wire.Slot) wire.HostID
+
 	boots wire.Boot
 	slots map[wire.Slot][]*Copy
 }
@@ -64,6 +67,9 @@ func (p *Platform) Copies() (all []*Copy) {
 func (p *Platform) Start(slot wire.Slot) *Copy {
 	p.boots++
 	c := &Copy{Instance: wire.Instance{Slot: slot, Boot: p.boots}, Chunks: map[stripe.ChunkID]stripe.Chunk{}, lastCall: p.Now}
+	if p.HostOf != nil {
+		c.Instance.Boot = p.HostOf(slot).Boot(uint32(p.boots))
+	}
 	p.slots[slot] = append(p.slots[slot], c)
 	return c
 }

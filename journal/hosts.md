@@ -1,0 +1,22 @@
+Stands
+
+# Hosts: the same instances on lent machines
+
+A platform team that tried Mayfly could not run it. Its hot tier needed Lambda, and the only other was the lab's scheduler, which is not secure.
+Their workers and pods had memory to spare.
+
+## What was chosen
+
+`mayfly host` runs the unchanged function, one process for each instance. A gateway reaches it through `link.Invoker`, as it does Lambda. Chunks, generations, probes and recovery are the same code.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Who dials? | The host dials every gateway, and HTTP/2 runs backwards over that | Gateways dialling hosts needs an open port on each worker, and a registry of their addresses |
+| How do gateways agree where an instance is? | Its boot id holds its host's id. Every call and every handoff already carries the boot id | A table in etcd would be rewritten at each death, and is lost at each rebuild. Hashing slots to hosts moves data whenever a host joins, and ignores their sizes |
+| Processes or goroutines? | Processes. The kernel takes the memory back whole, and can kill one instance when the machine needs room | One process would have to unmap an arena that a socket is still writing from |
+| The credential | One secret for all hosts, from which both ends derive certificates, on a port of its own. It reuses the cluster's code, and adds no handshake of our own | A key for each host could be revoked alone, but a DaemonSet gives all pods one Secret anyway. The price is that hosts are not protected from each other |
+| Waking | An instance never sleeps. A hold is confirmed over its socket, and only a probe or a lost socket invokes | Invoking on every read would put the host's own process into each read |
+| Distinct hosts | The owner adopts where the shard has fewest instances, and the pool deals one chunk to each host before a second | One instance for each host and shard would leave a small cluster without a stripe |
+| A host that joins | The owner ends one instance of a host that has over twice as many, and the pool replaces it like any loss | Waiting for deaths leaves a cluster that grew from three hosts on those three. Levelling exactly doubles the refills after each restart |
+
+On Lambda a boot id is odd and names no host, so the pool decides exactly as before.
