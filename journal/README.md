@@ -72,6 +72,7 @@ Read these in order, and the rest when you need them.
 | [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
+| [silent-machines](silent-machines.md) | How is a paused gateway or leader passed by quickly, when a starved one must not be? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
 | [bucket-hedging](bucket-hedging.md) | When is a slow request to the bucket sent again? |
 | [gateway-resident-memory](gateway-resident-memory.md) | How does a gateway move 2 GB in under 512 MB? |

@@ -147,7 +147,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
 	}
-	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger}
+	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger, awaited: make(chan struct{}, 1)}
 	if c.Zone != "" {
 		a.monitor.setZone(c.Zone)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/owntime"
+	"mayfly/internal/base/patience"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/machine"
 	"mayfly/internal/protocol"
@@ -20,6 +21,9 @@ import (
 // probeLimit ends a probe, so that the next one tries a new connection. The gateway
 // has counted as silent since the first tick that the probe outlasted.
 const probeLimit = 2 * time.Second
+
+// hastenEvery is how often a gateway is probed while a request waits for it.
+const hastenEvery = 80 * time.Millisecond
 
 // monitor does the I/O for a route.Table: it probes the gateways, and publishes the view.
 type monitor struct {
@@ -30,6 +34,8 @@ type monitor struct {
 	askPlatform sync.Once // for the zone
 	probes      sync.WaitGroup
 	current     atomic.Pointer[route.View]
+	awaited     chan struct{} // has room for one signal
+	patience    patience.Patience
 
 	mu      sync.Mutex
 	table   route.Table
@@ -44,12 +50,27 @@ func (m *monitor) view() route.View {
 	return nil
 }
 
-// await has a gateway probed at the next tick, because a request is waiting for it or has failed there.
+// await has a gateway probed soon, because a request is waiting for it or has failed there.
 func (m *monitor) await(addresses ...string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, address := range addresses {
 		m.table.Awaited(address)
+		select {
+		case m.awaited <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// hasten probes the gateways that requests wait for, until ctx ends.
+func (m *monitor) hasten(ctx context.Context) {
+	for sleep.For(ctx, hastenEvery) {
+		select {
+		case <-m.awaited:
+			m.update(func() { m.probeAll(ctx, m.table.Hasten()) })
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -114,6 +135,7 @@ func (m *monitor) lastProblem() error {
 // run probes until ctx ends. The seeds are asked only while no gateway is ready.
 func (m *monitor) run(ctx context.Context) {
 	defer m.probes.Wait()
+	m.probes.Go(func() { m.hasten(ctx) })
 	for ticks := 0; ctx.Err() == nil; ticks++ {
 		m.update(func() { m.probeAll(ctx, m.table.Tick()) })
 		if !m.view().AnyReady() {
@@ -154,7 +176,12 @@ func (m *monitor) probeAll(ctx context.Context, addresses []string) {
 }
 
 func (m *monitor) probe(ctx context.Context, address string, rested time.Duration) {
+	began := time.Now()
+	pending, ended := context.WithCancel(ctx)
+	defer ended()
+	m.probes.Go(func() { m.noteOverdue(ctx, pending, address) })
 	status, err := m.ask(ctx, address, rested)
+	ended()
 	if ctx.Err() != nil {
 		return
 	}
@@ -167,11 +194,25 @@ func (m *monitor) probe(ctx context.Context, address string, rested time.Duratio
 			m.table.Unanswered(address, errors.Is(err, syscall.ECONNREFUSED))
 			return
 		}
+		if m.view().Find(address).Health != route.Silent { // or else it has just come back from a fault
+			m.patience.Note(time.Now(), time.Since(began))
+		}
 		if !status.InTouch {
 			m.problem = fmt.Errorf("gateway %s is starting, or cannot reach the catalog or the bucket", address)
 		}
 		m.probeAll(ctx, m.table.Answered(address, status))
 	})
+}
+
+// noteOverdue tells the table each time that a pending probe has used up the agent's patience.
+func (m *monitor) noteOverdue(ctx, pending context.Context, address string) {
+	for owntime.Sleep(pending, m.patience.Limit(time.Now())) {
+		m.update(func() {
+			if pending.Err() == nil {
+				m.probeAll(ctx, m.table.Overdue(address))
+			}
+		})
+	}
 }
 
 func (m *monitor) ask(ctx context.Context, address string, rested time.Duration) (protocol.Status, error) {

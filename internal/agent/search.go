@@ -70,6 +70,7 @@ func (s *search) run(try attempt) (*answer, error) {
 	defer ticker.Stop()
 	var refused *answer
 	var failure error
+	s.monitor.await(s.plan.Running()...) // a source that has fallen quiet
 	for s.ctx.Err() == nil {
 		address, giveUp := s.plan.Next(s.monitor.view(), s.now())
 		if giveUp {

@@ -83,6 +83,7 @@ func (g *gateway) agentStatus() protocol.Status {
 	silence := g.catalogSilence()
 	status.InTouch = silence < touchLimit && (status.Draining || g.ready() == nil && !g.aloneWithoutLink.Load())
 	status.CutOff = silence > cutOffLimit
+	status.Overdue = g.etcd.IsOverdue()
 	for _, member := range g.roster.Members() {
 		if member.Name == g.config.Name {
 			status.Slow = member.Slow || g.bucketWatch.Unheard()

@@ -185,6 +185,9 @@ type Status struct {
 	Draining bool `json:"draining"`
 	// CutOff means that it has not heard from the catalog for as long as agents wait for a silent gateway.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Overdue means that the catalog is far later with its answers than it has lately been. Only another gateway's status
+	// can tell whether the fault is this one's.
+	Overdue bool `json:"overdue,omitempty"`
 	// Slow means that it serves, but far more slowly than the others.
 	Slow bool `json:"slow,omitempty"`
 	// Gateways has the S3 address, as host:port, of every live gateway that is not draining.

@@ -45,6 +45,10 @@ const (
 	freshTicks = 1
 )
 
+// mostOvertaken is how often in a row another gateway must answer sooner, before a write leaves an overdue one. A read
+// asks another after the first time.
+const mostOvertaken = 2
+
 // informants is how many gateways are probed at every tick, for their news of the others.
 const informants = 2
 
@@ -67,7 +71,8 @@ const informants = 2
 // A zone or the catalog takes many gateways with it when it fails. So an old answer of "ready"
 // counts only while some gateway of the same zone has just given that answer too.
 //
-// See journal/control-traffic.md.
+// Ticks are too slow for a request that waits. So its gateway is also probed in between, and is not ready from the moment
+// that it is overdue while another answers. See journal/control-traffic.md and journal/silent-machines.md.
 type Table struct {
 	// Zone is the agent's own, or empty if that is unknown.
 	Zone string
@@ -83,6 +88,7 @@ type record struct {
 	role    *protocol.Role // as last listed
 	listed  bool           // in the latest list
 	awaited bool           // by a request, since the last tick
+	urgent  bool           // likewise, since the last Hasten
 	rested  int            // ticks since its last probe, in which another gateway answered
 	doubted int            // ticks for which it has not been ready
 	alone   int            // the latest of those, in which another was
@@ -102,6 +108,9 @@ type answers struct {
 	closed bool
 	status protocol.Status
 	adrift bool // its last two answers both said that it is out of touch
+
+	overdue   bool // it has kept the agent waiting, and no other gateway has answered since
+	overtaken int  // times in a row that one has then done so
 
 	silent   int // ticks since it should have answered
 	troubled int // ticks since it should have been in touch
@@ -176,10 +185,37 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 	}
 	status.Gateways = nil
 	status.Roles = nil
-	r.answers = answers{known: true, troubled: troubled, status: status, adrift: !status.InTouch && !r.status.InTouch}
+	overtaken := r.overtaken
+	r.answers = answers{known: true, troubled: troubled, status: status, adrift: !status.InTouch && !r.status.InTouch && troubled > 0}
 	r.rested = 0
 	t.heard = true
+	if status.Overdue {
+		r.overtaken = overtaken
+		return append(probe, t.Overdue(address)...)
+	}
+	for _, other := range t.gateways {
+		if other.overdue && r.health() == Ready {
+			other.overdue = false
+			other.overtaken++
+		}
+	}
 	return probe
+}
+
+// Overdue notes that a probe has taken far longer than is usual, or that long again. It returns the gateway to probe for
+// a second opinion. If that one is late too, the fault may be the agent's or the catalog's, and nothing changes.
+func (t *Table) Overdue(address string) (probe []string) {
+	r := t.gateways[address]
+	if r == nil || r.overtaken >= mostOvertaken {
+		return nil
+	}
+	r.overdue = true
+	for _, other := range t.gateways { // in random order
+		if other != r && !other.probing && !other.overdue && other.health() == Ready && !t.foreign(other) {
+			return other.probe(nil)
+		}
+	}
+	return nil
 }
 
 // Unanswered takes the failure of a probe. closed says that the connection was refused.
@@ -196,6 +232,7 @@ func (t *Table) Unanswered(address string, closed bool) {
 func (t *Table) Acknowledged(address string) {
 	if r := t.gateways[address]; r != nil {
 		r.silent = 0
+		r.overtaken = 0
 		r.troubled = 0
 		r.idle = 0
 	}
@@ -205,7 +242,19 @@ func (t *Table) Acknowledged(address string) {
 func (t *Table) Awaited(address string) {
 	if r := t.gateways[address]; r != nil {
 		r.awaited = true
+		r.urgent = true
 	}
+}
+
+// Hasten returns the gateways to probe between two ticks: those that requests have waited for since its last call.
+func (t *Table) Hasten() (probe []string) {
+	for _, r := range t.gateways {
+		if r.urgent && !r.broken {
+			probe = r.probe(probe)
+		}
+		r.urgent = false
+	}
+	return probe
 }
 
 // Edition returns the version of the list of gateways that the table has.
@@ -338,7 +387,8 @@ func (t *Table) View() (view View) {
 				health = max(health, Unready)
 			}
 			view = append(view, Gateway{
-				Address: address, Health: health, Foreign: t.foreign(r), role: r.role, slow: r.status.Slow,
+				Address: address, Health: health, Foreign: t.foreign(r), role: r.role,
+				slow:      r.status.Slow || r.overtaken >= mostOvertaken && !finishing,
 				faltering: r.faltering() && !finishing,
 				failing:   r.failing() && !finishing, lost: lost && !finishing,
 			})
@@ -351,7 +401,7 @@ func (r *record) health() Health {
 	switch {
 	case r.broken || r.silent > 0:
 		return Silent
-	case r.status.Draining || r.status.Slow || !r.status.InTouch:
+	case r.status.Draining || r.status.Slow || !r.status.InTouch || r.overtaken > 0:
 		return Unready
 	}
 	return Ready

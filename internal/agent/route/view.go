@@ -19,7 +19,8 @@ type Health int
 const (
 	// Ready means that it answers promptly and can serve.
 	Ready Health = iota
-	// Unready means that it answers, but is starting, draining, slow or out of touch with the catalog.
+	// Unready means that it answers, but is starting, draining, slow or out of touch with the catalog. So is one
+	// that has only just become overdue.
 	Unready
 	// Silent means that its last probe failed, or that a probe is overdue.
 	Silent
@@ -34,7 +35,7 @@ type Gateway struct {
 	Foreign bool // it is in another zone than the agent
 
 	role      *protocol.Role
-	slow      bool // it has found itself far slower than its peers
+	slow      bool // it has found itself far slower than its peers, or they have overtaken it mostOvertaken times
 	faltering bool // it has been silent or out of touch for about a second
 	failing   bool // it has been silent or out of touch for longer than an election takes
 	lost      bool // it has been silent for so long that waiting is pointless
@@ -161,7 +162,7 @@ func (v View) Find(address string) Gateway {
 // Leaves reports whether a write that can be repeated should go to another gateway, before Abandons says so.
 func (v View) Leaves(address string) bool { return v.Find(address).faltering && v.AnyReady() }
 
-// Outpaces reports whether a gateway is slow while another is ready. It would finish its writes, but only after seconds.
+// Outpaces reports whether a gateway is slow while another is ready. It may finish its writes, but only after seconds.
 func (v View) Outpaces(address string) bool { return v.Find(address).slow && v.AnyReady() }
 
 // Abandons reports whether to stop waiting for a write that a gateway has, and to

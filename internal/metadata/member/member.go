@@ -123,6 +123,7 @@ type Member struct {
 
 	bucketTrouble atomic.Pointer[string] // as in Status
 	pollErrors    sync.Map               // of the last poll of each other member, by name; nil if it answered
+	silences      sync.Map               // the *patience.Silence of each member, by address
 	inOtherWords  sync.Map               // the last process of each other member that noteOtherWords has named
 	proofs        proofs
 	notebook      *lineage.Notebook

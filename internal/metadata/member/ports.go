@@ -149,10 +149,13 @@ func (m *Member) ask(ctx context.Context, address string) (s Status, err error) 
 	if err != nil {
 		return s, err
 	}
+	silence := m.silenceOf(address)
+	silence.Asked(time.Now())
 	response, err := m.polls.Do(request)
 	if err != nil {
 		return s, err
 	}
+	silence.Answered(time.Now())
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/patience"
 	"mayfly/internal/cluster/storeid"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -64,6 +65,7 @@ type Client struct {
 	router    *router
 	stores    *storeCheck
 	bills     membersBills
+	silence   patience.Silence
 	probes    sync.WaitGroup
 }
 
@@ -84,6 +86,7 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{Client: etcd, endpoints: endpoints, router: r, stores: &storeCheck{off: cfg.AnyStore, strangers: map[string]storeid.Store{}}}
 	for _, e := range endpoints {
 		e.bills = &c.bills
+		e.silence = &c.silence
 		c.probes.Go(func() { e.probe(etcd.Ctx(), r, c.stores) })
 	}
 	return c, nil
@@ -116,6 +119,9 @@ func (c *Client) Silence() map[string]time.Duration {
 	}
 	return silence
 }
+
+// IsOverdue reports whether no member has answered for far longer than has lately been usual.
+func (c *Client) IsOverdue() bool { return c.silence.IsOverdue(time.Now()) }
 
 // SlowMembers returns the names of the members that say that they are far slower than the others.
 func (c *Client) SlowMembers() (names []string) {

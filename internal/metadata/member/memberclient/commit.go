@@ -2,6 +2,7 @@ package memberclient
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -44,7 +45,12 @@ func HandleWitness(server *grpc.Server, handler Handler) {
 
 // Records sends a request of package remotekv to the member in use, once.
 func (c *Client) Records(ctx context.Context, request []byte) ([]byte, error) {
-	return call(ctx, c.router, recordsService, recordsMethod, request)
+	c.silence.Asked(time.Now())
+	reply, err := call(ctx, c.router, recordsService, recordsMethod, request)
+	if err == nil {
+		c.silence.Answered(time.Now())
+	}
+	return reply, err
 }
 
 // RecordsAside is Records for bulk. It goes to another member, if one is keeping up, and so stays out

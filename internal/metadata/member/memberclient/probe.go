@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"mayfly/internal/base/patience"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/storeid"
 )
@@ -28,6 +29,8 @@ const (
 	// probeTimeout is generous, so that a catalog that is slow as a whole is
 	// still used. Leaving one slow member for another does not wait for it.
 	probeTimeout = 3 * time.Second
+	// electionTime is how long after its last answer a member may be taking part in an election.
+	electionTime = 1500 * time.Millisecond
 	// streamWindow bounds how far a member runs ahead of a scan that will hang up.
 	streamWindow = 512 << 10
 )
@@ -42,6 +45,7 @@ type endpoint struct {
 	// slowName is the member's name if its last probe said that it is slow, and otherwise empty.
 	slowName *atomic.Pointer[[]string]
 	bills    *membersBills
+	silence  *patience.Silence // of all members together
 }
 
 // slowTrailer holds the member's name in the answer to a probe, while that member is far slower than the others.
@@ -77,8 +81,9 @@ func (e endpoint) probe(ctx context.Context, r *router, stores *storeCheck) {
 // after a long cut, TCP's and gRPC's back-offs outlast a fresh dial by far.
 func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r *router, stores *storeCheck) {
 	kv := pb.NewKVClient(conn)
-	for ctx.Err() == nil {
+	for pause := probeEvery; ctx.Err() == nil; sleep.For(ctx, pause) {
 		asked := time.Now()
+		e.silence.Asked(asked)
 		callCtx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeTimeout)
 		var trailer metadata.MD
 		resp, err := kv.Range(e.bills.askIn(callCtx), &pb.RangeRequest{Key: []byte(storeid.CatalogKey)}, grpc.Trailer(&trailer))
@@ -95,6 +100,7 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 			}
 			if admitted {
 				e.answered.Store(new(time.Now()))
+				e.silence.Answered(time.Now())
 				r.passed(proof{conn: conn, cluster: resp.Header.ClusterId, term: resp.Header.RaftTerm, asked: asked, slow: len(slowName) > 0, leads: len(trailer[leadsTrailer]) > 0})
 			} else {
 				r.drop(conn)
@@ -102,7 +108,10 @@ func (e endpoint) probeUntilBroken(ctx context.Context, conn *grpc.ClientConn, r
 		case status.Code(err) == codes.DeadlineExceeded, conn.GetState() != connectivity.Ready:
 			return
 		}
-		sleep.For(ctx, probeEvery)
+		// An election fails the probe that was waiting for it, and only the next one tells the router of the new leader.
+		if pause = probeEvery; err != nil && time.Since(*e.answered.Load()) < electionTime {
+			pause = retryPause
+		}
 	}
 }
 
