@@ -107,6 +107,10 @@ func TestADamagedPartCostsOnlyItsKeysAndCanBeSalvaged(t *testing.T) {
 
 	inject(t, s.c, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill, Count: labapi.All})
 	must(t, direct(t, s.c, s.c.Etcd, new(any), "salvage", "--accept-loss"))
+	// Salvage has waited for the members to give up the damaged checkpoint, so no gateway can become ready on it.
+	if direct(t, s.c, s.c.Etcd, new(any), "salvage") == nil {
+		t.Error("just after the salvage, another still finds the catalog damaged")
+	}
 	must(t, s.c.API.Heal(t.Context()))
 	labtest.Eventually(t, patience, func() error { return s.e.put(t.Context(), keyInDamagedTable, nil) })
 	must(t, s.e.holds(t.Context(), soundKey, s.data))
