@@ -26,7 +26,7 @@ A copy gives every answer that the original would. So no number of looks can tel
 Package `witness` has all of it. The gateway asks the leader, which looks itself and asks one follower.
 
 - **Segments** must be found by the leader and a follower, before the write takes effect.
-- **The entry** must be found by any two members, before the answer. They read it as the gateway does, and look for the command's own id. Only the gateway searches for gaps: a follower that is seldom asked would first have to list the whole log.
+- **The entry** must be found by any two members, before the answer. They read it as the gateway does, and look for the command's own id. [They also search for a gap](bugs/only-the-gateway-searched-for-gaps.md), back to the last entry that a majority has confirmed to that gateway.
 - **The other follower** is asked as soon as an answer is no, or lags behind the first. The follower that answered is asked first from then on. So a dead follower delays only the writes that are under way, and healthy ones cost two looks and not three.
 - **Nobody else waits.** Repairs commit without witnesses, since a repair's checkpoint is what brings a stray entry's effects into the right bucket. A gateway at S3 itself asks no follower, and a catalog of one member has none.
 

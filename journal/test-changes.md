@@ -2356,11 +2356,11 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| the six of `agent/cached_test.go` | They run one at a time, and the read that fills the cache comes before their 20 s begin. [Side by side they starved their process](agents-disk-cache.md#wrong-guesses) under the race detector. No demand has changed | awaiting an independent check |
+| the six of `agent/cached_test.go` | They run one at a time, and the read that fills the cache comes before their 20 s begin. [Side by side they starved their process](agents-disk-cache.md#wrong-guesses) under the race detector. No demand has changed | a tester who wrote none of it: as strict. Every read is still checked, and one must still come from the disk alone. The added read only starts the 20 s later, and no promise names that time |
 
 ## A process for each test
 
 | test | change | checked |
 | --- | --- | --- |
-| all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | awaiting an independent check |
-| the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | awaiting an independent check |
+| all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | a tester who wrote none of it: as strict for each test, and every test that is listed still runs. A race between two tests, through a package's own variables, no longer shows |
+| the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | a tester who wrote none of it: right. It hides only a race whose top frame is that function of etcd |

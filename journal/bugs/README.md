@@ -21,6 +21,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A guest's download ended if another guest lost the object just before it was replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
+- [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
 - [A backup that had been overtaken copied spoilt segments over the finished one's](overtaken-backup-spoils-the-next.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
@@ -198,6 +199,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [At a bucket that is 2 s late and refuses 30 % of GETs, a crowd of cold reads fails](late-and-throttling-bucket-fails-reads.md)
 - [At a bucket that is seconds late, a crowd of cold reads that fills the gateway's memory can fail](late-bucket-fails-a-crowd-that-fills-memory.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
+- [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)

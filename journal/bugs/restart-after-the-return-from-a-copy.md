@@ -6,9 +6,7 @@
 
 **Cause.** The entries of that time are in the copy only, and later ones show that they were applied. The leading gateway repairs that gap with a checkpoint in about 10 s, but only while the catalog lives.
 
-**Writes can be acknowledged beyond that gap**, which a later tester showed at d7ef99ed. A proxy sent the leader's two PUTs of one entry to the copy, and a gateway's GET of it too. That entry's write got 503, since no follower found it.
-But only the gateway searches for gaps, and it had found the entry, so the next two writes got 200. All nodes were then killed, and the rebuild waited. After a salvage both keys were in doubt, and were not lost in silence.
-With the two nodes' requests dealt at random between the bucket and the copy, that happened in one run of four. It did not when both were led there wholly, and back.
+No write is acknowledged beyond that gap, since [the members search for gaps too](only-the-gateway-searched-for-gaps.md).
 
 **What was weighed.** Nothing was built.
 

@@ -41,13 +41,14 @@ The recorder sends no rename, uses no mount or early parts, and does not force a
 
 ## What broke
 
-- **Writes were acknowledged beyond a gap in the log**, when only some requests of the leader and of a gateway went to a copy. It takes the death of all members within the next seconds to matter, and nothing is lost in silence. It is [a known issue](../bugs/restart-after-the-return-from-a-copy.md).
+- **Writes were acknowledged beyond a gap in the log**, when only some requests of the leader and of a gateway went to a copy. It takes the death of all members within the next seconds to matter, and nothing is lost in silence. It has been [fixed since](../bugs/only-the-gateway-searched-for-gaps.md).
 - **With early parts, a restarted agent's ListParts left out a part that had been answered.** A client that builds its Complete from that list would have published a short object. The agent now refuses such a listing.
 - By reading, the mount spelt a rename's source in a way that the gateway took for another key. That was mended before either was committed.
 
 ## Runs that failed for other reasons
 
-- After three runs that read through an agent and then restarted the cluster, 79 to 193 segments of deleted objects were still there after 45 to 150 s. One of them had no copies by reference. Without the agent or the restart, none was left. Saved leases would explain that, but it was not traced.
+- After three runs that read through an agent and then restarted the cluster, 79 to 193 segments of deleted objects were still there after 45 to 150 s. One of them had no copies by reference. Without the agent or the restart, none was left.
+  That was traced later to saved leases, which outlive their agent until its tickets end: 15 minutes, and a second for each 100 kB of the read. At 1a3612a1, ten objects of 6 MiB were read through an agent, and deleted after a restart. Their 20 segments were all there after 974 s, and gone after 1,004 s, with the lease's record.
 - A run of copies in parts at 49574a45 reached the tester's own time limit before it printed a verdict, most likely in that same wait.
 - A salvage after a detour put up to four acknowledged keys in doubt, whose settling entries had gone to the copy. That is how salvage is meant to work.
 - The tester's own mistakes: members that named the bucket differently and so never met, a condition that its SDK lacks, a segment that was released before its plug, a misspelt flag, and programs that were started before they were built.

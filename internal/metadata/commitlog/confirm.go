@@ -5,7 +5,7 @@ package commitlog
 //
 // The witnessed way takes a second trip. The leader's address for the bucket can come to lead to a copy, which has the
 // store's id and takes its entries, and the leader cannot tell. So the gateway reads the entry by its own address, and
-// searches for a gap meanwhile. Beside it, a majority of the members reads the entry too (package witness), since the
+// searches for a gap meanwhile. Beside it, a majority of the members does both too (package witness), since the
 // gateway may be led to the same copy. If any of these looks fails, the client gets 503.
 //
 // The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
@@ -37,8 +37,9 @@ var errNotInBucket = errors.New("this gateway does not find the entry, so either
 
 // Witnesses is how a gateway has the catalog's members look for its entries.
 type Witnesses interface {
-	// ConfirmCommands returns nil if the entries that the gateway can read for these commands are in the store's bucket.
-	ConfirmCommands(ctx context.Context, commands []continuity.Command) error
+	// ConfirmCommands returns nil if the store's bucket has these commands' entries, and no gap before them. An earlier
+	// call has confirmed the log up to the entry since.
+	ConfirmCommands(ctx context.Context, commands []continuity.Command, since uint64) error
 }
 
 // noteEntry records, for each of the flight's requests that has been applied, the number of its entry.
@@ -134,9 +135,14 @@ func (l *Log) confirm(ctx context.Context, commands []catalog.Command, outcome c
 		}
 		return err
 	})
-	searches.Go(func() error { return l.gaps.CheckNew(ctx, slices.Max(continuity.EntriesOf(sought))) })
-	searches.Go(func() error { return l.cfg.Witnesses.ConfirmCommands(ctx, sought) })
-	return searches.Wait()
+	last := slices.Max(continuity.EntriesOf(sought))
+	searches.Go(func() error { return l.gaps.CheckNew(ctx, last) })
+	searches.Go(func() error { return l.cfg.Witnesses.ConfirmCommands(ctx, sought, l.witnessed.Load()) })
+	if err := searches.Wait(); err != nil {
+		return err
+	}
+	l.witnessed.Store(last)
+	return nil
 }
 
 // CheckUnbroken fails if the bucket lacks any entry that the catalog has applied since the checkpoint.

@@ -75,7 +75,8 @@ type Log struct {
 	gaps        continuity.Checker
 	searches    *backing.Searches
 
-	unwitnessed atomic.Bool // the members did not find the bytes of the last staged write
+	witnessed   atomic.Uint64 // an entry up to which the members have found the log whole
+	unwitnessed atomic.Bool   // the members did not find the bytes of the last staged write
 
 	// background holds the ops of CommitInBackground.
 	background chan catalog.Op

@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/metadata/witness"
@@ -243,5 +244,37 @@ func TestNoCommitIsAcknowledgedBeyondAnEntryThatWentToACopy(t *testing.T) {
 		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+// The gateway finds the stray entry in the copy, so only the members can notice the gap.
+func TestNoCommitIsAcknowledgedBeyondAnEntryThatTheLeaderAndTheGatewaySawInACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWriter(t)
+		must(t, w.commit(t))
+		original := w.leaderProxy.disk.Load()
+		w.leaderProxy.switchToACopy(t)
+		w.gatewayProxy.disk.Store(w.leaderProxy.disk.Load())
+		for range 2 {
+			if w.commit(t) == nil {
+				t.Fatal("a commit is acknowledged into the copy")
+			}
+		}
+		// The gateway's next search begins with the last entry that it has found. That one reaches the original too.
+		strays := w.leaderProxy.disk.Load()
+		head, err := w.catalog.Head(t.Context())
+		must(t, err)
+		last := history.Numbered(history.LogPrefix, head.Number)
+		entry, err := strays.Get(t.Context(), last)
+		must(t, err)
+		must(t, original.Put(t.Context(), last, backing.AnyEncryption, entry))
+		w.leaderProxy.disk.Store(original)
+		w.gatewayProxy.disk.Store(original)
+
+		if err := w.commit(t); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("beyond the gap: %v", err)
+		}
+		must(t, w.log.Repair(t.Context()))
+		must(t, w.commit(t))
 	})
 }

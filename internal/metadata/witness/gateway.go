@@ -38,11 +38,11 @@ func (g Gateway) ConfirmSegments(ctx context.Context, blob stripe.Blob, mustLook
 }
 
 // ConfirmCommands implements commitlog.Witnesses.
-func (g Gateway) ConfirmCommands(ctx context.Context, commands []continuity.Command) error {
+func (g Gateway) ConfirmCommands(ctx context.Context, commands []continuity.Command, since uint64) error {
 	if g.AtS3 {
 		return nil
 	}
-	return g.ask(ctx, Question{Commands: commands})
+	return g.ask(ctx, Question{Commands: commands, Since: since})
 }
 
 func (g Gateway) ask(ctx context.Context, q Question) error {

@@ -56,7 +56,8 @@ func (m *Member) find(ctx context.Context, q Question) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, findWithin)
 	defer cancel()
 	if len(q.Commands) > 0 {
-		return m.log.Find(ctx, q.Commands)
+		m.log.Adopt(q.Since)
+		return m.log.Reaches(ctx, q.Commands)
 	}
 	lacking, err := backing.Lacking(ctx, m.servers, []stripe.Blob{*q.Blob}, headsPerQuestion)
 	return len(lacking) == 0, err

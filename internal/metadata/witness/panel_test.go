@@ -58,7 +58,7 @@ func (c *catalog) segments(t *testing.T) error {
 }
 
 func (c *catalog) entry(t *testing.T) error {
-	return c.gateway.ConfirmCommands(t.Context(), []continuity.Command{{Entry: 1}})
+	return c.gateway.ConfirmCommands(t.Context(), []continuity.Command{{Entry: 1}}, 0)
 }
 
 func (c *catalog) looked() string {

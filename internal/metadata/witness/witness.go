@@ -5,7 +5,8 @@
 // of the catalog's members sees, and each member looks by its own address:
 //
 //   - Before a write takes effect, the leader and one follower must find its segments.
-//   - Before a write is answered, two members must find its entry, while its gateway looks too (commitlog/confirm.go).
+//   - Before a write is answered, two members must find its entry and no gap before it, while its gateway looks too
+//     (commitlog/confirm.go).
 //
 // So nothing is acknowledged into a copy unless the gateway and a majority of the members are all led there. In return,
 // writes stop if one member is down and another has lost the bucket. Repairs wait for no witness.
@@ -35,6 +36,8 @@ type Question struct {
 	// A question has either a blob or commands.
 	Blob     *stripe.Blob         `json:"blob,omitempty"`
 	Commands []continuity.Command `json:"commands,omitempty"`
+	// Since is an entry up to which a majority has found the log whole, so that no member searches further back.
+	Since uint64 `json:"since,omitempty"`
 	// AtS3 says that the gateway talks to S3 itself, so that the leader's answer is enough.
 	AtS3 bool `json:"at_s3,omitempty"`
 	// Direct also lets a leader that talks to S3 itself answer without a look.

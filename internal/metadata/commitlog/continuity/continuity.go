@@ -42,6 +42,7 @@ const (
 )
 
 var (
+	errGap     = errors.New("is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it")
 	errCovered = errors.New("a checkpoint covers the entry")
 	errHasCopy = errors.New("the entry's copy has been read")
 )
@@ -231,7 +232,7 @@ func (c *Checker) search(ctx context.Context, first, last uint64, lastMissing fu
 		return err
 	case !whole:
 		c.noteGap(missing)
-		return fmt.Errorf("%s is missing with its copy: it is lost, the bucket was put back, or a node is led to a copy of it", history.Numbered(history.LogPrefix, missing))
+		return fmt.Errorf("%s %w", history.Numbered(history.LogPrefix, missing), errGap)
 	}
 	c.noteFound(first, last)
 	return nil

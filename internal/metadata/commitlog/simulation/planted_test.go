@@ -114,7 +114,7 @@ var plantedCheckpointBugs = []plantedBug{
 
 var plantedWitnessBugs = []plantedBug{
 	{"ask no member for the entry", "../confirm.go",
-		"return l.cfg.Witnesses.ConfirmCommands(ctx, sought)", "return nil"},
+		"return l.cfg.Witnesses.ConfirmCommands(ctx, sought, l.witnessed.Load())", "return nil"},
 	{"take the leader's word for the segments", "../../witness/panel.go",
 		"case alone, q.AtS3:", "case alone, q.AtS3, len(q.Commands) == 0:"},
 	{"take one follower's word for the entry", "../../witness/panel.go",
