@@ -1,12 +1,12 @@
 // Package hashlanes computes the MD5 or the SHA-256 of many streams for much less than each would cost alone.
 //
-// Each step of such a hash needs the result of the one before, so a single stream cannot use a vector
-// unit. But AVX-512 can take the same step in sixteen streams at once. A stream then moves more
-// slowly than it would on a core of its own, so this is done only when several have bytes waiting.
+// Each step of such a hash needs the result of the one before, so a single stream leaves most of a core idle.
+// But a vector unit can take MD5's step in eight or sixteen streams at once, and the instructions for SHA-256 can
+// work on two in turn. Each stream then moves a little more slowly than it would on a core of its own.
 //
 // The package guarantees that a stream's hash ends in the state that writing its blocks to it,
-// in order, would have left; and that a few streams alone, or any number on a processor without
-// AVX-512, are hashed by the standard library, each on a core of its own.
+// in order, would have left; and that a lone stream, or any number on a processor without
+// those instructions, is hashed by the standard library on a core of its own.
 // See journal/write-cost.md and journal/write-path-cores.md.
 package hashlanes
 
@@ -40,10 +40,6 @@ const (
 	MD5 Algorithm = iota
 	SHA256
 )
-
-// leastTogether is the fewest streams that are cheaper to hash together than apart. Processors have instructions
-// for a lone SHA-256, so its lanes pay later.
-func (a Algorithm) leastTogether() int { return [...]int{MD5: 3, SHA256: 7}[a] }
 
 // Pool hashes streams of one algorithm, on goroutines that exist only while there is work. The zero value is
 // ready, and it is safe for concurrent use.
@@ -98,10 +94,7 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 
 // plan says how many workers the active streams call for, and how many streams each should take.
 func (p *Pool) plan() (workers, streams int) {
-	streams = 1
-	if p.active >= p.Algorithm.leastTogether() && haveLanes() {
-		streams = width
-	}
+	streams = p.Algorithm.lanes()
 	return min((p.active+streams-1)/streams, runtime.GOMAXPROCS(0)), streams
 }
 
@@ -129,8 +122,8 @@ func (p *Pool) hash(jobs []job) []job {
 		jobs = p.awaitTurn(jobs)
 		defer p.Cores.Leave()
 	}
-	if len(jobs) >= p.Algorithm.leastTogether() {
-		p.Algorithm.hashTogether(jobs)
+	if len(jobs) > 1 {
+		p.Algorithm.hashTogether(p.Algorithm.lanes(), jobs)
 	} else {
 		hashApart(jobs)
 	}
@@ -141,17 +134,18 @@ func (p *Pool) hash(jobs []job) []job {
 // first. Otherwise each block would be hashed alone as it comes, at several times the cost, just when the cores are short.
 func (p *Pool) awaitTurn(jobs []job) []job {
 	p.Cores.Enter(BlockSize)
-	if !haveLanes() || !p.hasSeveralStreams() {
+	lanes := p.Algorithm.lanes()
+	if lanes == 1 || !p.hasSeveralStreams() {
 		return jobs
 	}
 	for range mostPassing {
-		if len(jobs) >= worthGathering || p.Cores.Waiting(turns.Coding) < worthGathering {
+		if len(jobs) >= min(lanes, worthGathering) || p.Cores.Waiting(turns.Coding) < worthGathering {
 			break
 		}
 		p.Cores.Leave()
 		p.Cores.Enter(BlockSize)
 		p.mu.Lock()
-		jobs = p.take(jobs, width)
+		jobs = p.take(jobs, lanes)
 		p.mu.Unlock()
 	}
 	return jobs

@@ -29,12 +29,9 @@ func algorithms() map[Algorithm]func() hash.Hash {
 }
 
 func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
-	if !haveLanes() {
-		t.Skip("this processor has no AVX-512")
-	}
 	blocks := randomBlocks(2 * width)
 	for algorithm, newHash := range algorithms() {
-		for lanes := 1; lanes <= width; lanes++ {
+		for lanes := 2; lanes <= algorithm.lanes(); lanes++ {
 			jobs := make([]job, lanes)
 			for i := range jobs {
 				jobs[i].stream = &Stream{hash: newHash()}
@@ -43,7 +40,7 @@ func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
 				for i := range jobs {
 					jobs[i].block = &blocks[2*i+round]
 				}
-				algorithm.hashTogether(jobs)
+				algorithm.hashTogether(lanes, jobs) // up to eight take AVX2, whatever else the processor has
 			}
 			for i, j := range jobs {
 				want := newHash()
@@ -160,7 +157,7 @@ func TestUploadsThatFillTheCoresAreHashedTogether(t *testing.T) {
 		for range uploads * blocks {
 			moments[<-hashedAt] = true
 		}
-		if gathered := len(moments) <= uploads*blocks/4; gathered != haveLanes() {
+		if gathered := len(moments) <= uploads*blocks/4; gathered != (MD5.lanes() > 1) {
 			t.Errorf("%d blocks were hashed at %d moments", uploads*blocks, len(moments))
 		}
 	})

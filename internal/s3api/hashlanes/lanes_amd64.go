@@ -6,23 +6,50 @@ import (
 	"encoding"
 	"encoding/binary"
 
-	"golang.org/x/sys/cpu"
+	"github.com/klauspost/cpuid/v2"
 )
 
-func haveLanes() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW }
+// lanes is how many streams this processor can hash at once.
+func (a Algorithm) lanes() int {
+	switch has := cpuid.CPU.Supports; {
+	case a == MD5 && has(cpuid.AVX512F):
+		return 16
+	case a == MD5 && has(cpuid.AVX2):
+		return 8
+	case a == SHA256 && has(cpuid.AVX, cpuid.SHA):
+		return 2
+	}
+	return 1
+}
 
 // state holds each word of a hash's state for every lane. MD5 uses the first four.
 type state [sha256.Size / 4][width]uint32
 
-// md5Lanes advances each lane's state over length bytes, a positive multiple of 64.
+// md5Sixteen advances each lane's state over length bytes, a positive multiple of 64.
 //
 //go:noescape
-func md5Lanes(state *state, data *[width]*byte, length int)
+func md5Sixteen(state *state, data *[width]*byte, length int)
 
-// sha256Lanes does the same for SHA-256.
+// md5Eight does so for the first eight lanes.
 //
 //go:noescape
-func sha256Lanes(state *state, data *[width]*byte, length int)
+func md5Eight(state *state, data *[width]*byte, length int)
+
+// sha256Two does so for the first two.
+func sha256Two(state *state, data *[width]*byte, length int) {
+	order := [...]int{5, 4, 1, 0, 7, 6, 3, 2} // in which the processor wants the words
+	var pair [2][len(order)]uint32
+	for i, word := range order {
+		pair[0][i], pair[1][i] = state[word][0], state[word][1]
+	}
+	sha256Pair(&pair, data[0], data[1], length)
+	for i, word := range order {
+		state[word][0], state[word][1] = pair[0][i], pair[1][i]
+	}
+}
+
+//go:noescape
+func sha256Pair(states *[2][8]uint32, first, second *byte, length int)
 
 // The saved state of either hash is a version, its words, an unfinished block and a length.
 // Package hash promises to go on reading states that were saved in this form.
@@ -32,11 +59,13 @@ const (
 	afterWords                = md5.BlockSize + 8
 )
 
-// hashTogether feeds each of up to width jobs to its stream's hash.
-func (a Algorithm) hashTogether(jobs []job) {
-	version, words, advance := md5Version, md5.Size/4, md5Lanes
+// hashTogether feeds each job to its stream's hash, in so many lanes. The processor must have those, and they must be enough.
+func (a Algorithm) hashTogether(lanes int, jobs []job) {
+	version, words, advance := md5Version, md5.Size/4, md5Eight
 	if a == SHA256 {
-		version, words, advance = sha256Version, sha256.Size/4, sha256Lanes
+		version, words, advance = sha256Version, sha256.Size/4, sha256Two
+	} else if lanes > 8 {
+		advance = md5Sixteen
 	}
 	var (
 		room  [width][wordsAt + sha256.Size + afterWords]byte

@@ -2,6 +2,6 @@
 
 package hashlanes
 
-func haveLanes() bool { return false }
+func (Algorithm) lanes() int { return 1 }
 
-func (Algorithm) hashTogether(jobs []job) { hashApart(jobs) }
+func (Algorithm) hashTogether(_ int, jobs []job) { hashApart(jobs) }

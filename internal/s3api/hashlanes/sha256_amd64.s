@@ -1,146 +1,76 @@
-// The SHA-256 of FIPS 180-4 for sixteen streams at once, with one stream in each 32-bit lane.
+// The SHA-256 of FIPS 180-4 for two streams at once, by the processor's own instructions.
+// Each of those must wait for the one before, so a second stream can use the time in between.
 
 #include "textflag.h"
-#include "words_amd64.h"
 
-// Z0 to Z7 are the state a to h, and Z8 to Z10 are scratch. R9 points to the constants of the next sixteen rounds.
+// The first stream's state is in X1 and X2, and the last sixteen words of its schedule in X3 to X6.
+// The second's are in X7 and X8, and in X9 to X12. X0 and X13 are scratch.
 
-// The standard's functions of three words, as truth tables.
-#define XOR3 $0x96
-#define CH $0xca
-#define MAJ $0xe8
+// ROUNDS does the rounds from 4*i to 4*i+3.
+#define ROUNDS(i, abef, cdgh, words) \
+	VPADDD      (16*i)(R9), words, X0 \
+	SHA256RNDS2 X0, abef, cdgh        \
+	VPSHUFD     $0x0e, X0, X0         \
+	SHA256RNDS2 X0, cdgh, abef
 
-// ADD_SIGMA adds to sum the XOR of three copies of x. Two are rotated, and op rotates or shifts the third.
-#define ADD_SIGMA(x, first, second, op, third, sum) \
-	VPRORD     $first, x, Z8     \
-	VPRORD     $second, x, Z9    \
-	op         $third, x, Z10    \
-	VPTERNLOGD XOR3, Z10, Z9, Z8 \
-	VPADDD     Z8, sum, sum
+#define LOAD(i, from, words) VMOVDQU (16*i)(from)(DX*1), words; VPSHUFB X15, words, words
 
-// ADD_LOGIC adds f(x, y, z) to sum.
-#define ADD_LOGIC(f, x, y, z, sum) \
-	VMOVDQA32  x, Z8       \
-	VPTERNLOGD f, z, y, Z8 \
-	VPADDD     Z8, sum, sum
+// EXPAND replaces the oldest four words of the schedule, which are w, by the next four.
+#define EXPAND(w, x, y, z) \
+	SHA256MSG1 x, w          \
+	VPALIGNR   $4, y, z, X13 \
+	VPADDD     X13, w, w     \
+	SHA256MSG2 z, w
 
-// ROUND leaves the new a in h, and the new e in d.
-#define ROUND(a, b, c, d, e, f, g, h, word, i) \
-	VPADDD.BCST (4*i)(R9), word, Z8     \
-	VPADDD      Z8, h, h                \
-	ADD_LOGIC(CH, e, f, g, h)           \
-	ADD_SIGMA(e, 6, 11, VPRORD, 25, h)  \
-	VPADDD      h, d, d                 \
-	ADD_LOGIC(MAJ, a, b, c, h)          \
-	ADD_SIGMA(a, 2, 13, VPRORD, 22, h)
+#define FIRST(i, w, w2) LOAD(i, AX, w); LOAD(i, BX, w2); ROUNDS(i, X1, X2, w); ROUNDS(i, X7, X8, w2)
 
-// EXPAND replaces word t-16 of the schedule by word t. Its other arguments are the words t-15, t-7 and t-2.
-#define EXPAND(w16, w15, w7, w2) \
-	ADD_SIGMA(w15, 7, 18, VPSRLD, 3, w16) \
-	VPADDD w7, w16, w16                   \
-	ADD_SIGMA(w2, 17, 19, VPSRLD, 10, w16)
+#define LATER(i, w, x, y, z, w2, x2, y2, z2) \
+	EXPAND(w, x, y, z); EXPAND(w2, x2, y2, z2); ROUNDS(i, X1, X2, w); ROUNDS(i, X7, X8, w2)
 
-// FINISH adds one word of the state before this block to x, and stores the sum in its place.
-#define FINISH(i, x) \
-	VPADDD    (64*i)(DI), x, x \
-	VMOVDQU32 x, (64*i)(DI)
+#define SIXTEEN(i) \
+	LATER(i, X3, X4, X5, X6, X9, X10, X11, X12)     \
+	LATER((i+1), X4, X5, X6, X3, X10, X11, X12, X9) \
+	LATER((i+2), X5, X6, X3, X4, X11, X12, X9, X10) \
+	LATER((i+3), X6, X3, X4, X5, X12, X9, X10, X11)
+
+// FINISH adds a part of the state before this block to x, and stores the sum in its place.
+#define FINISH(i, x) VPADDD (16*i)(DI), x, x; VMOVDQU x, (16*i)(DI)
 
 // byteSwap makes big-endian words of sixteen bytes.
 DATA byteSwap<>+0(SB)/8, $0x0405060700010203
 DATA byteSwap<>+8(SB)/8, $0x0c0d0e0f08090a0b
 GLOBL byteSwap<>(SB), RODATA|NOPTR, $16
 
-// func sha256Lanes(state *state, data *[width]*byte, length int)
-TEXT ·sha256Lanes(SB), NOSPLIT, $0-24
-	MOVQ state+0(FP), DI
-	MOVQ data+8(FP), SI
-	MOVQ length+16(FP), CX
+// func sha256Pair(states *[2][8]uint32, first, second *byte, length int)
+TEXT ·sha256Pair(SB), NOSPLIT, $0-32
+	MOVQ states+0(FP), DI
+	MOVQ first+8(FP), AX
+	MOVQ second+16(FP), BX
+	MOVQ length+24(FP), CX
+	LEAQ constants<>(SB), R9
 	XORQ DX, DX
 
-	VBROADCASTI32X4 byteSwap<>(SB), Z15
-	VMOVDQU32       0(DI), Z0
-	VMOVDQU32       64(DI), Z1
-	VMOVDQU32       128(DI), Z2
-	VMOVDQU32       192(DI), Z3
-	VMOVDQU32       256(DI), Z4
-	VMOVDQU32       320(DI), Z5
-	VMOVDQU32       384(DI), Z6
-	VMOVDQU32       448(DI), Z7
+	VMOVDQU byteSwap<>(SB), X15
+	VMOVDQU 0(DI), X1
+	VMOVDQU 16(DI), X2
+	VMOVDQU 32(DI), X7
+	VMOVDQU 48(DI), X8
 
 block:
-	LOAD_WORDS
-	VPSHUFB Z15, Z16, Z16
-	VPSHUFB Z15, Z17, Z17
-	VPSHUFB Z15, Z18, Z18
-	VPSHUFB Z15, Z19, Z19
-	VPSHUFB Z15, Z20, Z20
-	VPSHUFB Z15, Z21, Z21
-	VPSHUFB Z15, Z22, Z22
-	VPSHUFB Z15, Z23, Z23
-	VPSHUFB Z15, Z24, Z24
-	VPSHUFB Z15, Z25, Z25
-	VPSHUFB Z15, Z26, Z26
-	VPSHUFB Z15, Z27, Z27
-	VPSHUFB Z15, Z28, Z28
-	VPSHUFB Z15, Z29, Z29
-	VPSHUFB Z15, Z30, Z30
-	VPSHUFB Z15, Z31, Z31
-	LEAQ    constants<>(SB), R9
-	MOVQ    $4, R10
-
-sixteen:
-	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, W0, 0)
-	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, W1, 1)
-	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, W2, 2)
-	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, W3, 3)
-	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, W4, 4)
-	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, W5, 5)
-	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, W6, 6)
-	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, W7, 7)
-	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, W8, 8)
-	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, W9, 9)
-	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, W10, 10)
-	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, W11, 11)
-	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, W12, 12)
-	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, W13, 13)
-	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, W14, 14)
-	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, W15, 15)
-	DECQ R10
-	JZ   finish
-
-	EXPAND(W0, W1, W9, W14)
-	EXPAND(W1, W2, W10, W15)
-	EXPAND(W2, W3, W11, W0)
-	EXPAND(W3, W4, W12, W1)
-	EXPAND(W4, W5, W13, W2)
-	EXPAND(W5, W6, W14, W3)
-	EXPAND(W6, W7, W15, W4)
-	EXPAND(W7, W8, W0, W5)
-	EXPAND(W8, W9, W1, W6)
-	EXPAND(W9, W10, W2, W7)
-	EXPAND(W10, W11, W3, W8)
-	EXPAND(W11, W12, W4, W9)
-	EXPAND(W12, W13, W5, W10)
-	EXPAND(W13, W14, W6, W11)
-	EXPAND(W14, W15, W7, W12)
-	EXPAND(W15, W0, W8, W13)
-	ADDQ $64, R9
-	JMP  sixteen
-
-finish:
-	FINISH(0, Z0)
-	FINISH(1, Z1)
-	FINISH(2, Z2)
-	FINISH(3, Z3)
-	FINISH(4, Z4)
-	FINISH(5, Z5)
-	FINISH(6, Z6)
-	FINISH(7, Z7)
+	FIRST(0, X3, X9)
+	FIRST(1, X4, X10)
+	FIRST(2, X5, X11)
+	FIRST(3, X6, X12)
+	SIXTEEN(4)
+	SIXTEEN(8)
+	SIXTEEN(12)
+	FINISH(0, X1)
+	FINISH(1, X2)
+	FINISH(2, X7)
+	FINISH(3, X8)
 	ADDQ $64, DX
 	CMPQ DX, CX
 	JB   block
-
-	VZEROUPPER
 	RET
 
 // The first 32 bits of the fractions of the cube roots of the first 64 primes, two in each entry and the earlier one last.
