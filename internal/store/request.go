@@ -57,6 +57,9 @@ type bucketRead struct {
 // more writes would be overtaken.
 const positionAge = 5 * time.Millisecond
 
+// partPositionAge outlasts a usual part's body. Only another try of the same part can overtake it, and that is rare.
+const partPositionAge = 200 * time.Millisecond
+
 // ReadBucket is Store.Bucket for the request's own bucket. It spares a small write two more reads of the catalog.
 func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, error) {
 	b, position, err := w.store.catalog.BucketAt(ctx, name)
@@ -69,10 +72,14 @@ func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, err
 // commandsFor returns a command without an id for each op. It also returns the log's position: the number of the last
 // applied entry, as read at some moment after the request arrived.
 func (w *Write) commandsFor(ctx context.Context, ops []catalog.Op) (commands []catalog.Command, position uint64, _ error) {
+	age := positionAge
 	for _, op := range ops {
 		commands = append(commands, catalog.Command{Op: op})
+		if _, isPart := op.(catalog.PutPart); isPart {
+			age = partPositionAge
+		}
 	}
-	if read := w.bucketRead.Swap(nil); read != nil && time.Since(read.at) < positionAge {
+	if read := w.bucketRead.Swap(nil); read != nil && time.Since(read.at) < age {
 		return commands, read.position, nil
 	}
 	snapshot, err := w.store.catalog.Snapshot(ctx)
