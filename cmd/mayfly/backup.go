@@ -46,6 +46,9 @@ func (t targetFlags) open(ctx context.Context, f backing.Flags) (backing.Bucket,
 	return bare, nil
 }
 
+// A backup reads so many segments a second. The modest rate leaves the store three quarters of a new bucket's reads.
+const backupRate, modestBackupRate, backupBurst = 5000, 1300, 100
+
 type backupCommand struct {
 	durableFlags
 	To     string      `required:"" help:"Bucket for the backup: an empty one, or the one of this store's last backup." placeholder:"BUCKET"`
@@ -56,7 +59,10 @@ type backupCommand struct {
 	// TrustTarget gains a backup that does not download its target. It is off because only a read shows bytes that have rotted there.
 	// Turn it on where that is dear, and the server checks its own disks. A second backup of 537 MB at 5 MB/s then took 8 s, for 116.
 	// See journal/runs/what-the-fixes-cost.md.
-	TrustTarget bool `help:"Do not read the bytes that earlier backups have left in the target."`
+	TrustTarget bool `xor:"recheck" help:"Do not read the bytes that earlier backups have left in the target."`
+	// VerifyAll gains the proof that every byte of the backup is sound now. It is off because it takes as long as a first backup.
+	// Turn it on before you depend on the backup, as when you retire the store. See journal/upkeep-rates.md.
+	VerifyAll bool `xor:"recheck" help:"Read all the bytes that earlier backups have left in the target, and not only this run's share."`
 	outputFlags
 }
 
@@ -65,8 +71,9 @@ func (*backupCommand) Help() string {
 write that was acknowledged before the command began.
 
 Run it again to bring the backup up to date, or to go on after it was killed. It
-reads what the target has, and sends only what is lacking or damaged. The last
-finished backup stays whole until the next has finished, and is then replaced by it.
+sends only what is lacking or damaged, and reads a share of what the target has, so
+that every byte is checked within 32 runs. The last finished backup stays whole
+until the next has finished, and is then replaced by it.
 
 To restore, start members and gateways on the target, which then is a new store.
 mayfly export reads a backup without changing it.
@@ -110,18 +117,29 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	})
 }
 
+func (c *backupCommand) recheck() backup.Recheck {
+	switch {
+	case c.TrustTarget:
+		return backup.None
+	case c.VerifyAll:
+		return backup.All
+	}
+	return backup.InTurn
+}
+
 func (c *backupCommand) backUp(ctx context.Context, s durableStore, target backing.Bucket, logger *slog.Logger) (backup.Result, error) {
 	uplink := backing.NewUplink()
+	pace := backing.NewPace(backupRate, modestBackupRate, backupBurst)
 	checkCopies := sync.OnceValue(func() error { return backing.CheckCopies(ctx, target) })
 	cfg := backup.Config{
-		Source: backing.WithLongRetry(s.way.Bucket), Target: backing.WithLongRetry(uplink.Around(target)), TargetName: c.targetName(),
-		Progress: &backup.Progress{}, Logger: logger, TrustTarget: c.TrustTarget,
+		Source: backing.WithLongRetry(pace.Around(s.way.Bucket)), Target: backing.WithLongRetry(uplink.Around(target)), TargetName: c.targetName(),
+		Progress: &backup.Progress{}, Logger: logger, Recheck: c.recheck(),
 		Prepare: func(ctx context.Context) error { return c.prepare(ctx, s, target, logger) },
 		CopyOnServer: func(ctx context.Context, key string, sum uint32) error {
 			if err := checkCopies(); err != nil {
 				return err
 			}
-			return backing.CopySegment(ctx, s.bare, target, key, sum)
+			return pace.Send(ctx, func() error { return backing.CopySegment(ctx, s.bare, target, key, sum) })
 		},
 		ReplaceSegment: func(ctx context.Context, key string, data []byte) error {
 			return uplink.Upload(ctx, len(data), func() error { return backing.ReplaceSegment(ctx, target, key, data) })

@@ -4,7 +4,7 @@
 // so members that open it draw a new store id. The package guarantees that
 //
 //   - a finished backup has all that was acknowledged before it began, and no write that the log has not made;
-//   - every segment of a finished backup was found in it, and was sound when that run copied or read it;
+//   - every segment of a finished backup was found in it, and was sound when a finished run last copied or read it (turns.go);
 //   - an unfinished one never opens, and leaves the last finished one whole (target.go);
 //   - a store that has lost history or records does not replace its backup (source.go);
 //   - no backup replaces the catalog, or deletes the bytes, of a target that has been opened as a store.
@@ -59,11 +59,10 @@ type Config struct {
 	// ReplaceSegment is backing.ReplaceSegment for the target.
 	ReplaceSegment func(ctx context.Context, key string, data []byte) error
 	// HasSum is backing.HasSum for the target.
-	HasSum func(ctx context.Context, key string, sum uint32) bool
-	// TrustTarget takes the last backup's word, or the server's, that a segment is sound. Otherwise each that the target has is read.
-	TrustTarget bool
-	Progress    *Progress
-	Logger      *slog.Logger
+	HasSum   func(ctx context.Context, key string, sum uint32) bool
+	Recheck  Recheck
+	Progress *Progress
+	Logger   *slog.Logger
 }
 
 // Progress counts segments while a backup runs.
@@ -91,15 +90,17 @@ type run struct {
 	// stored has, by hash, the tables of last and those that this run has copied.
 	stored map[string]checkpoint.Table
 	// missed are some segments that the last attempt could not get from the store's bucket.
-	missed      map[string]bool
-	blobsAtOnce int
+	missed                   map[string]bool
+	blobsAtOnce, fewSegments int
+	// damaged is set once something in the target has been found unusable.
+	damaged atomic.Bool
 	// viaClient is set once the server has refused to copy.
 	viaClient atomic.Bool
 }
 
 // Run makes a backup, and then deletes from the target what only earlier ones needed.
 func Run(ctx context.Context, cfg Config) (Result, error) {
-	return (&run{Config: cfg, blobsAtOnce: blobsAtOnce}).run(ctx)
+	return (&run{Config: cfg, blobsAtOnce: blobsAtOnce, fewSegments: fewSegments}).run(ctx)
 }
 
 func (r *run) run(ctx context.Context) (Result, error) {

@@ -91,7 +91,7 @@ func TestATargetWhoseRecordIsUnderADisabledKeyIsTakenOnlyByItsOwnHistory(t *test
 			}
 		}
 		cfg := s.config(disabled)
-		cfg.ReplaceSegment, cfg.TrustTarget = disabled.replace, true
+		cfg.ReplaceSegment, cfg.Recheck = disabled.replace, None
 		_, err = Run(t.Context(), cfg)
 		must(t, err)
 		for _, key := range to.Keys() {

@@ -185,7 +185,7 @@ func TestATrustedTargetIsNotReadForACopyThatFindsItsKeyTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, to := newSite(t, "a"), backingtest.New()
 		cfg := s.config(to)
-		cfg.TrustTarget = true
+		cfg.Recheck = None
 		cfg.HasSum = func(context.Context, string, uint32) bool { return true }
 		cfg.CopyOnServer = func(ctx context.Context, key string, _ uint32) error {
 			data, err := s.bucket.Get(ctx, key)

@@ -4,6 +4,7 @@ package backup
 // store in pieces, and compares each with a listing: a page answers for a thousand segments.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,18 +13,20 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/metadata/commitlog/checkpoint"
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
 const (
-	// parallelCopies make about 1,300 requests a second, which leaves the store most of a new bucket's rate limit.
-	parallelCopies   = 128
+	// parallelCopies would make about 9,000 requests a second, so it is the caller's backing.Pace that limits them.
+	parallelCopies = 512
+	// bytesAtOnce bounds the memory of copies that pass through this machine.
+	bytesAtOnce      = 1 << 30
 	parallelListings = 16
 	deletesAtOnce    = 10_000
 	copiesPerLook    = 1000
@@ -41,7 +44,7 @@ type inventory map[catalog.Attempt]*wanted
 type wanted struct {
 	blob stripe.Blob
 	// Each has a bit for each segment. A listed one is in its place in the target, with its right size. A sound one has
-	// passed its checksums, in this run or, with TrustTarget, in one that has finished.
+	// passed its checksums, in this run or, unless it is its turn, in one that has finished.
 	listed, sound big.Int
 	// vouched is when the last backup was finished, if that names the blob.
 	vouched time.Time
@@ -75,7 +78,7 @@ func (r *run) checkRecords(d *draft) error {
 // vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
 // run that did not finish, and that may have ended between a copy and its check.
 func (r *run) vouch(ctx context.Context, all inventory, p piece) error {
-	if !r.last.Exists() || !r.TrustTarget {
+	if !r.last.Exists() || r.Recheck == All {
 		return nil
 	}
 	manifest, _, err := backing.First(ctx, r.target, r.last.Key())
@@ -92,14 +95,15 @@ func (r *run) vouch(ctx context.Context, all inventory, p piece) error {
 			return nil
 		})
 	}
-	if errors.Is(err, checkpoint.ErrIncomplete) {
+	if isUnusable(err) {
+		r.damaged.Store(true)
 		return nil // a damaged backup vouches for less
 	}
 	return err
 }
 
 // find lists the target, and notes which segments it has. It reports whether there are others too.
-func (all inventory) find(ctx context.Context, t target, p piece) (surplus bool, err error) {
+func (all inventory) find(ctx context.Context, t target, p piece, isDue turn) (surplus bool, err error) {
 	for _, w := range all {
 		w.listed.SetInt64(0)
 	}
@@ -111,7 +115,7 @@ func (all inventory) find(ctx context.Context, t target, p piece) (surplus bool,
 		}
 		if index, segment, ok := e.SegmentOf(w.blob); ok && segment.Size == e.Size {
 			w.listed.SetBit(&w.listed, bitOf(index, segment), 1)
-			if e.Modified.Before(w.vouched) { // or else it may have been overwritten since
+			if e.Modified.Before(w.vouched) && !isDue(e.Key) { // or else it may have been overwritten since
 				w.sound.SetBit(&w.sound, bitOf(index, segment), 1)
 			}
 		}
@@ -178,6 +182,12 @@ func (r *run) copySegments(ctx context.Context, d *draft) error {
 		if err != nil {
 			return err
 		}
+		if r.damaged.Load() && r.Recheck == InTurn { // rot seldom comes alone, and a key that is refused never does
+			r.Logger.Warn("the target is damaged, so all its segments are read")
+			r.Recheck = All
+			d.untidy = nil
+			return r.copySegments(ctx, d)
+		}
 		if surplus {
 			d.untidy = append(d.untidy, p)
 		}
@@ -198,7 +208,8 @@ func (r *run) copySegments(ctx context.Context, d *draft) error {
 }
 
 func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bool, err error) {
-	surplus, err = all.find(ctx, r.target, p)
+	isDue := r.turnIn(all)
+	surplus, err = all.find(ctx, r.target, p, isDue)
 	lacking := all.lackingBytes()
 	if err != nil || lacking == 0 {
 		return surplus, err
@@ -209,26 +220,28 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 			return false, err
 		}
 	}
-	return all.find(ctx, r.target, p)
+	return all.find(ctx, r.target, p, isDue)
 }
 
 func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
+	room := semaphore.NewWeighted(bytesAtOnce)
 	begun := 0
 	var mu sync.Mutex
 	for l := range all.lacking {
-		if copying.Err() != nil {
-			break
-		}
 		if l.listed != listed {
 			continue
+		}
+		if room.Acquire(copying, l.Size) != nil {
+			break
 		}
 		begun++
 		if begun%copiesPerLook == 0 { // so that a run which has been overtaken soon stops
 			copies.Go(func() error { return r.target.checkStillOurs(copying) })
 		}
 		copies.Go(func() error {
+			defer room.Release(l.Size)
 			err := r.supply(copying, l)
 			if errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrSpoilt) {
 				return nil // it stays lacking
@@ -242,7 +255,7 @@ func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 			return err
 		})
 	}
-	return copies.Wait()
+	return cmp.Or(copies.Wait(), ctx.Err())
 }
 
 // supply sees to it that the target has a sound segment.
@@ -251,8 +264,9 @@ func (r *run) supply(ctx context.Context, l lack) error {
 	if l.listed {
 		switch err := r.verify(ctx, l.stripe, l.Segment); {
 		case needsMending(err):
+			r.damaged.Store(true)
 			send = r.mendSegment
-		case errors.Is(err, backing.ErrRejected) && !r.TrustTarget:
+		case errors.Is(err, backing.ErrRejected) && r.Recheck != None:
 			return fmt.Errorf("read the target, which --trust-target spares: %w", err)
 		case !errors.Is(err, backing.ErrNotFound):
 			return err
@@ -268,7 +282,7 @@ func (r *run) supply(ctx context.Context, l lack) error {
 
 // verify reads a segment of the target, unless its server's word will do.
 func (r *run) verify(ctx context.Context, s stripe.Stripe, segment stripe.Segment) error {
-	if r.TrustTarget && r.HasSum(ctx, segment.Key, s.SegmentSum(segment)) {
+	if r.Recheck == None && r.HasSum(ctx, segment.Key, s.SegmentSum(segment)) {
 		return nil
 	}
 	_, err := backing.GetSegment(ctx, r.target, s, segment)

@@ -49,7 +49,7 @@ func TestABackupMendsAnOverwrittenSegmentAndReadsNoOther(t *testing.T) {
 			return backingtest.None
 		})
 		trusting := s.config(to)
-		trusting.TrustTarget = true
+		trusting.Recheck = None
 		_, err := Run(t.Context(), trusting)
 		must(t, err)
 		to.SetHook(nil)

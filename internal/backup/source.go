@@ -57,7 +57,7 @@ func (r *run) checkHistory(ctx context.Context) error {
 
 // knowByTrace is for a target whose record cannot be read. A listing still gives the name of its backup's trace, which only this store can have.
 func (r *run) knowByTrace(ctx context.Context, unreadable error) error {
-	r.TrustTarget = false // its segments are probably under the same key
+	r.Recheck = All // its segments are probably under the same key
 	finished, err := r.lastFinished(ctx)
 	if err == nil {
 		err = r.checkHistory(ctx)

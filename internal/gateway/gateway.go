@@ -255,7 +255,7 @@ func (g *gateway) buildStore() {
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Upkeep: g.upkeep, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,
-		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, Logger: g.logger,
+		TimeScale: g.config.Tuning.TimeScale, SweepLimit: g.config.Tuning.SweepLimit, WritesAreThrottled: g.bucketTurns.WritesAreThrottled, Logger: g.logger,
 		MemberLacksBucket: func() bool { return len(g.catalogState.Load().WithoutBucket) > 0 },
 	})
 }

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// releasePage releases share one census.
-	releasePage = 10_000
+	// releasePage releases share one census, which takes a second.
+	releasePage = 40_000
 	// A round deletes about this many segments before it records its progress.
-	roundSegments = 10_000
+	roundSegments = 20_000
 	// troubleAfter outlasts the wait for a silent gateway.
 	troubleAfter = time.Minute
 )

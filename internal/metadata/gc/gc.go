@@ -27,7 +27,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/clock"
@@ -38,13 +37,13 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// See journal/garbage.md for deleteRate and restFactor.
+// See journal/upkeep-rates.md for the rates, and journal/garbage.md for restFactor.
 const (
-	// deleteRate, in segments a second, is above what 6 GB/s of writes leave
+	// These are in segments a second. The modest rate is above what 6 GB/s of writes leave
 	// behind, and fits beside those writes in a single prefix's limit.
-	deleteRate      = 2000
-	deleteBatch     = 500
-	parallelDeletes = 4
+	deleteRate, modestDeleteRate = 15_000, 2000
+	deleteBatch                  = 500
+	parallelDeletes              = 20
 
 	// A scan rests this many times as long as it ran, so that on a large store
 	// scans stay a small share of the load.
@@ -84,6 +83,8 @@ type Config struct {
 	Abandoned <-chan catalog.Attempt
 	// MemberLacksBucket reports whether some catalog member cannot use the bucket. It may be nil.
 	MemberLacksBucket func() bool
+	// WritesAreThrottled reports whether Bucket is at its rate limit. It may be nil.
+	WritesAreThrottled func() bool
 	// Clock keeps a fast machine from expiring anything early. It may be nil.
 	Clock *clock.Clock
 	// TimeScale shortens the pauses between passes, and lifecycle rules' days.
@@ -110,7 +111,7 @@ type Stats struct {
 type Collector struct {
 	cfg         Config
 	census      *census
-	deletes     *rate.Limiter
+	deletes     *backing.Pace
 	horizon     horizon
 	lastSweep   lastSweep
 	expiries    map[ruleSet]expiry // the last of each large bucket
@@ -141,7 +142,7 @@ func New(cfg Config) *Collector {
 		lastSweep: lastSweep{began: time.Now()},
 		expiries:  map[ruleSet]expiry{},
 		census:    newCensus(cfg.Roster, cfg.Peers),
-		deletes:   rate.NewLimiter(deleteRate, deleteBatch),
+		deletes:   backing.NewPace(deleteRate, modestDeleteRate, deleteBatch),
 	}
 }
 
@@ -222,7 +223,10 @@ func (c *Collector) remove(ctx context.Context, keys []string, count *atomic.Int
 	group.SetLimit(parallelDeletes)
 	for batch := range slices.Chunk(keys, deleteBatch) {
 		group.Go(func() error {
-			if err := c.deletes.WaitN(ctx, len(batch)); err != nil {
+			if c.cfg.WritesAreThrottled != nil && c.cfg.WritesAreThrottled() {
+				c.deletes.NoteThrottled()
+			}
+			if err := c.deletes.Wait(ctx, len(batch)); err != nil {
 				return err
 			}
 			if err := c.cfg.Bucket.Delete(ctx, batch...); err != nil {

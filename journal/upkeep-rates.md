@@ -1,0 +1,55 @@
+Stands
+
+# Upkeep runs fast until the bucket objects
+
+## The problem
+
+A review of b4d63ebe found that upkeep could not reach the target's size. A backup copied about 1,200 objects a second, so 300 million took three days, in which no garbage is freed.
+A repeat read every byte again, and took as long. The collector freed 1,500 segments a second, where four times the peak leaves 6,000.
+Both had fixed limits, chosen to fit beside the clients in a new bucket's rate limit, which an old bucket exceeds many times over.
+
+The figures are from the lab's bucket, with objects of 5 kB, on a machine with a load of 30 to 60, of whose cores 0 to 3 % were withheld. Each is one run.
+
+## One pace for both
+
+| option | verdict |
+| --- | --- |
+| A higher fixed limit | Rejected. On a new bucket the collector would take all 3,500 writes a second. |
+| No limit but the gateway's window of PUTs | Rejected. That settles where one request in five is refused, the clients' included. |
+| Fall to the old limit at the first refusal | Built first. A copy's refusal may be the target's, and a new target would then have held a backup at 1,300 a second, where it can take 3,500. |
+| **Lose a fifth for each quarter of a second with refusals, down to the old limit, and return after five minutes** | Chosen: `backing.Pace`. It was tested on a fake clock, and not timed against a throttling bucket. |
+
+## The backup
+
+| objects | build | first run | repeat | repeat with `--trust-target` |
+| --- | --- | --- | --- | --- |
+| 15,000 | before | 12.7 s | 12.9 s | 6.0 s |
+| 30,000 | 512 copies at once, and turns | 12.8 s | 8.0 s | 7.1 s |
+| 200,000 | the same | 54.8 s | 21.9 s | 17.7 s |
+
+The first run of 200,000 is 3,650 objects a second, or 300 million in 23 hours. The copies alone ran at 4,250 a second in the run of 30,000.
+About 6 s of every run are some 120 requests in a row, by which it makes sure of its store and its target. They do not grow with the store, and were left alone.
+The run of 200,000 also replayed about 7,000 entries of a log that had just been filled.
+
+**A repeat reads a 32nd of the older segments.** It still lists the target and scans the catalog, at a thousand segments a request, so it is not free of the store's size.
+
+| whose turn it is | verdict |
+| --- | --- |
+| A random share | Some segments would wait for a hundred runs. |
+| A counter of finished runs, in the run's record | Exact, but a run would have to tell whether the last one finished, and it keeps no state. |
+| **The run's number, and a hash of the key** | Chosen. A killed run costs its share a round. |
+
+A share alone would let a backup finish with most of its segments under a KMS key that has just been disabled. So any damage that a run finds makes it read everything.
+
+## The collector
+
+| change | segments a second |
+| --- | --- |
+| before | 1,500 |
+| a pace of 10,000, and ten batches at once | 2,160 and 2,520 |
+| also 100,000 releases for each census, rounds of 20,000, and twenty batches | 4,260 |
+
+**I guessed that the fixed limit was the whole cause.** A trace of a page of 10,000 showed 1.1 s for the census of readers, 2.2 s for the deletes, and 0.3 s for the rest.
+The deletes ran at 4,500 a second with ten batches or twenty, so that is probably the limit of the lab's bucket here, whose index has one writer.
+The page was then cut to 40,000, since a release may name thousands of blobs. With deletes at the pace of 15,000, arithmetic gives 8,700 a second.
+One census for any number of pages would be safe too, but would have changed the order of steps on which the collector's safety rests, for no more than a third.
