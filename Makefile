@@ -64,7 +64,7 @@ test: ## install what the tests need, then run them all
 the-rest:
 	+$(SIDE_BY_SIDE) untimed clusters
 untimed:
-	+nice -n 19 $(IN_TURN) simulate models slow-motion
+	+nice -n 19 $(SIDE_BY_SIDE) simulate models slow-motion
 clusters:
 	+$(IN_TURN) before-e2e e2e
 # These take every core for moments, which an end-to-end test could take for a stall of the store.
