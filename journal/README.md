@@ -115,6 +115,7 @@ Read these in order, and the rest when you need them.
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |
 | [usage](usage.md) | Who has spent what, when one call serves many users? |
 | [backup-and-export](backup-and-export.md) | How is a busy store copied whole, and left without a cluster? |
+| [upkeep-rates](upkeep-rates.md) | How fast may a backup and the collector go, and what does a repeat read? |
 | [lifecycle-pause](lifecycle-pause.md) | What keeps a restored store's lifecycle rules from erasing what it was restored for? |
 | [unappliable-entries](unappliable-entries.md) | What keeps one command from stopping the log for good? |
 | [last-modified](last-modified.md) | Whose clock dates an object, and what can a client's own time prove? |
