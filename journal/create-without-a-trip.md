@@ -1,41 +1,39 @@
 Stands
 
-# A Create still takes its trip
-
-This is a design and its model. None of it is built.
+# A Create is promised, and takes no trip
 
 ## The problem
 
-With [one trip for a new key](one-trip-for-new-keys.md), an upload of 32 MB by the CLI takes 1.17 of the bare bucket's time, against a goal of 0.8. It waits for three trips in a row: the Create, the slowest part and the Complete.
+With [one trip for a new key](one-trip-for-new-keys.md), an upload of 32 MB by the CLI took 1.17 of the bare bucket's time, against a goal of 0.8. It waited for three trips in a row: the Create, the slowest part and the Complete.
 The Create stores no data. By arithmetic, its 75 ms are 0.27 of that ratio.
 
 ## The options
 
-| option | what survives the death of the gateway and the leader | what is wrong |
-| --- | --- | --- |
-| raft publishes the upload, as an intent that is resolved and has no entry yet | the upload, and its place in listings | A loss of power within 0.1 s loses it. A judge ignores other leaders' verdicts, which is safe only for intents that it has read in the log. Here it could abort an upload that it later settles, and so bring it back |
-| **the id carries the command** | the upload, from its next request on | see the two gaps below |
+| who keeps the Create until its entry | what is wrong |
+| --- | --- |
+| raft has the upload's record, as an intent that is resolved and has no entry yet | A judge ignores other leaders' verdicts, which is safe only for intents that it has read in the log. Here it could abort an upload that it later settles, and so bring it back. A rebuild loses the upload |
+| the members' notes have the command | A new leader must gather them, a listing must ask the leader, and the upload is lost with the disks, which on Fargate go with every restart |
+| only the id has the command, which was the first design | If the gateway and the leader die, listings lack the upload, and a first request after 2,048 entries gets NoSuchUpload |
+| **raft has the command, and so has the id** | chosen. Those two gaps remain only if the whole catalog is lost as well |
 
-## The design
+Raft keeps the *command*, and not its outcome. So the log's receipt alone decides that it takes effect once, and no judge needs to know what another has published.
+A publication raises the head's count of verdicts, so a judge that has missed one fails its next entry, and reads the promises anew. A command therefore cannot expire in raft.
 
-1. The gateway looks the key up. The id gets the bucket's incarnation, the key's stamp, the date, the log's position, the initiator and the attributes, sealed with the cluster secret. Without the seal, a client could give an upload an ACL that its policy forbids.
-2. The gateway tells its client the command's id, as for any write, so that an agent's repeat can recall it. It answers once the leader has queued the command, and sends that again until it is logged.
-3. The command takes its stamp from the id, and not from the key as it is then. Otherwise a copy onto itself could undo a write that came after the answer.
-4. An upload is open if it has a record, or if its id has not expired, its bucket is the same, and the log does not remember its command. A request that finds the second case sends the command.
-   A part need not wait for that before it reads its body, but must before a plain commit, whose refusal would release its bytes.
-5. A listing of uploads waits for the Creates in the leader's queue. A new leader's also waits until the gateways have sent theirs again.
-6. The Create takes its trip if its attributes are large, if its client is a guest, or if the leader has stored no entry in the last second. So only an outage's first second sees a 200, which the checker's rule must then allow.
+**What no design can close.** Once every node and disk is lost, only the client knows of the upload. Its id brings the upload back, but no listing can show it before.
+A mark that outlasts the receipts would stretch the 2,048 entries, at about 12 MB. I left it out: it needs three faults within 0.1 s, and costs one upload that has no part yet.
 
-[The model](trials/create-without-a-trip-model.patch) has 735 states, and catches eight mistakes in these rules.
+A listing could have waited for the promised entries. But then it would fail in an outage of the bucket, which a read must not. So it merges them in.
 
-## Two gaps that the model shows
+## The first second
 
-Both need the gateway and the leader to die within about 75 ms of the answer.
+A leader promises only within a second of a client's commit that it has vouched for, counted from that commit's arrival. So it also has found no gap in the log. The first Create in an idle store takes its trip.
+A heartbeat would spare it that, for about $26 a month.
 
-- **Listings lack the upload until its first request.** Nobody knows of it but its client. That is an exception to the second promise, which would have to be stated.
-- **A first request that comes after the id has expired gets NoSuchUpload.** Receipts last 2,048 entries, which is 40 s in a busy log, and htslib can take longer over its first part. So the log needs a mark of its own for such a command.
-  At 131,072 entries that would last 44 minutes, and take about 12 MB at 200 uploads a second. A salvage must end those ids too, which the head's horizon can do.
+## The model and the simulation
 
-## Why it is not built
+The model has 615 states, and catches ten mistakes. Two more cases show that the limits in the docs are real. The simulation keeps the entry from the bucket, loses the gateway, the leader or the catalog, and tries five first requests. It catches six planted bugs.
 
-It changes a promise, the checker's rules and every request that names an upload, and copies in parts were changing the same requests at the time. It could not have been tested under faults in the time that was left.
+## Wrong guesses
+
+- I took a part's entry to be free behind its Create's. It waits for the least gap between entries, 10 ms, which only a tiny part can notice.
+- An orderly stop of all nodes is a loss of the catalog too. So a gateway now waits up to a second for its promised commands before it exits.

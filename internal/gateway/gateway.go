@@ -251,7 +251,10 @@ func (g *gateway) buildStore() {
 	})
 	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Logger: g.logger})
 	g.watchdog = g.upkeep.NewWatchdog()
-	g.store = store.New(store.Config{Catalog: g.catalog, CommitLog: g.commits, Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, Witnesses: g.witnesses()}, Clock: g.clock})
+	g.store = store.New(store.Config{
+		Catalog: g.catalog, CommitLog: g.commits, Clock: g.clock, Secret: g.config.Links.ClusterSecret,
+		Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, Witnesses: g.witnesses()},
+	})
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Upkeep: g.upkeep, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,

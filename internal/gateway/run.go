@@ -96,6 +96,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error {
 		defer drained()
 		defer g.tier.Placer.Drain()
+		defer g.commits.AwaitPromises(ctx)
 		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
 	})
 	select {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"mayfly/internal/stripe"
@@ -27,6 +28,14 @@ type Upload struct {
 
 // NoVersion is a stamp that no version has, since a store's first command finds no bucket to write to.
 const NoVersion = 1
+
+// StampOf returns the stamp of what a key holds, which may be nil.
+func StampOf(held *Version) uint64 {
+	if held == nil {
+		return NoVersion
+	}
+	return held.Stamp
+}
 
 // RequiredStamp returns the stamp that Complete must find on the key, given that of the version of the upload's own key
 // from which a part was copied.
@@ -99,10 +108,14 @@ func UploadTime(id string) time.Time {
 	return time.UnixMilli(milliseconds)
 }
 
+// MaxUploadID is the length of the longest id. After a dot, an id may carry the command that opens its upload.
+const MaxUploadID = 560
+
 // UploadContent returns the content that an upload id names, or false if the id is malformed.
 func UploadContent(id string) (stripe.ContentID, bool) {
-	if len(id) < uploadTimeDigits {
+	name, _, _ := strings.Cut(id, ".")
+	if len(name) < uploadTimeDigits || len(id) > MaxUploadID {
 		return stripe.ContentID{}, false
 	}
-	return stripe.ParseContentID(id[uploadTimeDigits:])
+	return stripe.ParseContentID(name[uploadTimeDigits:])
 }

@@ -30,6 +30,8 @@ type commit struct {
 	// stored is the blob that the request itself stores, if it does. encryption is what the bucket must confirm for that.
 	stored     stripe.Blob
 	encryption object.Encryption
+	// needs, if set, returns once the log has what a plain commit would be refused without.
+	needs func(context.Context) error
 
 	// These are set for the first try. Later ones change only the fence's Wanted, so that salvage sees one version.
 	first catalog.CommandID
@@ -119,6 +121,11 @@ func (c *commit) plainly(ctx context.Context, all []catalog.Op) ([]catalog.Resul
 }
 
 func (c *commit) plainlyOne(ctx context.Context, op catalog.Op) (catalog.Result, error) {
+	if c.needs != nil {
+		if err := c.needs(ctx); err != nil {
+			return catalog.Result{}, err
+		}
+	}
 	results, err := c.plainly(ctx, []catalog.Op{op})
 	if err != nil {
 		return catalog.Result{}, err

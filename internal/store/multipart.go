@@ -11,22 +11,9 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// CreateUpload opens a multipart upload, and returns its id.
-func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
-	if w.earlier != nil {
-		return w.earlier.Upload, nil
-	}
-	if err := w.store.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key}); err != nil { // or all its parts would be sent in vain
-		return "", err
-	}
-	u.Initiated = w.store.now()
-	u.ID = object.NewUploadID(u.Initiated, newContent(ctx))
-	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
-}
-
 // Upload returns an open upload.
 func (s *Store) Upload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, error) {
-	u, _, err := s.catalog.Upload(ctx, b, key, id)
+	u, _, err := s.findUpload(ctx, b, key, id)
 	return u, err
 }
 
@@ -230,5 +217,5 @@ func (w *Write) Abort(ctx context.Context, b object.BucketRef, key, id string) e
 	if _, ok := object.UploadContent(id); !ok {
 		return object.ErrNoSuchUpload
 	}
-	return w.commit(ctx, catalog.Abort{Bucket: b, Key: key, ID: id})
+	return w.commitOnUpload(ctx, b, key, id, catalog.Abort{Bucket: b, Key: key, ID: id})
 }

@@ -53,6 +53,7 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	op.Part = in.Part
+	in.change.needs = func(ctx context.Context) error { return w.store.awaitCreate(ctx, b, key, id) }
 	_, err = in.commit(ctx, op)
 	return op.Part, err
 }
@@ -64,7 +65,7 @@ func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, a
 		return u, nil, false, err
 	}
 	limit = min(limit, object.MaxParts)
-	u, snapshot, err := s.catalog.Upload(ctx, b, key, id)
+	u, snapshot, err := s.findUpload(ctx, b, key, id)
 	if err == nil {
 		parts, err = snapshot.Parts(ctx, u, after, limit+1)
 	}
@@ -72,7 +73,7 @@ func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, a
 }
 
 func (s *Store) partsAndLoan(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, []object.Part, error) {
-	u, snapshot, err := s.catalog.Upload(ctx, b, key, id)
+	u, snapshot, err := s.findUpload(ctx, b, key, id)
 	if err != nil {
 		return u, nil, err
 	}

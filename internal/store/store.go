@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/seal"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/object"
@@ -55,6 +56,8 @@ type Config struct {
 	CommitLog *commitlog.Log
 	Tier      Tier
 	Clock     *clock.Clock // nil for this machine's alone
+	// Secret seals uploads' ids. Without it, every Create waits for its entry.
+	Secret string
 }
 
 // Store reads and changes buckets and objects. It is safe for concurrent use, and no answer rests on state that outlives a request.
@@ -63,6 +66,7 @@ type Store struct {
 	log     *commitlog.Log
 	tier    Tier
 	clock   *clock.Clock
+	ids     seal.Key
 	inUse   *inUse
 	layouts layouts
 
@@ -78,7 +82,7 @@ const (
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{
-		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, inUse: newInUse(),
+		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, ids: seal.Key{Secret: cfg.Secret, Label: "mayfly upload id v1"}, inUse: newInUse(),
 		abandoned: make(chan catalog.Attempt, maxAbandoned), bucketListings: make(chan struct{}, maxBucketListings),
 	}
 }

@@ -67,7 +67,7 @@ func everyOp() (commands []Command) {
 	for i, op := range []Op{
 		CreateBucket{object.Bucket{BucketRef: ref, Owner: "o", Created: at, ACL: "acl", Tags: tags, Lifecycle: rules, CORS: cors, Stamp: 1}},
 		SetBucket{ref, settings, false}, SetObject{ref, "k", settings, when, false},
-		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4, Continues: v.Content}},
+		CreateUpload{ref, object.Upload{Key: "k", ID: id, Initiator: "i", Initiated: at, Attributes: attributes, Checksum: sum, Stamp: 4, Continues: v.Content}, CommandID{Seen: 2}},
 		PutPart{ref, "k", id, part, 8, true},
 		Abort{ref, "k", id},
 		Collected{[]uint64{1, 300}}, Condemn{[]Attempt{{v.Content, 5}}},

@@ -90,6 +90,7 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 			s.fetchReadable(ahead)
 		}
 		e.Verdicts = append(e.Verdicts, Verdict{ahead[0].ID, s.judgeReadable(ahead[0])})
+		s.keepPromise(ahead[0].Command)
 		ahead = ahead[1:]
 	}
 	if s.err != nil {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
@@ -31,8 +32,9 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 // ListUploads returns a page of a bucket's open uploads, by key and then by age.
 func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Upload], error) {
 	return listing[object.Upload]{
-		base: uploadsOf(b.Name),
-		from: uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
+		base:     uploadsOf(b.Name),
+		promised: true,
+		from:     uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
 		name: func(key string) (string, string) {
 			i := strings.LastIndexByte(key, 0)
 			return key[:i], key[i+1:]
@@ -52,8 +54,10 @@ type listing[T any] struct {
 	base  string // of every catalog key in the bucket
 	from  string // the first catalog key beyond the query's marker
 	hints Listing
-	name  func(keyWithoutBase string) (name, upload string)
-	item  func(name string, record []byte) (T, error)
+	// promised adds the uploads that have no record yet.
+	promised bool
+	name     func(keyWithoutBase string) (name, upload string)
+	item     func(name string, record []byte) (T, error)
 }
 
 // page returns one page of a listing. Keys with a common prefix count as one item, and all but the first are skipped.
@@ -70,6 +74,11 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 	keys, err := c.beginListing(ctx, b, first)
 	if err != nil || limit <= 0 {
 		return page, err
+	}
+	if l.promised {
+		if keys.besides, err = keys.snapshot.promisedIn(ctx, b, first.Range); err != nil {
+			return page, err
+		}
 	}
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
@@ -125,6 +134,7 @@ type cursor struct {
 	bulk     bool
 	groups   Groups
 	fetched  []Pair
+	besides  []Pair // in order, with keys that the snapshot lacks
 	err      error
 }
 
@@ -135,11 +145,15 @@ func (c *cursor) next(ctx context.Context) (Pair, bool) {
 	if len(c.fetched) == 0 && c.rest.From < c.rest.To && c.err == nil {
 		c.fetch(ctx)
 	}
-	if len(c.fetched) == 0 {
+	from := &c.fetched
+	if len(c.besides) > 0 && c.err == nil && (len(c.fetched) == 0 || c.besides[0].Key < c.fetched[0].Key) {
+		from = &c.besides
+	}
+	if len(*from) == 0 {
 		return Pair{}, false
 	}
-	p := c.fetched[0]
-	c.fetched = c.fetched[1:]
+	p := (*from)[0]
+	*from = (*from)[1:]
 	return p, true
 }
 
@@ -171,5 +185,6 @@ func (c *cursor) seek(key string) {
 		c.page = skipPage
 	}
 	c.fetched = c.fetched[skipped:]
+	c.besides = slices.DeleteFunc(c.besides, func(p Pair) bool { return p.Key < key })
 	c.rest.From = max(c.rest.From, key)
 }

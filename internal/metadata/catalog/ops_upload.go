@@ -81,11 +81,14 @@ func BlobsOf(parts ...object.Part) []stripe.Blob {
 type CreateUpload struct {
 	Bucket object.BucketRef
 	Upload object.Upload
+	// Promise, if set, is the command's first id. The sender has then looked up the upload's Stamp. See promises.go.
+	Promise CommandID
 }
 
 func (o CreateUpload) code(c *codec.Coder) Op {
 	codeRef(c, &o.Bucket)
 	codeUploadRecord(c, &o.Upload)
+	codeID(c, &o.Promise)
 	return o
 }
 
@@ -101,9 +104,8 @@ func (o CreateUpload) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
 	}
-	o.Upload.Stamp = object.NoVersion
-	if held := load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion); held != nil {
-		o.Upload.Stamp = held.Stamp
+	if o.Promise == (CommandID{}) {
+		o.Upload.Stamp = object.StampOf(load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion))
 	}
 	s.put(uploadKey(o.Bucket.Name, o.Upload.Key, o.Upload.ID), codec.Encode(o.Upload, codeUploadRecord))
 	return nil

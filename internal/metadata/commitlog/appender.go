@@ -56,8 +56,9 @@ type appender struct {
 	// These are for the direct way: see confirm.go.
 	direct    bool
 	gaps      continuity.Checker
-	inherited atomic.Uint64 // the last entry that another appender may have applied
-	lastOwn   uint64        // the last that a streak of this one has applied
+	inherited atomic.Uint64             // the last entry that another appender may have applied
+	lastOwn   uint64                    // the last that a streak of this one has applied
+	vouched   atomic.Pointer[time.Time] // when the last commit arrived that it has vouched for
 
 	pace       pace
 	hasFetched bool
@@ -115,7 +116,9 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	switch {
 	case offer.Resolve != catalog.CommandID{}:
-		return a.resolve(ctx, offer.Resolve)
+		return a.awaitVerdict(ctx, &resolver{intent: offer.Resolve})
+	case offer.Promise:
+		return a.promise(ctx, offer.Commands)
 	case offer.Direct && a.direct:
 		return a.submitDirect(ctx, offer)
 	}
@@ -312,7 +315,13 @@ func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, 
 	}
 	a.head = head
 	a.claims.open = nil
-	return a.catalog.TakeOver(ctx, head, catalog.Term{OneTrip: a.direct && a.claims.notes != nil})
+	judge, err := a.catalog.TakeOver(ctx, head, catalog.Term{OneTrip: a.direct && a.claims.notes != nil})
+	if err != nil {
+		return nil, err
+	}
+	promised, err := judge.Promised(ctx)
+	a.queuePromised(promised)
+	return judge, err
 }
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.

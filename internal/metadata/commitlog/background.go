@@ -15,9 +15,16 @@ const maxBackground = 1024
 // CommitInBackground starts to commit op, and returns at once. Nobody learns the result,
 // and the op is dropped if too many are waiting, so no promise may depend on it.
 func (l *Log) CommitInBackground(op catalog.Op) {
+	l.inBackground(func(ctx context.Context) { _, _ = l.Commit(ctx, op) })
+}
+
+// inBackground returns false if it drops the work.
+func (l *Log) inBackground(work func(context.Context)) bool {
 	select {
-	case l.background <- op:
+	case l.background <- work:
+		return true
 	default:
+		return false
 	}
 }
 
@@ -27,10 +34,10 @@ func (l *Log) serveBackground(ctx context.Context) {
 	defer commits.Wait()
 	for {
 		select {
-		case op := <-l.background:
+		case work := <-l.background:
 			commits.Go(func() error {
-				_, err := l.Commit(ctx, op)
-				return err
+				work(ctx)
+				return nil
 			})
 		case <-ctx.Done():
 			return

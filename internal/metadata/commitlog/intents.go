@@ -95,7 +95,7 @@ func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) er
 	return cmp.Or(err, evidence.Wait())
 }
 
-// resolvers are the gateways that wait for the appender to resolve an intent.
+// resolvers are the gateways that wait for the appender to resolve an intent, or to promise a command.
 type resolvers struct {
 	mu      sync.Mutex
 	waiting []*resolver
@@ -103,12 +103,13 @@ type resolvers struct {
 
 type resolver struct {
 	intent   catalog.CommandID
+	promised *catalog.Command      // in place of an intent
 	verdict  catalog.IntentVerdict // once the judge has made it
 	resolved chan bool
 }
 
-func (a *appender) resolve(ctx context.Context, intent catalog.CommandID) (catalog.Outcome, error) {
-	r := &resolver{intent: intent, resolved: make(chan bool, 1)}
+func (a *appender) awaitVerdict(ctx context.Context, r *resolver) (catalog.Outcome, error) {
+	r.resolved = make(chan bool, 1)
 	all := &a.resolvers
 	all.mu.Lock()
 	all.waiting = append(all.waiting, r)
@@ -131,7 +132,12 @@ func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resol
 	defer all.mu.Unlock()
 	for _, r := range all.waiting {
 		var ok bool
-		if r.verdict, ok = judge.Resolve(r.intent, applied); ok {
+		if r.promised != nil {
+			r.verdict, ok = judge.Promise(*r.promised)
+		} else {
+			r.verdict, ok = judge.Resolve(r.intent, applied)
+		}
+		if ok {
 			taken = append(taken, r)
 		} else {
 			r.resolved <- false
@@ -155,10 +161,14 @@ func (a *appender) intentsDueIn() time.Duration {
 func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken []*resolver, voiding *flight) (catalog.Head, error) {
 	var verdicts []catalog.IntentVerdict
 	var claimed []catalog.CommandID
+	var promised []catalog.Command
 	for _, r := range taken {
 		verdicts = append(verdicts, r.verdict)
 		if r.verdict.NeedsNote {
 			claimed = append(claimed, r.intent)
+		}
+		if r.promised != nil {
+			promised = append(promised, *r.promised)
 		}
 	}
 	if voiding != nil {
@@ -167,6 +177,9 @@ func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken [
 	err := a.claims.note(ctx, at, claimed)
 	if err == nil {
 		at, err = a.catalog.PublishVerdicts(ctx, at, verdicts)
+	}
+	if err == nil {
+		a.queuePromised(promised)
 	}
 	answer(taken, err == nil)
 	if err == nil && voiding != nil {

@@ -28,6 +28,8 @@ type request struct {
 	caller context.Context
 	result chan catalog.Result
 	entry  *uint64 // may be set before the result is sent
+	// promised means that raft holds the command, and nobody waits for it.
+	promised bool
 }
 
 func (r *request) isWanted() bool { return r.caller.Err() == nil }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"mayfly/internal/base/seal"
 	"mayfly/internal/object"
-	"mayfly/internal/s3api/seal"
 )
 
 // ErrInvalid means that a token is forged, damaged or another key's.

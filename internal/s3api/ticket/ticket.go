@@ -18,8 +18,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"mayfly/internal/base/seal"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/s3api/seal"
 	"mayfly/internal/store"
 )
 

@@ -95,7 +95,7 @@ func NewIn(t testing.TB, direct bool) *Rig {
 	r.CommitLog = log.Log
 	r.Upkeep = log.Keeper
 	r.Leader = leader
-	r.Gateway = NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}})
+	r.Gateway = NewGateway(store.Config{Catalog: r.Catalog, CommitLog: r.CommitLog, Tier: Tier{r.Backing, direct}, Secret: "secret"})
 	return r
 }
 
