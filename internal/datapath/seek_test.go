@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mayfly/internal/backing"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
@@ -118,6 +120,52 @@ func TestOnlyAColdReadThatIsInNoHurrySavesRequests(t *testing.T) {
 				if err != nil || !bytes.Equal(got, r.data) || m.requests.Load() != want {
 					t.Errorf("%s, with a slack of %v: %d requests for %d bytes (%v), and wanted %d", name, slack, m.requests.Load(), len(got), err, want)
 				}
+			}
+		})
+	}
+}
+
+func TestASmallColdFileTakesARequestForEachMiB(t *testing.T) {
+	for size, want := range map[int64]int64{300_000: 1, 1_000_000: 1, 2_000_000: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 64}, size, false, 0)
+			r.must(r.readWithoutHanging(0, size))
+			if got := m.requests.Load(); got != want {
+				t.Errorf("%d bytes took %d requests", size, got)
+			}
+		})
+	}
+}
+
+func TestADownloadInRangesReadsAColdStripeOnce(t *testing.T) {
+	const size, ranges = 8_000_000, 10
+	for _, atOnce := range []int{1, ranges} {
+		synctest.Test(t, func(t *testing.T) {
+			r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 64}, size, false, 0)
+			var all errgroup.Group
+			all.SetLimit(atOnce)
+			for i := range int64(ranges) {
+				all.Go(func() error {
+					const length = size / ranges
+					s, err := r.Reader.Open(t.Context(), r.blobs, i*length, length, reading.IntentOf(size, length, false))
+					if err != nil {
+						return err
+					}
+					defer s.Close()
+					got, err := io.ReadAll(s)
+					if err == nil && !bytes.Equal(got, r.data[i*length:][:length]) {
+						t.Errorf("range %d has wrong bytes", i)
+					}
+					return err
+				})
+			}
+			r.must(all.Wait())
+			if m.requests.Load() != 10 || m.bytes.Load() > size+size/100 {
+				t.Errorf("%d at once: %d requests for %d bytes", atOnce, m.requests.Load(), m.bytes.Load())
+			}
+			time.Sleep(2 * time.Second)
+			if held := r.Stats().ReadBuffers; held != 0 {
+				t.Errorf("%d at once: %d bytes are still held", atOnce, held)
 			}
 		})
 	}

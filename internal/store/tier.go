@@ -22,7 +22,7 @@ type Writer = writing.Options
 // IntentOf describes a client that asks for length bytes of an object. skim says that it
 // will probably hang up early.
 func IntentOf(objectSize, length int64, skim bool) Intent {
-	return Intent{Skim: skim, Slack: reading.SlackOf(objectSize, length)}
+	return reading.IntentOf(objectSize, length, skim)
 }
 
 // MemoryTier is the real Tier.

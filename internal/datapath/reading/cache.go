@@ -6,6 +6,9 @@ package reading
 // home is another gateway are guests. They leave first once they have more than their share, or else clients
 // without agents would fill every gateway's cache with the same bytes.
 //
+// The start of an object may stay idle startAdvantage times as long as its other pieces. A small download waits for a
+// wake-up unless all of it is here, while a large one that finds its start here wakes the other holders meanwhile.
+//
 // Tails that were loaded from another zone have no copy in this zone's instances (see placing/load.go). They may
 // take half of the cache. They leave last for tailLife, and first after that.
 
@@ -26,15 +29,17 @@ const tailLife = 30 * time.Second
 const (
 	guestShare = 8 // guests get 1/guestShare of a full cache
 	tailShare  = 2 // tails get at most 1/tailShare of the cache
+	// With startAdvantage, starts have 85 % of a full cache under pipelines' traffic. See journal/starts-in-gateways.md.
+	startAdvantage = 8
 	// noteUseEvery is how often the directory hears that clients still read a cached piece.
 	noteUseEvery = 2 * time.Second
 )
 
 // cache is guarded by the piece table's lock.
 type cache struct {
-	size               int64 // as configured
-	limit              int64 // which is lower while memory is short: see memory.go
-	own, guests, tails cacheQueue
+	size                          int64 // as configured
+	limit                         int64 // which is lower while memory is short: see memory.go
+	starts, bodies, guests, tails cacheQueue
 }
 
 type cacheQueue struct {
@@ -50,7 +55,9 @@ func (q *cacheQueue) oldest() *piece {
 	return q.idle.Back().Value.(*piece)
 }
 
-func (c *cache) bytes() int64 { return c.own.bytes + c.guests.bytes + c.tails.bytes }
+func (c *cache) bytes() int64 {
+	return c.starts.bytes + c.bodies.bytes + c.guests.bytes + c.tails.bytes
+}
 
 // excess is what the cache should give up, but cannot because it is being read.
 func (c *cache) excess() int64 { return max(0, c.bytes()-c.limit) }
@@ -61,8 +68,10 @@ func (c *cache) queueOf(p *piece) *cacheQueue {
 		return &c.tails
 	case p.guest:
 		return &c.guests
+	case mayBeOfSmallFile(p.span.Stripe):
+		return &c.starts
 	}
-	return &c.own
+	return &c.bodies
 }
 
 // victim returns the idle piece that should leave first, or nil.
@@ -73,7 +82,11 @@ func (c *cache) victim() *piece {
 	if guest := c.guests.oldest(); guest != nil && c.guests.bytes > c.limit/guestShare {
 		return guest
 	}
-	return cmp.Or(c.own.oldest(), c.guests.oldest(), c.tails.oldest())
+	start, body := c.starts.oldest(), c.bodies.oldest()
+	if start != nil && body != nil && time.Since(start.idleSince) > startAdvantage*time.Since(body.idleSince) {
+		return start
+	}
+	return cmp.Or(body, start, c.guests.oldest(), c.tails.oldest())
 }
 
 func (c *cache) hasExpiredTail() bool {

@@ -2,7 +2,7 @@ package reading
 
 // This file reads columns from the store's own bucket.
 //
-// A request for each column is quickest, since one connection carries only 90 MB/s. But a bucket takes only so many requests
+// A request for each MiB is quickest, since one connection carries only 90 MB/s. But a bucket takes only so many requests
 // a second, and each has its price. So a fetch is thrifty, and reads several columns with each request, if nobody will notice
 // the time, or if requests are scarce. See journal/cold-reads.md.
 
@@ -25,8 +25,10 @@ const (
 	thriftySlack = 50 * time.Millisecond
 	// It also is beside crowdOfMisses others, which at a request for each column would be a sixth of a new bucket's limit.
 	crowdOfMisses = 8
-	// longestRun is the most object bytes that one request reads. It is the range of the usual clients.
-	longestRun = 8 << 20
+	// thriftyRun is the most object bytes that one of its requests reads. It is the range of the usual clients.
+	thriftyRun = 8 << 20
+	// quickRun is the same for other fetches. It takes 12 ms, and halving it would save less than the slower of two answers loses.
+	quickRun = 1 << 20
 )
 
 // A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
@@ -63,11 +65,12 @@ func (m Miss) String() string {
 // noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket is overloaded
 // (ration.go), and the fetch has no turn there, it marks the fetch as held up. The caller holds f.mu.
 func (f *fetcher) noteNeedOfBucket() {
-	needed := &f.wanted[0].origin.needsBucket
-	if needed.Load() || !f.race.NeedsBucket() {
+	if f.wanted[0].origin.needsBucket.Load() || !f.race.NeedsBucket() {
 		return
 	}
-	needed.Store(true)
+	for _, p := range f.wanted {
+		p.origin.needsBucket.Store(true)
+	}
 	f.heldUp = !f.inTurn && f.bucketIsBehind(f.stripe, fair.UserOf(f.ctx))
 }
 
@@ -122,7 +125,11 @@ func (f *fetcher) startBucket(column, from, end int) {
 	}
 	segment, _ := f.stripe.FindColumn(column)
 	columns := segment.To - segment.From
-	runs := (columns*int(f.stripe.Size)/int(f.stripe.Data)-1)/longestRun + 1
+	longest := quickRun
+	if f.thrifty {
+		longest = thriftyRun
+	}
+	runs := (columns-1)/max(1, longest*int(f.stripe.Data)/int(f.stripe.Size)) + 1
 	perRun := (columns-1)/runs + 1
 	if (column-segment.From)%perRun == 0 { // with no holders, the race asks for everything at once
 		go f.readRun(column, min(column+perRun, segment.To), f.miss)

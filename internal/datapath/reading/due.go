@@ -36,6 +36,8 @@ const (
 	// rangesPerDownload is how many ranges a request is assumed to be one of, unless
 	// its object is too small for that.
 	rangesPerDownload = 32
+	// mostEqualRanges is into how many ranges a client cuts an object at most, if it does not go by their size.
+	mostEqualRanges = 16
 	// A range of whole MiB, and of leastSDKRange or more, is taken for an SDK's, which goes on to read all of the object.
 	leastSDKRange = 5 << 20
 )
@@ -44,6 +46,8 @@ const (
 type Intent struct {
 	// Skim says that it will probably hang up early.
 	Skim bool
+	// Entire says that it will probably read all of the object, though perhaps in ranges.
+	Entire bool
 	// Slack is what SlackOf gives for the client's whole request. Set it if this read is only a part of that request.
 	Slack time.Duration
 	// SendSlack is further slack, for sending the bytes to the client. Fetches have none of it, since other readers may share them.
@@ -60,11 +64,19 @@ type Intent struct {
 	Stored bool `cbor:"-"`
 }
 
+// IntentOf describes a client that asks for length bytes of an object. skim says that it will probably hang up early.
+func IntentOf(objectSize, length int64, skim bool) Intent {
+	entire := isSDKRange(length) || length*mostEqualRanges >= objectSize
+	return Intent{Skim: skim, Entire: entire && !skim, Slack: SlackOf(objectSize, length)}
+}
+
+func isSDKRange(length int64) bool { return length >= leastSDKRange && length%(1<<20) == 0 }
+
 // SlackOf is how long the bytes of a request can be put off, if it asks for length bytes of an object.
 // All ways of reading a whole object have the same, so that its readers stay close enough to share their blocks.
 func SlackOf(objectSize, length int64) time.Duration {
 	download := min(objectSize, rangesPerDownload*length)
-	if length >= leastSDKRange && length%(1<<20) == 0 {
+	if isSDKRange(length) {
 		download = objectSize
 	}
 	if download <= promptSize {
@@ -82,7 +94,8 @@ func SlackOf(objectSize, length int64) time.Duration {
 // take about that much longer over one stream than over ten ranges. See journal/without-agents.md.
 func DirectIntent(objectSize, length int64, skim bool) Intent {
 	doublings := math.Log2(max(1, float64(min(objectSize, rangesPerDownload*length))/promptSize))
-	intent := Intent{Skim: skim, Slack: min(time.Duration(doublings*float64(slackPerDoubling)), limits.MaxSlack/2)}
+	intent := IntentOf(objectSize, length, skim)
+	intent.Slack = min(time.Duration(doublings*float64(slackPerDoubling)), limits.MaxSlack/2)
 	if length == objectSize && intent.Slack > 0 && !skim {
 		intent.SendSlack = 3 * slackPerDoubling
 	}

@@ -50,6 +50,18 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 		location, miss = r.locate(ctx, s, d.useOf(left))
 	}
 	j.origin.setLocated(miss == Absent)
+	if d.partial {
+		asked := sizeOf(left)
+		var done func()
+		left, done = r.pieces.gather(j, d.entire && miss == Absent)
+		defer done()
+		if len(left) == 0 {
+			return
+		}
+		if more := sizeOf(left) - asked; more > 0 {
+			r.shared.Inbound.Wait(ctx, d.due, more)
+		}
+	}
 	d.due = j.dueAtHolders(d.due)
 	if !r.cfg.Hub.Affords(link.Reading) && !r.lineFor(s).isSilent() { // if the bucket fails, the second try asks the instances after all
 		d.spares = len(location.Holders) >= int(s.Data)
@@ -69,7 +81,7 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 
 // peerFor returns the address of the gateway to ask first, or "" if there is none.
 func (r *Reader) peerFor(s stripe.Stripe, d demand) string {
-	if d.writer != "" || d.forPeer || d.private || d.inTurn { // the last two are bound for the bucket
+	if d.writer != "" || d.forPeer || d.partial || d.private || d.inTurn { // the last two are bound for the bucket
 		return d.writer
 	}
 	if home, here := r.cfg.Directory.Home(s.ID); !here {
@@ -186,7 +198,7 @@ func (r *Reader) newFetcher(ctx context.Context, pieces []*piece, holders []flee
 			held = held.With(int(h.Column))
 		}
 	}
-	f.inRuns = d.thrifty && held == 0 && d.only == 0 && sizeOf(pieces) == int64(s.Size)
+	f.inRuns = held == 0 && d.only == 0 && sizeOf(pieces) == int64(s.Size)
 	if time.Until(d.due) >= thriftySlack {
 		f.usualAnswer = &r.usualUnhurriedAnswer
 	}

@@ -42,6 +42,7 @@ type piece struct {
 	cached    bool          // counted against the cache instead
 	young     bool          // counted against the young generation's budget, whether or not it is cached
 	idle      *list.Element // in the cache, with no reader
+	idleSince time.Time
 }
 
 func (p *piece) await(ctx context.Context) error {
@@ -131,11 +132,12 @@ func sizeOf(pieces []*piece) (size int64) {
 
 // job is the pieces of one stripe that are fetched together.
 type job struct {
-	pieces   []*piece
-	wanted   int      // unfinished pieces that have a reader
-	standing standing // of its user
-	cancel   context.CancelFunc
-	origin   *origin
+	pieces    []*piece
+	wanted    int      // unfinished pieces that have a reader
+	standing  standing // of its user
+	cancel    context.CancelFunc
+	origin    *origin
+	gathering gathering // see gather.go
 }
 
 // demand says how urgently a reader needs some pieces, and where they may come from.
@@ -155,6 +157,8 @@ type demand struct {
 	// inTurn means that it has a turn at an overloaded bucket, and so may use it. See ration.go.
 	inTurn bool
 	only   hedge.Columns // see piece
+	// entire is Intent's Entire. partial means that the job is for part of a stripe, and begins with a call of gather.
+	entire, partial bool
 	// thrifty means that the bucket's requests are better saved than its time. See cold.go.
 	thrifty bool
 	// spares means that instances have the pieces, and that the bucket is asked only to keep within their budget.
@@ -166,8 +170,11 @@ type demand struct {
 
 // useOf is what to tell the directory of a fetch of some pieces.
 func (d demand) useOf(pieces []*piece) fleet.Use {
-	if d.peek {
+	switch {
+	case d.peek:
 		return fleet.Use{}
+	case d.entire && d.partial:
+		return fleet.WholeRead(pieces[0].span.Stripe)
 	}
 	return fleet.Use{Bytes: int(sizeOf(pieces))}
 }

@@ -196,6 +196,9 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	j.wanted = len(j.pieces)
 	if j.wanted > 0 {
 		pt.fit()
+		if c.partial = c.isPartOfStripe(j); c.partial {
+			j.gathering = mayBeTaken
+		}
 		var ctx context.Context
 		ctx, j.cancel = context.WithCancel(fair.WithUser(context.Background(), c.user))
 		go c.start(ctx, j, c.demand)
@@ -257,7 +260,7 @@ func (pt *pieceTable) release(pieces ...*piece) {
 			pt.unlist(p)
 			p.job.drop()
 		case p.err == nil && p.cached:
-			p.idle = pt.cache.queueOf(p).idle.PushFront(p)
+			p.idle, p.idleSince = pt.cache.queueOf(p).idle.PushFront(p), time.Now()
 		case p.err == nil && pt.isAwaited(p):
 			pt.behind.kept[p] = struct{}{}
 			pt.charge(p)

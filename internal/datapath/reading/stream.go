@@ -59,8 +59,8 @@ type Stream struct {
 	skim    bool
 	class   class
 	counted int64 // in reader.underWay
-	// private, begun and unsent are Intent's Stored, Begun and Unsent.
-	private, begun, unsent bool
+	// entire, private, begun and unsent are Intent's Entire, Stored, Begun and Unsent.
+	entire, private, begun, unsent bool
 	// requestSlack is the slack of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
 	sendSlack    time.Duration // see Intent
@@ -139,7 +139,7 @@ func (r *Reader) Open(ctx context.Context, blobs []stripe.Blob, offset, length i
 func (r *Reader) newStream(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) *Stream {
 	return &Stream{
 		reader: r, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: r.classOf(length), counted: min(length, r.cfg.Shape.StripeSize()),
-		skim: intent.Skim, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack, awaitsCores: intent.AwaitsCores,
+		skim: intent.Skim, entire: intent.Entire, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack, awaitsCores: intent.AwaitsCores,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
 		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
 	}
@@ -280,7 +280,7 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		slack := s.slack()
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
-			divisible: true, firstRow: span.From, private: s.private, only: only,
+			divisible: true, firstRow: span.From, private: s.private, only: only, entire: s.entire,
 		}
 		if rows == stripe.PieceRows && s.takesWholePieces() {
 			span = widen(span)

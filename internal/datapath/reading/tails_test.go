@@ -9,6 +9,24 @@ import (
 	"mayfly/internal/stripe"
 )
 
+func TestTheStartsOfObjectsStayEightTimesAsLongAsTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room, size = 90, 8 << 10
+		columns := func() [][]byte { return [][]byte{make([]byte, size)} }
+		pt := newPieceTable(&buffer.Pool{}, 1<<30, room*footprint(columns()))
+		for range 5 * room {
+			for _, part := range []int{8, 9} {
+				s := stripe.NewPart(stripe.NewContentID(), part, size, stripe.Shape{Data: 1, Rows: 1}).Stripe(0)
+				pt.release(pt.insert(s, stripe.Grid{columns()}, false)...)
+			}
+			time.Sleep(time.Second)
+		}
+		if starts, bodies := pt.cache.starts.idle.Len(), pt.cache.bodies.idle.Len(); starts < 78 || bodies < 9 {
+			t.Errorf("the cache has %d starts and %d other pieces", starts, bodies)
+		}
+	})
+}
+
 func TestTailsHaveHalfOfTheCacheUntilTheyExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room, size = 10, 8 << 10
