@@ -85,7 +85,7 @@ func TestACacheKeepsASeeksCellsAndThenWholeRows(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 10}, 100*stripe.MaxCell, linked, 64<<20)
-			for _, step := range []struct{ cell, cellsMoved int64 }{{3, 1}, {3, 0}, {4, 10}, {9, 0}, {3, 0}} {
+			for _, step := range []struct{ cell, cellsMoved int64 }{{3, 1}, {3, 0}, {4, 10}, {9, 0}, {3, 0}, {10, 10}, {55, 1}} {
 				m.bytes.Store(0)
 				r.must(r.readWithoutHanging(step.cell*stripe.MaxCell+5, 4096))
 				if moved := m.bytes.Load() / stripe.MaxCell; moved != step.cellsMoved {
@@ -169,6 +169,34 @@ func TestADownloadInRangesReadsAColdStripeOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClientThatMayHangUpIsGivenTimeToDoSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 3_000_000
+		r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 64}, size, false, 0)
+		drain := func(patience time.Duration) []byte { // as sockets do
+			ctx, hangUp := context.WithTimeout(t.Context(), patience)
+			defer hangUp()
+			s, err := r.Reader.Open(ctx, r.blobs, 0, size, reading.Intent{Skim: true})
+			r.must(err)
+			defer s.Close()
+			got, _ := io.ReadAll(s)
+			return got
+		}
+		for range 2 {
+			if got := drain(10 * time.Millisecond); len(got) == 0 || !bytes.HasPrefix(r.data, got) || m.bytes.Load() > 600_000 {
+				t.Errorf("the client got %d bytes, and %d have been fetched", len(got), m.bytes.Load())
+			}
+		}
+		if got := drain(time.Second); !bytes.Equal(got, r.data) {
+			t.Errorf("a client that read on got %d bytes", len(got))
+		}
+		time.Sleep(time.Second)
+		if held := r.Stats().ReadBuffers; held != 0 {
+			t.Errorf("%d bytes are still held", held)
+		}
+	})
 }
 
 func TestASmallReadTakesOneCellFromOneHolderButOutlivesIt(t *testing.T) {

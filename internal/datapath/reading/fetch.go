@@ -50,10 +50,10 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 		location, miss = r.locate(ctx, s, d.useOf(left))
 	}
 	j.origin.setLocated(miss == Absent)
-	if d.partial {
+	if d.gathers {
 		asked := sizeOf(left)
 		var done func()
-		left, done = r.pieces.gather(j, d.entire && miss == Absent)
+		left, done = r.pieces.gather(j, d.wantsRest && miss == Absent)
 		defer done()
 		if len(left) == 0 {
 			return
@@ -81,7 +81,7 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 
 // peerFor returns the address of the gateway to ask first, or "" if there is none.
 func (r *Reader) peerFor(s stripe.Stripe, d demand) string {
-	if d.writer != "" || d.forPeer || d.partial || d.private || d.inTurn { // the last two are bound for the bucket
+	if d.writer != "" || d.forPeer || d.gathers || d.private || d.inTurn { // the last two are bound for the bucket
 		return d.writer
 	}
 	if home, here := r.cfg.Directory.Home(s.ID); !here {

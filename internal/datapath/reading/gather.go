@@ -25,12 +25,12 @@ const (
 	taken
 )
 
-// isPartOfStripe reports whether a new job is an ordinary fetch at a stripe's home, for some whole pieces but not all.
+// isPartOfStripe reports whether a new job is an ordinary fetch at a stripe's home, of whole pieces, for a reader of part of it.
 func (c *pieceRequest) isPartOfStripe(j *job) bool {
 	s := c.spans[0].Stripe
 	isCut := slices.ContainsFunc(j.pieces, func(p *piece) bool { return p.span != widen(p.span) })
 	isSpecial := c.private || c.inTurn || c.guest || c.writer != "" || c.only != 0
-	return !isCut && !isSpecial && !s.ID.Linked() && sizeOf(j.pieces) < int64(s.Size)
+	return !isCut && !isSpecial && !s.ID.Linked() && (c.wantsRest || sizeOf(j.pieces) < int64(s.Size))
 }
 
 // isOpen reports whether a job can join another. One with a piece that has left the table cannot, since that piece may have a successor.
@@ -73,7 +73,7 @@ func (pt *pieceTable) gather(j *job, all bool) (pieces []*piece, done func()) {
 	pt.fit()
 	slices.SortFunc(j.pieces, func(a, b *piece) int { return a.span.From - b.span.From })
 
-	// The pieces are held as a reader would hold them. A slow bucket must not keep their memory from others.
+	// A slow bucket must not keep their memory from others for long.
 	release := sync.OnceFunc(func() { pt.release(held...) })
 	time.AfterFunc(keptLife, release)
 	if pt.cache.size > 0 {

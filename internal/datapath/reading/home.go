@@ -45,11 +45,11 @@ type Peers struct {
 // piecesRequest asks for pieces of one stripe. The answer begins with a peerAnswer, and
 // the wanted columns of each piece follow.
 type piecesRequest struct {
-	Spans        []stripe.Span
-	Only         hedge.Columns // see piece
-	Slack        time.Duration // until the pieces are due
-	Peek, Entire bool          // see demand
-	User         fair.User
+	Spans           []stripe.Span
+	Only            hedge.Columns // see piece
+	Slack           time.Duration // until the pieces are due
+	Peek, WantsRest bool          // see demand
+	User            fair.User
 	// MayDecline says that the asking gateway can bypass this one.
 	MayDecline bool
 }
@@ -90,7 +90,7 @@ func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.
 	}
 	ctx = fair.WithUser(ctx, request.User)
 	due := time.Now().Add(request.Slack)
-	pieces, _ := r.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, entire: request.Entire, forPeer: true, only: request.Only}) // only waiting can fail
+	pieces, _ := r.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, wantsRest: request.WantsRest, forPeer: true, only: request.Only}) // only waiting can fail
 	if pieces == nil {
 		return
 	}
@@ -132,7 +132,7 @@ func patienceFor(slack time.Duration) time.Duration { return pieceTimeout + max(
 func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*piece, d demand) (left []*piece, answer peerAnswer) {
 	origin := pieces[0].origin
 	origin.timeline.Enter(trace.Peer, time.Now())
-	request := &piecesRequest{Only: d.only, Slack: time.Until(d.due), Peek: d.peek, Entire: d.entire, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
+	request := &piecesRequest{Only: d.only, Slack: time.Until(d.due), Peek: d.peek, WantsRest: d.wantsRest, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
 	for _, p := range pieces {
 		request.Spans = append(request.Spans, p.span)
 	}

@@ -157,8 +157,9 @@ type demand struct {
 	// inTurn means that it has a turn at an overloaded bucket, and so may use it. See ration.go.
 	inTurn bool
 	only   hedge.Columns // see piece
-	// entire is Intent's Entire. partial means that the job is for part of a stripe, and begins with a call of gather.
-	entire, partial bool
+	// wantsRest means that the client will probably ask for the rest of the stripe in other ranges. gathers means that
+	// the job begins with a call of gather. See gather.go.
+	wantsRest, gathers bool
 	// thrifty means that the bucket's requests are better saved than its time. See cold.go.
 	thrifty bool
 	// spares means that instances have the pieces, and that the bucket is asked only to keep within their budget.
@@ -173,7 +174,7 @@ func (d demand) useOf(pieces []*piece) fleet.Use {
 	switch {
 	case d.peek:
 		return fleet.Use{}
-	case d.entire && d.partial:
+	case d.wantsRest && d.gathers:
 		return fleet.WholeRead(pieces[0].span.Stripe)
 	}
 	return fleet.Use{Bytes: int(sizeOf(pieces))}

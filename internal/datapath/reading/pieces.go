@@ -168,8 +168,9 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 		return false
 	}
 
-	if !c.inTurn && slices.ContainsFunc(pt.pieces[spans[0].Stripe.ID], func(p *piece) bool { return p.cached }) {
-		c.only = 0 // the stripe has been read before, so the rest of these rows is worth keeping too
+	isJustBefore := func(p *piece) bool { return p.cached && p.span.From <= spans[0].From && spans[0].From <= p.span.To }
+	if !c.inTurn && slices.ContainsFunc(pt.pieces[spans[0].Stripe.ID], isJustBefore) {
+		c.only = 0 // a reader of consecutive small ranges would otherwise miss at every cell
 	}
 
 	_, standing := pt.shareOf(pt.accountOf(c.user))
@@ -196,7 +197,7 @@ func (pt *pieceTable) grant(c *pieceRequest, limit int64) bool {
 	j.wanted = len(j.pieces)
 	if j.wanted > 0 {
 		pt.fit()
-		if c.partial = c.isPartOfStripe(j); c.partial {
+		if c.gathers = c.isPartOfStripe(j); c.gathers {
 			j.gathering = mayBeTaken
 		}
 		var ctx context.Context

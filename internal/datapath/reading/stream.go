@@ -23,8 +23,7 @@ const (
 	// coldReadAhead is the same for a stream that needs the bucket, which takes three times
 	// as long over a stripe. See journal/misses.md.
 	coldReadAhead = 320 << 20
-	// firstSkim is the read-ahead of a client that will probably hang up. It
-	// grows with what the client takes.
+	// firstSkim is the first fetch for a client that will probably hang up. See skim.go.
 	firstSkim = 512 << 10
 	// leastWidened is the shortest range that is worth fetching whole pieces for. It is
 	// a little under a tenth of the smallest file that pipelines read in ten ranges.
@@ -80,6 +79,7 @@ type Stream struct {
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
+	skimming
 
 	watch     *time.Timer
 	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
@@ -127,7 +127,12 @@ func (r *Reader) Open(ctx context.Context, blobs []stripe.Blob, offset, length i
 	s := r.newStream(ctx, blobs, offset, length, intent)
 	s.count(1)
 	s.mu.Lock()
-	_, err := s.next(0)
+	var err error
+	if intent.Guessed {
+		err = s.topUp(ctx, s.readAheadSize(), false)
+	} else {
+		_, err = s.next(0)
+	}
 	s.mu.Unlock()
 	if err != nil && err != io.EOF {
 		s.Close()
@@ -192,6 +197,9 @@ func (s *Stream) awaitHead() error {
 		ctx, stop = withSilenceLimit(ctx)
 		defer stop()
 	}
+	if err := s.awaitHangUp(ctx); err != nil {
+		return err
+	}
 	err := s.topUp(ctx, s.readAheadSize(), true)
 	if err == nil && s.turnsCold() {
 		s.cold = true
@@ -203,6 +211,9 @@ func (s *Stream) awaitHead() error {
 	}
 	for err == ErrHeldUp {
 		err = s.fetchInTurn(ctx, began)
+	}
+	if err == nil {
+		s.noteFirstBytes(began)
 	}
 	return err
 }
@@ -253,7 +264,7 @@ func (s *Stream) readAheadSize() int64 {
 		distance = min(distance, whole+(s.given-s.rampStart)/4)
 	}
 	if s.skim {
-		distance = min(distance, firstSkim+s.given-s.start)
+		distance = min(distance, s.skimDistance())
 	}
 	return distance
 }
@@ -280,7 +291,8 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		slack := s.slack()
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
-			divisible: true, firstRow: span.From, private: s.private, only: only, entire: s.entire,
+			divisible: true, firstRow: span.From, private: s.private, only: only,
+			wantsRest: s.entire && (s.start > at || s.end < at+int64(st.Size)),
 		}
 		if rows == stripe.PieceRows && s.takesWholePieces() {
 			span = widen(span)

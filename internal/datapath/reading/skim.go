@@ -1,0 +1,72 @@
+package reading
+
+// This file holds back the stream of a client that will probably hang up.
+//
+// htslib asks for each header and region with a range that has no end, reads some 100 kB, and leaves the answer open until
+// its next GET has been answered. Meanwhile the sockets take megabytes, so the stream cannot see that nobody reads them.
+//
+// So such a stream fetches a little, and then pauses for about as long as the client's next GET would take. A client that
+// is still there after that reads on, and the read-ahead grows with what it takes. See journal/small-reads.md.
+
+import (
+	"context"
+	"time"
+
+	"mayfly/internal/base/sleep"
+)
+
+const (
+	// The pause is twice the wait for the first bytes, within these bounds. The first lets a client read a region and exit.
+	// With the second, later bytes come about when the bare bucket's would.
+	leastSkimPause, mostSkimPause = 15 * time.Millisecond, 50 * time.Millisecond
+	// secondSkim is then fetched ahead, and as much as the client has been given.
+	secondSkim = 2 << 20
+)
+
+// skimming is a stream's state for that.
+type skimming struct {
+	pauseEnds time.Time // set once its first bytes have come
+	readsOn   bool      // the pause is over
+}
+
+// skimDistance is the most that the stream may have fetched ahead.
+func (s *Stream) skimDistance() int64 {
+	switch {
+	case s.readsOn:
+		return secondSkim + s.given - s.start
+	case s.pauseEnds.IsZero():
+		return firstSkim
+	}
+	return 0
+}
+
+// noteFirstBytes is called whenever the next bytes are in hand, after a wait since began.
+func (s *Stream) noteFirstBytes(began time.Time) {
+	if !s.skim || !s.pauseEnds.IsZero() {
+		return
+	}
+	s.pauseEnds = time.Now().Add(min(max(leastSkimPause, 2*time.Since(began)), mostSkimPause))
+	if s.start == 0 { // htslib looks at the end of the file, and then asks for its header again
+		s.reader.pieces.keepBriefly(s.ahead[0].piece)
+	}
+}
+
+// awaitHangUp makes the pause, once all of the first fetch has been given.
+func (s *Stream) awaitHangUp(ctx context.Context) error {
+	if s.readsOn || s.pauseEnds.IsZero() || len(s.ahead) > 0 {
+		return nil
+	}
+	s.readsOn = true
+	sleep.For(ctx, time.Until(s.pauseEnds))
+	return context.Cause(ctx)
+}
+
+// keepBriefly holds a piece for the next request of its client, unless the cache will keep it. The caller is one of its readers.
+func (pt *pieceTable) keepBriefly(p *piece) {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	if pt.cache.size == 0 && pt.used <= pt.budget.Load()/keptShare && time.Since(p.origin.began) < keptLife {
+		pt.addReader(p)
+		time.AfterFunc(downloadPause, func() { pt.release(p) })
+	}
+}
