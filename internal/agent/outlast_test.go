@@ -129,6 +129,8 @@ func (s *site) link(inside *store.Store) *linked.Set {
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Spool: &spool.Disk{Dir: s.t.TempDir(), Limit: 1 << 30}, Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 		Note: inside.LinkedSource, SetNote: inside.SetLinkedSource, ReplaceNote: inside.ReplaceNote,
+		// Another gateway is silent, so memory may have any key's bytes, and no first read is passed on.
+		AskOthers: func(ctx context.Context, _ stripe.ContentID) string { <-ctx.Done(); return "" },
 		// There are no locks here, so a change gets an answer, but never takes effect.
 		Join: func(context.Context, []string, string, func() bool) (linked.Hold, error) { return nil, object.ErrBusy },
 	})

@@ -50,6 +50,7 @@ func (b *Bucket) LookAfresh(ctx context.Context, key string) (*Object, error) {
 func (b *Bucket) sendHead(ctx context.Context, key string) (*Object, error) {
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
 	if statusOf(err) == http.StatusNotFound {
+		b.noteSighting(key, nil)
 		return nil, object.ErrNoSuchKey
 	}
 	if err != nil {
@@ -59,7 +60,9 @@ func (b *Bucket) sendHead(ctx context.Context, key string) (*Object, error) {
 	if answer.ContentLength < 0 {
 		return nil, b.unavailable(errors.New("it gives no size"))
 	}
-	return b.describe(key, answer.Header, answer.ContentLength), nil
+	found := b.describe(key, answer.Header, answer.ContentLength)
+	b.noteSighting(key, found)
+	return found, nil
 }
 
 // join returns a HEAD that has not been sent yet.

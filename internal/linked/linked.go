@@ -83,6 +83,7 @@ type Set struct {
 	file         *rightsfile.Follower[Link]
 	profileReads rightsfile.Reads
 	origins      origins
+	sightings    sightings
 	keptLarge    atomic.Int64 // bytes; see kept.go
 	// See outlast.go.
 	taken, spares *semaphore.Weighted

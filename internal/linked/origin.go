@@ -10,6 +10,7 @@ package linked
 // the key up, from an agent's ticket, or, when it has to rebuild a stripe, from another gateway.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -102,7 +103,7 @@ func (s *Set) learn(encodedOrigin string) {
 	release()
 }
 
-// Origin returns the encoded origin of a content, or "" if this gateway does not know it.
+// Origin returns the encoded origin of a content, or the latest of a key (sightings.go), or "" if this gateway does not know it.
 func (s *Set) Origin(content stripe.ContentID) string {
 	o := &s.origins
 	o.mu.Lock()
@@ -111,7 +112,7 @@ func (s *Set) Origin(content stripe.ContentID) string {
 		return held.encoded
 	}
 	encoded, _ := o.recent.Peek(content)
-	return encoded
+	return cmp.Or(encoded, s.sightings.originOf(content))
 }
 
 // BucketOf returns the name of the bucket that has a content, or "" if this gateway does not know it.

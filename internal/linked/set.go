@@ -47,6 +47,7 @@ func New(ctx context.Context, c Config) (*Set, error) {
 		taken: semaphore.NewWeighted(takenAtOnce), spares: semaphore.NewWeighted(maxSpares),
 	}
 	s.origins.recent, _ = simplelru.NewLRU[stripe.ContentID, string](recentOrigins, nil) // fails only for a size of 0
+	s.sightings.recent, _ = simplelru.NewLRU[stripe.ContentID, sighting](recentOrigins, nil)
 	s.listed.Store(new(Buckets))
 	if err := s.replace(ctx, c.Links); err != nil {
 		return nil, err

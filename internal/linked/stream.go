@@ -112,6 +112,9 @@ func (b *Bucket) Adopt(ctx context.Context, key string, answer *http.Response) (
 		}
 	}
 	found = b.describe(key, answer.Header, size)
+	if answer.StatusCode == http.StatusOK && size >= 0 && answer.Request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+		b.noteSighting(key, found)
+	}
 	if size <= 0 || answer.ContentLength <= 0 || answer.Request.Method == http.MethodHead {
 		return found, 0, nil
 	}

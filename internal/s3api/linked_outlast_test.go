@@ -46,9 +46,9 @@ func TestADownloadOutlivesAnOverwriteAndTheLossOfItsMemory(t *testing.T) {
 		rig         *linkRig
 		body, wants string
 	}{
-		{newLinkRig(t), short, "new"}, // it had not begun
-		{newLinkRig(t), long, long},
-		{newLinkRig(t, withoutScratchDisk), short, short},
+		{newLinkRig(t, withASilentPeer), short, "new"}, // it had not begun
+		{newLinkRig(t, withASilentPeer), long, long},
+		{newLinkRig(t, withASilentPeer, withoutScratchDisk), short, short},
 	} {
 		c.rig.direct.do("PUT /refs/k", c.body).is("200")
 		c.rig.loseDownloadsAfter(c.body[:100_001])
@@ -69,7 +69,7 @@ func TestAResumedDownloadOutlivesAnOverwrite(t *testing.T) {
 
 // It has the process to itself for the same reason.
 func TestAShortOrImmutableDownloadFromMemoryTakesNoBytesFromTheBucket(t *testing.T) {
-	c := newLinkRig(t)
+	c := newLinkRig(t, withASilentPeer)
 	var gets atomic.Int64
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodGet {

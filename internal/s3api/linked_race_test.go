@@ -14,7 +14,7 @@ import (
 // The bucket's late refusal stands for whatever holds up the read's first try.
 func TestALinkedReadThatLosesToAnOverwriteIsAnsweredWithin3Seconds(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
+	c := newLinkRig(t, withASilentPeer)
 	var replaced atomic.Pointer[time.Time]
 	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Header.Get("If-Match") != "" {

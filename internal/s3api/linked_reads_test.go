@@ -103,7 +103,7 @@ func TestAReadThatIsPassedOnGivesAnAgentATicketForItsBytes(t *testing.T) {
 	t.Parallel()
 	rig := newLinkRig(t)
 	s := newSite(t)
-	s.tier.Tier = linkedTier{s.tier.Tier, rig.links}
+	s.tier.Tier = linkedTier{s.tier.Tier, rig.links, &rig.guessed}
 	c := s.gateway(func(c *s3api.Config) {
 		c.Linked = rig.links
 		c.Agents = s3api.AgentConfig{Tickets: ticket.Sealer{Secret: "secret"}, Status: func() protocol.Status { return protocol.Status{} }}

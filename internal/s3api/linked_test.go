@@ -25,6 +25,7 @@ import (
 
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/users"
@@ -35,6 +36,7 @@ import (
 // linkRig is a site with its own bucket "bkt", and the linked bucket "refs". That is on a second
 // site, which stands in for S3. ada may use it, bob may read it, and eve may do neither.
 type linkRig struct {
+	guessed atomic.Int64 // see linkedTier
 	client
 	site     *site
 	direct   client
@@ -51,9 +53,15 @@ type linkRig struct {
 type linkedTier struct {
 	store.Tier
 	links *linked.Set
+	// guessed is how many bytes it has been asked to fetch on a guess.
+	guessed *atomic.Int64
 }
 
 func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
+	if intent.Guessed {
+		t.guessed.Add(length)
+		return nil, object.ErrBusy
+	}
 	first := blobs[0].Stripe(0)
 	if !first.ID.Linked() {
 		return t.Tier.Open(ctx, blobs, offset, length, intent)
@@ -159,7 +167,8 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Join: rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Note: s.store.LinkedSource, SetNote: s.store.SetLinkedSource, ReplaceNote: s.store.ReplaceNote,
-		Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
+		Shape:     func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
+		AskOthers: func(context.Context, stripe.ContentID) string { return "" },
 	}
 	for _, change := range changes {
 		change(&config)
@@ -167,7 +176,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 	rig.links, err = linked.New(t.Context(), config)
 	must(t, err)
 	rig.site = s
-	s.tier.Tier = linkedTier{s.tier.Tier, rig.links}
+	s.tier.Tier = linkedTier{s.tier.Tier, rig.links, &rig.guessed}
 	rig.client = s.gateway(func(c *s3api.Config) {
 		c.Linked = rig.links
 		c.Users = append(c.Users, users.User{Name: "eve", AccessKey: "eve", SecretKey: "eve-secret"},
@@ -175,6 +184,11 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 	})
 	rig.do("PUT /bkt", "").is("200")
 	return rig
+}
+
+// withASilentPeer leaves open whether memory has a key's bytes, so even its first read looks it up and takes the data path.
+func withASilentPeer(c *linked.Config) {
+	c.AskOthers = func(ctx context.Context, _ stripe.ContentID) string { <-ctx.Done(); return "" }
 }
 
 func (rig *linkRig) onRequest(meddle func(w http.ResponseWriter, r *http.Request) (answered bool)) {
@@ -339,7 +353,7 @@ func TestCopiesGoInAllDirectionsBetweenLinkedAndOwnBuckets(t *testing.T) {
 
 func TestALinkedObjectThatChangesAfterItsLookupIsReadAnew(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
+	c := newLinkRig(t, withASilentPeer)
 	c.direct.do("PUT /refs/k", "old", "X-Amz-Meta-V: old", "X-Amz-Tagging: a=b").is("200")
 	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.Header.Get("If-Match") != "" {

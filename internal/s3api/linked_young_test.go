@@ -61,7 +61,7 @@ func TestAYoungLinkedObjectIsJudgedAsASettledOneIs(t *testing.T) {
 // The bucket's second lasts for ever. A request that waited for its end would ask again.
 func TestNoLinkedRequestWaitsForADate(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
+	c := newLinkRig(t, withASilentPeer)
 	second := time.Unix(1e9, 0).UTC()
 	const page = "<ListBucketResult><Contents><Key>k</Key><LastModified>2001-09-09T01:46:40.000Z</LastModified></Contents></ListBucketResult>"
 	c.do("HEAD /refs", "").is("200")

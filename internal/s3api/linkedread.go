@@ -16,8 +16,6 @@ import (
 	"mayfly/internal/protocol"
 )
 
-func (c *linkedHandler) getObject(r route) error { return c.read(r, c.sendObject) }
-
 func (c *linkedHandler) headObject(r route) error { return c.read(r, c.describeObject) }
 
 // read serves an object through the data path. If the object is young, or changes before the first
@@ -29,7 +27,7 @@ func (c *linkedHandler) read(r route, serve func(source) error) error {
 			return err
 		}
 		if !whole { // only the bucket knows where the parts begin
-			return c.passObject(r)
+			return c.passObject(r, false)
 		}
 	}
 	before := c.w.Header().Clone()
@@ -43,7 +41,7 @@ func (c *linkedHandler) read(r route, serve func(source) error) error {
 			delete(c.w.Header(), name)
 		}
 	}
-	return c.passObject(r)
+	return c.passObject(r, false)
 }
 
 // asksForOnlyPart reports whether a partNumber means all of an immutable object. It fails only if the bucket gives no answer.
@@ -59,8 +57,10 @@ func (c *linkedHandler) asksForOnlyPart() (bool, error) {
 }
 
 // passObject passes on a GET or a HEAD of an object. Its conditions are judged here, as for any other read.
-func (c *linkedHandler) passObject(r route) error {
-	answer, err := c.askForObject(r)
+// With onlyShort, it fails with errNotShort if the answer turns out long, and leaves the version that it found to c.source.
+func (c *linkedHandler) passObject(r route, onlyShort bool) error {
+	isLookup := onlyShort && c.header("Range") == ""
+	answer, err := c.askForObject(r, isLookup)
 	if err != nil {
 		return err
 	}
@@ -72,8 +72,17 @@ func (c *linkedHandler) passObject(r route) error {
 	if err != nil {
 		return err
 	}
+	if isLookup && found.Version.Size > shortRead && !found.Young {
+		c.releasePlaces()
+		c.source.justFound = found
+		return errNotShort
+	}
+	if isLookup && c.header("X-Amz-Checksum-Mode") == "" {
+		dropChecksums(answer.Header)
+	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
+	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for its ticket
 	part, done, err := c.selectPassed(v)
 	if done || err != nil {
 		return err
@@ -116,7 +125,7 @@ func (c *linkedHandler) selectPassed(v object.Version) (part span, done bool, er
 func cutTo(answer *http.Response, part span) error {
 	answer.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", part.offset, part.offset+part.length-1, answer.ContentLength))
 	answer.Header.Set("Content-Length", strconv.FormatInt(part.length, 10))
-	maps.DeleteFunc(answer.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-Checksum-") })
+	dropChecksums(answer.Header)
 	answer.StatusCode = http.StatusPartialContent
 	answer.ContentLength = part.length
 	if answer.Request.Method == http.MethodHead {
@@ -131,12 +140,19 @@ func cutTo(answer *http.Response, part span) error {
 	return err
 }
 
+func dropChecksums(h http.Header) {
+	maps.DeleteFunc(h, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-Checksum-") })
+}
+
 // askForObject keeps conditions from the bucket, since servers judge them in different ways.
 // It asks for the whole object if the range may not apply, or cannot be judged without the size.
-func (c *linkedHandler) askForObject(r route) (*http.Response, error) {
+func (c *linkedHandler) askForObject(r route, withChecksum bool) (*http.Response, error) {
 	request, err := c.beginPassing(r)
 	if err != nil {
 		return nil, err
+	}
+	if withChecksum && request.Header.Get("X-Amz-Checksum-Mode") == "" {
+		request.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
 	}
 	dropConditions(request.Header)
 	maps.DeleteFunc(request.Query, func(name string, _ []string) bool { return strings.HasPrefix(name, "response-") }) // S3 refuses them without credentials

@@ -29,6 +29,8 @@ type linkedSource struct {
 	link *linked.Bucket
 	// looks is how often a copy has looked up its source, if that is another key.
 	looks int
+	// justFound, if set, is what the bucket has told this request of its key, and stands for a lookup.
+	justFound *linked.Object
 }
 
 func (c *linkedSource) checkKMS(v object.Version, _ span) error {
@@ -140,6 +142,9 @@ func (c *linkedSource) resolve(key string) (*store.Reading, error) {
 // lookUp also opens the bytes for a copy to another key that has lost its source before, and so cannot lose it again.
 // They are closed with the request, at the latest.
 func (c *linkedSource) lookUp(key string, copiesTags bool) (found *linked.Object, opened io.ReadCloser, err error) {
+	if c.justFound != nil {
+		return c.justFound, nil, nil
+	}
 	if c.isCopy() && (c.link.Bucket != c.bucketName || key != c.key) {
 		c.looks++
 	}
