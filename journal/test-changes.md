@@ -2376,3 +2376,6 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the checker's `RuleLinearizable` | A ListMultipartUploads may lack an upload whose Create was answered within 2 s before the catalog was lost, until a part, or a read after the rebuild, has shown the upload. Every other request must find it. No design without a trip can avoid this, since only the client knows of the upload | awaiting an independent check |
 | `TestEachWriteWaitsForSoManyTripsToTheBucket` | A direct Create must take no trip just after another write, and one in an idle store. Its part begins half a trip after the Create's answer, which it once followed by a whole trip; right behind the answer it waits 10 ms more for its entry, which `TestAFirstPartDoesNotWaitForTheEntryOfItsCreate` bounds | awaiting an independent check |
 | the simulation | Its direct gateways have a secret, so their Creates are promised. No seed, fault or limit has changed | awaiting an independent check |
+| all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | awaiting an independent check |
+| the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | awaiting an independent check |
+| five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | awaiting an independent check |
