@@ -142,6 +142,17 @@ const coldReaders, coldSize = 40, 40 * 4 * stripe.MaxCell
 
 // newBucketRig has a stripe for each reader, all in the bucket alone, and memory for eight. It needs no sockets.
 func newBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config)) (*rig, *narrowBucket) {
+	r, bucket := newEmptyBucketRig(t, rate, changes...)
+	r.data = make([]byte, coldReaders*coldSize)
+	rand.NewChaCha8([32]byte{}).Read(r.data)
+	for i := range coldReaders {
+		r.blobs = append(r.blobs, r.Writer.NewBlob(stripe.NewContentID(), coldSize))
+		r.must(r.Writer.Write(t.Context(), r.blobs[i], writing.Options{}, bytes.NewReader(r.data[i*coldSize:])))
+	}
+	return r, bucket
+}
+
+func newEmptyBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config)) (*rig, *narrowBucket) {
 	bucket := &narrowBucket{Bucket: backingtest.New(), rate: rate}
 	logger := slog.New(slog.DiscardHandler)
 	cfg := datapath.Config{
@@ -151,12 +162,7 @@ func newBucketRig(t *testing.T, rate float64, changes ...func(*datapath.Config))
 	for _, change := range changes {
 		change(&cfg)
 	}
-	r := &rig{T: t, data: make([]byte, coldReaders*coldSize), Tier: datapath.New(cfg)}
-	rand.NewChaCha8([32]byte{}).Read(r.data)
-	for i := range coldReaders {
-		r.blobs = append(r.blobs, r.Writer.NewBlob(stripe.NewContentID(), coldSize))
-		r.must(r.Writer.Write(t.Context(), r.blobs[i], writing.Options{}, bytes.NewReader(r.data[i*coldSize:])))
-	}
+	r := &rig{T: t, Tier: datapath.New(cfg)}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the tier's timers
 	return r, bucket
 }

@@ -45,7 +45,7 @@ func (*meter) BucketOf(stripe.ContentID) string { return "refs" }
 func newColdRig(t *testing.T, shape stripe.Shape, size int64, linked bool, cache int64) (*rig, *meter) {
 	m := &meter{data: make([]byte, size), linked: stripe.LinkedBlob(stripe.NewContentID(), size, shape)}
 	rand.NewChaCha8([32]byte{2}).Read(m.data)
-	r, _ := newBucketRig(t, 1e12, func(cfg *datapath.Config) {
+	r, _ := newEmptyBucketRig(t, 1e12, func(cfg *datapath.Config) {
 		m.Bucket = cfg.Bucket
 		cfg.Bucket, cfg.Linked, cfg.MemoryLimit, cfg.CacheSize = m, m, 1<<30, cache
 	})
