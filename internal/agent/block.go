@@ -126,7 +126,7 @@ func (b *block) readRemote(p []byte, whole bool) (int, error) {
 				b.awaitLink(c.socket, len(p))
 			}
 			_ = c.SetReadDeadline(time.Now().Add(quietLimit)) // a dead connection fails the read
-			stop := context.AfterFunc(b.ctx, c.close) // so that the gateway fetches no more for a client that has hung up
+			stop := context.AfterFunc(b.ctx, c.close)         // so that the gateway fetches no more for a client that has hung up
 			n, err := c.readBody(p, whole)
 			if !stop() {
 				return 0, context.Cause(b.ctx)
