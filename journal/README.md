@@ -70,6 +70,7 @@ Read these in order, and the rest when you need them.
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
 | [cold-reads](cold-reads.md) | How many bytes, requests and copies does a read of cold data need? |
 | [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
+| [starts-in-gateways](starts-in-gateways.md) | Which bytes should a gateway's cache keep longest? |
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
 | [silent-machines](silent-machines.md) | How is a paused gateway or leader passed by quickly, when a starved one must not be? |
