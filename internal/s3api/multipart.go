@@ -77,7 +77,7 @@ func (c *ownHandler) putOrCopyPart() error {
 	if err != nil {
 		return err
 	}
-	u, err := c.store.Upload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
+	u, err := c.change.ReadUpload(c.ctx, c.bucket.BucketRef, c.key, c.query.Get("uploadId"))
 	if err != nil && !c.tookEffectEarlier() { // the upload may have been closed since
 		return err
 	}

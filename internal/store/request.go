@@ -27,7 +27,7 @@ type Write struct {
 	// If the request repeats a write, these are its earlier ids and, if one has taken effect, its result. See repeat.go.
 	repeats []catalog.CommandID
 	earlier *catalog.Result
-	// bucketRead is set by ReadBucket, until a commit has used it.
+	// bucketRead is set by ReadBucket or ReadUpload, until a commit has used it.
 	bucketRead atomic.Pointer[bucketRead]
 
 	mu     sync.Mutex
@@ -67,6 +67,15 @@ func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, err
 		w.bucketRead.Store(&bucketRead{b.BucketRef, position, time.Now()})
 	}
 	return b, err
+}
+
+// ReadUpload is Store.Upload for the request's own upload. It spares a part another read of the catalog after its last byte.
+func (w *Write) ReadUpload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, error) {
+	u, snapshot, err := w.store.findUpload(ctx, b, key, id)
+	if err == nil {
+		w.bucketRead.Store(&bucketRead{b, snapshot.Head.Number, time.Now()})
+	}
+	return u, err
 }
 
 // commandsFor returns a command without an id for each op. It also returns the log's position: the number of the last
