@@ -18,7 +18,7 @@ const (
 	// leastEarly is the smallest stripe whose first column takes long enough to matter.
 	leastEarly = 2 << 20
 	// A sender's speed is judged once 1/judgedShare of the stripe has come. The rest must then be due within earlyLead.
-	judgedShare = 8
+	judgedShare = 32
 	earlyLead   = 200 * time.Millisecond
 	// earlyRows are offered at a time.
 	earlyRows = 8
