@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"mayfly/internal/base/turns"
-	"mayfly/internal/cluster/network/bulktls"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/cluster/network/splittls"
 )
 
 const (
@@ -115,13 +115,13 @@ func (n *Network) ListenForNodes(address string) (net.Listener, error) {
 
 // ListenForInstances listens for function instances. They hold no certificate,
 // and prove themselves inside the connection instead. With TLS, the connections
-// are of type *bulktls.Conn.
+// are of type *splittls.Conn.
 func (n *Network) ListenForInstances(address string) (net.Listener, error) {
 	listener, err := n.listenForLink(address)
 	if err != nil || n.identity == nil {
 		return listener, err
 	}
-	return bulktls.NewListener(listener, n.serverTLS(tls.NoClientCert)), nil
+	return splittls.NewListener(listener, n.serverTLS(tls.NoClientCert)), nil
 }
 
 func (n *Network) listenForLink(address string) (net.Listener, error) {

@@ -51,7 +51,7 @@ func newFiller(dial Dial) *filler {
 	return &filler{client: &http.Client{Transport: transport}, room: semaphore.NewWeighted(fillMemory)}
 }
 
-func (f *filler) fill(ctx context.Context, order wire.Fill, m *memory) wire.Status {
+func (f *filler) fill(ctx context.Context, order wire.Fill, seal wire.Seal, m *memory) wire.Status {
 	ctx, cancel := context.WithTimeout(ctx, fillTimeout)
 	defer cancel()
 	m.drop(order.Drop)
@@ -80,6 +80,9 @@ func (f *filler) fill(ctx context.Context, order wire.Fill, m *memory) wire.Stat
 		return wire.Failed
 	}
 	defer m.release(e)
+	if e.seal = seal; !seal.IsZero() {
+		seal.From(0).XORKeyStream(b, b)
+	}
 	for _, run := range m.slices(e, 0, size) {
 		b = b[copy(run, b):]
 	}

@@ -24,7 +24,6 @@ import (
 
 	"github.com/aws/aws-lambda-go/lambda"
 
-	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/fleet/wire"
 )
@@ -43,8 +42,6 @@ const (
 	longestShift = 10 * time.Second
 	// heapLimit keeps the Go heap inside what wire.Capacity leaves for it.
 	heapLimit = 18 << 20
-	// idleBatches is how much of that heap may lie unused between encrypted replies.
-	idleBatches = 1 << 20
 )
 
 // ErrDismissed is returned by Invoke when this process must exit.
@@ -88,8 +85,6 @@ type Instance struct {
 	memory *memory
 	filler *filler
 	out    *outbox
-	// batches is the memory in which encrypted replies are collected.
-	batches buffer.Pool
 	// changed prompts the running invocation to consider sleeping.
 	changed chan struct{}
 
@@ -114,7 +109,7 @@ func New(capacity int64, dial Dial) (*Instance, error) {
 	dial = newResolver(dial, net.DefaultResolver.LookupHost).dial
 	in := &Instance{
 		boot: wire.Boot(rand.Uint64() | 1), dial: dial, memory: m, filler: newFiller(dial), out: newOutbox(),
-		changed: make(chan struct{}, 1), links: map[string]*link{}, batches: buffer.Pool{Limit: idleBatches},
+		changed: make(chan struct{}, 1), links: map[string]*link{},
 		demand: NewDemand(),
 	}
 	in.woken = sync.NewCond(&in.mu)

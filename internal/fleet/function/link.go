@@ -1,17 +1,15 @@
 package function
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
-	"io"
 	"net"
 	"time"
 
 	"mayfly/internal/base/buffer"
-	"mayfly/internal/cluster/network/bulktls"
+	"mayfly/internal/cluster/network/splittls"
 	"mayfly/internal/fleet/wire"
 )
 
@@ -22,6 +20,7 @@ type link struct {
 	dialled time.Time
 	ctx     context.Context
 	close   context.CancelFunc
+	conn    *splittls.Conn // set once it has been dialled
 	// sendable prompts the sender to ask the outbox for a reply.
 	sendable chan struct{}
 
@@ -49,28 +48,27 @@ func (l *link) run(hello wire.Hello, ca string) {
 		return
 	}
 	context.AfterFunc(l.ctx, func() { conn.Close() })
-	secured := l.secure(conn, ca)
-	if _, err := secured.Write(wire.Header{Kind: wire.KindHello}.Encode(hello.Encode())); err != nil {
+	l.conn = l.secure(conn, ca)
+	if _, err := l.conn.Write(wire.Header{Kind: wire.KindHello}.Encode(hello.Encode())); err != nil {
 		return
 	}
-	go l.send(secured)
-	r := bufio.NewReaderSize(secured, 2<<10)
+	go l.send()
 	for {
-		h, meta, err := wire.ReadFrame(r, wire.MaxMeta)
-		if err != nil || l.handle(h, meta, r) != nil {
+		h, meta, err := wire.ReadFrame(l.conn, wire.MaxMeta)
+		if err != nil || l.handle(h, meta) != nil {
 			return
 		}
 	}
 }
 
-func (l *link) secure(conn net.Conn, ca string) net.Conn {
+func (l *link) secure(conn net.Conn, ca string) *splittls.Conn {
 	if ca == "" {
-		return conn
+		return splittls.Of(conn)
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(ca))
 	host, _, _ := net.SplitHostPort(l.address)
-	return bulktls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13}, &l.in.batches)
+	return splittls.Client(conn, &tls.Config{RootCAs: roots, ServerName: host, MinVersion: tls.VersionTLS13})
 }
 
 // update changes the instance's state under its lock.
@@ -109,7 +107,7 @@ func (l *link) admit(h wire.Header) (current bool) {
 	return h.Generation == in.generation
 }
 
-func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
+func (l *link) handle(h wire.Header, meta []byte) error {
 	current := l.admit(h)
 	if h.Body > 0 && h.Kind != wire.KindPut {
 		return wire.ErrMalformed
@@ -125,7 +123,7 @@ func (l *link) handle(h wire.Header, meta []byte, body io.Reader) error {
 		}
 		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, want: &want, due: time.Now().Add(want.Slack)})
 	case wire.KindPut:
-		return l.put(h, meta, body)
+		return l.put(h, meta)
 	case wire.KindInventory:
 		l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, body: l.in.memory.inventory()})
 	case wire.KindDrop, wire.KindFill:
@@ -144,7 +142,7 @@ func (l *link) answer(h wire.Header, status wire.Status) {
 	l.in.out.push(reply{to: l, kind: wire.KindReply, call: h.Call, status: status})
 }
 
-func (l *link) put(h wire.Header, meta []byte, body io.Reader) error {
+func (l *link) put(h wire.Header, meta []byte) error {
 	chunk, drop, err := wire.DecodePut(meta)
 	if err != nil || h.Body != chunk.Stripe.ChunkSize() {
 		return wire.ErrMalformed
@@ -154,18 +152,26 @@ func (l *link) put(h wire.Header, meta []byte, body io.Reader) error {
 	e := m.reserve(chunk)
 	if e == nil {
 		l.answer(h, wire.Failed)
-		_, err := io.CopyN(io.Discard, body, int64(h.Body))
-		return err
+		return l.skipBody(h)
 	}
 	defer m.release(e)
+	e.seal = h.Seal
 	for _, run := range m.slices(e, 0, h.Body) {
-		if _, err := io.ReadFull(body, run); err != nil {
+		if err := l.conn.ReadBody(run, h.Seal.IsZero()); err != nil {
 			return err
 		}
 	}
 	m.keep(e)
 	l.answer(h, wire.OK)
 	return nil
+}
+
+func (l *link) skipBody(h wire.Header) (err error) {
+	waste := make([]byte, 8<<10)
+	for left := h.Body; left > 0 && err == nil; left -= len(waste) {
+		err = l.conn.ReadBody(waste[:min(left, len(waste))], h.Seal.IsZero())
+	}
+	return err
 }
 
 func (l *link) obey(h wire.Header, meta []byte) error {
@@ -183,7 +189,7 @@ func (l *link) obey(h wire.Header, meta []byte) error {
 	}
 	l.update(func() { l.in.fills++ })
 	go func() {
-		l.answer(h, l.in.filler.fill(l.ctx, fill, l.in.memory))
+		l.answer(h, l.in.filler.fill(l.ctx, fill, wire.NewSeal(l.conn.IsSecure(), fill.Chunk.Stripe), l.in.memory))
 		l.update(func() { l.in.fills--; l.in.poke() })
 	}()
 	return nil
@@ -197,18 +203,18 @@ func (l *link) prompt() {
 }
 
 // send writes replies until the link closes.
-func (l *link) send(conn net.Conn) {
+func (l *link) send() {
 	defer l.in.out.forget(l)
 	defer l.close()
 	for {
 		r, ok := l.in.out.pop(l)
-		if !ok || l.write(conn, r) != nil {
+		if !ok || l.write(r) != nil {
 			return
 		}
 	}
 }
 
-func (l *link) write(conn net.Conn, r reply) error {
+func (l *link) write(r reply) error {
 	h := wire.Header{Kind: r.kind, Call: r.call, Status: r.status, Body: len(r.body)}
 	frame := net.Buffers{nil, r.body}
 	if r.want != nil {
@@ -220,7 +226,7 @@ func (l *link) write(conn net.Conn, r reply) error {
 		if e == nil || r.want.Offset+r.want.Length > e.chunk.Stripe.ChunkSize() {
 			h.Status = wire.Missing
 		} else {
-			h.Body = r.want.Length
+			h.Body, h.Seal = r.want.Length, e.seal
 			frame = append(frame[:1], m.slices(e, r.want.Offset, r.want.Length)...)
 		}
 	}
@@ -229,6 +235,13 @@ func (l *link) write(conn net.Conn, r reply) error {
 		l.active = time.Now()
 	})
 	frame[0] = h.Encode(nil)
-	_, err := buffer.Write(conn, frame)
+	var outside net.Buffers
+	if !h.Seal.IsZero() {
+		frame, outside = frame[:1], frame[1:]
+	}
+	frame, err := l.conn.Wrap(frame...)
+	if err == nil {
+		_, err = buffer.Write(l.conn.Socket(), append(frame, outside...))
+	}
 	return err
 }

@@ -27,6 +27,7 @@ type memory struct {
 // entry is a chunk and its blocks. They are reused once the last user lets go.
 type entry struct {
 	chunk  stripe.Chunk
+	seal   wire.Seal // of the bytes in its blocks
 	blocks []int32
 	users  int
 	place  *list.Element

@@ -22,7 +22,7 @@ import (
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/base/buffer"
-	"mayfly/internal/cluster/network/bulktls"
+	"mayfly/internal/cluster/network/splittls"
 	"mayfly/internal/fleet/wire"
 )
 
@@ -129,9 +129,9 @@ func (h *Hub) HungUp() <-chan wire.Instance { return h.hungUp }
 // Serve accepts instances' sockets until ctx ends, and then closes them all.
 func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	unproven := make([]atomic.Pointer[net.Conn], maxUnproven)
+	unproven := make([]atomic.Pointer[splittls.Conn], maxUnproven)
 	for turn := 0; ; turn++ {
-		conn, err := l.Accept()
+		accepted, err := l.Accept()
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -143,16 +143,17 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
+		conn := splittls.Of(accepted)
 		place := &unproven[turn%maxUnproven]
-		oldest := place.Swap(&conn)
+		oldest := place.Swap(conn)
 		if oldest != nil {
-			underlying(*oldest).Close()
+			oldest.Close()
 		}
 		go func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			r := h.identify(conn)
-			open := place.CompareAndSwap(&conn, nil)
+			open := place.CompareAndSwap(conn, nil)
 			if r == nil || !open {
 				h.refused.Add(1)
 				return
@@ -166,8 +167,8 @@ func (h *Hub) Serve(ctx context.Context, l net.Listener) error {
 
 // identify reads a socket's hello, and returns nil unless it is a current
 // instance's.
-func (h *Hub) identify(conn net.Conn) *remote {
-	if tcp, ok := underlying(conn).(interface {
+func (h *Hub) identify(conn *splittls.Conn) *remote {
+	if tcp, ok := conn.Socket().(interface {
 		SetKeepAliveConfig(net.KeepAliveConfig) error
 	}); ok {
 		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval, Count: unansweredProbes})
@@ -183,14 +184,6 @@ func (h *Hub) identify(conn net.Conn) *remote {
 	}
 	conn.SetDeadline(time.Time{})
 	return h.learn(hello.Instance)
-}
-
-// underlying strips TLS, whose Close waits on a peer that may be frozen.
-func underlying(conn net.Conn) net.Conn {
-	if secured, ok := conn.(*bulktls.Conn); ok {
-		return secured.NetConn()
-	}
-	return conn
 }
 
 func (h *Hub) secret(inst wire.Instance) []byte {

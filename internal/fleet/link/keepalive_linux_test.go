@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/cluster/network"
+	"mayfly/internal/cluster/network/splittls"
 )
 
 func TestAnIdleSocketIsProbedBeforeEC2ForgetsItAndOutlastsAFrozenInstance(t *testing.T) {
@@ -30,9 +31,9 @@ func TestAnIdleSocketIsProbedBeforeEC2ForgetsItAndOutlastsAFrozenInstance(t *tes
 		conn, err := port.Accept()
 		must(err)
 		defer conn.Close()
-		New(Config{}).identify(conn)
+		New(Config{}).identify(splittls.Of(conn))
 
-		socket, err := underlying(conn).(syscall.Conn).SyscallConn()
+		socket, err := splittls.Of(conn).Socket().(syscall.Conn).SyscallConn()
 		must(err)
 		option := func(level, name int) (value int) {
 			must(socket.Control(func(fd uintptr) { value, err = unix.GetsockoptInt(int(fd), level, name) }))

@@ -70,13 +70,13 @@ func (s *Session) Close() { s.remote.leave(s.period) }
 // socket's own, because handing a reply over costs as much as receiving it. So it
 // must not block.
 func (s *Session) Get(want wire.Range, done func([]byte, error)) {
-	s.send(wire.Header{Kind: wire.KindGet}, want.Encode(), &call{least: want.Length, most: want.Length, done: done})
+	s.send(wire.Header{Kind: wire.KindGet}, want.Encode(), &call{least: want.Length, most: want.Length, offset: want.Offset, done: done})
 }
 
 // Put stores a chunk, after dropping others. It does not touch body once it returns.
 func (s *Session) Put(ctx context.Context, chunk stripe.Chunk, body [][]byte, drop []stripe.ChunkID) error {
 	meta := wire.AppendChunkIDs(wire.AppendChunk(nil, chunk), drop[:min(len(drop), maxDrop)]...)
-	c := &call{body: body, written: make(chan struct{})}
+	c := &call{stripe: chunk.Stripe, body: body, written: make(chan struct{})}
 	_, err := s.await(ctx, wire.Header{Kind: wire.KindPut, Body: chunk.Stripe.ChunkSize()}, meta, c)
 	s.remote.reclaim(c)
 	return err
@@ -123,6 +123,10 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 	if h.Kind != wire.KindFill { // which waits for the bucket
 		c.sent = time.Now()
 	}
+	if c.body != nil {
+		c.seal = wire.NewSeal(sock.conn.IsSecure(), c.stripe)
+		h.Seal = c.seal
+	}
 	c.head = h.Encode(meta)
 	if c.body == nil {
 		sock.sendSmall(c.head)
@@ -143,7 +147,7 @@ func (r *remote) reclaim(put *call) {
 	select {
 	case <-put.written:
 	case <-time.After(stuckPut):
-		underlying(put.socket.conn).Close()
+		put.socket.conn.Close()
 		<-put.written
 	}
 }

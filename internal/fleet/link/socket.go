@@ -1,25 +1,29 @@
 package link
 
 import (
-	"bufio"
 	"net"
 	"slices"
 	"time"
 
 	"mayfly/internal/base/buffer"
 	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/cluster/network/splittls"
 	"mayfly/internal/fleet/wire"
+	"mayfly/internal/stripe"
 )
+
+// sealStep is how much of a chunk is sealed and sent at once. It stays in a core's own cache meanwhile.
+const sealStep = 256 << 10
 
 // socket is a connection that an instance dialled. Its remote's lock guards it.
 type socket struct {
-	conn     net.Conn
+	conn     *splittls.Conn
 	calls    map[uint32]*call
 	lastCall uint32
 	// A put is sent only once lastPut has been answered. The kernel would take several at once, and nothing overtakes them there.
 	lastPut uint32
 	// Small frames overtake puts, which take the instance milliseconds to read.
-	small   net.Buffers
+	small   net.Buffers // wrapped already
 	puts    []*call
 	writing bool // the writer has taken frames from those queues
 	kick    chan struct{}
@@ -33,14 +37,17 @@ type call struct {
 	id          uint32
 	head        []byte
 	least, most int // bound the body of a reply that makes sense
+	offset      int // of that body, in its chunk
 	done        func([]byte, error)
 	// For a put: written is closed once body is no longer being read.
+	stripe  stripe.Stripe
+	seal    wire.Seal
 	body    [][]byte
 	written chan struct{}
 }
 
 // serve makes conn the instance's socket, and reads it until it breaks.
-func (r *remote) serve(conn net.Conn) {
+func (r *remote) serve(conn *splittls.Conn) {
 	s := &socket{conn: conn, calls: map[uint32]*call{}, kick: make(chan struct{}, 1), closed: make(chan struct{})}
 	r.update(func() {
 		if r.retired {
@@ -60,8 +67,7 @@ func (r *remote) serve(conn net.Conn) {
 		}
 	})
 	go r.write(s)
-	in := bufio.NewReaderSize(conn, 512)
-	for r.receive(s, in) == nil {
+	for r.receive(s) == nil {
 	}
 	r.update(func() {
 		if r.socket != s {
@@ -81,8 +87,8 @@ func (r *remote) serve(conn net.Conn) {
 }
 
 // receive reads one frame and hands it to whoever waits for it.
-func (r *remote) receive(s *socket, in *bufio.Reader) error {
-	h, _, err := wire.ReadFrame(in, 0)
+func (r *remote) receive(s *socket) error {
+	h, _, err := wire.ReadFrame(s.conn, 0)
 	if err != nil {
 		return err
 	}
@@ -103,9 +109,11 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 	var body []byte
 	if h.Body > 0 {
 		body = r.hub.buffers.Get(h.Body)
-		n, _ := in.Read(body[:min(len(body), in.Buffered())]) // the rest bypasses the buffer, which is empty now
-		if _, err := nonblock.ReadFull(s.conn, body[n:]); err != nil {
+		if err := s.conn.ReadBody(body, h.Seal.IsZero()); err != nil {
 			return err
+		}
+		if c != nil && !h.Seal.IsZero() {
+			h.Seal.From(c.offset).XORKeyStream(body, body)
 		}
 	}
 
@@ -115,8 +123,11 @@ func (r *remote) receive(s *socket, in *bufio.Reader) error {
 		r.hub.fenced.Add(1)
 		err = ErrSuperseded
 	}
-	c = s.calls[h.Call]
-	delete(s.calls, h.Call)
+	if s.calls[h.Call] != c { // it has been withdrawn meanwhile, or had not been made when this answer began
+		c = nil
+	} else {
+		delete(s.calls, h.Call)
+	}
 	if h.Call == s.lastPut && len(s.puts) > 0 {
 		s.prompt()
 	}
@@ -162,7 +173,7 @@ func (r *remote) write(s *socket) {
 			put = s.puts[0]
 			s.lastPut = put.id
 			s.puts = s.puts[1:]
-			frames = append(append(frames, put.head), put.body...)
+			frames = append(frames, s.wrap(put.message()...)...)
 		}
 		s.writing = len(frames) > 0
 		r.mu.Unlock()
@@ -175,25 +186,67 @@ func (r *remote) write(s *socket) {
 				return
 			}
 		}
-		_, err := buffer.Write(s.conn, frames)
+		var err error
+		if put == nil || put.seal.IsZero() {
+			_, err = buffer.Write(s.conn.Socket(), frames)
+		} else {
+			err = r.writeSealed(s, frames, put)
+		}
 		if put != nil {
 			close(put.written)
 		}
 		if err != nil {
-			underlying(s.conn).Close()
+			s.conn.Close()
 			return
 		}
 	}
 }
 
+// message is the part of a put that goes inside TLS.
+func (put *call) message() [][]byte {
+	if put.seal.IsZero() {
+		return append([][]byte{put.head}, put.body...)
+	}
+	return [][]byte{put.head}
+}
+
+// writeSealed writes frames that end with a put's head, and then its body.
+func (r *remote) writeSealed(s *socket, frames net.Buffers, put *call) error {
+	room := r.hub.buffers.Get(sealStep)
+	defer r.hub.buffers.Put(room)
+	room = room[:cap(room)] // a piece's column is a little longer than a round number
+	stream := put.seal.From(0)
+	for _, run := range put.body {
+		for plain := range slices.Chunk(run, len(room)) {
+			stream.XORKeyStream(room, plain)
+			if _, err := buffer.Write(s.conn.Socket(), append(frames, room[:len(plain)])); err != nil {
+				return err
+			}
+			frames = nil
+		}
+	}
+	return nil
+}
+
+// wrap closes the connection if it fails. The reader then finds that out.
+func (s *socket) wrap(message ...[]byte) net.Buffers {
+	wrapped, err := s.conn.Wrap(message...)
+	if err != nil {
+		s.conn.Close()
+	}
+	return wrapped
+}
+
 // sendSmall does not block. It writes the frame itself if it can, since waking the writer costs more than that.
 func (s *socket) sendSmall(frame []byte) {
-	if !s.writing && len(s.small) == 0 {
-		frame = frame[nonblock.TryWrite(s.conn, frame):]
-	}
-	if len(frame) > 0 {
-		s.small = append(s.small, frame)
-		s.prompt()
+	for _, wrapped := range s.wrap(frame) {
+		if !s.writing && len(s.small) == 0 {
+			wrapped = wrapped[nonblock.TryWrite(s.conn.Socket(), wrapped):]
+		}
+		if len(wrapped) > 0 {
+			s.small = append(s.small, wrapped)
+			s.prompt()
+		}
 	}
 }
 
@@ -219,7 +272,7 @@ func (s *socket) withdraw(put *call) {
 }
 
 func (s *socket) close(err error) {
-	underlying(s.conn).Close()
+	s.conn.Close()
 	close(s.closed)
 	for id, c := range s.calls {
 		delete(s.calls, id)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"mayfly/internal/cluster/network/splittls"
 	"mayfly/internal/fleet/wire"
 )
 
@@ -14,7 +15,7 @@ func TestARequestWaitsBehindOneChunkAtMost(t *testing.T) {
 		gateway, instance := net.Pipe()
 		defer instance.Close()
 		r := newRemote(New(Config{}), wire.Instance{})
-		go r.serve(gateway)
+		go r.serve(splittls.Of(gateway))
 		puts := make(chan uint32, 3)
 		go func() { // like the kernel, it takes whatever is written
 			for h, _, err := wire.ReadFrame(instance, wire.MaxMeta); err == nil; h, _, err = wire.ReadFrame(instance, wire.MaxMeta) {

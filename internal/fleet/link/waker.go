@@ -13,7 +13,10 @@ const (
 	// listening is the wait before invoking an instance for a caller who can spare it.
 	// If another gateway has it awake, it says so by then.
 	listening = time.Millisecond
-	// firstRetry is the wait before invoking an instance that is probably awake.
+	// longestStall is how long it then has to answer. A function that has used up its burst
+	// of bandwidth gets more each 100 ms, and is silent in between. See journal/read-path-cores.md.
+	longestStall = 100 * time.Millisecond
+	// firstRetry is an owner's first wait for a busy function.
 	firstRetry = 4 * time.Millisecond
 	// refusedRetry is the wait after a refusal. Most mean that another's invocation is
 	// on its way, so it is about as long as that takes. It doubles up to lastRetry.
@@ -62,7 +65,7 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 			return wait, due
 		}
 		w.confirmed = false
-		w.invokeAt = now.Add(firstRetry)
+		w.invokeAt = now.Add(longestStall)
 		w.retry = refusedRetry
 		return ping, now
 	}

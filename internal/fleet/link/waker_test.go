@@ -21,6 +21,19 @@ func invocations(why purpose, confirms time.Duration) (at []time.Duration) {
 	return at
 }
 
+func TestAnInstanceThatStallsBetweenTwoRationsIsNotInvoked(t *testing.T) {
+	start := time.Now()
+	w := newWaker(start, 0)
+	w.confirm()
+	now, action := start, wait
+	for action != invoke { // another gateway has it awake, and a call goes unanswered
+		action, now = w.next(now, false, true)
+	}
+	if quiet := now.Sub(start); quiet <= 100*time.Millisecond || quiet > 150*time.Millisecond {
+		t.Errorf("it is invoked after %v of quiet", quiet)
+	}
+}
+
 func TestFewInvocationsAreWastedOnAnInstanceThatAnotherGatewayWakes(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {

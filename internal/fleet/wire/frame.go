@@ -51,7 +51,7 @@ const (
 
 const (
 	// HeaderSize is the size of an encoded Header.
-	HeaderSize = 34
+	HeaderSize = 50
 	// MaxMeta and MaxBody bound a frame.
 	MaxMeta = 1 << 20
 	MaxBody = 32 << 20
@@ -67,6 +67,7 @@ type Header struct {
 	Call       uint32
 	Generation Generation // the sender's view of the slot
 	Meta, Body int
+	Seal       Seal // of the body
 }
 
 // Encode returns the header followed by meta, whose length it records.
@@ -76,7 +77,7 @@ func (h Header) Encode(meta []byte) []byte {
 	b = appendGeneration(b, h.Generation)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(meta)))
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Body))
-	return append(b, meta...)
+	return append(append(b, h.Seal[:]...), meta...)
 }
 
 // ReadFrame reads a header and up to maxMeta bytes of meta. It leaves the body to
@@ -90,6 +91,7 @@ func ReadFrame(r io.Reader, maxMeta int) (Header, []byte, error) {
 	h := Header{Kind: Kind(d.u8()), Status: Status(d.u8()), Call: d.u32(), Generation: d.generation()}
 	h.Meta = int(d.u32())
 	h.Body = int(d.u32())
+	h.Seal = Seal(d.take(len(h.Seal)))
 	if h.Kind < KindHello || h.Kind > KindReply || h.Meta > maxMeta || h.Body > MaxBody {
 		return Header{}, nil, ErrMalformed
 	}

@@ -14,15 +14,19 @@ import (
 	"testing"
 	"time"
 
-	"mayfly/internal/cluster/network/nonblock"
+	"mayfly/internal/cluster/network"
 	"mayfly/internal/fleet/function"
 	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/wire"
 )
 
+const secret = "the secret of the test's cluster"
+
 // Platform is a link.Invoker with one running copy at most for each slot.
 type Platform struct {
-	Budget link.Budget // for the hubs that are made from now on
+	// These are for the hubs that are made from now on.
+	Budget link.Budget
+	TLS    bool
 
 	t        testing.TB
 	capacity int64
@@ -45,6 +49,9 @@ type Copy struct {
 	// BeforeChunk, if set, runs while chunk bytes are on their way out.
 	BeforeChunk atomic.Pointer[func()]
 
+	// Tap, if set, sees all bytes on the copy's sockets.
+	Tap atomic.Pointer[func([]byte)]
+
 	// Dials counts the connections opened.
 	Dials atomic.Int64
 
@@ -64,7 +71,11 @@ func New(t testing.TB, capacity int64) *Platform {
 
 // NewHub starts a gateway's hub, and returns it with its address.
 func (p *Platform) NewHub() (*link.Hub, string) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	links, err := network.New(network.Config{InternalTLS: p.TLS, ClusterSecret: secret}, "127.0.0.1")
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	l, err := links.ListenForInstances("127.0.0.1:0")
 	if err != nil {
 		p.t.Fatal(err)
 	}
@@ -77,10 +88,10 @@ func (p *Platform) NewHub() (*link.Hub, string) {
 		return append([]string(nil), p.gateways...)
 	}
 	hub := link.New(link.Config{
-		Advertise: l.Addr().String(), Secret: []byte("the test's secret"), Invoker: p, Logger: slog.New(slog.DiscardHandler),
+		Advertise: l.Addr().String(), Secret: []byte(secret), CA: string(links.AuthorityPEM()), Invoker: p, Logger: slog.New(slog.DiscardHandler),
 		Gateways: func(wire.Slot) []string { return all() }, ZoneGateways: all, Budget: p.Budget,
 	})
-	go hub.Serve(p.t.Context(), nonblock.Listener(l, nil))
+	go hub.Serve(p.t.Context(), l)
 	return hub, l.Addr().String()
 }
 
@@ -212,6 +223,7 @@ type faultyConn struct {
 func (c *faultyConn) Read(b []byte) (int, error) {
 	for {
 		n, err := c.Conn.Read(b)
+		c.owner.show(b[:n])
 		if err != nil || !c.forgotten.Load() {
 			return n, err
 		}
@@ -237,5 +249,12 @@ func (c *faultyConn) Write(b []byte) (int, error) {
 		b = append([]byte(nil), b...)
 		b[len(b)/2] ^= 4
 	}
+	c.owner.show(b)
 	return c.Conn.Write(b)
+}
+
+func (c *Copy) show(b []byte) {
+	if tap := c.Tap.Load(); tap != nil {
+		(*tap)(b)
+	}
 }
