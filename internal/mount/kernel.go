@@ -34,16 +34,24 @@ const (
 
 type kernel struct {
 	fuse.RawFileSystem
-	tree  *tree
-	ctx   context.Context
-	owner fuse.Owner
+	tree       *tree
+	ctx        context.Context
+	allowOther bool
 
 	lastListing atomic.Uint64
 	listings    sync.Map // of []entry, by an open folder's handle
 }
 
-func newKernel(ctx context.Context, t *tree) *kernel {
-	return &kernel{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: t, ctx: ctx, owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}}
+func newKernel(ctx context.Context, t *tree, allowOther bool) *kernel {
+	return &kernel{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: t, ctx: ctx, allowOther: allowOther}
+}
+
+// owner is whom all files belong to. Other users are each told that they do, or Linux would refuse their cp -p.
+func (k *kernel) owner(in *fuse.InHeader) fuse.Owner {
+	if k.allowOther {
+		return in.Owner
+	}
+	return fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
 }
 
 // status returns an error's errno. If there is more to the error than that, the log gets it.
@@ -72,13 +80,13 @@ func (k *kernel) named(call string, id uint64, name string, do func(in *folder, 
 }
 
 // entered runs a call that finds or makes a node, and tells the kernel of that.
-func (k *kernel) entered(call string, id uint64, name string, out *fuse.EntryOut, do func(key string) (node, error)) fuse.Status {
-	return k.named(call, id, name, func(_ *folder, key string) error {
+func (k *kernel) entered(call string, in *fuse.InHeader, name string, out *fuse.EntryOut, do func(key string) (node, error)) fuse.Status {
+	return k.named(call, in.NodeId, name, func(_ *folder, key string) error {
 		n, err := do(key)
 		if err != nil {
 			return err
 		}
-		*out = fuse.EntryOut{NodeId: n.counts().id, Attr: k.attr(n)}
+		*out = fuse.EntryOut{NodeId: n.counts().id, Attr: k.attr(n, k.owner(in))}
 		out.SetAttrTimeout(attributeLife)
 		if _, isFolder := n.(*folder); isFolder {
 			out.SetEntryTimeout(folderLife)
@@ -87,9 +95,9 @@ func (k *kernel) entered(call string, id uint64, name string, out *fuse.EntryOut
 	})
 }
 
-func (k *kernel) attr(n node) fuse.Attr {
+func (k *kernel) attr(n node, owner fuse.Owner) fuse.Attr {
 	a, size := n.stat()
-	attr := fuse.Attr{Ino: n.counts().id, Size: uint64(size), Blocks: uint64(size+511) / 512, Mode: a.Mode, Nlink: 1, Owner: k.owner, Blksize: 128 << 10}
+	attr := fuse.Attr{Ino: n.counts().id, Size: uint64(size), Blocks: uint64(size+511) / 512, Mode: a.Mode, Nlink: 1, Owner: owner, Blksize: 128 << 10}
 	if f, isFile := n.(*file); isFile && f.isUnlinked() {
 		attr.Nlink = 0
 	}
@@ -100,13 +108,13 @@ func (k *kernel) attr(n node) fuse.Attr {
 func (k *kernel) file(id uint64) *file { return k.tree.node(id).(*file) }
 
 func (k *kernel) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return k.entered("lookup", in.NodeId, name, out, func(key string) (node, error) { return k.tree.lookup(k.ctx, key) })
+	return k.entered("lookup", in, name, out, func(key string) (node, error) { return k.tree.lookup(k.ctx, key) })
 }
 
 func (k *kernel) Forget(id, lookups uint64) { k.tree.forget(id, lookups) }
 
 func (k *kernel) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	*out = fuse.AttrOut{Attr: k.attr(k.tree.node(in.NodeId))}
+	*out = fuse.AttrOut{Attr: k.attr(k.tree.node(in.NodeId), k.owner(&in.InHeader))}
 	out.SetTimeout(attributeLife)
 	return fuse.OK
 }
@@ -114,7 +122,7 @@ func (k *kernel) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOu
 func (k *kernel) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	uid, setsUser := in.GetUID()
 	gid, setsGroup := in.GetGID()
-	if setsUser && uid != k.owner.Uid || setsGroup && gid != k.owner.Gid {
+	if owner := k.owner(&in.InHeader); setsUser && uid != owner.Uid || setsGroup && gid != owner.Gid {
 		return fuse.EPERM
 	}
 	var e edit
@@ -137,11 +145,11 @@ func (k *kernel) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOu
 }
 
 func (k *kernel) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return k.entered("mkdir", in.NodeId, name, out, func(key string) (node, error) { return k.tree.mkdir(k.ctx, key+"/", in.Mode&0o7777) })
+	return k.entered("mkdir", &in.InHeader, name, out, func(key string) (node, error) { return k.tree.mkdir(k.ctx, key+"/", in.Mode&0o7777) })
 }
 
 func (k *kernel) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return k.entered("symlink", in.NodeId, name, out, func(key string) (node, error) { return k.tree.symlink(k.ctx, key, target) })
+	return k.entered("symlink", in, name, out, func(key string) (node, error) { return k.tree.symlink(k.ctx, key, target) })
 }
 
 func (k *kernel) Readlink(_ <-chan struct{}, in *fuse.InHeader) (target []byte, _ fuse.Status) {
@@ -185,7 +193,7 @@ func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName stri
 
 func (k *kernel) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	out.OpenOut = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
-	return k.entered("create", in.NodeId, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(key, in.Mode&0o7777), nil })
+	return k.entered("create", &in.InHeader, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(key, in.Mode&0o7777), nil })
 }
 
 func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -76,7 +76,7 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	server, err := fuse.NewServer(newKernel(serving, t), dir, c.options(logger))
+	server, err := fuse.NewServer(newKernel(serving, t, c.AllowOther), dir, c.options(logger))
 	if err != nil {
 		return fmt.Errorf("cannot mount %s, which takes /dev/fuse, and root or the program fusermount3: %w", dir, err)
 	}

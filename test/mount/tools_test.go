@@ -21,8 +21,13 @@ rule merge:
     input: expand("aligned/{n}.bam", n=[1, 2])
     output: protected("merged.bam"), "merged.bam.bai"
     shell: "samtools merge -p --no-PG merged.bam {input} && samtools index merged.bam"
+rule report:
+    input: "merged.bam"
+    output: directory("report")
+    shadow: "shallow"
+    shell: "mkdir -p {output}/flags && samtools flagstat {input} > {output}/flags/all.txt"
 rule count:
-    input: "merged.bam", "merged.bam.bai"
+    input: "merged.bam", "merged.bam.bai", "report"
     output: "counts.txt"
     shell: "samtools view merged.bam lambda:1000-9000 > {output}"
 `
@@ -50,6 +55,7 @@ func realTools(p *place) {
 		test -s counts.txt
 		cmp counts.txt $LOCAL/counts.txt
 		cmp merged.bam $LOCAL/merged.bam
+		diff -r report $LOCAL/report
 		test "$(stat -c %a merged.bam)" = "$(stat -c %a $LOCAL/merged.bam)"
 		snakemake --cores 2 2>&1 | grep 'Nothing to be done'
 		mv .snakemake records
