@@ -103,7 +103,10 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 
 // writePart is write for a part that may be answered early. If it was, the error says why it is not stored.
 func (a *Agent) writePart(w http.ResponseWriter, r *http.Request, request request, sending *uploader.Sending) error {
-	u := a.beginWrite(w, r, request.with(protocol.EarlyHeader, "1"))
+	if r.Header.Get(protocol.AwaitedHeader) == "" {
+		request = request.with(protocol.EarlyHeader, "1")
+	}
+	u := a.beginWrite(w, r, request)
 	defer u.finish()
 	u.early = sending
 	a.deliver(u)

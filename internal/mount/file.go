@@ -277,10 +277,12 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (
 	finished := f.draft.Write(draft.Range{From: offset, To: offset + int64(n)})
 	f.noteNewBytes()
 	wanted := !f.unlinked && f.failure == nil
+	needsUpload := f.upload != nil || len(finished) > 0 || f.draft.KeepsParts()
 	f.mu.Unlock()
-	for _, part := range finished {
-		if wanted {
-			f.startUpload(ctx).sendEarly(part, localBytes{f.scratch})
+	if wanted && needsUpload {
+		u := f.startUpload(ctx)
+		for _, part := range finished {
+			u.sendEarly(part, localBytes{f.scratch})
 		}
 	}
 	return n, nil

@@ -24,9 +24,12 @@ type upload struct {
 	cancel context.CancelFunc
 	write  remote.Write
 	begun  func() (*remote.Upload, error)
+	// continues says that it keeps published parts. Such a file will probably be synced again soon.
+	continues bool
+	kept      map[draft.Range]string // the ETags of the published parts that it began with; set by begun
 
 	early     map[int32]*earlyPart // the latest try of each
-	failed    atomic.Bool          // one of those has
+	failed    atomic.Bool          // one of those has, or its beginning
 	completed bool
 }
 
@@ -35,15 +38,46 @@ type earlyPart struct {
 	etag string // empty if it failed
 }
 
-// startUpload returns the file's upload, which it begins if need be. It needs changing.
+// startUpload returns the file's upload, which it begins in the background if need be. It needs changing.
 func (f *file) startUpload(ctx context.Context) *upload {
 	if f.upload == nil {
 		u := &upload{tree: f.tree, write: f.newWrite(), early: map[int32]*earlyPart{}}
 		u.ctx, u.cancel = context.WithCancel(ctx)
-		u.begun = sync.OnceValues(func() (*remote.Upload, error) { return u.tree.bucket.Begin(ctx, u.write) })
+		f.mu.Lock()
+		u.continues = f.draft.KeepsParts()
+		f.mu.Unlock()
+		u.begun = sync.OnceValues(func() (*remote.Upload, error) {
+			begun, err := u.tree.bucket.Begin(ctx, u.write)
+			if err == nil && u.continues {
+				u.keepPublished(begun)
+			}
+			return begun, err
+		})
+		go func() {
+			if _, err := u.begun(); err != nil {
+				u.failed.Store(true)
+			}
+		}()
 		f.upload = u
 	}
 	return f.upload
+}
+
+// keepPublished only saves work. If it fails, finish copies each part that is needed, and meets any lasting error.
+func (u *upload) keepPublished(begun *remote.Upload) {
+	parts := draft.New(u.write.Over.Size).Parts()
+	sizes := make([]int64, len(parts))
+	for i, part := range parts {
+		sizes[i] = part.To - part.From
+	}
+	etags, err := begun.KeepAll(u.ctx, sizes)
+	if err != nil {
+		u.tree.logger.Debug("the published parts will be copied one by one", "key", u.write.Key, "error", err)
+	}
+	u.kept = map[draft.Range]string{}
+	for i, etag := range etags {
+		u.kept[parts[i].Range] = etag
+	}
 }
 
 // sendEarly returns once the part is on its way. So a tool that writes faster than the store takes it is slowed down.
@@ -60,7 +94,7 @@ func (u *upload) sendEarly(part draft.Part, file io.ReaderAt) {
 		earlier.await()
 		begun, err := u.begun()
 		if err == nil {
-			try.etag, err = begun.Send(u.ctx, part.Number, file, part.From, part.To)
+			try.etag, err = begun.Send(u.ctx, part.Number, file, part.From, part.To, u.continues)
 		}
 		if err != nil {
 			u.tree.logger.Debug("a part will be sent at the close", "key", u.write.Key, "part", part.Number, "error", err)
@@ -90,10 +124,13 @@ func (u *upload) finish(ctx context.Context, part draft.Part, file io.ReaderAt) 
 	if err != nil {
 		return "", err
 	}
-	if part.State == draft.Published {
-		return begun.Keep(ctx, part.Number, part.From, part.To)
+	if part.State != draft.Published {
+		return begun.Send(ctx, part.Number, file, part.From, part.To, true)
 	}
-	return begun.Send(ctx, part.Number, file, part.From, part.To)
+	if etag, kept := u.kept[part.Range]; kept {
+		return etag, nil
+	}
+	return begun.Keep(ctx, part.Number, part.From, part.To)
 }
 
 func (u *upload) complete(etags []string, size int64) (remote.Version, error) {

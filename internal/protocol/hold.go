@@ -10,6 +10,9 @@ const (
 	// HeldHeader, in the answer to such a GET, has the id under which the version is held until the connection
 	// closes. An answer without it has its usual body. A request with it and a Range gets those bytes, or else 410.
 	HeldHeader = HeaderPrefix + "Held"
+	// AwaitedHeader, on a part, says that a close is waiting for it to be durable. It is then not answered early, since
+	// gateways store such parts more cheaply and more slowly.
+	AwaitedHeader = HeaderPrefix + "Awaited"
 )
 
 // Cut returns the plan of the bytes [from, to) of the body, of which there must be some.

@@ -2,11 +2,11 @@
 # Times `mayfly mount` beside curl, staging, rclone, s3fs and a local disk. journal/mount.md has the results.
 # Usage: lab/bench/mount.sh CLUSTER_DIR SCRATCH [ROW...], from the repository's root, beside a running
 #     mayfly up --dir CLUSTER_DIR --agents 1 --gateway-cache 0 --min-instances 28
-# The rows are dd, cached, regions, task and sort. It needs root, and Debian's s3fs, rclone, samtools and jq.
+# The rows are dd, cached, long, regions, task and sort. It needs root, and Debian's s3fs, rclone, samtools and jq.
 set -euo pipefail
 cluster=$1 scratch=$2
 shift 2
-[ $# -gt 0 ] || set -- dd cached regions task sort
+[ $# -gt 0 ] || set -- dd cached long regions task sort
 setting() { jq -r "$1" "$cluster/cluster.json"; }
 PATH=$PWD/bin:$(.ci/current-clients test/clients/testdata/current/commands.txt):$PATH
 gateway=$(setting '.s3[0]') agent=$(setting '.agents[0]') lab=$(setting .lab)
@@ -74,6 +74,20 @@ row_cached() {
 	cmp cached/in.bam local/in.bam
 }
 
+# row_long is dd and cached for a file of 1 GiB, in which the start counts for less.
+row_long() {
+	head -c 1G /dev/urandom >local/long
+	cp local/long own/ && sleep 5
+	timed long.curl signed -o /dev/null "$agent/$bucket/long"
+	forget own/long
+	cmp cached/long local/long && forget cached/long
+	for m in own shared cached; do
+		timed long.$m dd if=$m/long of=/dev/null bs=1M status=none
+		cmp $m/long local/long
+	done
+	rm own/long local/long
+}
+
 regions() { for i in $(seq 30); do samtools view -c "$1/in.bam" "c:$((i * 3200000))-$((i * 3200000 + 1000))"; done >"$1.regions"; }
 row_regions() {
 	for m in local own rclone; do
@@ -123,6 +137,8 @@ row_task() {
 
 row_sort() {
 	for m in local own; do timed sort.$m samtools sort --no-PG -n -@4 -o $m/sorted.bam local/in.bam; done
+	cmp shared/sorted.bam local/sorted.bam
+	timed sort.piped sh -c 'samtools sort --no-PG -n -@4 local/in.bam | cat >own/sorted.bam'
 	cmp shared/sorted.bam local/sorted.bam
 	rm own/sorted.bam
 }

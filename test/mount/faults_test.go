@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -109,6 +111,52 @@ func sendsOnceAndEarly(p *place) {
 	if sent, want := s.sent.Load(), int64(len(data)+500+part); sent != want {
 		p.Errorf("%d bytes were sent, and not %d: the file, the part that was continued, and the part that was edited", sent, want)
 	}
+}
+
+// An object that was uploaded in other parts is stored anew once, and then has the mount's.
+func syncsStoreOnlyNewParts(p *place) {
+	m, data := p.mount(p.cluster.S3[0]), randomBytes(3*part+100)
+	p.uploadInParts("f", data[:part-5], data[part-5:2*part], data[2*part:3*part], data[3*part:])
+	bucketTook := func() int64 {
+		stats, err := p.cluster.API.Stats(p.Context())
+		p.must(err)
+		return stats.Backing.PutBytes
+	}
+	var before int64
+	for round := range 3 {
+		f := p.open(m.path("f"), os.O_WRONLY|os.O_APPEND)
+		for _, finish := range []func() error{f.Sync, f.Close} {
+			more := randomBytes(1000)
+			data = append(data, more...)
+			p.write(f, more)
+			p.must(finish())
+		}
+		p.stored("f", data)
+		if round == 0 {
+			before = bucketTook()
+		}
+	}
+	data = data[:3*part+50]
+	p.must(os.Truncate(m.path("f"), int64(len(data))))
+	p.stored("f", data)
+	if took := bucketTook() - before; took > 2*part {
+		p.Errorf("the bucket took %d bytes for five small changes", took)
+	}
+}
+
+func (p *place) uploadInParts(name string, parts ...[]byte) {
+	client, key := p.s3(), p.prefix+name
+	upload, err := client.CreateMultipartUpload(p.Context(), &s3.CreateMultipartUploadInput{Bucket: &p.bucket, Key: &key})
+	p.must(err)
+	var done types.CompletedMultipartUpload
+	for i, body := range parts {
+		number := new(int32(i + 1))
+		sent, err := client.UploadPart(p.Context(), &s3.UploadPartInput{Bucket: &p.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(body)})
+		p.must(err)
+		done.Parts = append(done.Parts, types.CompletedPart{PartNumber: number, ETag: sent.ETag})
+	}
+	_, err = client.CompleteMultipartUpload(p.Context(), &s3.CompleteMultipartUploadInput{Bucket: &p.bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &done})
+	p.must(err)
 }
 
 func closeFails(p *place) {

@@ -52,7 +52,9 @@ func TestMount(t *testing.T) {
 		{"a replaced file is not overwritten", "files", conflicts},
 		{"files are ordinary objects", "files", ordinaryObjects},
 		{"what cannot work says so", "files", refusals},
+		{"other users can be let in", "files", otherUsers},
 		{"each byte is sent once, and early", "files", sendsOnceAndEarly},
+		{"a sync stores only the parts that have changed", "files", syncsStoreOnlyNewParts},
 		{"a close reports a failure", "files", closeFails},
 		{"a full scratch disk fails the write", "files", fullScratch},
 		{"a change whose answer is lost takes effect once", "files", lostAnswers},
@@ -151,17 +153,18 @@ type mounted struct {
 
 func (m *mounted) path(name string) string { return filepath.Join(m.dir, name) }
 
-func (p *place) mount(endpoint string) *mounted {
+func (p *place) mount(endpoint string, flags ...string) *mounted {
 	dir, err := os.MkdirTemp("", "mayfly-mount-test-") // TempDir would empty a mount that had outlived its test
 	p.must(err)
 	p.Cleanup(func() { p.must(os.Remove(dir)) })
-	return p.mountOn(dir, endpoint)
+	return p.mountOn(dir, endpoint, flags...)
 }
 
 // mountOn mounts the test's prefix until the test ends. If the test's process dies, the mount unmounts itself.
-func (p *place) mountOn(dir, endpoint string) *mounted {
+func (p *place) mountOn(dir, endpoint string, flags ...string) *mounted {
 	var log bytes.Buffer
 	cmd := exec.Command(filepath.Join(labtest.Bin(p), "mayfly"), "mount", "s3://"+p.bucket+"/"+p.prefix, dir, "--endpoint", endpoint)
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=" + p.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY=" + p.cluster.SecretKey}
 	cmd.Stderr = &log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

@@ -196,3 +196,23 @@ func refusals(p *place) {
 		}
 	}
 }
+
+func otherUsers(p *place) {
+	if os.Geteuid() != 0 {
+		p.Skip("needs root, to act as another user")
+	}
+	copyAsNobody := func(m *mounted) ([]byte, error) {
+		cmd := exec.CommandContext(p.Context(), "cp", "-p", m.path("f"), m.path("copy"))
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		return cmd.CombinedOutput()
+	}
+	private, open := p.mount(p.cluster.Agents[0]), p.mount(p.cluster.Agents[0], "--allow-other")
+	p.must(os.WriteFile(private.path("f"), []byte("shared"), 0o644))
+	if _, err := copyAsNobody(private); err == nil {
+		p.Error("another user has used a private mount")
+	}
+	if said, err := copyAsNobody(open); err != nil {
+		p.Fatalf("%v: %s", err, said)
+	}
+	p.stored("copy", []byte("shared"))
+}

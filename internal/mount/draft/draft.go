@@ -95,8 +95,7 @@ func (d *Draft) Truncate(size int64) {
 		d.states = append(d.states, Changed)
 	}
 	d.states = d.states[:countParts(size)]
-	// The start of a published part can still be copied.
-	if cut < len(d.states) && (size > d.size || d.states[cut] != Published) {
+	if cut < len(d.states) { // the store can keep only whole parts without storing the file anew
 		d.change(cut)
 	}
 	d.size = size
@@ -152,6 +151,9 @@ func (d *Draft) Parts() []Part {
 func (d *Draft) part(i int) Part {
 	return Part{Number: int32(i + 1), Range: Range{startOf(i), min(startOf(i+1), d.size)}, State: d.states[i]}
 }
+
+// KeepsParts reports whether some part is unchanged since the last published version.
+func (d *Draft) KeepsParts() bool { return slices.Contains(d.states, Published) }
 
 // Publish notes that the file has been published as it is now.
 func (d *Draft) Publish() { clear(d.states) }

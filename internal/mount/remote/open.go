@@ -39,7 +39,7 @@ func (b *Bucket) Open(ctx context.Context, key string) (*Open, error) {
 }
 
 func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
-	o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, func(o *s3.Options) { o.HTTPClient = holding{b.http} })
+	o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, telling(protocol.HoldHeader))
 	if err != nil {
 		return nil, err
 	}
@@ -64,14 +64,6 @@ func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
 		return o.Body, nil
 	})
 	return open, nil
-}
-
-// holding asks for a hold, once a request has been signed.
-type holding struct{ client *http.Client }
-
-func (h holding) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set(protocol.HoldHeader, "1")
-	return h.client.Do(r)
 }
 
 func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.ReadCloser, error) {

@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cenkalti/backoff/v5"
 
 	"mayfly/internal/base/awsconfig"
@@ -71,6 +72,17 @@ func New(config aws.Config, name string) *Bucket {
 
 func unsignedBody(o *s3.Options) {
 	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+}
+
+// telling sets one of the agent's own headers, once a request has been signed.
+func telling(header string) func(*s3.Options) {
+	return func(o *s3.Options) {
+		client := o.HTTPClient
+		o.HTTPClient = smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
+			r.Header.Set(header, "1")
+			return client.Do(r)
+		})
+	}
 }
 
 // Entry is a key or a common prefix of a listing.

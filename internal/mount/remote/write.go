@@ -7,12 +7,24 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/encoding/httpbinding"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/protocol"
+)
+
+// One UploadPartCopy with partCountHeader copies up to mostKept whole parts. See docs/guide/s3-compatibility.md#appends.
+const (
+	partCountHeader = "X-Amz-Mayfly-Part-Count"
+	mostKept        = 256
 )
 
 // Write is one attempt at a new version of a key.
@@ -157,11 +169,16 @@ func (b *Bucket) Begin(ctx context.Context, w Write) (*Upload, error) {
 	return &Upload{w, b, o.UploadId}, nil
 }
 
-// Send stores the bytes [from, to) of a file as a part, and returns its ETag.
-func (u *Upload) Send(ctx context.Context, number int32, file io.ReaderAt, from, to int64) (string, error) {
+// Send stores the bytes [from, to) of a file as a part, and returns its ETag. A part that is not awaited is stored more
+// cheaply, and may be answered before it is durable. Complete then waits for it.
+func (u *Upload) Send(ctx context.Context, number int32, file io.ReaderAt, from, to int64, awaited bool) (string, error) {
+	options := []func(*s3.Options){unsignedBody}
+	if awaited {
+		options = append(options, telling(protocol.AwaitedHeader))
+	}
 	o, _, err := insist(ctx, func() (*s3.UploadPartOutput, error) {
 		input := &s3.UploadPartInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, PartNumber: &number, Body: io.NewSectionReader(file, from, to-from)}
-		return u.bucket.client.UploadPart(ctx, input, unsignedBody)
+		return u.bucket.client.UploadPart(ctx, input, options...)
 	})
 	if err != nil {
 		return "", err
@@ -171,16 +188,54 @@ func (u *Upload) Send(ctx context.Context, number int32, file io.ReaderAt, from,
 
 // Keep makes a part of the bytes [from, to) of the version that is being replaced, and returns its ETag.
 func (u *Upload) Keep(ctx context.Context, number int32, from, to int64) (string, error) {
+	return u.copyPart(ctx, number, new(rangeOf(from, to)))
+}
+
+func (u *Upload) copyPart(ctx context.Context, number int32, bytes *string, options ...func(*s3.Options)) (string, error) {
 	o, _, err := insist(ctx, func() (*s3.UploadPartCopyOutput, error) {
 		return u.bucket.client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
 			Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, PartNumber: &number,
-			CopySource: u.bucket.source(u.Key), CopySourceIfMatch: &u.Over.ETag, CopySourceRange: new(rangeOf(from, to)),
-		})
+			CopySource: u.bucket.source(u.Key), CopySourceIfMatch: &u.Over.ETag, CopySourceRange: bytes,
+		}, options...)
 	})
 	if err != nil {
 		return "", staleIfAbsent(err)
 	}
 	return aws.ToString(o.CopyPartResult.ETag), nil
+}
+
+// KeepAll gives the upload all the parts of the version that is being replaced, and returns their ETags. Later parts are
+// then stored beside that version's bytes, which the Complete neither reads nor stores again.
+//
+// It returns nil unless the version was uploaded in parts of those sizes, and the store can share them. Keep still works then.
+func (u *Upload) KeepAll(ctx context.Context, sizes []int64) (etags []string, _ error) {
+	if !strings.HasSuffix(u.Over.ETag, fmt.Sprintf(`-%d"`, len(sizes))) {
+		return nil, nil
+	}
+	copies, copying := errgroup.WithContext(ctx)
+	for done := 0; done < len(sizes); done += mostKept {
+		count := smithyhttp.SetHeaderValue(partCountHeader, strconv.Itoa(min(mostKept, len(sizes)-done)))
+		copies.Go(func() error {
+			_, err := u.copyPart(copying, int32(done+1), nil, s3.WithAPIOptions(count))
+			return err
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		return nil, err
+	}
+	for pages := s3.NewListPartsPaginator(u.bucket.client, &s3.ListPartsInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id}); pages.HasMorePages(); {
+		page, _, err := insist(ctx, func() (*s3.ListPartsOutput, error) { return pages.NextPage(ctx) })
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range page.Parts {
+			if i := len(etags); i == len(sizes) || int(aws.ToInt32(part.PartNumber)) != i+1 || aws.ToInt64(part.Size) != sizes[i] {
+				return nil, nil
+			}
+			etags = append(etags, aws.ToString(part.ETag))
+		}
+	}
+	return etags, nil
 }
 
 func rangeOf(from, to int64) string { return fmt.Sprintf("bytes=%d-%d", from, to-1) }
