@@ -2379,3 +2379,4 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | awaiting an independent check |
 | the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | awaiting an independent check |
 | five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | awaiting an independent check |
+| `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail, and [now fails](bugs/late-bucket-fails-a-crowd-that-fills-memory.md) if two of its 200 reads do. Its buckets, readers and limit of 25 s are unchanged | awaiting an independent check |

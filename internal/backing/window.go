@@ -26,6 +26,8 @@ const (
 	// widest. See mayPass.
 	passAfter   = 500 * time.Millisecond
 	mostPassing = 512
+	// promptAnswer is a little over what a sound bucket takes.
+	promptAnswer = 100 * time.Millisecond
 	// mostWaiting is how many more requests a bucket that is late may be sent: see limit.
 	mostWaiting = 2048
 	// One that has passed, and has then waited yieldAfter for the bucket, may have to make room. See makeRoomFor.
@@ -279,6 +281,8 @@ func (w *window) note(began time.Time, err error) {
 		if errors.Is(err, ErrThrottled) {
 			w.throttled = now
 			w.narrow()
+			// A rate limit counts requests a second, and a late bucket needs a wider window for as many.
+			w.width = max(w.width, w.narrowest*float64(w.lateness.own/promptAnswer))
 		}
 	})
 }

@@ -2,19 +2,18 @@ package datapath_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mayfly/internal/backing"
-	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
@@ -52,7 +51,12 @@ func (b unevenBucket) GetRange(ctx context.Context, key string, offset, length i
 
 // readByACrowd has so many clients each read a cold object from a late bucket. It fails if a read does, or outlasts an
 // agent's patience.
-func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64, changes ...func(*datapath.Config)) (failure error) {
+func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64, changes ...func(*datapath.Config)) error {
+	return cmp.Or(failuresOfACrowd(t, bucket, readers, size, changes...)...)
+}
+
+func failuresOfACrowd(t *testing.T, bucket unevenBucket, readers int, size int64, changes ...func(*datapath.Config)) []error {
+	failures := make([]error, readers)
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newBucketRig(t, 1e10, func(cfg *datapath.Config) {
 			bucket.Bucket, bucket.asked = cfg.Bucket, new(atomic.Int64)
@@ -68,13 +72,13 @@ func readByACrowd(t *testing.T, bucket unevenBucket, readers int, size int64, ch
 			blobs[i] = r.Writer.NewBlob(stripe.NewContentID(), size)
 			r.must(r.Writer.Write(t.Context(), blobs[i], writing.Options{}, bytes.NewReader(r.data)))
 		}
-		var all errgroup.Group
-		for _, blob := range blobs {
-			all.Go(func() error { return r.readSteadily(blob) })
+		var all sync.WaitGroup
+		for i, blob := range blobs {
+			all.Go(func() { failures[i] = r.readSteadily(blob) })
 		}
-		failure = all.Wait()
+		all.Wait()
 	})
-	return failure
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }
 
 func (r *rig) readSteadily(blob stripe.Blob) error {
@@ -127,6 +131,10 @@ func withLittleMemory(cfg *datapath.Config) { cfg.MemoryLimit = 128 << 20 }
 func TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate(t *testing.T) {
 	uneven := unevenBucket{least: 2050 * time.Millisecond, most: 4050 * time.Millisecond}
 	throttling := unevenBucket{least: 2 * time.Second, most: 2 * time.Second, throttled: 30}
-	failure := errors.Join(readByACrowd(t, uneven, 200, 200_000, withLittleMemory), readByACrowd(t, throttling, 200, 300_000, withLittleMemory))
-	knownissue.Allow(t, "bugs/late-bucket-fails-a-crowd-that-fills-memory.md", failure)
+	for bucket, size := range map[unevenBucket]int64{uneven: 200_000, throttling: 300_000} {
+		// By chance, about one GET in 50,000 is refused nine times in a row, which no reader outlasts.
+		if failures := failuresOfACrowd(t, bucket, 200, size, withLittleMemory); len(failures) > 1 {
+			t.Errorf("%d reads failed at %+v: %v", len(failures), bucket, failures[0])
+		}
+	}
 }

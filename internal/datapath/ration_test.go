@@ -276,6 +276,26 @@ func TestNoReadFailsWhileTheBucketCanSendEachACellInTime(t *testing.T) {
 	}
 }
 
+func TestNoLinkedReadFailsWhileItsBucketCanSendEachACellInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEmptyBucketRig(t, 50e3)
+		r.data = make([]byte, coldReaders*coldSize)
+		r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), int64(len(r.data)), usual().shape)}
+		var readers sync.WaitGroup
+		for i := range int64(coldReaders) {
+			readers.Go(func() {
+				if err := r.readWithoutHanging(i*coldSize, 100_000); err != nil {
+					t.Error(err)
+				}
+			})
+			if i == 0 {
+				time.Sleep(3 * time.Second)
+			}
+		}
+		readers.Wait()
+	})
+}
+
 func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
 	knownissue.Expect(t, "bugs/reads-beyond-a-very-slow-bucket.md", readFromEachStripe(t, 10e3, 1000, 0))
 }

@@ -1,14 +1,31 @@
 # At a bucket that is seconds late, a crowd of cold reads that fills the gateway's memory can fail
 
-**State:** open. No answer is wrong. **Found by:** the author of [the fix for late buckets](late-bucket-refuses-cold-reads.md#thousands-at-once), who ran its tests again with 128 MiB in place of 2 GiB.
+**State:** fixed. **Found by:** the author of [the fix for late buckets](late-bucket-refuses-cold-reads.md#thousands-at-once), who ran its tests again with 128 MiB in place of 2 GiB.
 
-**How it shows.** Of 200 readers, some waited 25 s or more for a byte: in one run of 12 with GETs that were 2 to 4 s late, and in ten of 12 with GETs that were 2 s late and refused three times in ten.
+**How it showed.** Of 200 readers, 5 to 165 waited 25 s or more for a byte in each of 12 runs with GETs that were 2 s late and refused three times in ten. With GETs 2 to 4 s late, one reader did in one run.
 
-**Cause,** by reading. A reader keeps its fetch from a late bucket only while over half of the readers' memory is free. Otherwise it gives the fetch up after 2 s, so that reads from instances find room, and takes small turns.
-Each turn then pays the whole lateness, and one that takes 8 s is given up too.
+**Causes.** A trace of the line and of the window showed three.
 
-**What was tried.** Without the extra turns that a late bucket gets (`turnsAtOnce`), it is worse. Letting a quarter of the memory's fetches stay was not tried.
+1. Each refusal made a turn 2 s longer, which passed for a lack of bandwidth. So rations stayed at one cell, a reader needed about twenty turns, and one of those met a long run of refusals.
+2. Refusals narrowed the window to ten GETs, which at 2 s each is five a second. The same window allows a prompt bucket 180.
+3. Every reader gave its fetch up after 2 s, just before the answer.
 
-**What a user can do.** Leave the SDK's retries on.
+**Fix.**
 
-**Test.** `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` in `internal/datapath`, which is allowed to fail.
+1. A bucket is *only late* if its answers begin late and their bytes never trickle. Its turns are then as large as memory allows for three to a round, and are not timed. That replaces two rules, the extra turns and the cut ration at a late bucket.
+2. Refusals narrow the window only to the rate that its narrowest width gives at a prompt bucket.
+3. A reader keeps its fetch out of the line's memory, while half of that is free.
+
+| runs with a failed read, at the bucket that refuses | |
+| --- | --- |
+| before | 7 of 8 |
+| keeping the fetch alone; no limit on a turn alone; a ration of 1 MiB while throttled alone | 6, 7 and 8 of 8 |
+| the wider window alone, at 40 % of its final width | 4 of 8 |
+| the first two parts of the fix, at both buckets | 5 of 200 |
+| all three, at both buckets | 0 of 680 |
+
+**Wrong guess.** We took the third cause for the only one.
+
+**What is left.** A GET that the bucket refuses about nine times in a row outlasts its reader. So the test allows one failed read of 200, though none has shown.
+
+**Test.** `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` in `internal/datapath`, which fails without the fix.

@@ -31,7 +31,7 @@ Giving a late bucket more turns at once did not shorten it (112 s). [Both were t
 1. The bucket's own wait was a mean of eight answers, and a late bucket answers the narrowest window only three times a second. So the window stayed narrow for long, and with uneven waits a few long ones closed it again.
 2. A quarter of the line had a turn at a time, however much of a turn was only waiting. More turns alone had not helped, since they then waited at the window.
 
-**Fix.** The own wait rises at once, and a window that was narrowed for it opens again, unless the bucket has throttled. The turns at once grow with that wait (`turnsAtOnce`).
+**Fix.** The own wait rises at once, and a window that was narrowed for it opens again, unless the bucket has throttled. The turns at once grow with that wait ([since replaced](late-bucket-fails-a-crowd-that-fills-memory.md)).
 That alone failed `TestABucketThatIsOnlyLateFailsNoReadAndGetsLargeRequests`: rations grew sooner, until the memory held only five, and a round took 28 s. So at a late bucket they are cut to leave room for those turns.
 
 **On the real programs,** in one run each: all 200 passed, with 18 s at most between bytes, and the slowest took 45 s where it had taken 81. At 3 s all 400 of 400 passed.

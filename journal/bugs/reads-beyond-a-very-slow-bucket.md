@@ -11,10 +11,10 @@ about 1,700 cold reads at once at 10 MB/s, or 1,500 at 550 GETs a second. No ans
 That alone did not mend the first case: each reader had asked for its whole row before the bucket was known to be slow. So a short range asks only for its own cells from the start.
 
 **What is left.** Two promises meet: losing instances fails no read, and no request hangs for 30 s. A cell is the least that can be verified, so a bucket that cannot send each reader one in that time
-breaks one of them, and the store keeps the second. A linked bucket's rations are still whole rows. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
+breaks one of them, and the store keeps the second. A crowd of long reads that is the first to meet a slow bucket asks for whole stripes for 2 s, and whatever the bucket has queued by then delays the first round.
 
 **Why no fix can be whole.** If N readers want different bytes from a bucket that sends B a second, one of them waits at least N × u / B for its first, where u is the least that can be verified.
-Stored checksums fix u at a cell, and in any design it is at least a byte. Once that wait passes 30 s, the read must fail or hang. This does not cover linked buckets, whose u could be lowered. Nobody else has checked this argument.
+Stored checksums fix u at a cell, and in any design it is at least a byte. Once that wait passes 30 s, the read must fail or hang. A linked bucket's rations start at one cell too, though its u could be lower still. Nobody else has checked this argument.
 
 **Tests.** In `internal/datapath`, `TestNoReadFailsWhileTheBucketCanSendEachACellInTime` has the first case, and fails without the fix, as does `TestThousandsOfRangesShareASlowBucket`.
 `TestNoReadFailsHoweverSlowTheBucketIs` now has a bucket of 10 kB/s, and is expected to fail.

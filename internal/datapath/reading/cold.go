@@ -93,6 +93,7 @@ func (b watchedBody) Read(p []byte) (int, error) {
 	}
 	if n > 0 && time.Since(b.opened) > quickTurn {
 		b.line.laboured.Store(new(time.Now()))
+		b.line.trickled.Store(time.Now().UnixNano())
 	}
 	return n, err
 }

@@ -77,7 +77,7 @@ func (e extent) cutTo(ration int64) extent {
 	if rows == 0 || span.To-span.From > lastRows {
 		e.to = min(e.to, (span.From+max(1, rows))*row)
 	}
-	if rows == 0 && !e.stripe.ID.Linked() {
+	if rows == 0 {
 		e.to = min(e.to, (e.firstCell().index+max(1, int(ration)/e.perCell()))*e.perCell())
 	}
 	return e

@@ -33,6 +33,7 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/owntime"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
@@ -41,17 +42,17 @@ import (
 const (
 	// heldUpAfter is how long a reader waits for the bucket before it gives back its memory.
 	heldUpAfter = 2 * time.Second
-	// Rations are sized so that a turn takes turnLength. One stream in turnsPerRound has a turn: see turnsAtOnce.
+	// Rations are sized so that a turn takes turnLength. One stream in turnsPerRound has a turn: see terms.
 	turnLength             = 2 * time.Second
 	turnsPerRound          = 4
 	fewestTurns, mostTurns = 8, 256
+	lateTurnsPerRound      = 3
 	// longestTurn ends a turn whose ration was cut for a much faster bucket.
 	longestTurn = turnsPerRound * turnLength
 	// rationGrowth is the most by which one turn multiplies the ration.
 	rationGrowth = 4
 	// quickTurn is a turn so short that a whole round of them takes less than heldUpAfter.
-	quickTurn = heldUpAfter / turnsPerRound
-	// leastRation is rounded up to a row for a linked bucket, which has no columns.
+	quickTurn   = heldUpAfter / turnsPerRound
 	leastRation = stripe.MaxCell
 	// A stream that has no more than lastRows left takes them together, since a short range often lies across two.
 	lastRows = 2
@@ -80,9 +81,10 @@ type bucketLine struct {
 	lateness  func() time.Duration // see Config.Lateness
 	// laboured is when the bucket last showed that it is slow: an answer's bytes trickled in, or a turn took long.
 	laboured atomic.Pointer[time.Time]
-	// heard is when it last sent any bytes, and silent when a fetch last gave up on it. Both are in Unix nanoseconds.
-	heard, silent atomic.Int64
-	misses        atomic.Int64 // fetches under way of what memory lacks, with a turn or without
+	// heard is when it last sent any bytes, trickled when those were long after their answer's start, and silent when a
+	// fetch last gave up on it. All are in Unix nanoseconds.
+	heard, trickled, silent atomic.Int64
+	misses                  atomic.Int64 // fetches under way of what memory lacks, with a turn or without
 
 	mu       sync.Mutex
 	waiting  fair.Queue[*turn]
@@ -155,8 +157,8 @@ func (l *bucketLine) enter(ctx context.Context, wanted extent, due time.Time) (*
 func (l *bucketLine) serve() {
 	for l.waiting.Len() > 0 {
 		t := l.waiting.Peek()
-		turns := l.turnsAtOnce()
-		ration := t.cutTo(l.rationAmong(turns))
+		turns, size := l.terms()
+		ration := t.cutTo(size)
 		if l.running-l.stuck >= turns || l.running > 0 && l.memory.used.Load()+int64(ration.span().Size()) > l.memory.limit.Load() {
 			return
 		}
@@ -172,24 +174,24 @@ func (l *bucketLine) serve() {
 	}
 }
 
-// turnsAtOnce is how many turns may run, beside those that are stuck. At a late bucket each lasts longer, but only by
-// waiting, which takes nothing from the others. So that many more run, and a round is no longer than at a prompt one.
-func (l *bucketLine) turnsAtOnce() int {
-	turns := min(max(fewestTurns, (l.running+l.waiting.Len())/turnsPerRound), mostTurns)
-	if l.stuck > 0 && !l.bucketIsSlow() {
-		turns = mostTurns // only a try tells which of those in line are stuck too
+// terms returns how many turns may run, beside those that are stuck, and their ration.
+//
+// At a bucket that is only late, a turn takes as long whatever its size, and takes nothing from the others. So memory alone
+// limits the turns, and they are as large as they can be without making the round longer than lateTurnsPerRound.
+func (l *bucketLine) terms() (turns int, ration int64) {
+	inLine := l.running + l.waiting.Len()
+	switch {
+	case l.isOnlyLate():
+		return inLine, max(leastRation, lateTurnsPerRound*l.memory.limit.Load()/int64(max(inLine, fewestTurns)))
+	case l.stuck > 0 && !l.bucketIsSlow():
+		return mostTurns, l.ration // only a try tells which of those in line are stuck too
 	}
-	return turns + int(time.Duration(turns)*l.lateness()/turnLength)
+	return min(max(fewestTurns, inLine/turnsPerRound), mostTurns), l.ration
 }
 
-// rationAmong is the ration, cut so that the memory has room for so many turns if the bucket is late. A turn is then
-// long whatever its size, so fewer and larger ones would make the round too long.
-func (l *bucketLine) rationAmong(turns int) int64 {
-	if l.lateness() < quickTurn {
-		return l.ration
-	}
-	share := l.memory.limit.Load() / int64(min(turns, l.running+l.waiting.Len()))
-	return min(l.ration, max(leastRation, share))
+// isOnlyLate reports whether the bucket's answers are slow to begin, however few it is asked for, but then come at once.
+func (l *bucketLine) isOnlyLate() bool {
+	return l.lateness() >= quickTurn && time.Since(time.Unix(0, l.trickled.Load())) > longestTurn
 }
 
 // review runs when a turn is overdue. If the bucket is quick otherwise, it has stalled on just these segments. The turn
@@ -245,7 +247,7 @@ func (l *bucketLine) learn(t *turn, err error) {
 	switch {
 	case err == nil:
 		l.served = time.Now()
-		if took > turnLength/2 {
+		if took > turnLength/2 && !l.isOnlyLate() {
 			l.laboured.Store(new(l.served))
 		}
 		l.ration = l.nextRation(t.cost(), took-l.lateness()) // a smaller one would be just as late
@@ -292,8 +294,11 @@ func (r *Reader) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
 
 // awaitUnlessHeldUp waits for a piece. It returns ErrHeldUp if that takes too long, it is a bucket that must send it,
 // and a turn would help: others need the memory, or the bucket is short of bandwidth and a ration would be smaller.
-// At a bucket that is only late, starting again would lose the time already waited.
+//
+// At a bucket that is only late, starting again would lose the time already waited. So if others need the memory, the
+// wait goes on as a turn would, out of the line's memory, while half of that is free.
 func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
+	countsAsTurn := false
 	for limit := heldUpAfter; !p.arrived(); limit = heldUpAfter / 4 {
 		waiting, cancel := context.WithTimeoutCause(ctx, limit, errOverdue)
 		err := p.await(waiting)
@@ -301,8 +306,16 @@ func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 		if err != errOverdue {
 			return err
 		}
-		mayWait := (p.only != 0 || !r.lineFor(p.span.Stripe).bucketIsSlow()) && !r.pieces.scarce()
-		if p.origin.needsBucket.Load() && !mayWait {
+		line, size := r.lineFor(p.span.Stripe), int64(p.span.Size())
+		switch {
+		case !p.origin.needsBucket.Load():
+		case line.bucketIsSlow() && (p.only == 0 || r.pieces.scarce()):
+			return ErrHeldUp
+		case countsAsTurn || !r.pieces.scarce():
+		case line.memory.used.Load() < line.memory.limit.Load()/2 && line.memory.tryTake(size):
+			countsAsTurn = true
+			defer line.memory.used.Add(-size)
+		default:
 			return ErrHeldUp
 		}
 	}
@@ -338,19 +351,25 @@ func (s *Stream) fetchInTurn(ctx context.Context, due time.Time) error {
 	}
 	pieces, err := s.reader.acquire(ctx, turn.span().Cut(stripe.PieceRows), demand{wait: true, due: due, inTurn: true, only: turn.columns(), private: s.private})
 	if err == nil {
-		err = turn.await(ctx, pieces)
+		err = line.await(ctx, turn, pieces)
 		s.extend(pieces, at, from, min(to, turn.endOfCells()), time.Now())
 	}
 	line.leave(turn, err)
 	return err
 }
 
-// await waits for all of a turn's pieces.
-func (t *turn) await(ctx context.Context, pieces []*piece) error {
+// await waits for all of a turn's pieces. It gives up a long turn if a smaller one would be quicker.
+func (l *bucketLine) await(ctx context.Context, t *turn, pieces []*piece) error {
 	if span := t.span(); span.To-span.From > lastRows {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, t.began.Add(longestTurn), ErrHeldUp)
-		defer cancel()
+		var giveUp context.CancelCauseFunc
+		ctx, giveUp = context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		defer sleep.Every(ctx, quickTurn, func() bool {
+			if time.Since(t.began) >= longestTurn && !l.isOnlyLate() {
+				giveUp(ErrHeldUp)
+			}
+			return true
+		})()
 	}
 	for _, p := range pieces {
 		if err := p.await(ctx); err != nil {
