@@ -42,6 +42,43 @@ func goingOnInANewVersion() bug {
 				}`}
 }
 
+func skippingTheChecksum() bug {
+	return bug{"internal/stripe/key.go",
+		"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"}
+}
+
+func leavingARenamesSource() bug {
+	return bug{"internal/metadata/catalog/ops_rename.go",
+		"s.replace(o.Bucket.Name, o.From, source, nil)", ""}
+}
+
+func completingBeforeEarlyParts() bug {
+	return bug{"internal/agent/early.go",
+		"err = a.uploader.Settle(r.Context(), id)", ""}
+}
+
+func spillingAWrongVersion() bug {
+	return bug{"internal/s3api/spill.go",
+		"func (c agentCall) spillStripe(", `var firstSpilled, firstLock = map[string]stripe.Blob{}, make(chan bool, 1)
+			func (c agentCall) spillStripe(t ticket.Ticket, wanted store.Excerpt, at int64) (protocol.Spill, error) {
+				firstLock <- true
+				if firstSpilled[t.Origin.Key].Size != wanted.Blobs[0].Size { firstSpilled[t.Origin.Key] = wanted.Blobs[0] }
+				wanted.Blobs = []stripe.Blob{firstSpilled[t.Origin.Key]}
+				<-firstLock
+				return c.spillRightStripe(t, wanted, at)
+			}
+			func (c agentCall) spillRightStripe(`}
+}
+
+func freeingWhatAnAppendKeeps() bug {
+	return bug{"internal/metadata/catalog/ops_upload.go", "without(loan.Loan, v.Blobs)", "without(loan.Loan, v.Blobs[1:])"}
+}
+
+func cachingByPath() bug {
+	return bug{"internal/agent/cached.go", "name := diskcache.Name{Content: place.Content, Object: place.Object}\n\tobject :=",
+		"name := diskcache.Name{Content: maphash.String(d.lastFound.seed, d.path), Object: `00000000000000000000000000000000`}\n\tobject :="}
+}
+
 func TestTheCheckerCatches(t *testing.T) {
 	const (
 		linkedRun   = "--only=instances-kill --duration=50s --linked --clients=16 --rate=100 --up=--agents=1"
@@ -62,8 +99,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			}
 			// Intent is what is known`},
 			"--only=instances-duplicate", validate.RuleDurable},
-		{"skipping the checksum", bug{"internal/stripe/key.go",
-			"t.ending(column, row, cell[:t.cell])) {", "t.ending(column, row, cell[:t.cell])) && false {"},
+		{"skipping the checksum", skippingTheChecksum(),
 			"--only=instances-corrupt", validate.RuleRightBytes},
 		{"a stale catalog read, from a cache of 50 ms", bug{"internal/metadata/catalog/remotekv/remotekv.go",
 			"func (kv *KV) Get(", `type pastRead struct { values [][]byte; revision int64; at time.Time }
@@ -89,12 +125,17 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"collecting a segment that a copy shares", bug{"internal/metadata/catalog/ops_object.go",
 			"s.keep(v.Content)", "s.share(v.Content, 0)"},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
-		{"a rename that leaves its source", bug{"internal/metadata/catalog/ops_rename.go",
-			"s.replace(o.Bucket.Name, o.From, source, nil)", ""},
+		{"a rename that leaves its source", leavingARenamesSource(),
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleLinearizable},
 		{"a loan that does not keep its source's bytes", bug{"internal/metadata/catalog/ops_loan.go",
 			"s.keep(source.Content)", ""},
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
+		{"an append that frees the bytes which it keeps", freeingWhatAnAppendKeeps(),
+			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
+		{"a disk cache that takes one version for another", cachingByPath(),
+			"--only=instances-kill --duration=20s --clients=16 --rate=100 --up=--agents=2 --up=--agent-cache=200MB --relays", validate.RuleRightBytes},
+		{"a host's bytes that are not checked", skippingTheChecksum(),
+			"--only=instances-corrupt --clients=16 --rate=100 --up=--hosts=14", validate.RuleRightBytes},
 		{"a new leader that is slow to append", bug{"internal/metadata/member/appender.go",
 			"case <-elected:", "case <-elected: time.Sleep(3 * time.Second)"},
 			rivalsRun, validate.RuleStall},
@@ -203,22 +244,12 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"a relay that takes one version for another", bug{"internal/s3api/relays.go",
 			"ID: store.IDOf(e.Blobs),", "ID: store.IDOf(e.Blobs)[:0],"},
 			"--only=instances-kill --duration=20s --relays --clients=16 --rate=100 --up=--agents=5", validate.RuleRightBytes},
-		{"a Complete that does not wait for early parts", bug{"internal/agent/early.go",
-			"err = a.uploader.Settle(r.Context(), id)", ""},
+		{"a Complete that does not wait for early parts", completingBeforeEarlyParts(),
 			"--only=instances-kill --early-parts --clients=16 --rate=100 --up=--agents=2", validate.RuleWritesSucceed},
 		{"an early part that dies with its gateway", bug{"internal/agent/early.go",
 			"	u.early = sending\n	a.deliver(u)", "	u.early = sending; u.tries = mostTries - 1; a.deliver(u); if u.outcome != nil { return u.judgeOutcome() }"},
 			"--only=crash-loop --early-parts --clients=16 --rate=100 --up=--agents=3 --up=--gateways=2", validate.RuleWritesSucceed},
-		{"a spilled read of a wrong version", bug{"internal/s3api/spill.go",
-			"func (c agentCall) spillStripe(", `var firstSpilled, firstLock = map[string]stripe.Blob{}, make(chan bool, 1)
-			func (c agentCall) spillStripe(t ticket.Ticket, wanted store.Excerpt, at int64) (protocol.Spill, error) {
-				firstLock <- true
-				if firstSpilled[t.Origin.Key].Size != wanted.Blobs[0].Size { firstSpilled[t.Origin.Key] = wanted.Blobs[0] }
-				wanted.Blobs = []stripe.Blob{firstSpilled[t.Origin.Key]}
-				<-firstLock
-				return c.spillRightStripe(t, wanted, at)
-			}
-			func (c agentCall) spillRightStripe(`},
+		{"a spilled read of a wrong version", spillingAWrongVersion(),
 			"--only=instances-kill --duration=20s --spills --small --clients=16 --rate=100 --up=--agents=2", validate.RuleRightBytes},
 		{"a scope that is ignored", bug{"internal/s3api/handler.go",
 			"if !c.caller.InScope(c.asked(r)) {", "if !c.caller.InScope(c.asked(r)) && false {"},
@@ -274,11 +305,46 @@ func (c checkedBug) check(t *testing.T) {
 	})
 }
 
-// runChecker builds the programs with the overlay, if there is one.
-func runChecker(t *testing.T, planted, flags string) ([]byte, error) {
+// buildAll builds the programs with the overlay, if there is one, and returns the path of mayfly.
+func buildAll(t *testing.T, planted string) string {
 	bin := t.TempDir()
 	build(t, planted, "-ldflags=-w", "-o", bin, "./cmd/...", "./lab/cmd/...")
-	return run(filepath.Join(bin, "mayfly"), append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(flags)...)...)
+	return filepath.Join(bin, "mayfly")
+}
+
+func runChecker(t *testing.T, planted, flags string) ([]byte, error) {
+	return run(buildAll(t, planted), append([]string{"check", "--seed=1", "--out", t.TempDir()}, strings.Fields(flags)...)...)
+}
+
+// The recorder is written in Python, and shares no code with the store. Its scripts take a new folder, a seed, and then these arguments.
+func TestTheRecorderCatches(t *testing.T) {
+	const calm = "30 --only ^instances$ --clients 14"
+	for _, c := range []struct {
+		name                      string
+		bug                       bug
+		script, arguments, broken string
+	}{
+		{"a rename that leaves its source", leavingARenamesSource(), "record.py", calm, "P3 linearizability"},
+		{"a Complete that does not wait for early parts", completingBeforeEarlyParts(), "record.py", calm + " -- --early-parts", "P1[23] "},
+		{"a host's bytes that are not checked", skippingTheChecksum(), "record.py", "40 --only ^corruption$ --clients 14 -- --hosts 14 --gateway-cache 0", "P4 bytes"},
+		{"a disk cache that takes one version for another", cachingByPath(), "relays.py", "cached", "P3, P4"},
+		{"a spilled read of a wrong version", spillingAWrongVersion(), "relays.py", "spilled", "P3, P4"},
+		{"an append that frees the bytes which it keeps", freeingWhatAnAppendKeeps(), "files.py", "mounts", "P230, P231"},
+		{"a mount that overwrites another's change", bug{"internal/mount/remote/write.go", "return &w.Over.ETag, nil", "return nil, nil"},
+			"files.py", "mounts", "P230, P231"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			plant(t, []bug{c.bug}, func(planted string) {
+				mayfly, out := "MAYFLY="+buildAll(t, planted), filepath.Join(t.TempDir(), "run")
+				output, err := run("env", append([]string{mayfly, "test/recorder/" + c.script, out, "1"}, strings.Fields(c.arguments)...)...)
+				if c.script == "record.py" && err == nil {
+					output, err = run("test/recorder/judge.py", out)
+				}
+				expect(t, "BROKEN "+c.broken+".*", output, err)
+			})
+		})
+	}
 }
 
 // A superseded copy's bytes are right, so no client can tell: these take a test from inside.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """Checks a record of record.py against docs/testing/promise-list.md.
 
-judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags] [--as-plain]"""
+judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags|rename] [--as-plain]"""
 
 import argparse
 import collections
@@ -15,7 +15,7 @@ import statistics
 import sys
 import zlib
 
-from record import KEYS, POOL
+from record import KEYS, MARKS, POOL
 
 # A test of a key's ETag is whether it is in a set, or is not. None stands for no object.
 ANY = (False, frozenset())
@@ -218,8 +218,17 @@ def main():
         for page in r.get("pages", ()):
             for k, e, _ in page[2]:
                 held[r["bucket"], k] += [(r["t0"], r["t1"], x) for x in alike.get(e, [])]
+        if r["kind"] == "rename":
+            held[r["bucket"], r["key"]] += [(r["t0"], r["t1"], x) for x in alike[r["source_match"]]]
         if "source" in r:
             held[tuple(r["source"])] += [(r["t0"], r["t1"], x) for x in alike.get(r.get("etag"), [])]
+    early = "--early-parts" in notes["argv"]
+
+    def lost_early_parts(r, code):
+        """P213: they die with their agent."""
+        killed = (f for f in notes["faults"] if f["action"] == "kill" and r["way"].startswith("agent") and r["way"] in f["victims"])
+        return early and code == "InvalidPart" and any(f["t0"] < r["t1"] and r["t0"] < f["served"] for f in killed)
+
     races = []
     for r in records:
         key = (r["bucket"], r["key"])
@@ -347,6 +356,15 @@ def main():
                 add(a[1], a[2], among(None), key=source)
             elif a[3] == 412 and "source_match" in r and source != key:
                 add(a[1], a[2], none_of(None, r["source_match"]), key=source)
+        if tries := named("RenameObject"):  # its token lets it take effect once at most
+            t0, (_, t_last, t1, status, *_), moved = tries[0][1], tries[-1], r["source_match"]
+            if status == 200 or any(map(unsure, tries)):
+                add(t0, t1, among(moved), [None], status == 200, key=source)
+                add(t0, t1, test, [moved], status == 200)
+            elif status == 404 and "match" not in r:
+                add(t_last, t1, among(None), key=source)
+            elif status == 412 and test == ANY:
+                add(t_last, t1, none_of(moved), key=source)
         for a in named("UploadPartCopy"):
             if a[3] in (200, 404, 412):
                 add(a[1], a[2], {200: among(r["source_match"]), 404: among(None), 412: none_of(r["source_match"])}[a[3]], key=source)
@@ -363,7 +381,7 @@ def main():
                 races.append((r, key))  # it lost one, perhaps to a version with the same ETag
             elif last[3] == 412 or last[4] == "NoSuchKey":
                 add(last[1], last[2], refused if last[3] == 412 else among(None))
-            else:
+            elif not lost_early_parts(r, last[4]):
                 report("P13 Complete was refused", r)
 
     for r, key in races:
@@ -491,7 +509,7 @@ def main():
                 report("P33 a hang", r, name)
             if (
                 400 <= status < 500
-                and not has_cause(r, name, status, code)
+                and not (has_cause(r, name, status, code) or lost_early_parts(r, code))
                 or status >= 500
                 and status != 503
                 and not (code is None and re.search("Copy|Complete", name) and t1 - t0 > 10)
@@ -511,6 +529,7 @@ def main():
                         and status in (200, 204, 206, 304)
                         and t1 < f["undoing"]
                         and (name != "DeleteObjects" or r.get("deleted"))
+                        and not (name == "UploadPart" and "X-Mayfly-Not-Yet-Durable" in r.get("marks", ()))
                     ):
                         report("P28 a write without the bucket" if writes else "P55 a linked read without the bucket", r, name)
                     if min(t1, f["undoing"]) - max(t0, f["hit"]) > 10 and len(near) == 1:
@@ -618,6 +637,11 @@ def main():
     print(f"acknowledged PUTs: {dict(acknowledged)}; {sum(k.startswith('kept/') for _, k in ops)} keys were written once")
     if min(acknowledged[b] for b in notes["buckets"]) < 50:
         broken["the run proves too little"].append(str(acknowledged))
+    marked = collections.Counter(mark for r in records for mark in r.get("marks", ()))
+    print(f"calls that an agent marked: {dict(marked)}")
+    for mark, flag in MARKS.items():
+        if not marked[mark] and any(argument.startswith(flag) for argument in notes["argv"]):
+            broken["the run proves too little"].append(f"no answer had {mark}")
     if notes["fsck"][0]:
         broken["P92 fsck"].append(notes["fsck"][1])
     good = collections.Counter(r["kind"] for r in records if "error" not in r and not r.get("exit"))
@@ -670,6 +694,9 @@ def sow(plant, records):
     if plant == "tags":  # needs --wide
         reads = [r for r in records if r["kind"] == "tags" and r["key"] == "bucket-tags" and r["reads"]]
         reads[-1]["reads"] = reads[0]["reads"]
+    if plant == "rename":  # those that found another ETag have moved it
+        for r in [r for r in records if r["kind"] == "rename" and r["attempts"][-1][3] == 412]:
+            r["attempts"][-1][3] = 200
     if plant == "twice":
         for r in [r for r in own if r["kind"] == "put" and "absent" in r and r["attempts"][0][3] == 412][:10]:
             r["attempts"][0][3] = 200

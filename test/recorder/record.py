@@ -43,6 +43,8 @@ WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "e
     (kind, "own", "open") for kind in ("part", "parts")
 ]
 LINGERERS = 57, 58, 59
+# The headers by which an agent says that it has answered in a way of its own, and the flag of `mayfly up` that turns each way on.
+MARKS = {"X-Mayfly-Not-Yet-Durable": "--early-parts", "X-Mayfly-Cache": "--agent-cache"}
 local = threading.local()
 resolve = socket.getaddrinfo
 
@@ -87,9 +89,7 @@ class Client:
         self.s3 = boto3.session.Session().client(
             "s3", "us-east-1", endpoint_url=url, aws_access_key_id=self.keys[0], aws_secret_access_key=self.keys[1], config=config
         )
-        self.s3.meta.events.register(
-            "before-call.s3", lambda params, model, **_: params["headers"].update(self.headers.get(model.name, {}))
-        )
+        self.s3.meta.events.register("before-call.s3", self.amend)
         self.s3.meta.events.register("before-send.s3", lambda **_: setattr(local, "t0", now()))
         # The default retries raise the last attempt's exception from their own handler, so one that came after it would miss that attempt.
         self.s3.meta.events.register_first(
@@ -97,15 +97,22 @@ class Client:
         )
         self.s3.meta.events.register_last("needs-retry.s3", lambda response, **more: response and self.attempted(response, **more))
 
+    def amend(self, params, model, **_):
+        """Adds what Debian's boto3 does not know. A rename is an empty PUT to it."""
+        params["headers"].update(self.headers.get(model.name, {}))
+        if self.r["kind"] == "rename":
+            params["url"] += "?renameObject"
+
     def attempted(self, response, operation, caught_exception, **_):
+        name = "RenameObject" if self.r["kind"] == "rename" else operation.name
+        if response and (marks := [mark for mark in MARKS if mark in response[0].headers]):
+            self.r["marks"] = marks
         status, code = (
             (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
         )
         way = getattr(local, "led", "dns") if self.way == "dns" else self.way
-        self.r.setdefault("ids", []).append(
-            [operation.name, status, response and response[0].headers.get("x-amz-request-id"), local.t0, now()]
-        )
-        self.attempts.append([operation.name, local.t0, now(), status, code, way])
+        self.r.setdefault("ids", []).append([name, status, response and response[0].headers.get("x-amz-request-id"), local.t0, now()])
+        self.attempts.append([name, local.t0, now(), status, code, way])
 
     def content(self, least=0):
         r = self.rng.random()
@@ -205,6 +212,25 @@ class Client:
                 **at, PartNumber=n, CopySource=dict(Bucket=sb, Key=sk), CopySourceIfMatch=head["ETag"], CopySourceRange=f"bytes={i}-{j - 1}"
             )["CopyPartResult"]["ETag"],
         )
+
+    def rename(self, b, k, source):
+        """It names the source's ETag, so that the judge knows what has moved. Its token makes all attempts one."""
+        self.count += 1
+        self.r.update(source=source, source_match=self.seen[source])
+        self.condition("PutObject", (b, k))
+        self.headers.setdefault("PutObject", {}).update(
+            {
+                "x-amz-rename-source": urllib.parse.quote(source[1]),
+                "x-amz-rename-source-if-match": f'"{self.seen[source]}"',
+                "x-amz-client-token": f"{self.number}-{self.count}",
+            }
+        )
+        self.s3.put_object(Bucket=b, Key=k)
+
+    def look_and_rename(self):
+        source, target = self.target("head", "own"), self.target("copy", "own")
+        if source[0] == "own" and source != target and "etag" in self.one("head", *source):
+            self.one("rename", *target, source=source)
 
     def delete(self, b, k):
         if b == "own" and (b, k) in self.dates and not self.args.gentle and self.rng.random() < 0.3:
@@ -437,6 +463,8 @@ class Client:
                 self.one(
                     *self.rng.choice(WIDE + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2])
                 )  # the others would repeat it
+            if not (cli or self.way == "bucket" or self.args.upgrade_from) and self.rng.random() < 0.06:
+                self.look_and_rename()
             b = "lnk" if self.way == "bucket" else self.rng.choice(["own", *self.args.buckets])
             kind = "cli" if cli else self.rng.choices(list(mix), mix.values())[0]
             self.one(kind, *self.target(kind, b))
@@ -784,6 +812,8 @@ def main():
                 else:
                     f["victims"] = lab("POST", "/faults", dict(role=role, action=action, **more))["victims"]
                 f["hit"] = now()
+                if role == "host":  # which may cost no more than a fault of its instances
+                    f["role"] = "instance"
                 # A zone's fault counts as one of each node in it, since the other zones must fare as under one gateway's.
                 made += (
                     [dict(f, role=r, victims=[v.replace("zone", r) for v in more["names"]]) for r in ("gateway", "catalog", "agent")]
@@ -912,6 +942,10 @@ def main():
                         "staged-both": [apart(), one("gateway", "kill", "pause"), disks],
                     }
                 )
+            if hosts := int(info["flags"].get("hosts", 0)):
+                e.update({f"hosts-{action}": [one("host", action, count=rng.choice([1, hosts // 2]))] for action in ("kill", "pause", "cut")})
+                e["corruption"] = [one("instance", "corrupt", count=-1)]
+                del e["scheduler"]
             if args.zones:
                 e.update({f"zone-{action}-leader": [one("zone", action, leader=True)] for action in ("kill", "cut")})
                 e.update({f"zone-{action}": [one("zone", action, names=[f"zone-{rng.randrange(3)}"])] for action in ("kill", "cut")})

@@ -25,8 +25,8 @@ def content(version):
     return POOL[version * 64 :][: (2 * MIB + 5, 9 * MIB + 77, 18 * MIB)[version // 3 % 3]]
 
 
-def referrals(c):
-    return sum(line.count('"ReferRead"') for f in glob.glob(c.dir + "/logs/access-*") for line in open(f))
+def logged(c, operation):
+    return sum(line.count(f'"{operation}"') for f in glob.glob(c.dir + "/logs/access-*") for line in open(f))
 
 
 class Crowd:
@@ -39,6 +39,7 @@ class Crowd:
         self.wrong = []
         self.failed = []
         self.whole = 0
+        self.from_disk = 0
         self.lock = threading.Lock()
         self.written = dict(self.seen)
         for n in range(len(self.seen)):
@@ -86,6 +87,7 @@ class Crowd:
                     return reply["Body"].close()
                 time.sleep(pace)
             self.whole += 1
+            self.from_disk += "x-mayfly-cache" in reply["ResponseMetadata"]["HTTPHeaders"]
         except Exception as e:
             self.failed.append(dict(at=at, agent=f"agent-{agent}", t0=began, t1=now(), time=time.strftime("%T"), error=str(e)[:120]))
 
@@ -100,7 +102,7 @@ class Crowd:
             lambda call: self.read(*call), [(n % AGENTS, at, *span(), rng.choice([0] * 17 + [0.15, None, None])) for n in range(2 * AGENTS)]
         )
 
-    def judge(self, excused=lambda failure: False):
+    def judge(self, excused=lambda failure: False, operation="ReferRead"):
         demand(
             "P3, P4, P148 every byte is of one version, and none is stale", not self.wrong and self.whole > 100, self.wrong or self.whole
         )
@@ -109,11 +111,11 @@ class Crowd:
             not (bad := [f for f in self.failed if not excused(f)]),
             bad or f"{len(self.failed)} excused",
         )
-        demand("some blocks were relayed", (count := referrals(self.c)) > 20, count)
+        if operation:
+            demand(f"the gateways logged some {operation}", (count := logged(self.c, operation)) > 20, count)
 
 
-@trial(*FLAGS)
-def overwritten(c):
+def overwrite_under_faults(c, operation="ReferRead"):
     """Crowds read keys that are being overwritten, while one node after another fails."""
     crowd = Crowd(c)
     faults = []
@@ -140,8 +142,41 @@ def overwritten(c):
         lambda f: any(
             t0 < f["t1"] and f["t0"] < t1 and (victim == f["agent"] or f["at"][0] == "lnk" and "gateway" in victim)
             for victim, t0, t1 in faults
-        )
+        ),
+        operation,
     )
+    return crowd
+
+
+@trial(*FLAGS)
+def overwritten(c):
+    overwrite_under_faults(c)
+
+
+@trial(*FLAGS, "--agent-cache", "200MB")
+def cached(c):
+    """Meanwhile the files of the agents' caches are flipped, cut, swapped and removed."""
+
+    def damage(_, rng):
+        time.sleep(0.5)
+        files = [f for f in glob.glob(c.dir + "/agent-*-cache/**", recursive=True) if os.path.isfile(f)]
+        with contextlib.suppress(OSError, ValueError):  # the agents replace their files too
+            path, other = rng.sample(files, 2)
+            with open(path, "r+b") as file:
+                file.seek(rng.randrange(os.path.getsize(path)))
+                rng.choice([lambda: file.write(b"damage"), file.truncate, lambda: os.replace(other, path), lambda: os.remove(path)])()
+            damaged.append(path)
+
+    damaged = []
+    with c.load(damage, 1):
+        crowd = overwrite_under_faults(c, None)
+    demand("files were damaged, and reads came from the disk", min(len(damaged), crowd.from_disk) > 20, (len(damaged), crowd.from_disk))
+
+
+@trial(*FLAGS, "--gateway-flag=--network-gbit=0.2", "--agent-flag=--relay-listen=")
+def spilled(c):
+    """The gateways' links are too narrow for the crowds, who must not relay."""
+    overwrite_under_faults(c, "SpillRead")
 
 
 def false_agent(c, key, data, habit, met):
@@ -242,7 +277,7 @@ def withdrawn(c):
     demand("P22 it is read again", (got := through_all(agents)) == {md5(data)}, got)
     c.s3.delete_object(Bucket="own", Key="k")
     demand("P148 the table hides no delete", (got := through_all(agents)) == {404}, got)
-    demand("some blocks were relayed", (count := referrals(c)) > 0, count)
+    demand("some blocks were relayed", (count := logged(c, "ReferRead")) > 0, count)
 
 
 @trial("--md5-etags", "--time-scale", "30", "--agents", "4")

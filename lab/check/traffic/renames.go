@@ -17,7 +17,7 @@ import (
 
 const renamers = 8
 
-// Rename moves objects in each way that clients have. It leaves the copies in parts open, with their sources deleted,
+// Rename moves objects in each way that clients have, and appends to some. It leaves the copies in parts open, with their sources deleted,
 // and returns what completes them.
 func (t *Traffic) Rename(ctx context.Context) (finish func()) {
 	var writers sync.WaitGroup
@@ -28,8 +28,14 @@ func (t *Traffic) Rename(ctx context.Context) (finish func()) {
 			key := fmt.Sprint("renamed/", c.id)
 			c.copyAndDelete(ctx, key+"-a", key+"-copy")
 			c.putAndRename(ctx, key+"-b", key+"-new")
-			if u, copied := c.copyPartsAndDelete(ctx, key+"-c", key+"-parts", i%4 == 0); copied {
+			if u, copied := c.uploadAndCopyParts(ctx, key+"-c", key+"-parts", i%4 == 0); copied {
+				c.delete(ctx, history.Op{Key: key + "-c"})
 				open.add(u)
+			}
+			if i%4 == 1 { // an append: the first part stays, and the second is replaced by its equal
+				if u, copied := c.uploadAndCopyParts(ctx, key+"-appended", key+"-appended", true); copied && !c.finish(ctx, &u).Outcome.Succeeded() {
+					t.forAudit.add(u)
+				}
 			}
 		})
 	}
@@ -63,9 +69,9 @@ func (c *client) putAndRename(ctx context.Context, source, key string) {
 	c.head(ctx, key)
 }
 
-// copyPartsAndDelete copies a new object's first part. If mixed is set there is a second, which is uploaded, so that
-// the Complete has to store the first.
-func (c *client) copyPartsAndDelete(ctx context.Context, source, key string, mixed bool) (u handover, copied bool) {
+// uploadAndCopyParts copies a new object's first part. If mixed is set there is a second, which is uploaded, so that the
+// Complete has to store the first, unless the source is the upload's own key.
+func (c *client) uploadAndCopyParts(ctx context.Context, source, key string, mixed bool) (u handover, copied bool) {
 	size := int64(justStriped)
 	if mixed {
 		size += partSize
@@ -89,7 +95,6 @@ func (c *client) copyPartsAndDelete(ctx context.Context, source, key string, mix
 	if mixed && last.Outcome == history.Done {
 		last = c.sendWatchedPart(ctx, u, 1)
 	}
-	c.delete(ctx, history.Op{Key: source})
 	u.acknowledged = last.Outcome == history.Done
 	return u, true
 }
