@@ -903,6 +903,11 @@ def main():
 
                 hits = [rng.choice([gateway, gateway, member, of_leader, of_leader, agent, bucket, instances])() for _ in range(20)]
                 e["storm"] = [(role, action, dict(more, for_s=rng.choice([0.1, 0.5, 1.5, 3, 6]))) for role, action, more in hits]
+                # Nodes act on a silence of 120 ms, so these pauses end while others are taking over.
+                e["flutter"] = [
+                    one(role, "pause", for_s=rng.uniform(0.1, 0.6), **dict(leader=True) if role == "catalog" else {})
+                    for role in ["catalog", "gateway"] * 12
+                ]
                 e.update(
                     {
                         "leader-down": [one("catalog", "kill", "pause", "wipe", "rollback", leader=True)],
