@@ -2330,7 +2330,6 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the checker, with `--early-parts` alone | A part whose answer says that it is not durable is exempt from `RuleNoBucket` for an outage's first 5 s, and from the access log's rule. `InvalidPart` is excused if the upload's own agent was killed. Clients that pass uploads to each other use gateways: the first run failed because they took an early 200 for an acknowledgement. Without the flag, nothing changes | a tester who wrote none of it: right. Each excuse needs an answer that says it is early, and a Complete gets none. The workload was changed after a failed run, but it had broken the switch's own rule of one agent for an upload |
 | `lab/bench`'s tests of rows and stages | They follow the rows' new names and a task's list of outputs. One file grows to 8 MiB, since the modelled CLI now sends a smaller one as a single PUT. The demands are the same | a tester who wrote none of it: as strict |
 
-
 ## The write path's processor time
 
 | test | change | checked |
@@ -2365,18 +2364,13 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | a tester who wrote none of it: as strict for each test, and every test that is listed still runs. A race between two tests, through a package's own variables, no longer shows |
 | the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | a tester who wrote none of it: right. It hides only a race whose top frame is that function of etcd |
 
-| all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | awaiting an independent check |
-| the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | awaiting an independent check |
-
 ## A Create without a trip
 
 | test | change | checked |
 | --- | --- | --- |
-| the checker's `RuleNoBucket` | A Create in one of the store's own buckets is exempt if it was sent in an outage's first second. [That is the design](create-without-a-trip.md). `TestWhatANewUploadIsExcused` shows that nothing else is | awaiting an independent check |
-| the checker's `RuleLinearizable` | A ListMultipartUploads may lack an upload whose Create was answered within 2 s before the catalog was lost, until a part, or a read after the rebuild, has shown the upload. Every other request must find it. No design without a trip can avoid this, since only the client knows of the upload | awaiting an independent check |
-| `TestEachWriteWaitsForSoManyTripsToTheBucket` | A direct Create must take no trip just after another write, and one in an idle store. Its part begins half a trip after the Create's answer, which it once followed by a whole trip; right behind the answer it waits 10 ms more for its entry, which `TestAFirstPartDoesNotWaitForTheEntryOfItsCreate` bounds | awaiting an independent check |
-| the simulation | Its direct gateways have a secret, so their Creates are promised. No seed, fault or limit has changed | awaiting an independent check |
-| all that `make unit`, `make models` and `make simulate` run | [Each has a process of its own](test-suite.md#a-process-for-each-test), with four threads. No test's text has changed | awaiting an independent check |
-| the clusters of `internal/metadata/member` | The race detector no longer reports one harmless race inside etcd, in `exactReadCloser.Close`. Any other still fails the test | awaiting an independent check |
-| five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | awaiting an independent check |
+| the checker's `RuleNoBucket` | A Create in one of the store's own buckets is exempt if it was sent in an outage's first second. [That is the design](create-without-a-trip.md). `TestWhatANewUploadIsExcused` shows that nothing else is | a tester who wrote none of it: right for that design. It is a weaker rule, by one second and one request that stores no data, and the manual states the exception |
+| the checker's `RuleLinearizable` | A ListMultipartUploads may lack an upload whose Create was answered within 2 s before the catalog was lost, until a part, or a read after the rebuild, has shown the upload. Every other request must find it. No design without a trip can avoid this, since only the client knows of the upload | a tester who wrote none of it: as strict as the design allows. On real programs the listing lacked the upload only when its gateway was lost too, so the excuse is a little wider than needed: the manual also allows the moments before a living gateway sends it again |
+| `TestEachWriteWaitsForSoManyTripsToTheBucket` | A direct Create must take no trip just after another write, and one in an idle store. Its part begins half a trip after the Create's answer, which it once followed by a whole trip; right behind the answer it waits 10 ms more for its entry, which `TestAFirstPartDoesNotWaitForTheEntryOfItsCreate` bounds | a tester who wrote none of it: stricter for the Create. The part's rest hides only the 10 ms that the other test bounds |
+| the simulation | Its direct gateways have a secret, so their Creates are promised. No seed, fault or limit has changed | a tester who wrote none of it: as strict |
+| five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | a tester who wrote none of it: as strict for the way that they were written for, which every later read takes. They no longer cover a key's first read, which a tester tried under faults |
 | `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail, and [now fails](bugs/late-bucket-fails-a-crowd-that-fills-memory.md) if two of its 200 reads do. Its buckets, readers and limit of 25 s are unchanged | awaiting an independent check |

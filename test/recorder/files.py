@@ -18,6 +18,7 @@ from record import POOL
 from trials import MAYFLY, MIB, demand, main, now, trial, within
 
 FILES = "a", "b", "c"
+UNLEASED = "d"  # no agent reads it, so the collector soon takes what an append drops
 LONGEST = 36 * MIB
 HEADER = struct.Struct("<qq")
 
@@ -223,13 +224,15 @@ def judge_file(name, first, records):
     for r in (r for r in records if r["name"] == name and "found" in r):
         ops.append(Op(r["t0"], r["t1"], among(frozen(r["found"])), (frozen(r["made"]),) if "made" in r else (), r.get("sure", True), r))
     unexplained = [ops[i].record for i in linearize(ops, strict=False)]
-    demand(f"P230, P231 {name}: each open finds the latest state, and no published one is lost or overwritten", not unexplained, unexplained)
+    demand(
+        f"P230, P231 {name}: each open finds the latest state, and no published one is lost or overwritten", not unexplained, unexplained
+    )
 
 
 @trial("--time-scale", "30")
 def mounts(c):
-    """Two mounts and S3 clients race to change three files, while nodes and the mounts themselves fail."""
-    first = {name: ((n, 6 * MIB),) for n, name in enumerate(FILES)}
+    """Two mounts and S3 clients race to change four files, while nodes and the mounts themselves fail."""
+    first = {name: ((n, 6 * MIB),) for n, name in enumerate((*FILES, UNLEASED))}
     for name, state in first.items():
         c.s3.put_object(Bucket="own", Key=name, Body=block(*state[0]))
     both = [Mount(c, "mount-0", c.info["s3"][0], "--cache-dir", c.dir + "-cache"), Mount(c, "mount-1", c.info["agents"][0])]
@@ -239,7 +242,7 @@ def mounts(c):
             target=Writer(c, way, name, c.rng.random()).run, args=(stop, path), daemon=True
         )
         for way in ("mount-0", "mount-1", "s3")
-        for name in FILES
+        for name in (first if way == "s3" else FILES)
     }
     with contextlib.ExitStack() as stack:
         for mount in both:
@@ -252,7 +255,6 @@ def mounts(c):
         stop.set()
         for writer in writers.values():
             writer.join(120)
-        time.sleep(40)  # for the leases to run out, so that the collector takes what the last changes have dropped
     records = [r for path in writers for r in json.load(open(path))]
 
     c.destroy()
@@ -263,7 +265,7 @@ def mounts(c):
         except Exception as e:
             return ((str(e),),)
 
-    for name in FILES:
+    for name in first:
         judge_file(name, first[name], [*records, dict(name=name, t0=now(), found=stored(name), t1=now())])
     demand("P4 every byte that was read is right", not (wrong := [r for r in records if "wrong" in r]), wrong)
     copies = [r for r in records if "copy" in r]
@@ -272,7 +274,9 @@ def mounts(c):
     failed = [
         r
         for r in records
-        if r["way"] != "s3" and r.get("error", "lost a race") != "lost a race" and not any(t0 < r["t1"] and r["t0"] < t1 for t0, t1 in may_fail)
+        if r["way"] != "s3"
+        and r.get("error", "lost a race") != "lost a race"
+        and not any(t0 < r["t1"] and r["t0"] < t1 for t0, t1 in may_fail)
     ]
     demand("P22, P23 a mount hides the fault of a gateway, a member or instances", not failed, failed)
     published = collections.Counter(r["way"] for r in records if r.get("sure"))

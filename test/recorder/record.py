@@ -948,7 +948,9 @@ def main():
                     }
                 )
             if hosts := int(info["flags"].get("hosts", 0)):
-                e.update({f"hosts-{action}": [one("host", action, count=rng.choice([1, hosts // 2]))] for action in ("kill", "pause", "cut")})
+                e.update(
+                    {f"hosts-{action}": [one("host", action, count=rng.choice([1, hosts // 2]))] for action in ("kill", "pause", "cut")}
+                )
                 e["corruption"] = [one("instance", "corrupt", count=-1)]
                 del e["scheduler"]
             if args.zones:
