@@ -66,11 +66,30 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
 // The only refusal that it returns is the one that IsNoSuchUpload reports.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
+	if algorithm, known := b.algorithms.Get(uploadName(key, id)); known {
+		return algorithm, nil
+	}
 	upload, err := b.describeUpload(ctx, key, id)
+	if err == nil {
+		b.algorithms.Add(uploadName(key, id), upload.ChecksumAlgorithm)
+	}
 	if statusOf(err) != 0 && !IsNoSuchUpload(err) {
 		return "", nil
 	}
 	return upload.ChecksumAlgorithm, err
+}
+
+// recentUploads have their algorithms remembered, which never change. Asking took each copied part a third of its time.
+const recentUploads = 4096
+
+func uploadName(key, id string) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %s", key, id))
+}
+
+// LacksUpload reports whether the bucket says that a key has no such upload.
+func (b *Bucket) LacksUpload(ctx context.Context, key, id string) bool {
+	_, err := b.describeUpload(ctx, key, id)
+	return IsNoSuchUpload(err)
 }
 
 // ListedPart is a part that the bucket holds.

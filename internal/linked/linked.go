@@ -23,6 +23,7 @@ package linked
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net"
@@ -120,6 +121,8 @@ type Bucket struct {
 	// See young.go.
 	knownSince *lru.Cache[string, time.Time] // by date and key
 
+	algorithms *lru.Cache[[sha256.Size]byte, string] // see keystate.go
+
 	// namesAbsence means that the server says NoSuchKey, so a 404 without a code is somebody else's.
 	namesAbsence atomic.Bool
 
@@ -185,6 +188,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 	b.declaration.Store(new(declaration))
 	b.heard.Store(new(time.Time))
 	b.lastRead, _ = lru.New[string, time.Time](immutableObjects)
+	b.algorithms, _ = lru.New[[sha256.Size]byte, string](recentUploads)
 	b.knownSince, _ = lru.New[string, time.Time](recentFiles)
 	return b
 }

@@ -62,8 +62,7 @@ func (s *Sweeper) Pass(ctx context.Context) error {
 	before := s.missed
 	s.missed = map[Upload]bool{}
 	for u := range uploads {
-		_, err := u.Link.UploadAlgorithm(ctx, u.Key, u.ID)
-		s.missed[u] = linked.IsNoSuchUpload(err)
+		s.missed[u] = u.Link.LacksUpload(ctx, u.Key, u.ID)
 		if s.missed[u] && before[u] {
 			u.ForgetUnknown(ctx)
 		}
