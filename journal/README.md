@@ -112,6 +112,7 @@ Read these in order, and the rest when you need them.
 | [garbage](garbage.md) | When is it safe to delete bytes? |
 | [cors-and-classes](cors-and-classes.md) | Where do CORS rules and storage classes live, and which two faults of clients are left? |
 | [copies-in-parts](copies-in-parts.md) | How does a copy in parts, or a rename, store no bytes? |
+| [publishing-to-a-link](publishing-to-a-link.md) | Why does a copy to a linked bucket take twice that bucket's time? |
 | [appends](appends.md) | How does an append store only its new bytes? |
 | [leaders-queue](leaders-queue.md) | What keeps a bulk delete from stalling other writes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |

@@ -42,7 +42,7 @@ if there is room for twice the source, so that storing its parts later is not re
 
 - **A version keeps its parts' MD5s**, or no copy could be spared its hashing. The record of a 200 MB upload by the CLI grows from 207 bytes to 594.
   A record of their own would have kept lookups small, but needs its own deletion, and would not serve a copy of a copy in other parts.
-- An upload that mixes copied parts with others, as the mount's append does, moves the same bytes as before, but at its Complete, and ten parts at a time from one gateway.
+- An upload that mixes copied parts with others, and is no [append](appends.md), moves the same bytes as before, but at its Complete, and ten parts at a time from one gateway.
   Ranges that were not parts of the source are then read twice.
 - A Complete with a loan looks for the bytes first, and is then logged. An intent has room to drop only one content.
 
@@ -67,4 +67,7 @@ boto3 moves 2 GB that was just uploaded in parts of 8 MiB, through an agent, ten
 | 100 MiB, hashed | not reached | 1.25 s | 2.72 s, in two runs | 207 MB after | 0.0 MB after |
 
 **The goal of half the bucket's time is missed** at 8 and 16 MiB, where the copy takes 0.7 of it. Each part still waits for its entry in the log, and the client has 24 rounds of parts.
-With parts of 100 MiB a tenth of the bytes came from the bucket although they were in memory, which misses the goal of 1 %. The cause has not been found.
+With parts of 100 MiB a tenth of the bytes came from the bucket although they were in memory. The reads for hashing had no slack, so ten of them at once were late, and were hedged to the bucket.
+They now have a download's slack. A move of 1 GB on four busy cores read 36 and 119 MB from the bucket before, and 8.5, 0.1, 0.1 and 0.1 MB after.
+
+Half of the bucket's time is out of reach in parts of 8 MiB while each part's answer waits for an entry. That takes about 85 ms, and the bucket's own copy of a part 150.

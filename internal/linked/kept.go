@@ -13,6 +13,8 @@ const (
 	// MaxInTurn is the most bytes that are sent under a key's lock. One connection to S3 takes 12 s for them,
 	// and the key's other changes wait for 15.
 	MaxInTurn = 1 << 30
+	// CheaplyResent is the most bytes that can be sent again even if the scratch disk is full.
+	CheaplyResent = spool.BlockSize
 	// alwaysKept is more than the 200 MiB that rclone sends in one PUT. Of a larger body that is not kept whole
 	// it is the start, in case the bucket refuses it early.
 	alwaysKept = 256 << 20

@@ -126,7 +126,9 @@ var errPartsNotShared = apierr.NotImplemented("sharing these parts, which can st
 
 // hashRange reads as a GET does, from memory if it can. Each cell's tag is checked, and none of these bytes is stored.
 func (c *ownHandler) hashRange(u object.Upload, part object.Part, source *store.Reading) (object.Digest, error) {
-	stream, err := c.openForWrite(source, spanOf(part), store.Intent{Unsent: true})
+	intent := store.IntentOf(source.Version.Size, part.Size, false) // without its slack, a burst of parts would be hedged to the bucket
+	intent.Unsent = true
+	stream, err := c.openForWrite(source, spanOf(part), intent)
 	if err != nil {
 		return object.Digest{}, err
 	}

@@ -24,9 +24,6 @@ import (
 // smallCopy takes about half a second to read and write.
 const smallCopy = 16 << 20
 
-// cheapTry is as many bytes as a connection sends in the time of a HEAD.
-const cheapTry = 2 << 20
-
 // copyObject first copies without holding anybody up. A copy onto itself that then loses to another write reads
 // its source again under the key's lock, or it could lose to each of a queue of writes in turn. Those wait
 // for it, so a large one does that only after a second loss.
@@ -81,7 +78,7 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 		client = c.whileUnchanged(client, source.Version)
 	}
 	// Most copies publish a new file. If this one does not, its first try has cost little more than the HEAD that it spares.
-	c.passed.LikelyAbsent = wanted.length <= cheapTry && !c.isOwnKey(source)
+	c.passed.LikelyAbsent = wanted.length <= linked.CheaplyResent && !c.isOwnKey(source)
 	if !order.ReplaceMetadata {
 		setAttributes(c.passed.Header, source.Version.Attributes)
 	}
