@@ -45,3 +45,8 @@ The limits of a change, a lock and a commit stay on the wall's clock, since clie
 ## Cost
 
 A node that runs for a tenth of each half second takes up to 64 half seconds to give up on a peer that is really gone. A wait that lasts wakes its process 16 times.
+
+## Run again
+
+At 9e448a7f, with the same stops and a load average of up to 140, 86 of 92 tests passed, among them the two that had failed in CI, and four were skipped.
+The other two have writers that race for one linked key, and some of those were refused: `TestRacingWritersOfALinkedKeyNeverHearOfOurCondition` and `TestACopyOfALinkedRangeIsNotStarvedByDirectWrites`.
