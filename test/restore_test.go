@@ -105,8 +105,11 @@ func (s notedStore) killAll() {
 // putBack leaves the bucket only these keys, and returns a function that undoes that.
 func (s notedStore) putBack(kept []string) (undo func()) {
 	taken := map[string][]byte{}
-	for _, key := range storedKeys(s.t, s.c, s.c.Backing.Bucket, "") {
-		if !slices.Contains(kept, key) {
+	surplus := func() []string {
+		return slices.DeleteFunc(storedKeys(s.t, s.c, s.c.Backing.Bucket, ""), func(key string) bool { return slices.Contains(kept, key) })
+	}
+	for keys := surplus(); len(keys) > 0; keys = surplus() { // a killed node's last request may land after a listing
+		for _, key := range keys {
 			object, err := backing(s.c).GetObject(s.t.Context(), &s3.GetObjectInput{Bucket: &s.c.Backing.Bucket, Key: &key})
 			must(s.t, err)
 			taken[key], err = io.ReadAll(object.Body)

@@ -51,6 +51,13 @@ func playScript(t *testing.T, seed uint64, tuning settings, steps func(*script))
 	}
 }
 
+// failIf makes the script fail at its end, unless err is nil.
+func (s *script) failIf(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wrong = append(s.wrong, err)
+}
+
 func (s *script) judge(p *process, call string, _ *rand.Rand) fault {
 	for _, g := range *s.gates.Load() {
 		if g.retired.Load() {

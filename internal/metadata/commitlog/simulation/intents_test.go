@@ -28,7 +28,7 @@ func TestIntentIsResolvedAheadOfADeleteOfACopy(t *testing.T) {
 		err := s.bytesAreKept()
 		entry.open(none)
 		s.clients.Wait()
-		s.wrong = append(s.wrong, err)
+		s.failIf(err)
 	})
 }
 
@@ -137,7 +137,7 @@ func TestAnIdleLeaderEndsTheIntentsOfTheOneBefore(t *testing.T) {
 			if slices.ContainsFunc(live.records, func(p catalog.Pair) bool { return strings.HasPrefix(p.Key, "i") }) {
 				err = errors.New("an intent is still open")
 			}
-			s.wrong = append(s.wrong, err)
+			s.failIf(err)
 		})
 	}
 }
