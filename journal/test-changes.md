@@ -2375,9 +2375,10 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | a tester who wrote none of it: as strict for the way that they were written for, which every later read takes. They no longer cover a key's first read, which a tester tried under faults |
 | `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail, and [now fails](bugs/late-bucket-fails-a-crowd-that-fills-memory.md) if two of its 200 reads do. Its buckets, readers and limit of 25 s are unchanged | awaiting an independent check |
 
-## Two tests that failed by their own races
+## Tests that failed by their own rigs
 
 | test | change | checked |
 | --- | --- | --- |
 | `TestAnIdleLeaderEndsTheIntentsOfTheOneBefore`, and one more script of the simulation | The race detector once found that it added its verdict to the history's list without the lock. It now takes the lock | awaiting an independent check |
 | the tests of `test/restore_test.go` that put the bucket back | `TestMembersThatAreKilledRightAfterAWriteRememberIt` failed once at a load of 90: the store refused to serve, rightly, but named the lost entry and `mayfly salvage`, where the test wants `mayfly restore`. So the bucket still showed that the entry had been applied. By inference, a killed member's mark landed after the test's one listing. `putBack` now lists until nothing is left to take. No demand has changed | awaiting an independent check |
+| the two tests of `gateway/bucketwatch/hung_test.go` | Their rig reached its mock without credentials, which no node does, and which the bucket's client no longer can. It has a key. No demand has changed | awaiting an independent check |

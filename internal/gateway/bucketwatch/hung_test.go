@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"google.golang.org/grpc/test/bufconn"
 
 	"mayfly/internal/backing"
@@ -33,7 +33,7 @@ func watchServer(t *testing.T, takes func(size int64) time.Duration) backing.Buc
 		time.Sleep(time.Minute) // for the client's timers
 	})
 	watched := backing.WithWatching(backing.NewS3(backing.Config{
-		Endpoint: "http://127.0.0.1", Region: "us-east-1", Bucket: "b", Credentials: aws.AnonymousCredentials{},
+		Endpoint: "http://127.0.0.1", Region: "us-east-1", Bucket: "b", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
 	}))
 	w := newWatch(nil, true)
