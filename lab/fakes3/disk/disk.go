@@ -5,11 +5,13 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -145,6 +147,15 @@ func decode(value []byte) (Object, error) {
 	var record Object
 	err := json.Unmarshal(value, &record)
 	return record, err
+}
+
+// decodeWithoutPieces spares a listing the bodies that are kept in the index. They are a record's last field.
+func decodeWithoutPieces(value []byte) (Object, error) {
+	head, _, _ := bytes.Cut(value, []byte(`,"Pieces":[`)) // inside a string the quotes would be escaped
+	if len(head) == len(value) {
+		return decode(value)
+	}
+	return decode(append(slices.Clip(head), '}'))
 }
 
 // change is one request's share of a transaction.

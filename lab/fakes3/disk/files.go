@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -158,7 +159,8 @@ func (f *files) unpin(o Object) {
 
 // drop frees the files of records that have left the index, once nobody reads them.
 func (f *files) drop(dropped []Object) {
-	if len(dropped) == 0 {
+	// Each turn at the lock holds up all readers, and a small object that is overwritten has no file.
+	if !slices.ContainsFunc(dropped, func(o Object) bool { return pinName(o) != "" }) {
 		return
 	}
 	f.lookups.Lock()

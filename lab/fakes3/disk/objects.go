@@ -145,7 +145,7 @@ type Query struct {
 	Limit                    int
 }
 
-// Entry is a listed object or, if Object is nil, a common prefix.
+// Entry is a listed object, without its pieces, or, if Object is nil, a common prefix.
 type Entry struct {
 	Name   string
 	Object *Object
@@ -166,7 +166,7 @@ func (d *Disk) List(bucket string, q Query) (page []Entry, more bool, err error)
 				entry.Name = q.Prefix + folder + q.Delimiter
 				key, value = cursor.Seek([]byte(entry.Name + "\xff")) // no UTF-8 key holds this byte
 			} else {
-				record, decodeErr := decode(value)
+				record, decodeErr := decodeWithoutPieces(value)
 				entry.Object, err = &record, errors.Join(err, decodeErr)
 				key, value = cursor.Next()
 			}
