@@ -1,12 +1,16 @@
 package s3api_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
 
@@ -51,4 +55,21 @@ func TestAUserWhoFloodsTheEntranceIsRefusedAllButItsOpenUploads(t *testing.T) {
 	c.do(part, "z").is("200")
 	flooding.Store(false)
 	c.do("GET /bkt/small", "").is("200").holds("x")
+}
+
+func TestAFullGatewayHangsUpOnAnAgentWithoutWaitingForTheBody(t *testing.T) {
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Sheds = func(context.Context, int64, bool, bool) bool { return true }
+	})
+	var request bytes.Buffer
+	must(t, c.request("PUT /bkt/large", strings.Repeat("x", 1<<20), protocol.AskHeader+": 1").Write(&request))
+	agent := c.dial()
+	defer agent.Close()
+	_, err := agent.Write(request.Bytes()[:request.Len()-1<<20])
+	must(t, err)
+	must(t, agent.SetReadDeadline(time.Now().Add(25*time.Second))) // a body is awaited for longer
+	answer, err := io.ReadAll(agent)
+	if err != nil || !bytes.Contains(answer, []byte("SlowDown")) {
+		t.Errorf("got %q, %v", answer, err)
+	}
 }

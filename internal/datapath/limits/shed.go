@@ -20,6 +20,9 @@ import (
 // On full cores a round can be that late too.
 const stoppedAfter = 400 * time.Millisecond
 
+// reviewEvery is how often a request that waits at the entrance asks whether it should give up.
+const reviewEvery = time.Second
+
 // Traffic is a gateway's reads, or its writes.
 type Traffic interface {
 	// AddWaits adds the transfers that wait for memory.
@@ -72,10 +75,10 @@ func (s *Shedder) isFull() bool { return s.fullness > 0.75 }
 
 // loadOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
 func (s *Shedder) loadOf(user string, d *direction) overload.Load {
-	return overload.Load{Full: s.isFull(), UnderWay: d.UnderWay(user), Rate: d.Rate()}
+	return overload.Load{Full: s.isFull(), Filling: d.Stands() && s.fullness > 0.4, UnderWay: d.UnderWay(user), Rate: d.Rate()}
 }
 
-// Admits waits for the turn of a request of the context's user. It reports false, at once, if that
+// Admits waits for the turn of a request of the context's user. It reports false, mostly at once, if that
 // user has for some time sent more requests than the gateway's cores can serve. See Sheds for begun.
 func (s *Shedder) Admits(ctx context.Context, write, begun bool) bool {
 	user := fair.UserOf(ctx).Name
@@ -87,8 +90,18 @@ func (s *Shedder) Admits(ctx context.Context, write, begun bool) bool {
 		s.entrance.NoteRefusal()
 		return false
 	}
-	s.entrance.Wait(ctx, write)
-	return true
+	// Those who came in the first rush, before any was refused, may stand in a line of a minute.
+	waiting, leave := context.WithCancel(ctx)
+	defer leave()
+	came := time.Now()
+	defer sleep.Every(waiting, reviewEvery, func() bool {
+		if s.requestsOf(user).RefusesAfter(time.Since(came), begun) {
+			leave()
+		}
+		return true
+	})()
+	s.entrance.Wait(waiting, write)
+	return waiting.Err() == nil || ctx.Err() != nil
 }
 
 func (s *Shedder) requestsOf(user string) overload.Judge {

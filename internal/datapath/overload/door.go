@@ -3,12 +3,14 @@ package overload
 import "time"
 
 // credit is several trips to the bucket, so that the cores and the link always have work. See journal/credits.md.
-const credit = time.Second
+const credit = 600 * time.Millisecond
 
 // Load is how a gateway stands with one user's reads, or writes.
 type Load struct {
 	// Full says that the gateway's cores or link have had a line nearly all the time lately.
-	Full     bool
+	Full bool
+	// Filling says that they have had one for a quarter of a second. That is enough to keep transfers waiting, but not to refuse any.
+	Filling  bool
 	UnderWay int64   // the user's bytes
 	Rate     float64 // of all users' transfers of that kind, in bytes a second
 }
@@ -51,7 +53,13 @@ func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 // hasCredit goes on counting while the Judge sheds, since transfers that were let in together end together, and
 // leave the gateway idle for a moment.
 func (d *Door) hasCredit(l Load) bool {
-	return !l.Full && d.judge.shedding == 0 || l.timeFor(l.UnderWay) <= credit
+	switch {
+	case l.Full, l.Filling:
+		return l.timeFor(l.UnderWay) <= credit
+	case d.judge.shedding > 0: // with only the usual credit, slow senders would lower the rate, and so the credit, for ever
+		return l.timeFor(l.UnderWay) <= 2*credit
+	}
+	return true
 }
 
 // Look must be called once in each Period, with the longest wait of the work that is inside.
@@ -64,7 +72,7 @@ func (d *Door) Look(l Load, wait time.Duration) {
 		case len(d.line) == 0 && d.hasCredit(l):
 			l.UnderWay += w.bytes
 			w.answer <- true
-		case d.judge.RefusesBehind(l.timeFor(d.queued), w.begun), d.judge.shedding > 0 && w.waited > begunWait:
+		case d.judge.RefusesBehind(l.timeFor(d.queued), w.begun), d.judge.RefusesAfter(w.waited, w.begun):
 			w.answer <- false
 		default:
 			d.line = append(d.line, w)

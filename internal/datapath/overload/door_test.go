@@ -100,3 +100,18 @@ func TestABacklogIsNoOverloadIfItDoesNotWaitForTheGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatIsOnlyFillingKeepsTransfersWaitingAndRefusesNone(t *testing.T) {
+	var d Door
+	filling := Load{Filling: true, UnderWay: 2e9, Rate: 1e9}
+	answer := d.Knock(filling, 1e7, false)
+	for range time.Minute / Period {
+		d.Look(filling, 0)
+	}
+	if len(answer) > 0 {
+		t.Fatalf("it was answered with %v", <-answer)
+	}
+	if d.Look(Load{Rate: 1e9}, 0); !<-answer {
+		t.Error("it was refused")
+	}
+}

@@ -1,0 +1,45 @@
+package limits
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mayfly/internal/base/fair"
+	"mayfly/internal/base/turns"
+	"mayfly/internal/datapath/entrance"
+)
+
+type noTraffic struct{}
+
+func (noTraffic) AddWaits(fair.Waits)   {}
+func (noTraffic) UnderWay(string) int64 { return 0 }
+func (noTraffic) Moved() int64          { return 0 }
+
+func TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewShedder(&Shared{Cores: &turns.Line{Width: 1}}, noTraffic{}, noTraffic{})
+		s.entrance = entrance.New(func() int { return 1 }, func() int { return 10_000 })
+		go s.WatchLoad(t.Context())
+		for range 100 { // so that the entrance finds the cores full
+			s.Admits(t.Context(), false, false)
+			time.Sleep(10 * time.Millisecond)
+		}
+		var rush sync.WaitGroup
+		var admitted atomic.Int64
+		began := time.Now()
+		for range 4000 {
+			rush.Go(func() {
+				if s.Admits(t.Context(), true, false) {
+					admitted.Add(1)
+				}
+			})
+		}
+		rush.Wait()
+		if took := time.Since(began); took > 5*time.Second || admitted.Load() < 400 {
+			t.Errorf("%d were admitted, and the last was answered after %v", admitted.Load(), took)
+		}
+	})
+}
