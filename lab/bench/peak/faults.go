@@ -16,6 +16,10 @@ const (
 	noFault         = "none"
 	gatewayDeath    = "gateway-death"
 	gatewayDrain    = "gateway-drain"
+	gatewayPause    = "gateway-pause"
+	gatewayCut      = "gateway-cut"
+	leaderPause     = "leader-pause"
+	leaderCut       = "leader-cut"
 	slowGateway     = "slow-gateway"
 	slowLeader      = "slow-leader"
 	slowInvocations = "slow-invocations"
@@ -44,6 +48,8 @@ func (t trial) injectFault(ctx context.Context, start time.Time) error {
 		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill})
 	case gatewayDrain:
 		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Drain})
+	case gatewayPause, gatewayCut, leaderPause, leaderCut:
+		return t.silence(ctx, start.Add(timeOfDeath(t.traffic)))
 	case slowGateway:
 		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Slow, Factor: 0.1})
 	case slowInvocations:
@@ -56,6 +62,20 @@ func (t trial) injectFault(ctx context.Context, start time.Time) error {
 		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Slow, Factor: 0.1, Names: []string{leader}})
 	}
 	return nil
+}
+
+// silence pauses a gateway or the leader, or cuts it off, for three seconds.
+func (t trial) silence(ctx context.Context, when time.Time) error {
+	who, action, _ := strings.Cut(t.setup.Fault, "-")
+	fault := labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Action(action), ForS: 3}
+	if who == "leader" {
+		leader, err := target.CatalogLeader(ctx, t.up.Etcd)
+		if err != nil {
+			return err
+		}
+		fault.Role, fault.Names = labapi.RoleCatalog, []string{leader}
+	}
+	return t.injectAt(ctx, when, fault)
 }
 
 func (t trial) injectAt(ctx context.Context, when time.Time, fault labapi.Fault) error {

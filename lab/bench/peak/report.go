@@ -104,7 +104,7 @@ func printDetails(w io.Writer, runs, buckets pool, slowest int) {
 		printSeconds(w, runs)
 		printGateways(w, runs)
 		printBill(w, runs.until(first.Watched))
-		if first.Setup.Fault == gatewayDeath || first.Setup.Fault == gatewayDrain {
+		if strings.HasPrefix(first.Setup.Fault, "gateway-") || strings.HasPrefix(first.Setup.Fault, "leader-") {
 			printGatewayLoss(w, runs)
 		}
 		if first.Setup.losesZone() {
@@ -252,7 +252,7 @@ func printSeeds(w io.Writer, runs pool) {
 // printGatewayLoss compares the small reads that had ended before the gateway died with the rest.
 func printGatewayLoss(w io.Writer, runs pool) {
 	death, small := timeOfDeath(runs[0].Traffic), traffic.Classes()[0]
-	fmt.Fprintf(w, "\nsmall reads, with a death at %v\tp99 before\tslowest after\tratio\n", death)
+	fmt.Fprintf(w, "\nsmall reads, with the fault at %v\tp99 before\tslowest after\tratio\n", death)
 	for _, way := range traffic.ReadWays() {
 		before := runs.waits(func(r traffic.Record) bool { return ofKind(small, way)(r) && r.Due+r.Wait < death })
 		after := runs.waits(func(r traffic.Record) bool { return ofKind(small, way)(r) && r.Due+r.Wait >= death })
