@@ -151,10 +151,15 @@ func (x *exchange) sendInSteps(r Request, body Body) (*http.Response, error) {
 	return nil, err
 }
 
+// pacedRun is how many bytes of a body share a turn at the gateway's link. On a full link each turn can take half a second,
+// so with one for each step, a body of 300 kB took over four.
+const pacedRun = 512 << 10
+
 // writeBody writes the body as it comes, so that the bucket sees even a slow client's progress.
 // It returns errAnswered if the bucket takes no more.
 func (x *exchange) writeBody(to io.Writer, body Body) error {
 	buffer := make([]byte, min(step, body.Size))
+	unpaced := 0
 	for sent := int64(0); sent < body.Size; {
 		x.noteProgress()
 		restOfStep := int(min(step-sent%step, body.Size-sent))
@@ -162,8 +167,11 @@ func (x *exchange) writeBody(to io.Writer, body Body) error {
 		if err != nil {
 			return err
 		}
-		x.Pace(x.ctx, n)
 		last := sent+int64(n) == body.Size
+		if unpaced += n; last || unpaced >= pacedRun {
+			x.Pace(x.ctx, unpaced)
+			unpaced = 0
+		}
 		cut := n
 		var checksum string
 		if last {
