@@ -2382,3 +2382,4 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestAnIdleLeaderEndsTheIntentsOfTheOneBefore`, and one more script of the simulation | The race detector once found that it added its verdict to the history's list without the lock. It now takes the lock | awaiting an independent check |
 | the tests of `test/restore_test.go` that put the bucket back | `TestMembersThatAreKilledRightAfterAWriteRememberIt` failed once at a load of 90: the store refused to serve, rightly, but named the lost entry and `mayfly salvage`, where the test wants `mayfly restore`. So the bucket still showed that the entry had been applied. By inference, a killed member's mark landed after the test's one listing. `putBack` now lists until nothing is left to take. No demand has changed | awaiting an independent check |
 | the two tests of `gateway/bucketwatch/hung_test.go` | Their rig reached its mock without credentials, which no node does, and which the bucket's client no longer can. It has a key. No demand has changed | awaiting an independent check |
+| every test that uses the lab's object server | Its listings no longer decode small bodies, and the overwrite of a small object no longer holds up all reads. [Both made it seconds late on full cores](full-cores-traced.md), which no profile asks for. No delay, limit or fault of a profile has changed | awaiting an independent check |
