@@ -39,10 +39,10 @@ type waiter struct {
 func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 	answer := make(chan bool, 1)
 	switch {
+	case len(d.line) == 0 && d.hasCredit(l): // however long the waits inside are: so few bytes are not their cause
+		answer <- true
 	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
 		answer <- false
-	case len(d.line) == 0 && d.hasCredit(l):
-		answer <- true
 	default:
 		d.line = append(d.line, waiter{bytes: bytes, begun: begun, answer: answer})
 		d.queued += bytes

@@ -115,3 +115,14 @@ func TestAGatewayThatIsOnlyFillingKeepsTransfersWaitingAndRefusesNone(t *testing
 		t.Error("it was refused")
 	}
 }
+
+func TestAFewWritesAreNotRefusedForALinkThatReadsFill(t *testing.T) {
+	var d Door
+	few, many := Load{Full: true, UnderWay: 1e6, Rate: 1e8}, Load{Full: true, UnderWay: 1e8, Rate: 1e8}
+	for range 10 * time.Second / Period {
+		d.Look(few, 2*time.Second)
+	}
+	if !<-d.Knock(few, 3e5, false) || <-d.Knock(many, 3e5, false) {
+		t.Error("a write must be refused if, and only if, it has no credit")
+	}
+}
