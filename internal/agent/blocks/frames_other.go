@@ -5,3 +5,5 @@ package blocks
 func keepOutOfDumps([]byte) {}
 
 func populate([][]byte) {}
+
+func useHugePages([]byte) {}

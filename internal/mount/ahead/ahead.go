@@ -13,6 +13,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/klauspost/readahead"
 )
 
 const (
@@ -26,6 +28,10 @@ const (
 
 	mostSkipped = 4 << 20 // by each run
 	mostRuns    = 32
+
+	// A range of over longRun is read into buffers ahead of the kernel, which has only two requests under way.
+	buffers    = 4
+	bufferSize = 512 << 10
 )
 
 var errPassed = errors.New("the run has passed those bytes")
@@ -191,10 +197,13 @@ func (r *Reader) ask(run *run, needed int64) {
 	s := &span{end: end, opened: make(chan struct{}), cancel: cancel}
 	go func(from int64) {
 		defer close(s.opened)
-		s.body, s.err = r.source(ctx, from, end)
-		if s.err == nil {
-			context.AfterFunc(ctx, func() { s.body.Close() })
+		if s.body, s.err = r.source(ctx, from, end); s.err != nil {
+			return
 		}
+		if end-from > longRun {
+			s.body, _ = readahead.NewReadCloserSize(s.body, buffers, bufferSize) // fails only for sizes of 0
+		}
+		context.AfterFunc(ctx, func() { s.body.Close() })
 	}(run.asked)
 	run.ranges = append(run.ranges, s)
 	run.asked = end
