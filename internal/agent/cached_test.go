@@ -61,6 +61,15 @@ func TestWhatASkimmingClientReadsIsKeptToo(t *testing.T) {
 	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "Range: bytes=777-"), 206, data.cut(777, 5<<20)) })
 }
 
+func TestASkimmingClientThatReadsOnGetsBlocks(t *testing.T) {
+	const size = 25<<20 + 3
+	s := startSite(t, options{gateways: 2, cache: true})
+	data := s.putLong("/bkt/k", size)
+	s.expect(s.open("GET /bkt/k", "Range: bytes=777-"), 206, data.cut(777, size))
+	s.eventually("gateways report a block", func() bool { return s.count("ResumeRead OK") > 0 })
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k", "User-Agent: htslib/1.21"), 200, data) })
+}
+
 func TestAReadWithoutAPlanTakesOneTripAndIsKept(t *testing.T) {
 	const size = 200_000
 	s := startSite(t, options{gateways: 1, cache: true})

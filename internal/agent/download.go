@@ -25,6 +25,8 @@ const (
 	// A client that will probably hang up early is given its first skimmed bytes as they arrive, without waiting for a
 	// full buffer.
 	skimmed = 512 << 10
+	// One that has taken readsOn is reading on. If the agent has a disk, it then shares blocks with the machine's other tasks.
+	readsOn = protocol.UsualBlock
 )
 
 // journal/agents-table.md has the reasons for these.
@@ -60,11 +62,12 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
-	ctx     context.Context
-	path    string
-	slack   time.Duration
-	skims   bool // the client will probably hang up early
-	guesses bool // it has no client. See ahead.go.
+	ctx      context.Context
+	path     string
+	slack    time.Duration
+	skims    bool // the client will probably hang up early
+	mayWiden bool // it skims, and is to take blocks if its client reads on
+	guesses  bool // it has no client. See ahead.go.
 
 	lease        *lease
 	disk         onDisk
@@ -144,6 +147,9 @@ func (d *download) takeBody(found *answer, key route.Key, place protocol.Place) 
 		body.source = found
 	}
 	d.sendAs(body)
+	if d.mayWiden = d.skims && d.disk.object != nil && !place.MayVanish; d.mayWiden {
+		d.place = place
+	}
 	return err
 }
 
@@ -208,6 +214,9 @@ func (d *download) topUp() {
 	window := int64(firstWindow)
 	if d.sent > 0 && d.waited.Seconds() < float64(d.sent)/quickRate {
 		window = wideWindow
+	}
+	if d.skims { // it may still hang up
+		window = min(window, d.sent)
 	}
 	window = d.reader.Window(window)
 	if d.place.MayVanish && d.length <= alwaysHeld {
@@ -355,6 +364,10 @@ func (d *download) send(client net.Conn, p *piece) error {
 		if err != nil {
 			return err
 		}
+		if d.mayWiden && d.sent >= readsOn && d.sent < d.length {
+			d.widen()
+			return nil
+		}
 		slow = d.waited-before > quietLimit
 	}
 	return nil
@@ -395,6 +408,14 @@ func (d *download) give(client net.Conn, bytes []byte) error {
 func (d *download) tooSlow() bool { return d.waited-d.pieces[0].waited >= slowWait }
 
 func (d *download) inTheWay() bool { return len(d.pieces) > 1 && d.crowd.crowded() }
+
+// widen has the rest of a body without a plan come in blocks of the usual size.
+func (d *download) widen() {
+	d.mayWiden = false
+	d.plan = protocol.UsualPlan(d.place.Offset+d.sent, d.place.Offset+d.length)
+	d.asked = d.sent
+	d.enterTable()
+}
 
 // narrow prepares to fetch the rest of the body as one block, outside the table, and returns errNarrow.
 func (d *download) narrow() error {

@@ -36,6 +36,17 @@ type Plan struct {
 	Positions []stripe.Position
 }
 
+// UsualPlan cuts an object's bytes [from, to) as if its blocks were all of the usual size.
+func UsualPlan(from, to int64) Plan {
+	p := Plan{First: from / UsualBlock}
+	for from < to {
+		end := min(to, (from/UsualBlock+1)*UsualBlock)
+		p.Lengths = append(p.Lengths, end-from)
+		from = end
+	}
+	return p
+}
+
 // String encodes a plan, but for its positions. "3 100 8388608*2" is 100 bytes of block 3, and blocks 4 and 5 of 8 MiB each.
 func (p Plan) String() string { return fmt.Sprint(p.First, " ", formatRuns(p.Lengths, sameLength)) }
 

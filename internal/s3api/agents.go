@@ -277,6 +277,7 @@ func (c agentCall) resumeRead() error {
 		defer c.relays.Sent(asked)
 	}
 	t.Begun = offset > 0
+	t.Skim = t.Skim && offset < protocol.UsualBlock // a client that has come so far reads on
 	stream, err := c.openForClient(reading, t.Offset+offset, length, t.Intent)
 	if errors.Is(err, object.ErrChanged) {
 		return apierr.New(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")

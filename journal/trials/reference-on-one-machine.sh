@@ -15,6 +15,7 @@ agent=$(field "['agents'][0]") lab=$(field "['lab']") bare=$(field "['backing'][
 key=$(field "['access_key']"):$(field "['secret_key']") bare_key=$(field "['backing']['access_key']"):$(field "['backing']['secret_key']")
 s3() { curl -sSf --aws-sigv4 aws:amz:us-east-1:s3 -H x-amz-content-sha256:UNSIGNED-PAYLOAD -u "$@"; }
 moved() { curl -s "$lab/stats" | python3 -c 'import json, sys; s = json.load(sys.stdin); print(s["instances"]["bytes_out"] + s["backing"]["get_bytes"])'; }
+arrived() { field "['metrics']" | grep -o "http[^']*" | xargs curl -s | awk '/^mayfly_s3_bytes_total.*"out"/ { n += $2 } END { printf "%.0f", n }'; }
 task() { s3 "$key" -A "$client" "$agent/refs/genome" | cmp - "$work/genome"; }
 export -f s3 task
 size=$(($1 * 1000000)) client=${4:-curl}
@@ -40,9 +41,9 @@ quarters=$({ time seq 0 3 | xargs -P 4 -I {} bash -c 's3 "$key" -r $(({} * size 
 # The tasks begin with a reference that the machine has never read.
 s3 "$key" -T "$work/genome" "$agent/refs/genome"
 sleep 5
-before=$(moved)
+before=$(moved) sent=$(arrived)
 seq $(($2 / 2)) | xargs -P "$3" -I {} bash -o pipefail -c task
 curl -sf "$lab/faults" -d '{"role": "agent", "action": "kill", "for_s": 0.2}' >/dev/null
 sleep 5
 seq $(($2 / 2)) | xargs -P "$3" -I {} bash -o pipefail -c task
-echo "tuned client on the bucket $tuned s; first read $first s; repeated read $again s, in four streams $quarters s; moved $((($(moved) - before) * 100 / size)) % of the reference"
+echo "tuned client on the bucket $tuned s; first read $first s; repeated read $again s, in four streams $quarters s; instances and the bucket sent $((($(moved) - before) * 100 / size)) % of the reference, and gateways $((($(arrived) - sent) * 100 / size)) %"
