@@ -83,6 +83,8 @@ class Client:
         self.headers = {}
         self.attempts = []
         self.kept = []
+        # An upload whose parts an agent answers early must keep to that agent, so only gateways get the one that all share.
+        self.wide = [call for call in WIDE if not (call[2] == "open" and way.startswith("agent") and "--early-parts" in args.up)]
         keys = info["backing"] if way == "bucket" else info
         self.keys = keys["access_key"], keys["secret_key"]
         config = botocore.config.Config(retries={"mode": "standard"}) if number % 2 else None
@@ -461,7 +463,7 @@ class Client:
         while not stop.is_set():
             if self.args.wide and not cli and self.way != "bucket" and self.rng.random() < 0.2:
                 self.one(
-                    *self.rng.choice(WIDE + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2])
+                    *self.rng.choice(self.wide + [("spoilt", b, self.rng.choice(KEYS)) for b in self.args.buckets if self.number % 2])
                 )  # the others would repeat it
             if not (cli or self.way == "bucket" or self.args.upgrade_from) and self.rng.random() < 0.06:
                 self.look_and_rename()
@@ -992,7 +994,7 @@ def main():
                 for way, url in ways:
                     reader = Client(info, args, 63, way, url, lambda r: out.write(json.dumps(r) + "\n"))
                     [reader.one("get", b, k, plain=True) for b in args.buckets for k in KEYS]
-                    for call in WIDE:
+                    for call in reader.wide:
                         if args.wide and call[0] in ("tags", "exists", "parts"):
                             reader.one(*call)
                 if not _:
@@ -1004,7 +1006,8 @@ def main():
                         seconds=1,
                     )
             if args.wide:
-                reader.one("close_upload", "own", "open")
+                closer = reader if reader.wide == WIDE else Client(info, args, 63, *ways[0], reader.emit)
+                closer.one("close_upload", "own", "open")
             kept = []
             read_kept(info, args, ways, kept.append)
             out.writelines(json.dumps(r) + "\n" for r in kept)
