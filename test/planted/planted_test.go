@@ -133,7 +133,7 @@ func TestTheCheckerCatches(t *testing.T) {
 		{"an append that frees the bytes which it keeps", freeingWhatAnAppendKeeps(),
 			"--only=renames --duration=20s --clients=16 --rate=100", validate.RuleDurable},
 		{"a disk cache that takes one version for another", cachingByPath(),
-			"--only=instances-kill --duration=20s --clients=16 --rate=100 --up=--agents=2 --up=--agent-cache=200MB --relays", validate.RuleRightBytes},
+			"--only=instances-kill --duration=20s --clients=16 --rate=100 --up=--agents=3 --up=--agent-cache=200MB --relays", validate.RuleRightBytes},
 		{"a host's bytes that are not checked", skippingTheChecksum(),
 			"--only=instances-corrupt --clients=16 --rate=100 --up=--hosts=14", validate.RuleRightBytes},
 		{"a new leader that is slow to append", bug{"internal/metadata/member/appender.go",
