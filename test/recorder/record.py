@@ -1006,7 +1006,7 @@ def main():
                         seconds=1,
                     )
             if args.wide:
-                closer = reader if reader.wide == WIDE else Client(info, args, 63, *ways[0], reader.emit)
+                closer = reader if reader.wide == WIDE else Client(info, args, 63, "gateway-0", info["s3"][0], reader.emit)
                 closer.one("close_upload", "own", "open")
             kept = []
             read_kept(info, args, ways, kept.append)
