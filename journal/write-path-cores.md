@@ -7,9 +7,9 @@ where the goal was half. The agent's 1.5 hardly moved. This continues [write-cos
 
 ## The method
 
-    go run -C ../shared/load/cores . --bin $PWD/bin --paths c --set 0.8 --write 2.4 --tls --cli
-
-It sends 48 parts of 8 MiB at a time through an agent, with a signed SHA-256 and a CRC-64, and checks every ETag and every byte.
+A client starts `mayfly up --tls --https` with one gateway, one agent, no cache and 56 instances of 96 MiB, and writes 0.8 GB to warm it.
+It then uploads 2.4 GB through the agent, in objects of eight parts of 8 MiB, with 48 parts under way. Each part has a signed SHA-256 and a CRC-64, as the AWS CLI sends them.
+A role's cost is what its processes' clocks gain from the first part until the chunks are in instances. Every ETag is checked, and every byte is read back.
 The lab's bucket speaks plain HTTP. Two machines were used:
 
 - *The quiet one* is an AMD EPYC. The whole cluster had 8 of its cores, and the hypervisor withheld nothing. It could not be profiled.
