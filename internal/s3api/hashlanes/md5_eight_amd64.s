@@ -8,7 +8,7 @@
 #define VC Y2
 #define VD Y3
 
-// The block's words are on the stack, at BX.
+// The block's words are on the stack, at BX. The next block's are gathered at R10.
 #define W0 0(BX)
 #define W1 32(BX)
 #define W2 64(BX)
@@ -43,37 +43,40 @@
 	VPADDD       b, a, a
 
 // LOAD fetches four words of one stream into the low half of a register, and of the fourth next stream into its high half.
-// SI points to the streams' addresses, and DX is the offset in each.
+// SI points to the streams' addresses, and R11 is the offset in each.
 #define LOAD(lane, at, low, both) \
 	MOVQ        (8*lane)(SI), R8    \
-	VMOVDQU     at(R8)(DX*1), low   \
+	VMOVDQU     at(R8)(R11*1), low   \
 	MOVQ        (8*lane+32)(SI), R8 \
-	VINSERTI128 $1, at(R8)(DX*1), both, both
+	VINSERTI128 $1, at(R8)(R11*1), both, both
 
-// FOUR_WORDS turns sixteen bytes of each stream into four words of all streams.
-#define FOUR_WORDS(at, w, x, y, z) \
-	LOAD(0, at, X4, Y4)      \
-	LOAD(1, at, X5, Y5)      \
-	LOAD(2, at, X6, Y6)      \
-	LOAD(3, at, X7, Y7)      \
-	VPUNPCKLDQ  Y5, Y4, Y8   \
-	VPUNPCKHDQ  Y5, Y4, Y9   \
-	VPUNPCKLDQ  Y7, Y6, Y10  \
-	VPUNPCKHDQ  Y7, Y6, Y11  \
-	VPUNPCKLQDQ Y10, Y8, Y4  \
-	VPUNPCKHQDQ Y10, Y8, Y5  \
-	VPUNPCKLQDQ Y11, Y9, Y6  \
-	VPUNPCKHQDQ Y11, Y9, Y7  \
-	VMOVDQA     Y4, w        \
-	VMOVDQA     Y5, x        \
-	VMOVDQA     Y6, y        \
-	VMOVDQA     Y7, z
+#define FETCH(lane) MOVQ (8*lane)(SI), R8; PREFETCHT0 512(R8)(R11*1)
+
+// MEANWHILE turns sixteen bytes of each stream's next block into four words of all streams.
+#define MEANWHILE(quarter) \
+	FETCH(quarter); FETCH((quarter+4))    \
+	LOAD(0, (16*quarter), X4, Y4)         \
+	LOAD(1, (16*quarter), X5, Y5)         \
+	LOAD(2, (16*quarter), X6, Y6)         \
+	LOAD(3, (16*quarter), X7, Y7)         \
+	VPUNPCKLDQ  Y5, Y4, Y8                \
+	VPUNPCKHDQ  Y5, Y4, Y9                \
+	VPUNPCKLDQ  Y7, Y6, Y10               \
+	VPUNPCKHDQ  Y7, Y6, Y11               \
+	VPUNPCKLQDQ Y10, Y8, Y4               \
+	VPUNPCKHQDQ Y10, Y8, Y5               \
+	VPUNPCKLQDQ Y11, Y9, Y6               \
+	VPUNPCKHQDQ Y11, Y9, Y7               \
+	VMOVDQA     Y4, (128*quarter)(R10)    \
+	VMOVDQA     Y5, (128*quarter+32)(R10) \
+	VMOVDQA     Y6, (128*quarter+64)(R10) \
+	VMOVDQA     Y7, (128*quarter+96)(R10)
 
 // FINISH adds one word of the state before this block to x, and stores the sum in its place.
 #define FINISH(i, x) VPADDD (64*i)(DI), x, x; VMOVDQU x, (64*i)(DI)
 
 // func md5Eight(state *state, data *[width]*byte, length int)
-TEXT ·md5Eight(SB), 0, $544-24
+TEXT ·md5Eight(SB), 0, $1056-24
 	MOVQ state+0(FP), DI
 	MOVQ data+8(FP), SI
 	MOVQ length+16(FP), CX
@@ -81,6 +84,7 @@ TEXT ·md5Eight(SB), 0, $544-24
 	XORQ DX, DX
 	LEAQ 31(SP), BX
 	ANDQ $-32, BX
+	LEAQ 512(BX), R10
 
 	VPCMPEQD Y15, Y15, Y15
 	VMOVDQU  0(DI), VA
@@ -88,11 +92,17 @@ TEXT ·md5Eight(SB), 0, $544-24
 	VMOVDQU  128(DI), VC
 	VMOVDQU  192(DI), VD
 
+	XORQ R11, R11
+	MEANWHILE(0)
+	MEANWHILE(1)
+	MEANWHILE(2)
+	MEANWHILE(3)
+
 block:
-	FOUR_WORDS(0, W0, W1, W2, W3)
-	FOUR_WORDS(16, W4, W5, W6, W7)
-	FOUR_WORDS(32, W8, W9, W10, W11)
-	FOUR_WORDS(48, W12, W13, W14, W15)
+	XCHGQ   BX, R10
+	ADDQ    $64, DX
+	CMPQ    DX, CX
+	CMOVQCS DX, R11 // the last block has no next, and is gathered again
 
 #include "md5_steps_amd64.h"
 
@@ -100,7 +110,6 @@ block:
 	FINISH(1, VB)
 	FINISH(2, VC)
 	FINISH(3, VD)
-	ADDQ $64, DX
 	CMPQ DX, CX
 	JB   block
 

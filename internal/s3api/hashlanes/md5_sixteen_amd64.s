@@ -96,6 +96,8 @@
 	VPROLD      $shift, a, a        \
 	VPADDD      b, a, a
 
+#define MEANWHILE(quarter)
+
 // func md5Sixteen(state *state, data *[width]*byte, length int)
 TEXT ·md5Sixteen(SB), NOSPLIT, $0-24
 	MOVQ state+0(FP), DI
