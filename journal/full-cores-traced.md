@@ -48,4 +48,4 @@ A request in that line now gives up after 2 s, once the gateway is shedding. The
 Both stalls in a run of `mayfly check --spills` were linked PUTs of 300 kB. A linked body took a turn at the link for each step of up to 64 kB, and on a full link a turn can wait for half a second. It now takes one for each 512 KiB.
 
 The next run had no stall, but three PUTs of 300 kB got SlowDown. Reads had filled the link, and a gateway that was shedding refused every write while any turn waited long, however few writes it had.
-It now refuses only a transfer for which it has no credit.
+A transfer of under 1 MiB now enters if it has credit. The run after that passed. Letting in larger ones too was a mistake, which two tests of a full link caught.

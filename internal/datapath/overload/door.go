@@ -5,6 +5,9 @@ import "time"
 // credit is several trips to the bucket, so that the cores and the link always have work. See journal/credits.md.
 const credit = 600 * time.Millisecond
 
+// A transfer below smallTransfer enters whenever it has credit. To refuse it would not shorten the waits inside.
+const smallTransfer = 1 << 20
+
 // Load is how a gateway stands with one user's reads, or writes.
 type Load struct {
 	// Full says that the gateway's cores or link have had a line nearly all the time lately.
@@ -38,11 +41,14 @@ type waiter struct {
 // later part of an upload or a download.
 func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 	answer := make(chan bool, 1)
+	isNext := len(d.line) == 0 && d.hasCredit(l)
 	switch {
-	case len(d.line) == 0 && d.hasCredit(l): // however long the waits inside are: so few bytes are not their cause
+	case isNext && bytes < smallTransfer:
 		answer <- true
 	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
 		answer <- false
+	case isNext:
+		answer <- true
 	default:
 		d.line = append(d.line, waiter{bytes: bytes, begun: begun, answer: answer})
 		d.queued += bytes

@@ -123,6 +123,6 @@ func TestAFewWritesAreNotRefusedForALinkThatReadsFill(t *testing.T) {
 		d.Look(few, 2*time.Second)
 	}
 	if !<-d.Knock(few, 3e5, false) || <-d.Knock(many, 3e5, false) {
-		t.Error("a write must be refused if, and only if, it has no credit")
+		t.Error("a small write must be refused if, and only if, it has no credit")
 	}
 }

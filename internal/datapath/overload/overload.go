@@ -6,7 +6,7 @@
 //
 //  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds.
 //     A wait of over half a second counts in part, and a shorter one counts back.
-//  2. Shedding. A new transfer that has no credit is refused whenever work waits over half a second. That is enough
+//  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
 // Refusing comes seconds late, and a transfer that has been let in cannot be taken back. So a full gateway also lets in only
