@@ -39,7 +39,7 @@ func (j *job) isOpen() bool {
 }
 
 // gather begins a job that is for part of a stripe. It returns the pieces to fetch, which are none if another job has taken
-// them. With all, it adds the rest of the stripe if memory is plentiful. Call done after the fetch.
+// them. With all, it adds the rest of the stripe if there is room to read ahead. Call done after the fetch.
 func (pt *pieceTable) gather(j *job, all bool) (pieces []*piece, done func()) {
 	pt.mu.Lock()
 	defer pt.mu.Unlock()
@@ -47,7 +47,7 @@ func (pt *pieceTable) gather(j *job, all bool) (pieces []*piece, done func()) {
 		return nil, j.cancel
 	}
 	first := j.pieces[0]
-	roomy := pt.used+int64(first.span.Stripe.Size) <= pt.budget.Load()/2 && pt.waiting.Len() == 0
+	roomy := pt.used+int64(first.span.Stripe.Size) <= pt.aheadLimit() && pt.waiting.Len() == 0
 	grows := all && roomy && j.isOpen()
 	j.gathering = apart
 	if !grows {
