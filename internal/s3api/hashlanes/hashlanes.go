@@ -5,8 +5,8 @@
 // work on two in turn. Each stream then moves a little more slowly than it would on a core of its own.
 //
 // The package guarantees that a stream's hash ends in the state that writing its blocks to it,
-// in order, would have left; and that a lone stream, or any number on a processor without
-// those instructions, is hashed by the standard library on a core of its own.
+// in order, would have left; and that a few MD5s on idle cores, or any streams on a processor without
+// those instructions, are hashed by the standard library, each on a core of its own.
 // See journal/write-cost.md and journal/write-path-cores.md.
 package hashlanes
 
@@ -27,6 +27,8 @@ const (
 	BlockSize = 256 << 10
 
 	width = 16
+	// Streams that are hashed apart may take 1/spareShare of the cores.
+	spareShare = 4
 	// On full cores a step lets up to mostPassing others go first, until it has worthGathering streams. An upload takes
 	// about five turns to bring a block. See journal/overload.md.
 	worthGathering, mostPassing = 8, 48
@@ -95,7 +97,17 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 // plan says how many workers the active streams call for, and how many streams each should take.
 func (p *Pool) plan() (workers, streams int) {
 	streams = p.Algorithm.lanes()
+	if p.hasCoreForEach() {
+		streams = 1
+	}
 	return min((p.active+streams-1)/streams, runtime.GOMAXPROCS(0)), streams
+}
+
+// hasCoreForEach reports whether idle cores should buy time. A body's answer waits for its MD5, which is a quarter quicker on
+// a core of its own. Its SHA-256 is ahead of that even in a pair.
+func (p *Pool) hasCoreForEach() bool {
+	cores := p.Cores
+	return p.Algorithm == MD5 && cores != nil && p.active*spareShare <= cores.Capacity() && cores.Waiting(turns.Serving)+cores.Waiting(turns.Coding) == 0
 }
 
 // hire starts a worker if one is missing.

@@ -162,3 +162,25 @@ func TestUploadsThatFillTheCoresAreHashedTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewStreamsGetCoresOfTheirOwnOnlyWhileThoseAreIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cores := &turns.Line{Width: 8}
+		check := func(active, want int) {
+			t.Helper()
+			pool := Pool{Cores: cores, active: active}
+			if _, streams := pool.plan(); streams != want {
+				t.Errorf("of %d streams, a worker takes %d, want %d", active, streams, want)
+			}
+		}
+		check(2, 1)
+		check(3, MD5.lanes())
+		done := make(chan struct{})
+		defer close(done)
+		for range 9 {
+			go cores.Do(turns.Serving, BlockSize, func() { <-done })
+		}
+		synctest.Wait()
+		check(2, MD5.lanes())
+	})
+}
