@@ -64,6 +64,7 @@ Read these in order, and the rest when you need them.
 | [write-cost](write-cost.md) | What does a written byte cost a gateway, and how do small calls get past it? |
 | [datapath-in-four-parts](datapath-in-four-parts.md) | Where are the seams between writing, placing, reading and their limits? |
 | [segments-of-a-part](segments-of-a-part.md) | Is a part one object in the bucket or two, and when does its PUT begin? |
+| [where-a-part-waits](where-a-part-waits.md) | Where does the time of a PUT or a part go, and what is the floor of this design? |
 | [write-path-cores](write-path-cores.md) | Where does a write spend its processor time under TLS, and how low can that go? |
 - [What a read byte costs, and sealing it once](read-path-cores.md)
 | [small-calls-first](small-calls-first.md) | How does a lookup get past downloads and uploads that fill the cores? |

@@ -64,8 +64,24 @@ A part in [one segment](segments-of-a-part.md) costs half the fees, and is durab
 | **the parts after an upload's first 64 MB** | as above, since it has none | 0.68, 0.71, 0.83 | 22.0 |
 | every early part | 1.36, 1.36, 1.32 | 0.66, 0.69, 0.68 | 17.6 |
 
-The last row makes a small upload a fifth slower with the switch than without it, which nobody would expect. The goal of $15 needs segments that several parts share, which was not built:
-consecutive parts would have to meet on one gateway, and the collector would have to count a segment's users.
+The last row makes a small upload a fifth slower with the switch than without it, which nobody would expect. The goal of $15 needs segments that several parts share.
+
+**That was not built, because it would cost the goal for time.** By arithmetic, small uploads are a quarter of the bytes and cost $7.00, and the log $2.70. So large ones may cost $5.30, which allows one PUT and one HEAD for every two parts, the first ones included.
+A segment of two parts is durable 93 ms later than one of one. No client says which part is its last, so the Complete waits that long too, and 430 MB goes from about 0.55 to 0.65 of the bucket's time, against a goal of 0.5.
+Parts would also stay in the agent for 60 % longer, and its memory already bounds long uploads. Besides, consecutive parts would have to meet on one gateway, and the collector would have to count a segment's users.
+
+## With a Create that takes no trip
+
+[The steps of a part](where-a-part-waits.md) were traced again, with `--rows cli.large --duration 2s`, one run each.
+
+| | 430 MB | 1.2 GB | a part's answer, ms | of which it waits for room |
+| --- | --- | --- | --- | --- |
+| before | 0.69, 0.68 | 0.48, 0.51 | 52 | 17 |
+| now, in three builds that differ only in how they get memory | 0.59, 0.54, 0.52 | 0.46, 0.42, 0.44 | 51 | 20 |
+| with a table of 2 GiB | 0.53 | 0.33 | 36 | 2 |
+
+So more memory helps only uploads of a GB and more. Half of the smaller upload's time is its end: the last part takes 160 ms, and the Complete 100 after that.
+To overlap those, the leader would have to judge a Complete on top of its parts' open intents. That would take about 0.1 off this row and 0.14 off htslib's, and is the next step.
 
 ## The agent's processor time
 

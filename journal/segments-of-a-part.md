@@ -45,7 +45,7 @@ To repeat the third row, set `shape.LargeSegments` in `Writer.PartShape`. For th
 | **The request is opened beside the wrappers, and the ordinary `Put` takes it over** | Chosen. No offer has the last byte, so only a Put that has passed the windows can make a segment exist. Its retries and hedges are ordinary requests. |
 | Segments that are interleaved by rows, so that all their bytes can leave early | Not built. It gains only if a stripe takes over 10 to 20 ms to arrive, and a lost column would need many ranges. |
 
-[An earlier entry](what-a-write-waits-for.md) declined to open early, because a slow sender would hold a connection. So a request opens only once an eighth of the stripe has come,
+[An earlier entry](what-a-write-waits-for.md) declined to open early, because a slow sender would hold a connection. So a request opens only once [a thirty-second](where-a-part-waits.md) of the stripe has come,
 and the rest is due within 200 ms. It is given up after 600 ms, or when its stripe is evicted. Those are round numbers. Early bytes have had no turn,
 so they leave only while the bucket and the link have no line. A sender that starts fast and then stalls costs up to one wasted request for each segment.
 

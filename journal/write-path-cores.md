@@ -2,8 +2,8 @@ Stands
 
 # What a written byte costs under TLS
 
-**The result: a gateway fell from 7.8 to 6.6 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from 3.0 to 2.2,
-where the goal was half. The agent's 1.5 hardly moved. This continues [write-cost](write-cost.md), which measured plain links and no checksums.
+**The result: a gateway fell from 7.8 to about 5.4 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from about 3 to 1.7, which is nearly the half that was wanted.
+The agent's 1.5 did not move. This continues [write-cost](write-cost.md), which measured plain links and no checksums. [The second pass](#the-second-pass) has the latest changes and profile.
 
 ## The method
 
@@ -69,7 +69,7 @@ Its two profiles, of the runs with 11.2 and 7.3, show what the smaller changes d
    where it kept a row of 80 or 160. So beyond one transfer for each 2 MB of the memory limit, a step is 64 KiB. That rule came after the measurements, which never reach it.
 3. **The CRC** had a goroutine, turns and a pass over memory of its own.
 4. **SHA-256 in lanes** is our own vector code, for the same reasons as [MD5's](write-cost.md#md5-sixteen-streams-on-one-core). It pays from seven streams, and by the profile its lanes
-   were half full. It gained nothing on the quiet machine, and we do not know why: we did not record whether that has AVX-512.
+   were half full. It gained nothing on the quiet machine, which has no AVX-512. The second pass replaced it.
 5. **Large writes to the bucket** had [lost before](write-cost.md#what-lost), and again gain too little to prove on plain HTTP. They stay because a real bucket speaks TLS, where
    `net/http` made a system call and took a turn for each 16 KiB. The lab cannot time that.
 6. **The checksum** of a segment follows from its cells' places alone. The bucket now also refuses a segment that has changed in memory since it was dealt.
@@ -98,7 +98,7 @@ Its two profiles, of the runs with 11.2 and 7.3, show what the smaller changes d
 | CRCs and parity | 4 | |
 | page faults and interrupts | 4 | |
 
-No row is large, so no single redesign reaches the goal. The next step is a profile of the quiet machine, whose gain was half of the busy one's.
+No row is large, so no single redesign reaches the goal.
 
 ## Sealing each cell once
 
@@ -108,3 +108,54 @@ Instances would lose the quarter of their time that goes to TLS. A bare prototyp
 
 **The recommendation is to leave it out of format 8, and to judge it by reads.** It needs no room now. A later flag in a blob's shape can mark sealed blobs, as the key's id marks tagged ones.
 If cells are sealed only in memory, the bucket does not change at all, and `fsck` and `export` need no secret. But then only gateways can rebuild a lost chunk.
+
+## The second pass
+
+**The quiet machine is a Zen 3, and has no AVX-512.** So neither kind of lanes had ever run there, and hashing was three tenths of a gateway's cost. Nobody had looked at its flags.
+These are single runs on it, of 1a3612a1 and of a build with the changes below, but for the last two. That build also sends chunks to instances outside TLS, which is the instances' gain.
+
+| core-seconds a GB | gateway | agent | instances | GB/s on eight cores |
+| --- | --- | --- | --- | --- |
+| before | 7.07 | 1.54 | 3.46 | 0.43 |
+| after, while it was being profiled | 5.36 | 1.55 | 1.70 | 0.61 |
+
+| change | what it gains by itself |
+| --- | --- |
+| **MD5 in eight lanes, by AVX2** | A lone stream takes 1.44 core-seconds a GB, two take 1.01, and eight 0.31. In the gateway it took 0.33, so its lanes were nearly full |
+| **SHA-256 for two streams in turn**, by the processor's own instructions | 0.65 alone, and 0.33 in pairs, at the same speed for each stream. In the gateway it took 0.39 |
+| **The bucket's PUTs, GETs and HEADs are [signed and sent directly](../internal/backing/signed.go)** | 15 µs and 56 allocations for a request, where the SDK's client takes 114 and 432. A PUT of 12 kB cost a gateway 2.70 core-ms and not 3.14 |
+| MD5's next words are gathered and fetched between its steps | Eight lanes move 2,500 MB/s and not 2,250, on an Intel core |
+| Up to a quarter of the cores may each hash one MD5, while nothing waits for them | A stream moves at 690 MB/s and not 400 to 500. It costs processor time that nobody wanted |
+
+The pairs replace SHA-256's sixteen lanes. On an Intel Xeon, pairs take 0.84 and a lone stream 0.93. The lanes took 0.47 when full, but 0.77 in a gateway, and slowed each stream to 140 MB/s.
+One way for all processors was worth that difference.
+
+The SDK's client has some forty middlewares, and their depth makes each request's stack grow twice. Growing the stack first saved only a quarter of its time. The SDK still finds the bucket's address,
+signs, and reads errors, and a test holds our requests to its own. One trap: the SDK hides the cause of a context's end. Passed on, the refusal of one segment would have counted as a definite answer for the other.
+
+### What is left
+
+| % of the gateway, on the quiet machine | | what could take it |
+| --- | --- | --- |
+| the kernel | 33 | lending pages. A quarter of it is copies, and another quarter is waking and switching threads |
+| AES and GMAC | 17 | VAES, which the standard library does not use |
+| MD5 and SHA-256 | 13 | nothing: both are within a fifth of their floors |
+| copies in user space | 8 | hashing from the columns, and sending from them |
+| CRCs and parity | 6 | |
+| Go code, none of it over 0.6 % | 23 | |
+
+A gateway that lost all the copies and half of the cipher and the Go code would still take 3.9. The goal needs a network card that does the kernel's work, or fewer than 2.4 GB sent for each that is written.
+Over half of the agent's time is in the kernel, and most of the rest is `crypto/tls`.
+
+### A PUT of 12 kB
+
+At 300 a second with TLS, on four busy cores, it takes 2.7 core-ms in the gateway, 0.85 in the agent, 0.4 in instances, and 4.2 to 4.9 in the members, whose idle work is included. **So it is not halved.**
+In the gateway, three calls to the catalog take a fifth, placing its three chunks a sixth, the scheduler a seventh, and its segment an eighth. No function has 3 %.
+
+### What lost
+
+- **A cipher of our own** ([the patch](trials/wide-gcm.patch)). It seals a record of 16 KiB in 2.8 µs and not 5.1, and makes its GMAC in 1.1 and not 2.3. With AVX-512 it took 1.9 and 0.9.
+  That would take about 0.45 off a gateway and 0.15 off an agent. But users' trust rests on the cipher, so it stays the standard library's.
+- **MD5's constants from a table**, in place of a broadcast from a register, and blocks that begin in different sets of the cache, gained nothing on Intel. The table stays because both kernels share it.
+- **Holding blocks back until lanes are full** was not built. A part's entry waits for its MD5, and under load the lanes fill by themselves.
+- **Hashing from the columns** would save one copy, which is under 3 %. A stripe's memory could then be neither evicted nor handed on until its hashes were done.
