@@ -85,3 +85,11 @@ func TestPartsThatCannotBeSharedAreNotCopiedTogether(t *testing.T) {
 	partCopy{c, "/bkt/k", c.begin("X-Amz-Checksum-Algorithm: SHA256")}.copyParts(1, 2).is("501 NotImplemented")
 	c.do("GET "+p.upload, "").says("PartNumber: ")
 }
+
+func TestALinkedBucketCopiesNoPartsTogether(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	etag := c.do("PUT /refs/k", "theirs").is("200").header.Get("ETag")
+	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").is("200").all("UploadId")
+	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: refs/k", "X-Amz-Copy-Source-If-Match: "+etag, "X-Amz-Mayfly-Part-Count: 1").is("501 NotImplemented")
+}

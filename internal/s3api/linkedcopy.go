@@ -92,6 +92,9 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 }
 
 func (c *linkedHandler) copyPart(number int) error {
+	if c.header(partCountHeader) != "" {
+		return errPartsNotShared
+	}
 	source, wanted, err := c.readSourceRange()
 	if err != nil {
 		return err
