@@ -29,6 +29,7 @@ Read these in order, and the rest when you need them.
 16. [An agent on each machine](agent.md) replaces the load balancer, and hides a gateway's death.
 | [early-parts](early-parts.md) | How can a part be answered before it is durable, and what does that gain? |
 | [hosts](hosts.md) | How do instances run on lent machines, in place of Lambda? |
+| [report](report.md) | Where are a run's waits counted, and how is plain S3 estimated? |
 17. [Downloads are spread in blocks, and queue in the gateway](the-peak.md), not in the network.
 18. [New bytes stay at their home, and reach instances in batches](young-generation.md).
 19. [Agents relay blocks under the gateway's hashes](relays.md), so a crowd does not fill its link.

@@ -20,3 +20,10 @@ Their workers and pods had memory to spare.
 | A host that joins | The owner ends one instance of a host that has over twice as many, and the pool replaces it like any loss | Waiting for deaths leaves a cluster that grew from three hosts on those three. Levelling exactly doubles the refills after each restart |
 
 On Lambda a boot id is odd and names no host, so the pool decides exactly as before.
+
+## The peak
+
+The goal for small reads of old files was a p99 of 40 ms, since nothing has to wake. [The first runs](../docs/results.md#on-hosts) had 125 to 129, and fresh files, which no instance serves, were slower still.
+So waking was not what made the tail. The slowest reads waited in `send` and `relay`, nearly all while the lab's own cores were full.
+
+`mayfly check --up=--hosts=14` passed at its first run, with seed 737706764: 139,218 operations and 296 faults, with a host killed every 43 s.

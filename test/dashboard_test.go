@@ -31,21 +31,21 @@ func TestDashboardShowsReadsOutlivingAStorm(t *testing.T) {
 	shows(t, page, "#read .y-axis", `(?s)B/s.*B/s.*0`)
 	shows(t, page, "#read .x-axis", `\d\d:\d\d:\d\d`)
 
-	// The chart's first point must keep its time, and so only move to the left.
+	// The page opens with what the gateways remember, so a reload finds the chart's start some steps back.
 	const start = `parseFloat(document.querySelector("#read .line").getAttribute("d").slice(1))`
-	var before float64
-	labtest.Eventually(t, patience, func() (err error) {
-		before, err = chromedp.Run(page, chromedp.Evaluate[float64](start))
-		if err == nil && before > 99.5 {
-			err = fmt.Errorf("the chart begins at %v of 100", before)
+	labtest.Eventually(t, patience, func() error {
+		must(t, chromedp.Do(page, chromedp.Reload()))
+		shows(t, page, "#read .y-axis", `B/s`)
+		began, err := chromedp.Run(page, chromedp.Evaluate[float64](start))
+		if err == nil && began > 99.8 {
+			err = fmt.Errorf("the chart begins at %v of 100", began)
 		}
 		return err
 	})
-	must(t, chromedp.Do(page, chromedp.Reload()))
-	shows(t, page, "#read .y-axis", `B/s`)
-	if after, err := chromedp.Run(page, chromedp.Evaluate[float64](start)); err != nil || after > before {
-		t.Errorf("the chart began at %v, and after a reload at %v (%v)", before, after, err)
-	}
+	shows(t, page, "#worth", `(?s)The last hour.*Mayfly (paid|did not pay).*from instances.*Plain S3 \(estimate\).*Tasks waited\s+[\d.,]+ s.*Whole bill`)
+	_, err := chromedp.Run(page, chromedp.Evaluate[bool](`document.querySelector("#worth-target").value = "s3://none/", document.querySelector("#worth-form").requestSubmit(), true`))
+	must(t, err)
+	shows(t, page, "#worth", `(?s)This run.*No request was counted`)
 
 	must(t, chromedp.Do(page, chromedp.Click("#storm")))
 	shows(t, page, "#legend-lost", `^[1-9]\d* just lost`)

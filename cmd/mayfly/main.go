@@ -42,6 +42,7 @@ type commands struct {
 	Lifecycle lifecycleCommand `cmd:"" group:"Operate a cluster" help:"Show the lifecycle rules, and resume them after a restore."`
 	Quota     quotaCommand     `cmd:"" group:"Operate a cluster" help:"Show what each bucket and user stores, and limit that."`
 	Usage     usageCommand     `cmd:"" group:"Operate a cluster" help:"Sum access logs into each user's bytes and estimated dollars."`
+	Report    reportCommand    `cmd:"" group:"Operate a cluster" help:"Show what a run has gained over plain S3, and what that cost."`
 	Provision provisionCommand `cmd:"" group:"Operate a cluster" help:"Create, update or delete the functions on Lambda."`
 	Fsck      fsckCommand      `cmd:"" group:"Operate a cluster" help:"Compare the catalog with the bucket, for missing and leaked data, and prove that it can be rebuilt."`
 	Backup    backupCommand    `cmd:"" group:"Operate a cluster" help:"Write the state of one moment to another bucket, which can be opened as a store."`

@@ -32,6 +32,7 @@ import (
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/residency"
 	"mayfly/internal/admin/status"
+	"mayfly/internal/admin/worth"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
@@ -57,6 +58,8 @@ type Config struct {
 	// UserMetrics name users, and so need the password.
 	UserMetrics prometheus.Gatherer
 	Status      func(context.Context) status.Cluster
+	Past        func(context.Context) []status.Point
+	Report      func(context.Context, worth.Question) (worth.Report, error)
 	Examine     func(ctx context.Context, bucket, key string) (health.Platform, error)
 	Residency   residency.Service
 	Quotas      Quotas
@@ -100,6 +103,11 @@ func (c Config) guarded(onLoopback bool) http.Handler {
 		json.NewEncoder(w).Encode(Status{c.Status(r.Context()), c.Lab != nil})
 	})
 	mux.Handle("GET /metrics/users", inTurns(promhttp.HandlerFor(c.UserMetrics, promhttp.HandlerOpts{})))
+	mux.HandleFunc("GET /api/v1/past", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(c.Past(r.Context()))
+	})
+	mux.HandleFunc("GET "+reportPath, c.report)
 	mux.HandleFunc("POST /api/v1/residency", c.residency)
 	mux.HandleFunc("POST /api/v1/examine", c.examine)
 	mux.HandleFunc("GET "+quotasPath, c.listQuotas)

@@ -90,6 +90,7 @@ type Agent struct {
 	parts         partsUnderWay
 	uploader      *uploader.Uploader
 	begun         begunUploads
+	timings       timings
 	held          sync.Map   // of *download, by id. See hold.go.
 	cores         turns.Line // in which large writes to clients take turns
 	renewals      *semaphore.Weighted
@@ -178,6 +179,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		monitoring.Go(func() { relays.Serve(ctx) })
 	}
 	monitoring.Go(func() { a.monitor.run(background) })
+	monitoring.Go(func() { a.postTimings(background) })
 	if a.cache != nil {
 		go a.cache.Run(background) // a hung disk could keep it from returning
 		monitoring.Go(func() { a.followEvictions(background) })
@@ -213,6 +215,8 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 		ignoreBody(w, r, func() { a.serveHeld(w, r, id) })
 		return
 	}
+	w, r, answered := a.timeRequest(w, r)
+	defer answered()
 	request := forwarded(r)
 	if a.config.TrustLocal {
 		if err := vouch(r, &request); err != nil {

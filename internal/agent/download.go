@@ -310,6 +310,7 @@ func (d *download) serve(w http.ResponseWriter, status int) error {
 }
 
 func (d *download) sendBody(client net.Conn) (int64, error) {
+	defer d.tally(d.sent)
 	err := d.sendPieces(client)
 	if errors.Is(err, errNarrow) {
 		d.close()

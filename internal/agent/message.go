@@ -36,6 +36,7 @@ type request struct {
 func forwarded(r *http.Request) request {
 	header := maps.Clone(r.Header)
 	maps.DeleteFunc(header, func(name string, _ []string) bool { return strings.HasPrefix(name, protocol.HeaderPrefix) })
+	header[protocol.TimedHeader] = []string{"1"}
 	return request{method: r.Method, target: r.RequestURI, host: r.Host, header: header, chunked: r.ContentLength < 0, arrived: time.Now()}
 }
 

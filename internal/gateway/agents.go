@@ -53,7 +53,7 @@ func (g *gateway) inUse(ctx context.Context) ([]stripe.ContentID, error) {
 func (g *gateway) agentConfig() s3api.AgentConfig {
 	return s3api.AgentConfig{
 		Tickets: ticket.Sealer{Secret: g.config.Links.ClusterSecret}, Status: g.agentStatus, Evictions: g.evictions.after, MayKeep: g.config.cacheSize() > 0,
-		ReachesBucket: g.reachesBucket, Spiller: spiller{g},
+		ReachesBucket: g.reachesBucket, Timed: g.noteTimed, Spiller: spiller{g},
 	}
 }
 

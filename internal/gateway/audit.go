@@ -77,7 +77,9 @@ func (g *gateway) runAudit(ctx context.Context) error {
 }
 
 func (g *gateway) takeBill() audit.Spent {
-	return audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
+	spent := audit.Spent{Gateway: g.hub.TakeBill().Plus(backing.TakeBill(g.way.Bare)), Members: g.etcd.TakeMembersBill()}
+	g.book.Spend(spent)
+	return spent
 }
 
 // watchCopies keeps audit.copies fresh while that is needed.

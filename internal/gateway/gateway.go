@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/admin/health"
 	"mayfly/internal/admin/status"
 	"mayfly/internal/admin/utilisation"
+	"mayfly/internal/admin/worth"
 	"mayfly/internal/backing"
 	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
@@ -126,6 +127,8 @@ type gateway struct {
 	survey    *status.Survey
 	examiner  *doctor.Examiner
 	audit     *auditTrail
+	book      *worth.Book
+	reports   *worth.Survey
 }
 
 // assemble builds the parts from the bottom up, without starting any.
@@ -281,6 +284,8 @@ func (g *gateway) buildFront() error {
 	g.meter = utilisation.NewMeter(g.config.linkRate(), g.cores.Capacity, g.tier.ShortOfMemory)
 	g.monitor = status.NewMonitor(g.vitals, g.registry)
 	g.survey = status.NewSurvey(g.monitor, g.roster, g.peerServer, g.peerClient)
+	g.book = worth.NewBook()
+	g.reports = g.newReports()
 	g.examiner = doctor.NewExaminer(doctor.Config{
 		Store: g.store, Directory: g.keeper, Hub: g.hub, OnHosts: g.hosts != nil, Roster: g.roster, Server: g.peerServer, Client: g.peerClient,
 	})

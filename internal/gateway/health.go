@@ -191,6 +191,7 @@ func (g *gateway) vitals() status.Vitals {
 // observe logs the id that the client got in x-amz-request-id.
 func (g *gateway) observe(s s3api.Served) {
 	g.monitor.Observe(s)
+	g.noteServed(s)
 	if s.Code == "ServiceUnavailable" || s.Code == "InternalError" {
 		g.watchdog.Suspect()
 	}

@@ -88,6 +88,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	parts.Go(func() error { return g.tier.Shedder.WatchLoad(ctx) })
 	parts.Go(func() error { return g.meter.Run(ctx) })
 	parts.Go(func() error { return g.monitor.Run(ctx, g.logger) })
+	parts.Go(func() error { return g.book.Run(ctx) })
 	parts.Go(func() error { return g.survey.Watch(ctx) })
 	parts.Go(func() error { return g.runAudit(untilDrained) }) // requests are drained after another part's failure too
 	parts.Go(func() error { return admin.Serve(ctx, l.admin, g.adminConfig()) })
@@ -95,6 +96,7 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 	accepting, stopAccepting := context.WithCancel(ctx)
 	parts.Go(func() error {
 		defer drained()
+		defer g.handOverBook(ctx)
 		defer g.tier.Placer.Drain()
 		defer g.commits.AwaitPromises(ctx)
 		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
@@ -127,7 +129,7 @@ func (g *gateway) adminConfig() admin.Config {
 	return admin.Config{
 		Password: g.config.Operators.AdminPassword, TLS: g.publicTLS, Lab: g.config.Operators.LabURL,
 		Residency: residency.Service{Catalog: withLinked{g.catalog, g.linked}, Memory: allMemory{g.keeper, g}}, Logger: g.logger,
-		Ready: g.readyAndQuick, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Examine: g.examiner.Examine,
+		Ready: g.readyAndQuick, Metrics: g.registry, UserMetrics: g.audit.metrics, Status: g.survey.Take, Past: g.survey.Past, Report: g.reports.Answer, Examine: g.examiner.Examine,
 		Quotas: g.store, Lifecycle: g.collector, HasUser: g.s3.Users().HasAccount,
 	}
 }

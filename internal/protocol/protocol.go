@@ -33,6 +33,8 @@ const (
 	// RenewPath takes a POST of a ticket, keeps its bytes from being collected for
 	// a while longer, and answers with a ticket in TicketHeader. That one ends at the same time, but see ProlongHeader.
 	RenewPath = Prefix + "renew"
+	// TimingsPath takes a POST of what the agent's clients have waited for: a list of timing.Request, in CBOR.
+	TimingsPath = Prefix + "timings"
 )
 
 // StatusReferred answers a request to ResumePath that has an OfferHeader, if another agent has
@@ -70,6 +72,8 @@ const (
 	RestedHeader = HeaderPrefix + "Rested"
 	// EditionHeader comes with a probe, and holds the Status.Edition that the agent knows.
 	EditionHeader = HeaderPrefix + "Edition"
+	// TimedHeader says that the agent times this request, and will post that to TimingsPath.
+	TimedHeader = HeaderPrefix + "Timed"
 	// ZoneHeader names the agent's zone, if it knows that.
 	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.

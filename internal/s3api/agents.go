@@ -18,6 +18,7 @@ import (
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/kms"
 	"mayfly/internal/s3api/ticket"
+	"mayfly/internal/timing"
 )
 
 // This file is the gateway's half of package protocol. Its calls read the
@@ -36,6 +37,8 @@ type AgentConfig struct {
 	ReachesBucket func() bool
 	// Evictions returns those after a number, from memory.
 	Evictions func(after int64) protocol.Evictions
+	// Timed takes a request that the agent of that name has timed. It must not block.
+	Timed func(agent string, t timing.Request)
 	// MayKeep lets agents keep blocks for a moment after their last reader.
 	MayKeep bool
 	// Spiller, if set, lets a full gateway send agents to the bucket.
@@ -54,6 +57,8 @@ func agentOperation(path string) string {
 		return "PollStatus"
 	case protocol.EvictionsPath:
 		return "PollEvictions"
+	case protocol.TimingsPath:
+		return "PostTimings"
 	case protocol.RenewPath:
 		return "RenewTicket"
 	case protocol.ResumePath:
@@ -73,6 +78,9 @@ func (c agentCall) serve() error {
 	case "GET " + protocol.EvictionsPath:
 		connlimit.Watch(c.w, c.r)
 		return c.tellEvictions()
+	case "POST " + protocol.TimingsPath:
+		connlimit.Watch(c.w, c.r)
+		return c.takeTimings()
 	case "POST " + protocol.RenewPath:
 		connlimit.Watch(c.w, c.r)
 		return c.renewTicket()

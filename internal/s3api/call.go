@@ -168,6 +168,7 @@ func (c *call) report() {
 	c.served.BytesIn = c.body.Total()
 	c.served.Duration = time.Since(c.start)
 	if c.config.Observe != nil && !c.unobserved {
+		c.served.Timing = c.timing()
 		c.config.Observe(c.served)
 	}
 	c.logLine(c.served)

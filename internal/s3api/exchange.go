@@ -70,7 +70,7 @@ func (s *commons) newExchange(w http.ResponseWriter, r *http.Request) *exchange 
 	c := &exchange{commons: s, w: w, r: r, start: time.Now(), conn: clientconn.Of(r)}
 	c.body = clientconn.NewBody(w, r, s.stallLimit)
 	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
-	c.ctx = trace.NewContext(r.Context(), &c.served.Waits)
+	c.ctx = trace.NewContext(r.Context(), &c.served.Read)
 	c.set("x-amz-request-id", c.served.RequestID)
 	c.set("Server", "Mayfly")
 	return c

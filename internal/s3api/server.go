@@ -57,6 +57,7 @@ import (
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
+	"mayfly/internal/timing"
 )
 
 // See journal/what-a-write-waits-for.md for hashingBudget.
@@ -147,7 +148,8 @@ type Served struct {
 	BytesSpilled int64         // of an object, for which an agent was sent to the bucket
 	FirstByte    time.Duration // until the answer began
 	Duration     time.Duration
-	Waits        trace.Trace // what a read spent its time on
+	trace.Read                  // what a read spent its time on, and where its bytes came from
+	Timing       timing.Request // of the kind None unless this gateway faces the client
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool

@@ -27,11 +27,13 @@ type Spent struct {
 	Members bill.Counts `json:"members,omitzero"`
 }
 
-func (s Spent) plus(more Spent) Spent {
+// Plus returns the sum.
+func (s Spent) Plus(more Spent) Spent {
 	return Spent{s.Gateway.Plus(more.Gateway), s.Members.Plus(more.Members)}
 }
 
-func (s Spent) total() bill.Counts { return s.Gateway.Plus(s.Members) }
+// Total is that of both kinds of node.
+func (s Spent) Total() bill.Counts { return s.Gateway.Plus(s.Members) }
 
 // Stored is what a bucket holds, the parts of open uploads included.
 type Stored struct {
@@ -77,8 +79,8 @@ func (b *Biller) Run(ctx context.Context) {
 	b.storedAt = billedAt
 	for running := true; running; {
 		running = sleep.For(ctx, billPeriod)
-		unbilled = unbilled.plus(b.Take())
-		dollars := unbilled.total().Dollars()
+		unbilled = unbilled.Plus(b.Take())
+		dollars := unbilled.Total().Dollars()
 		if running && dollars <= billStep*billedDollars && time.Since(billedAt) < longestUnbilled {
 			continue
 		}

@@ -37,25 +37,26 @@ type Usage struct {
 	bill.Counts
 	Dollars float64 `json:"estimated_dollars"`
 
-	work work
+	work Work
 }
 
 func (u Usage) plus(v Usage) Usage {
 	return Usage{
 		u.Requests + v.Requests, u.BytesRead + v.BytesRead, u.BytesWritten + v.BytesWritten, u.Objects + v.Objects, u.BytesStored + v.BytesStored,
-		u.Counts.Plus(v.Counts), u.Dollars + v.Dollars, u.work.plus(v.work),
+		u.Counts.Plus(v.Counts), u.Dollars + v.Dollars, u.work.Plus(v.work),
 	}
 }
 
-// work is what requests have asked of the store. Only proportions matter.
-type work struct {
-	bytes, chunks                 float64 // to and from instances
-	segmentsWritten, segmentsRead float64
-	changes                       float64
+// Work is what requests have asked of the store. Only proportions matter.
+type Work struct {
+	Bytes, Chunks                 float64 // to and from instances
+	SegmentsWritten, SegmentsRead float64
+	Changes                       float64
 }
 
-func (w work) plus(v work) work {
-	return work{w.bytes + v.bytes, w.chunks + v.chunks, w.segmentsWritten + v.segmentsWritten, w.segmentsRead + v.segmentsRead, w.changes + v.changes}
+// Plus returns the sum.
+func (w Work) Plus(v Work) Work {
+	return Work{w.Bytes + v.Bytes, w.Chunks + v.Chunks, w.SegmentsWritten + v.SegmentsWritten, w.SegmentsRead + v.SegmentsRead, w.Changes + v.Changes}
 }
 
 // These are the usual sizes. journal/usage.md compares the shares that they give with what each workload costs alone.
@@ -67,35 +68,36 @@ const (
 	callSize = 256 << 10
 )
 
-func (e Entry) work() (w work) {
+// Work is what the request has asked.
+func (e Entry) Work() (w Work) {
 	if e.BytesRead > object.MaxInline {
-		w.bytes = float64(e.BytesRead)
-		w.segmentsRead = math.Ceil(w.bytes / segmentSize)
+		w.Bytes = float64(e.BytesRead)
+		w.SegmentsRead = math.Ceil(w.Bytes / segmentSize)
 	}
 	if e.Operation == s3api.SpillOperation { // no instance had a part in it
-		w.bytes = 0
+		w.Bytes = 0
 	}
 	if e.BytesWritten > object.MaxInline {
-		w.bytes = withParity * float64(e.BytesWritten)
-		w.segmentsWritten = math.Ceil(float64(e.BytesWritten) / segmentSize)
+		w.Bytes = withParity * float64(e.BytesWritten)
+		w.SegmentsWritten = math.Ceil(float64(e.BytesWritten) / segmentSize)
 	}
-	w.chunks = math.Ceil(w.bytes / chunkSize)
-	w.bytes += w.chunks * callSize
+	w.Chunks = math.Ceil(w.Bytes / chunkSize)
+	w.Bytes += w.Chunks * callSize
 	changes := func(verb string) bool { return strings.HasPrefix(e.Operation, verb) }
 	if e.Status/100 == 2 && slices.ContainsFunc([]string{"Put", "Upload", "Copy", "Create", "Complete", "Delete", "Abort"}, changes) {
-		w.changes = 1
+		w.Changes = 1
 	}
 	return w
 }
 
-// shareOf returns the part of what was spent that some of all the work has caused.
-func (s Spent) shareOf(some, all work) bill.Counts {
+// ShareOf returns the part of what was spent that some of all the work has caused.
+func (s Spent) ShareOf(some, all Work) bill.Counts {
 	return bill.Counts{
-		GBSeconds:    s.Gateway.GBSeconds * fraction(some.bytes, all.bytes),
-		Invocations:  s.Gateway.Invocations * fraction(some.chunks, all.chunks),
-		BucketWrites: s.Gateway.BucketWrites*fraction(some.segmentsWritten, all.segmentsWritten) + s.Members.BucketWrites*fraction(some.changes, all.changes),
-		BucketReads: s.Gateway.BucketReads*fraction(some.segmentsRead+some.segmentsWritten, all.segmentsRead+all.segmentsWritten) +
-			s.Members.BucketReads*fraction(some.changes, all.changes),
+		GBSeconds:    s.Gateway.GBSeconds * fraction(some.Bytes, all.Bytes),
+		Invocations:  s.Gateway.Invocations * fraction(some.Chunks, all.Chunks),
+		BucketWrites: s.Gateway.BucketWrites*fraction(some.SegmentsWritten, all.SegmentsWritten) + s.Members.BucketWrites*fraction(some.Changes, all.Changes),
+		BucketReads: s.Gateway.BucketReads*fraction(some.SegmentsRead+some.SegmentsWritten, all.SegmentsRead+all.SegmentsWritten) +
+			s.Members.BucketReads*fraction(some.Changes, all.Changes),
 	}
 }
 
@@ -107,9 +109,9 @@ func fraction(some, all float64) float64 {
 }
 
 // idleWork has a unit of each kind of work that nobody has asked for. So it takes all of the items that would have no payer.
-func idleWork(all work) work {
+func idleWork(all Work) Work {
 	unless := func(asked float64) float64 { return 1 - fraction(asked, asked) }
-	return work{unless(all.bytes), unless(all.chunks), unless(all.segmentsWritten), 0, unless(all.changes)}
+	return Work{unless(all.Bytes), unless(all.Chunks), unless(all.SegmentsWritten), 0, unless(all.Changes)}
 }
 
 // Report is the sum of some access logs. Add them, then any objects, and then call Finish.
@@ -181,13 +183,13 @@ func (r *Report) Add(log io.Reader, from, to time.Time) error {
 		case line.Spent != nil:
 			r.Metered = true
 			r.firstBill = earlier(r.firstBill, line.Time)
-			r.spent = r.spent.plus(*line.Spent)
+			r.spent = r.spent.Plus(*line.Spent)
 		case line.Seconds != 0:
 			r.addStorage(line.Time, line.charges)
 		default:
 			r.firstRequest = earlier(r.firstRequest, line.Time)
 			r.count(line.User, line.Bucket, prefixOf(line.Bucket, line.Key),
-				Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars(), work: line.work()})
+				Usage{Requests: 1, BytesRead: line.BytesRead, BytesWritten: line.BytesWritten, Dollars: line.dollars(), work: line.Work()})
 		}
 	}
 	if damaged == count && count > 1 { // a gateway that is killed may leave one torn line, and no other
@@ -254,12 +256,12 @@ func (r *Report) Finish() {
 		r.MeteredFrom = r.firstBill
 	}
 	idle := idleWork(r.Total.work)
-	if r.spent.shareOf(idle, idle.plus(r.Total.work)) != (bill.Counts{}) {
+	if r.spent.ShareOf(idle, idle.Plus(r.Total.work)) != (bill.Counts{}) {
 		r.count(idleRow, idleRow, idleRow, Usage{work: idle})
 	}
 	all := r.Total.work
 	priced := func(u Usage) Usage {
-		u.Counts = u.Plus(r.spent.shareOf(u.work, all))
+		u.Counts = u.Plus(r.spent.ShareOf(u.work, all))
 		u.Dollars = u.Counts.Dollars()
 		return u
 	}

@@ -51,7 +51,7 @@ func TestEachItemOfTheBillGoesToThoseWhoCauseIt(t *testing.T) {
 		Entry{User: "reader", Operation: "GetObject", Bucket: "c", Key: "k", Status: 200, BytesRead: 420 << 20},
 		Entry{Operation: "PutObject", Bucket: "b", Key: "refused", Status: 403})
 	r.Finish()
-	expectAllAddUpTo(t, r, spent.total().Dollars())
+	expectAllAddUpTo(t, r, spent.Total().Dollars())
 	expectNear(t, "the reader's memory", r.Users["reader"].GBSeconds, 75)
 	expectNear(t, "the reader's writes", r.Users["reader"].BucketWrites, 0)
 	expectNear(t, "the writer's writes", r.Prefixes["b/w/"].BucketWrites, 60)
@@ -60,7 +60,7 @@ func TestEachItemOfTheBillGoesToThoseWhoCauseIt(t *testing.T) {
 
 	idle := reportOf(t, billLine{charges: charges{Spent: &spent}})
 	idle.Finish()
-	expectNear(t, "an idle store", idle.Users[idleRow].Dollars, spent.total().Dollars())
+	expectNear(t, "an idle store", idle.Users[idleRow].Dollars, spent.Total().Dollars())
 }
 
 func TestStorageIsPaidForAsLongAsItWasHeld(t *testing.T) {

@@ -1,8 +1,8 @@
-// A line chart of the last five minutes, with a scale on each axis.
+// A line chart of the last hour, with a scale on each axis.
 import { element } from "./dom.js";
 
-export const spanMs = 5 * 60 * 1000;
-const gapMs = 10 * 1000; // points further apart than this are not joined
+export const spanMs = 60 * 60 * 1000;
+const gapMs = 15 * 1000; // points further apart than this are not joined
 
 function svg(tag, attributes, ...children) {
   const node = document.createElementNS("http://www.w3.org/2000/svg", tag);

@@ -8,6 +8,9 @@ export function element(tag, properties, ...children) {
   return node;
 }
 
+// Without the origin, a page opened as http://user:password@host could not fetch.
+export const call = (path, options) => fetch(location.origin + path, { signal: AbortSignal.timeout(5000), ...options });
+
 export const count = n => n.toLocaleString("en-US");
 
 export function bytes(n) {

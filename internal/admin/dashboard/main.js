@@ -1,12 +1,10 @@
 // Polls the cluster's status once a second and redraws the page.
-import { byId, bytes, element } from "./dom.js";
+import { byId, bytes, call, element } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { showTiles } from "./tiles.js";
+import { recallPast, showTiles } from "./tiles.js";
+import { followWorth } from "./worth.js";
 
 let instances = 0;
-
-// Without the origin, a page opened as http://user:password@host could not fetch.
-const call = (path, options) => fetch(location.origin + path, { signal: AbortSignal.timeout(5000), ...options });
 
 const tones = { critical: "bad", warning: "wary", notice: "wary" };
 
@@ -47,6 +45,7 @@ function showGateways(gateways) {
 async function poll() {
   try {
     const status = await (await call("/api/v1/status")).json();
+    await recallPast();
     instances = status.fleet.instances.length;
     byId("lab").hidden = !status.lab;
     showVerdict(verdict(status.problems));
@@ -80,3 +79,4 @@ for (const [id, press] of Object.entries(buttons)) {
 }
 
 poll();
+followWorth();

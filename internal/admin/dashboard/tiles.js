@@ -1,9 +1,9 @@
 // The headline figures, each with a chart of its recent past.
 import { newChart, spanMs } from "./chart.js";
-import { byId, bytes, count, element } from "./dom.js";
+import { byId, bytes, call, count, element } from "./dom.js";
 
-// A list of [time, the tiles' values by id]. The tab stores it, so that it outlives a reload.
-let past = JSON.parse(sessionStorage.getItem("past")) ?? [];
+// A list of [time, the tiles' values by id].
+let past = null;
 
 const tiles = [
   { id: "read", title: "Read", value: s => s.traffic.read_bytes_per_second, format: v => `${bytes(v)}/s`,
@@ -29,10 +29,18 @@ function build(tile) {
   return { ...tile, ...parts };
 }
 
+const valuesOf = status => Object.fromEntries(tiles.map(tile => [tile.id, tile.value(status)]));
+
+// recallPast asks the gateways for the time before this page was opened, once.
+export async function recallPast() {
+  if (past) return;
+  const points = await (await call("/api/v1/past")).json();
+  past = points.map(point => [Date.parse(point.time), valuesOf(point)]);
+}
+
 export function showTiles(status, now) {
-  const values = Object.fromEntries(tiles.map(tile => [tile.id, tile.value(status)]));
+  const values = valuesOf(status);
   past = [...past.filter(([time]) => time > now - spanMs && time < now), [now, values]];
-  sessionStorage.setItem("past", JSON.stringify(past));
   for (const tile of tiles) {
     const value = values[tile.id];
     tile.figure.textContent = value === null ? "–" : tile.format(value);

@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/rpc"
-	"mayfly/internal/fleet/link"
 	"mayfly/internal/fleet/pool"
 )
 
@@ -121,6 +120,7 @@ type Survey struct {
 func NewSurvey(m *Monitor, r *membership.Roster, server *rpc.Server, client *rpc.Client) *Survey {
 	s := &Survey{m, r, client}
 	askReport.Handle(server, s.local)
+	askPast.Handle(server, s.localPast)
 	return s
 }
 
@@ -146,24 +146,31 @@ func (s *Survey) Watch(ctx context.Context) error {
 
 // Take asks every gateway for its state. One that does not answer is shown as unreachable.
 func (s *Survey) Take(ctx context.Context) Cluster {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	return merge(AskAll(ctx, s.roster, s.client, reportTimeout, askReport, &struct{}{}, s.local))
+}
+
+// AskAll puts a question to every gateway, and to this one by calling local. The answer of one that fails, or is too late, is nil.
+func AskAll[Q, A any](ctx context.Context, roster *membership.Roster, client *rpc.Client, limit time.Duration,
+	method rpc.Method[Q, A], question *Q, local func(context.Context, *Q) (*A, error),
+) ([]membership.Gateway, []*A) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	self := s.roster.Self()
-	members := s.roster.Members()
+	self := roster.Self()
+	members := roster.Members()
 	if !slices.ContainsFunc(members, func(m membership.Gateway) bool { return m.Name == self.Name }) {
 		members = append([]membership.Gateway{self}, members...)
 	}
-	reports := make([]*Report, len(members))
+	answers := make([]*A, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
 		if member.Name == self.Name {
-			reports[i], _ = s.local(ctx, nil)
+			answers[i], _ = local(ctx, question)
 		} else {
-			asking.Go(func() { reports[i], _ = askReport.Call(ctx, s.client, member.Peer, &struct{}{}) })
+			asking.Go(func() { answers[i], _ = method.Call(ctx, client, member.Peer, question) })
 		}
 	}
 	asking.Wait()
-	return merge(members, reports)
+	return members, answers
 }
 
 // merge takes a nil report for a gateway that did not answer.
@@ -203,7 +210,7 @@ func merge(members []membership.Gateway, reports []*Report) Cluster {
 	c.Traffic.set(rates, waits)
 	c.CrossingDollarsPerHour = health.CrossingCost(rates.Crossing)
 	c.GatewaysWanted = gatewaysWanted(c.Gateways, len(c.Fleet.Zones))
-	c.DollarsPerHour = time.Hour.Seconds() * link.Dollars(rates.GBSeconds, rates.Invocations)
+	c.DollarsPerHour = rates.dollarsPerHour()
 	return c
 }
 

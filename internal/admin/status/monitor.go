@@ -88,6 +88,7 @@ type Monitor struct {
 	current     Activity // since the last sample
 	waits       *hdrhistogram.WindowedHistogram
 	samples     []Activity
+	past        []moment
 	latest      Vitals
 	problems    []health.Problem // as of the last sample
 	surveyed    []health.Problem // of the others, if this gateway watches them
@@ -177,6 +178,7 @@ func (m *Monitor) sample(v Vitals, elapsed time.Duration) {
 	m.current = Activity{}
 	m.latest = v
 	m.waits.Rotate()
+	m.remember(time.Now())
 	m.notReadyFor += elapsed
 	if v.Observed.NotReady == "" {
 		m.notReadyFor = 0
@@ -234,11 +236,15 @@ func logChanges(logger *slog.Logger, before, now []health.Problem) {
 func (m *Monitor) report() Report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := Report{Memory: memoryInUse(), Vitals: m.latest, Problems: m.problems, ReadWaits: m.waits.Merge().Export()}
+	return Report{Memory: memoryInUse(), Vitals: m.latest, Problems: m.problems, Recent: m.recent(), ReadWaits: m.waits.Merge().Export()}
+}
+
+// recent needs m.mu.
+func (m *Monitor) recent() (sum Activity) {
 	for _, sample := range m.samples {
-		r.Recent.add(sample, 1)
+		sum.add(sample, 1)
 	}
-	return r
+	return sum
 }
 
 func (t *Totals) add(u Totals, weight float64) {

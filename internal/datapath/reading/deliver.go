@@ -62,7 +62,16 @@ func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
 		total += n
 		s.reader.served.Add(n)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tellSources()
 	return total, err
+}
+
+// tellSources is for the reader's goroutine, which owns the trace. It needs s.mu.
+func (s *Stream) tellSources() {
+	trace.FromContext(s.ctx).Send(s.sources)
+	s.sources = trace.Sources{}
 }
 
 func (s *Stream) finished() bool {
@@ -76,6 +85,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer func() { s.reader.served.Add(int64(n)) }()
+	defer s.tellSources()
 	if s.spooled != nil {
 		n, err = s.spooled.Read(p)
 		if err == nil {
@@ -167,6 +177,7 @@ func (s *Stream) writeDirectly(w io.Writer, cells net.Buffers) (int64, error) {
 	head := s.ahead[0]
 	s.ahead = s.ahead[1:]
 	s.given += int64(head.to - head.from)
+	s.sources[head.piece.origin.source(s.began)] += int64(head.to - head.from)
 	s.cells = nil // the write owns the list until it returns
 	s.mu.Unlock()
 	n, err := buffer.Write(w, cells)

@@ -62,6 +62,7 @@ const (
 	sendingFromBucket
 	declinedUnfetched
 	declinedInHand // the pieces are young, cached or being fetched
+	sendingInHand
 )
 
 func (a peerAnswer) isDeclined() bool { return a == declinedUnfetched || a == declinedInHand }
@@ -89,7 +90,8 @@ func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.
 		return
 	}
 	ctx = fair.WithUser(ctx, request.User)
-	due := time.Now().Add(request.Slack)
+	asked := time.Now()
+	due := asked.Add(request.Slack)
 	pieces, _ := r.acquire(ctx, request.Spans, demand{due: due, peek: request.Peek, wantsRest: request.WantsRest, forPeer: true, only: request.Only}) // only waiting can fail
 	if pieces == nil {
 		return
@@ -106,6 +108,8 @@ func (r *Reader) sendPieces(ctx context.Context, request *piecesRequest, to rpc.
 	answer := sendingFromMemory
 	if pieces[0].isAbsent(ctx) {
 		answer = sendingFromBucket
+	} else if pieces[0].origin.began.Before(asked) {
+		answer = sendingInHand
 	}
 	if to.Send([]byte{byte(answer)}) != nil {
 		return
@@ -153,6 +157,7 @@ func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*pi
 			return err
 		}
 		origin.setLocated(answer == sendingFromBucket)
+		origin.inHandAtHome.Store(answer == sendingInHand)
 		for ; len(left) > 0; left = left[1:] {
 			timeout.Reset(patience)
 			if err := r.receivePiece(body, left[0]); err != nil {

@@ -103,6 +103,19 @@ type origin struct {
 	absent atomic.Bool
 	// needsBucket is set once the fetch cannot do without a bucket.
 	needsBucket atomic.Bool
+	// inHandAtHome is set if another gateway has sent the piece out of its own memory.
+	inHandAtHome atomic.Bool
+}
+
+// source tells where a piece that has arrived came from, for a stream that began at some time.
+func (o *origin) source(streamBegan time.Time) trace.Source {
+	switch {
+	case o.began.Before(streamBegan), o.inHandAtHome.Load():
+		return trace.FromGateway
+	case o.absent.Load(), o.needsBucket.Load():
+		return trace.FromBucket
+	}
+	return trace.FromInstances
 }
 
 func (o *origin) setLocated(absent bool) {

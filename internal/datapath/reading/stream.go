@@ -13,6 +13,7 @@ import (
 	"mayfly/internal/datapath/hedge"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/datapath/spool"
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/stripe"
 )
 
@@ -79,6 +80,8 @@ type Stream struct {
 	// How long the reader has taken over what it was given lately.
 	paceBytes, paceSeconds float64
 	closed                 bool
+	began                  time.Time
+	sources                trace.Sources // of the bytes given, until the trace is told
 	skimming
 
 	watch     *time.Timer
@@ -146,7 +149,7 @@ func (r *Reader) newStream(ctx context.Context, blobs []stripe.Blob, offset, len
 		reader: r, ctx: ctx, user: fair.UserOf(ctx), stripes: stripeWalk{blobs: blobs}, class: r.classOf(length), counted: min(length, r.cfg.Shape.StripeSize()),
 		skim: intent.Skim, entire: intent.Entire, private: intent.Stored, begun: intent.Begun, unsent: intent.Unsent, sendSlack: intent.SendSlack, awaitsCores: intent.AwaitsCores,
 		requestSlack: cmp.Or(intent.Slack, SlackOf(sizeOfBlobs(blobs), length)),
-		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset,
+		start:        offset, given: offset, fetched: offset, end: offset + length, rampStart: offset, began: time.Now(),
 	}
 }
 
@@ -230,6 +233,7 @@ func (s *Stream) advance(n int) {
 	s.given += int64(n)
 	head := &s.ahead[0]
 	head.from += n
+	s.sources[head.piece.origin.source(s.began)] += int64(n)
 	if head.from == head.to {
 		s.reader.pieces.release(head.piece)
 		s.ahead = s.ahead[1:]

@@ -45,33 +45,63 @@ func (p Phase) String() string {
 	return [Phases]string{"lookup", "queue", "locate", "peer", "wake", "transfer", "bucket", "link", "send"}[p]
 }
 
-// Trace is the time that one request has waited in each phase. It is for one
-// goroutine. A nil Trace records nothing.
+// Trace is the time that one request has waited in each phase.
 type Trace [Phases]time.Duration
+
+// Source is where a gateway got some bytes.
+type Source int
+
+const (
+	// FromGateway is its own memory or another gateway's: the cache, new data, or a fetch that another read had begun.
+	FromGateway Source = iota
+	FromInstances
+	FromBucket
+)
+
+// Sources are bytes by Source.
+type Sources [FromBucket + 1]int64
+
+// Total is their sum.
+func (s Sources) Total() int64 { return s[FromGateway] + s[FromInstances] + s[FromBucket] }
+
+// Read is the account of one request. It is for one goroutine. A nil Read records nothing.
+type Read struct {
+	Waits Trace
+	Sent  Sources
+}
 
 type contextKey struct{}
 
 // NewContext returns a context that carries t.
-func NewContext(ctx context.Context, t *Trace) context.Context {
+func NewContext(ctx context.Context, t *Read) context.Context {
 	return context.WithValue(ctx, contextKey{}, t)
 }
 
 // FromContext returns the trace of the request that ctx belongs to, or nil.
-func FromContext(ctx context.Context) *Trace {
-	t, _ := ctx.Value(contextKey{}).(*Trace)
+func FromContext(ctx context.Context) *Read {
+	t, _ := ctx.Value(contextKey{}).(*Read)
 	return t
 }
 
 // Since charges the time from began until now to a phase.
-func (t *Trace) Since(began time.Time, p Phase) {
+func (t *Read) Since(began time.Time, p Phase) {
 	if t != nil {
-		t[p] += time.Since(began)
+		t.Waits[p] += time.Since(began)
+	}
+}
+
+// Send counts bytes that the request has sent.
+func (t *Read) Send(from Sources) {
+	if t != nil {
+		for source, bytes := range from {
+			t.Sent[source] += bytes
+		}
 	}
 }
 
 // Waited charges the time between from and to, in which the request waited for a
 // fetch, to the phases that the fetch was in.
-func (t *Trace) Waited(fetch *Timeline, from, to time.Time) {
+func (t *Read) Waited(fetch *Timeline, from, to time.Time) {
 	if t == nil {
 		return
 	}
@@ -85,10 +115,10 @@ func (t *Trace) Waited(fetch *Timeline, from, to time.Time) {
 		if began.Before(from) {
 			began = from
 		}
-		t[p] += to.Sub(began)
+		t.Waits[p] += to.Sub(began)
 		to = began
 	}
-	t[Queue] += to.Sub(from)
+	t.Waits[Queue] += to.Sub(from)
 }
 
 // LogValue lists the phases by name.

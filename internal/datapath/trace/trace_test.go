@@ -22,10 +22,10 @@ func TestAWaitIsChargedToThePhasesThatItOverlaps(t *testing.T) {
 		{20, 35, Trace{Wake: 10 * ms, Transfer: 5 * ms}},
 		{0, 5, Trace{Queue: 5 * ms}},
 	} {
-		var got Trace
+		var got Read
 		got.Waited(&fetch, at(c.from), at(c.to))
-		if got != c.want {
-			t.Errorf("from %d to %d ms: got %v, want %v", c.from, c.to, got, c.want)
+		if got.Waits != c.want {
+			t.Errorf("from %d to %d ms: got %v, want %v", c.from, c.to, got.Waits, c.want)
 		}
 	}
 }

@@ -36,7 +36,9 @@ type Body struct {
 	total  int64
 	mark   int64         // total when the client last made progress
 	waited time.Duration // since then
-	err    error
+
+	clientTook time.Duration
+	err        error
 }
 
 // NewBody returns the body of a request that came through Listen.
@@ -54,6 +56,9 @@ func (b *Body) Err() error { return b.err }
 // Total returns how many bytes have been read.
 func (b *Body) Total() int64 { return b.total }
 
+// ClientTook is how long all reads have taken.
+func (b *Body) ClientTook() time.Duration { return b.clientTook }
+
 // Read implements io.Reader. Its errors, but for io.EOF, are S3's.
 func (b *Body) Read(p []byte) (int, error) {
 	if b.err != nil {
@@ -64,7 +69,9 @@ func (b *Body) Read(p []byte) (int, error) {
 	_ = b.Control.SetReadDeadline(start.Add(b.StallLimit - b.waited)) // a dead connection fails the read
 	n, err := b.timedRead(p)
 	b.total += int64(n)
-	b.waited += time.Since(start)
+	took := time.Since(start)
+	b.waited += took
+	b.clientTook += took
 	if b.total-b.mark >= minProgress {
 		b.mark = b.total
 		b.waited = 0

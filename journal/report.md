@@ -1,0 +1,37 @@
+Stands
+
+# Telling whether a run has paid
+
+A platform team could not tell whether Mayfly pays. The dashboard opened empty, its bill was the functions' alone, and nothing gave the time saved or what S3 would have cost.
+
+## Where it is counted
+
+| option | outcome |
+| --- | --- |
+| Read the access logs, as `mayfly usage` does | Not chosen. They are off by default and lie on many machines, and a gateway's line says nothing of how long an agent's client waited |
+| Rebuild each download from its blocks, on the gateways | Not chosen. It misses every byte that an agent had on disk or got from another, which is where the gain is largest |
+| The node that faces the client times the request, and agents post their timings once a second | Chosen. A request adds one line to a list. With the work that follows once a second, a range costs 2.4 µs (`BenchmarkARange`, on a busy machine) |
+
+A run's prefix is not known beforehand, so sums are kept by whole name, and joined under common prefixes when an hour has too many.
+Cutting all names to one length would be simpler, but one run of hashed folders would then cost every other run its detail. So each branch of the names gets an equal share.
+
+## The estimate
+
+Fixed figures for S3 would have matched the lab exactly, and claimed a gain on any quicker server. The gateway's own requests to the bucket are hedged, rationed and opened early, so they measure the gateway.
+So the bucket is measured when a report is asked for, by reads alone, and the book keeps only the shape of the work.
+
+[A script](trials/report-against-the-bucket.py) runs real clients on Mayfly and on the bare bucket. These are the estimate's errors in %, through a gateway and through an agent, on four busy cores. The real time includes the client's own, so the estimate tends to be low.
+
+| how the lanes are found | ten ranges of 10 MB | of 100 MB | boto3, 40 MB |
+| --- | --- | --- | --- |
+| requests that overlap | +220, +195 | +26, +45 | +46, +18 |
+| connections that overlap, and ten unless the client often used them all | -17, -17 | +5, -7 | +44, +3 |
+| and a connection is in use until its buffers are drained | -17, -17 | -13, -13 | -18, -18 |
+| and lanes begin at the client's own pace | -4, -3 | +9, +22 | -7, -6 |
+
+The first guess was wrong because Mayfly answers a range before a Python client has sent the next, so ten parallel ranges looked like ten in a row.
+The first measure of speed read 98 MB/s for 90, since it stopped its clock in the middle of what had already arrived. It now starts at the end of a read.
+
+What is left is mostly clients that are bound by their own cores, which they shared with the store here. A gateway cannot see how long a client takes over bytes that fit into its socket.
+
+[The results](../docs/results.md#the-reports-estimate) have all clients.
