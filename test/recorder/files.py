@@ -15,7 +15,7 @@ import time
 import botocore.exceptions as bx
 from judge import Op, among, linearize
 from record import POOL
-from trials import MAYFLY, MIB, demand, main, now, trial, within
+from trials import MAYFLY, MIB, demand, each, main, now, trial, within
 
 FILES = "a", "b", "c"
 UNLEASED = "d"  # no agent reads it, so the collector soon takes what an append drops
@@ -261,7 +261,7 @@ def mounts(c):
 
     def stored(key):
         try:
-            return state_of(c.patient.get_object(Bucket="own", Key=key)["Body"].read())
+            return state_of(c.s3.get_object(Bucket="own", Key=key)["Body"].read())
         except Exception as e:
             return ((str(e),),)
 
@@ -269,7 +269,7 @@ def mounts(c):
         judge_file(name, first[name], [*records, dict(name=name, t0=now(), found=stored(name), t1=now())])
     demand("P4 every byte that was read is right", not (wrong := [r for r in records if "wrong" in r]), wrong)
     copies = [r for r in records if "copy" in r]
-    spoilt = [r for r in copies if stored(r["copy"]) != frozen(r["holds"])]
+    spoilt = [r for r, state in zip(copies, each(stored, [r["copy"] for r in copies])) if state != frozen(r["holds"])]
     demand("P10 copies outlive the changes of their sources", copies and not spoilt, spoilt or len(copies))
     failed = [
         r
