@@ -2373,7 +2373,7 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestEachWriteWaitsForSoManyTripsToTheBucket` | A direct Create must take no trip just after another write, and one in an idle store. Its part begins half a trip after the Create's answer, which it once followed by a whole trip; right behind the answer it waits 10 ms more for its entry, which `TestAFirstPartDoesNotWaitForTheEntryOfItsCreate` bounds | a tester who wrote none of it: stricter for the Create. The part's rest hides only the 10 ms that the other test bounds |
 | the simulation | Its direct gateways have a secret, so their Creates are promised. No seed, fault or limit has changed | a tester who wrote none of it: as strict |
 | five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | a tester who wrote none of it: as strict for the way that they were written for, which every later read takes. They no longer cover a key's first read, which a tester tried under faults |
-| `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail, and [now fails](bugs/late-bucket-fails-a-crowd-that-fills-memory.md) if two of its 200 reads do. Its buckets, readers and limit of 25 s are unchanged | a tester who wrote none of it: stricter |
+| `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail. Its throttling bucket is now [a test of its own](bugs/late-bucket-fails-a-crowd-that-fills-memory.md), which fails if two of 200 reads do. Buckets, readers and the limit of 25 s are unchanged | awaiting an independent check |
 
 ## Tests that failed by their own rigs
 

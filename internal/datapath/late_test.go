@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/knownissue"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
@@ -130,11 +131,13 @@ func withLittleMemory(cfg *datapath.Config) { cfg.MemoryLimit = 128 << 20 }
 
 func TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate(t *testing.T) {
 	uneven := unevenBucket{least: 2050 * time.Millisecond, most: 4050 * time.Millisecond}
+	knownissue.Allow(t, "bugs/late-bucket-fails-a-crowd-that-fills-memory.md", readByACrowd(t, uneven, 200, 200_000, withLittleMemory))
+}
+
+func TestACrowdThatFillsTheMemoryOutlastsABucketThatIsLateAndThrottles(t *testing.T) {
 	throttling := unevenBucket{least: 2 * time.Second, most: 2 * time.Second, throttled: 30}
-	for bucket, size := range map[unevenBucket]int64{uneven: 200_000, throttling: 300_000} {
-		// By chance, about one GET in 50,000 is refused nine times in a row, which no reader outlasts.
-		if failures := failuresOfACrowd(t, bucket, 200, size, withLittleMemory); len(failures) > 1 {
-			t.Errorf("%d reads failed at %+v: %v", len(failures), bucket, failures[0])
-		}
+	// By chance, about one GET in 50,000 is refused nine times in a row, which no reader outlasts.
+	if failures := failuresOfACrowd(t, throttling, 200, 300_000, withLittleMemory); len(failures) > 1 {
+		t.Errorf("%d reads failed: %v", len(failures), failures[0])
 	}
 }

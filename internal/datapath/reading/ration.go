@@ -294,11 +294,8 @@ func (r *Reader) bucketIsBehind(s stripe.Stripe, u fair.User) bool {
 
 // awaitUnlessHeldUp waits for a piece. It returns ErrHeldUp if that takes too long, it is a bucket that must send it,
 // and a turn would help: others need the memory, or the bucket is short of bandwidth and a ration would be smaller.
-//
-// At a bucket that is only late, starting again would lose the time already waited. So if others need the memory, the
-// wait goes on as a turn would, out of the line's memory, while half of that is free.
+// At a bucket that is only late, starting again would lose the time already waited.
 func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
-	countsAsTurn := false
 	for limit := heldUpAfter; !p.arrived(); limit = heldUpAfter / 4 {
 		waiting, cancel := context.WithTimeoutCause(ctx, limit, errOverdue)
 		err := p.await(waiting)
@@ -306,16 +303,8 @@ func (r *Reader) awaitUnlessHeldUp(ctx context.Context, p *piece) error {
 		if err != errOverdue {
 			return err
 		}
-		line, size := r.lineFor(p.span.Stripe), int64(p.span.Size())
-		switch {
-		case !p.origin.needsBucket.Load():
-		case line.bucketIsSlow() && (p.only == 0 || r.pieces.scarce()):
-			return ErrHeldUp
-		case countsAsTurn || !r.pieces.scarce():
-		case line.memory.used.Load() < line.memory.limit.Load()/2 && line.memory.tryTake(size):
-			countsAsTurn = true
-			defer line.memory.used.Add(-size)
-		default:
+		mayWait := (p.only != 0 || !r.lineFor(p.span.Stripe).bucketIsSlow()) && !r.pieces.scarce()
+		if p.origin.needsBucket.Load() && !mayWait {
 			return ErrHeldUp
 		}
 	}
