@@ -67,7 +67,7 @@ Read these in order, and the rest when you need them.
 | [segments-of-a-part](segments-of-a-part.md) | Is a part one object in the bucket or two, and when does its PUT begin? |
 | [where-a-part-waits](where-a-part-waits.md) | Where does the time of a PUT or a part go, and what is the floor of this design? |
 | [write-path-cores](write-path-cores.md) | Where does a write spend its processor time under TLS, and how low can that go? |
-- [What a read byte costs, and sealing it once](read-path-cores.md)
+| [read-path-cores](read-path-cores.md) | Where does a read spend its processor time, and can a byte be sealed only once? |
 | [small-calls-first](small-calls-first.md) | How does a lookup get past downloads and uploads that fill the cores? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
