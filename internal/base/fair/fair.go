@@ -152,6 +152,14 @@ type Waits map[string]time.Duration
 // Add notes a piece of work that has waited since then.
 func (w Waits) Add(user string, since time.Time) { w[user] = max(w[user], time.Since(since)) }
 
+// Longest is the longest of all users' waits, or 0.
+func (w Waits) Longest() (longest time.Duration) {
+	for _, wait := range w {
+		longest = max(longest, wait)
+	}
+	return longest
+}
+
 // AddWaits adds the queue's items.
 func (q *Queue[T]) AddWaits(to Waits) {
 	for _, l := range q.lanes {

@@ -33,6 +33,13 @@ type Traffic interface {
 	Moved() int64
 }
 
+// Reads is a gateway's reads.
+type Reads interface {
+	Traffic
+	// Prompt is the part of UnderWay that has no slack.
+	Prompt(user string) int64
+}
+
 // Rates are means over these times. What is left for reads falls quickly when writes take the cores. Writes that were
 // admitted together end together.
 const readMemory, writeMemory = 500 * time.Millisecond, 2 * time.Second
@@ -45,6 +52,8 @@ type Shedder struct {
 
 	mu            sync.Mutex
 	reads, writes direction
+	prompt        func(user string) int64
+	spilling      overload.Spilling
 	fullness      float64              // the share of the latest looks that found a line at the cores or the link
 	users         map[string]*userLoad // those whose work is waiting, or lately was
 }
@@ -61,10 +70,10 @@ type userLoad struct {
 }
 
 // NewShedder returns a shedder, which holds nothing back until WatchLoad runs.
-func NewShedder(shared *Shared, reads, writes Traffic) *Shedder {
+func NewShedder(shared *Shared, reads Reads, writes Traffic) *Shedder {
 	cores := cmp.Or(shared.Cores, &turns.Line{})
 	return &Shedder{
-		shared: shared, cores: cores, entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{},
+		shared: shared, cores: cores, entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{}, prompt: reads.Prompt,
 		reads: direction{reads, overload.Pressure{Memory: readMemory}}, writes: direction{writes, overload.Pressure{Memory: writeMemory}},
 	}
 }
@@ -149,7 +158,7 @@ func (s *Shedder) Spills(user string, large bool) bool {
 	if load := s.users[user]; load != nil && load.writes.IsBehind() && s.isFull() { // writes have nowhere else to go
 		return true
 	}
-	return s.reads.Spills(s.reads.UnderWay(user), s.bestRate(), large)
+	return s.spilling.Spills(s.reads.UnderWay(user), s.prompt(user), s.bestRate(), large)
 }
 
 // bestRate is about the most bytes a second that the gateway could send.
@@ -189,6 +198,7 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	inLine := len(now.reads)+len(now.writes) > 0
+	s.spilling.Note(now.reads.Longest(), s.reads.Moved(), elapsed)
 	s.fullness *= 0.9
 	if inLine {
 		s.fullness += 0.1

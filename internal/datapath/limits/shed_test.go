@@ -16,6 +16,7 @@ type noTraffic struct{}
 
 func (noTraffic) AddWaits(fair.Waits)   {}
 func (noTraffic) UnderWay(string) int64 { return 0 }
+func (noTraffic) Prompt(string) int64   { return 0 }
 func (noTraffic) Moved() int64          { return 0 }
 
 func TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins(t *testing.T) {

@@ -10,10 +10,6 @@ const (
 	pressureMemory = time.Second
 	// LeastRate is in bytes a second. A gateway that moves less is held up by something other than its cores or its link.
 	LeastRate = 50e6
-
-	// The bucket takes about largeSpillAt over a block. Small downloads keep the rest of spillAt to themselves.
-	spillAt      = 200 * time.Millisecond
-	largeSpillAt = 150 * time.Millisecond
 )
 
 // Pressure measures what a gateway carries while its cores or its link are full.
@@ -52,17 +48,3 @@ func (p *Pressure) Stands() bool { return p.left > 0 }
 
 // Rate is in bytes a second. It says what the gateway can carry only while a line stands.
 func (p *Pressure) Rate() float64 { return max(p.rate, LeastRate) }
-
-// Spills reports whether a read should go to the bucket, if its user has so many bytes under way. bestRate is the most that the
-// gateway could carry. It bounds a crowd that arrives at one moment, before any line has stood.
-func (p *Pressure) Spills(underWay int64, bestRate float64, large bool) bool {
-	limit := spillAt
-	if large {
-		limit = largeSpillAt
-	}
-	rate := 1.5 * bestRate // with a margin, since some of those bytes only wait for instances or for their clients
-	if p.Stands() {
-		rate = min(rate, p.Rate())
-	}
-	return float64(underWay) > rate*limit.Seconds()
-}

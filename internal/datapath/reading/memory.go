@@ -80,6 +80,16 @@ func (r *Reader) UnderWay(user string) int64 {
 	return 0
 }
 
+// Prompt implements limits.Reads.
+func (r *Reader) Prompt(user string) int64 {
+	r.pieces.mu.Lock()
+	defer r.pieces.mu.Unlock()
+	if a := r.pieces.readers[user]; a != nil {
+		return a.prompt
+	}
+	return 0
+}
+
 // working is the memory that reads, writes and young stripes take outside the cache. The caller holds the table's lock.
 func (pt *pieceTable) working() int64 {
 	return limits.WithParity(pt.used+pt.young) - pt.youngCached + pt.written()

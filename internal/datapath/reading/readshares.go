@@ -38,6 +38,7 @@ type account struct {
 	streams [classes]int64 // those that are keeping up
 	// underWay is the length of those streams, up to a stripe of each.
 	underWay int64
+	prompt   int64 // the part of that which has no slack
 	seen     time.Time
 }
 
@@ -148,6 +149,9 @@ func (s *Stream) count(change int64) {
 	a := pt.accountOf(s.user)
 	a.streams[s.class] += change
 	a.underWay += change * s.counted
+	if s.requestSlack == 0 {
+		a.prompt += change * s.counted
+	}
 }
 
 // readAheadShare is the stream's part of the memory for reading ahead.
