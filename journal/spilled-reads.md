@@ -42,7 +42,8 @@ Both are built. Whole stripes come as segments while the table can spare the fra
 | **both, at 200 ms** | 137, 2 % | 190, 12 % | 204, 49 % | 214, 74 % |
 
 A line alone lets in too much each time that it empties. A backlog alone spills on a gateway that is merely idle, since its recent rate is low, or whose clients are slow.
-So the rate is measured only from the moment at which a line formed. Large downloads spill from 150 ms on, which keeps the last 50 for small ones.
+So the rate is measured only while reads are late without a break, and a small read counts only the bytes that it cannot pass. Large downloads spill from 150 ms on.
+The first rule took any line for that, and [spilled a quarter of the peak's blocks](read-path-cores.md#spills-were-the-slowest-small-reads).
 
 ## Figures
 
