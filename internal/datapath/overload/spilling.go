@@ -48,7 +48,10 @@ func (s *Spilling) Note(lateness time.Duration, moved int64, elapsed time.Durati
 // Spills reports whether a read should go to the bucket, if its user has so many bytes under way, of which prompt have no slack.
 // bestRate is the most that the gateway could carry. It bounds a crowd that arrives at one moment, before any read was late.
 func (s *Spilling) Spills(underWay, prompt int64, bestRate float64, large bool) bool {
-	rate := 1.5 * bestRate // with a margin, since some of those bytes only wait for instances or for their clients
+	rate := bestRate
+	if large {
+		rate *= 1.5 // a margin, since some of the bytes that are read ahead only wait for their clients
+	}
 	if s.left > 0 {
 		rate = min(rate, s.capacity)
 	}

@@ -27,8 +27,8 @@ func (g *spillingGateway) spillsBehind(bytes int64, large bool) bool {
 func TestAGatewayThatWasIdleKeepsWhatItCanCarryAndSpillsLargeDownloadsFirst(t *testing.T) {
 	var g spillingGateway
 	g.carry(0, 0, time.Minute)
-	if g.spillsBehind(800e6, false) || !g.spillsBehind(1e9, false) {
-		t.Error("of a crowd that comes at once, it must take what it could carry in 0.3 s")
+	if g.spillsBehind(550e6, false) || !g.spillsBehind(650e6, false) || g.spillsBehind(650e6, true) || !g.spillsBehind(700e6, true) {
+		t.Error("of a crowd that comes at once, it must take what it could carry in about 0.2 s")
 	}
 	g.carry(3e9, time.Millisecond, 3*Period)
 	if g.spillsBehind(400e6, true) || !g.spillsBehind(500e6, true) || g.spillsBehind(500e6, false) || !g.spillsBehind(700e6, false) {
