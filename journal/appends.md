@@ -27,7 +27,8 @@ the looks for lost bytes, and the guard's memory of KMS keys. An agent's cache g
 ## What it costs
 
 - A failed part of an append leaves its segments under the content's old minute. In a store of over 256,000 segments the sweep gets there later, after 45 days at most.
-- Blobs that an append leaves out are not deleted while any version of the content is being read.
+- Blobs that an append leaves out are not deleted while any version of the content is being read. I first took that for a short delay. But four files that were appended to and read without a pause, with 181 MB in all, had 544 MB of garbage after 45 s.
+  So a version counts what its content has shed, and is stored anew once that is 1 GiB and four times its size. That adds at most a quarter to the bytes that the appends store, and the old content's readers then come to an end.
 - The Complete looks for all its segments, and is then logged, so it is never an intent.
 - Tiny appends would make a file of tiny blobs. So it is stored anew once they average under 1 MiB, which costs each append about 1 MiB.
 

@@ -53,6 +53,16 @@ const (
 	leastMeanBlob = 1 << 20
 )
 
+// The collector deletes no blob while its content is being read, which a growing file may be for days. So a content is
+// continued only until it has shed leastShed bytes, and shedPerByte for each byte that it has.
+const (
+	leastShed   = 1 << 30
+	shedPerByte = 4
+)
+
+// MayBeContinued reports whether v's content has shed little enough.
+func (v *Version) MayBeContinued() bool { return v.Shed < max(leastShed, shedPerByte*v.Size) }
+
 // ContinuedBy returns the blobs of a version that is made of parts of the loan's upload, or nil if it cannot have the loan's content.
 func (loan *Part) ContinuedBy(parts []Part) (blobs []stripe.Blob) {
 	rest := loan.Loan

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store/storetest"
+	"mayfly/internal/stripe"
 )
 
 // edit replaces or appends a piece of a key's version, and keeps most of the rest. Other steps may come in between.
@@ -120,5 +121,45 @@ func TestAppendsNeitherFreeNorLeakTheBytesThatTheyKeep(t *testing.T) {
 			}
 			l.must(err)
 		})
+	})
+}
+
+// The log takes the blobs on trust, so this stores none of their bytes.
+func TestAContentIsNotContinuedOnceItHasShedTooMuch(t *testing.T) {
+	run(t, func(f fixture) {
+		const kept, replaced = 1 << 20, 300 << 20
+		ctx := f.t.Context()
+		commit := func(op catalog.Op) {
+			_, err := f.CommitLog.Commit(ctx, op)
+			f.want(err, nil)
+		}
+		var v object.Version
+		appends := -1
+		for ; appends < 10; appends++ {
+			id := f.upload().id
+			next := object.Version{Key: "k", Size: kept + replaced, Parts: []object.Part{{Number: 1, Size: kept}, {Number: 2, Size: replaced}}}
+			next.Content, _ = object.UploadContent(id)
+			if appends >= 0 {
+				first := object.Part{Number: 1, Size: kept, Borrowed: true}
+				commit(catalog.BorrowParts{Bucket: f.b, Key: "k", ID: id, Parts: []object.Part{first}, From: catalog.Lender{Bucket: f.b, Key: "k", Blobs: stripe.NameOf(v.Blobs)}})
+				u, err := f.Upload(ctx, f.b, "k", id)
+				if f.want(err, nil); u.Continues != v.Content {
+					break
+				}
+				next.Upload = next.Content
+				next.Content = v.Content
+				next.Blobs = v.Blobs[:1:1]
+			}
+			for _, p := range next.Parts[len(next.Blobs):] {
+				p.Blob = stripe.NewPart(next.Content, p.Number, p.Size, storetest.Tier{}.PartShape(p.Number, p.Size))
+				commit(catalog.PutPart{Bucket: f.b, Key: "k", ID: id, Part: p})
+				next.Blobs = append(next.Blobs, p.Blob)
+			}
+			commit(catalog.Complete{Bucket: f.b, ID: id, Version: next})
+			v = next
+		}
+		if appends != 5 { // which shed just over four times its size
+			f.t.Errorf("the content was continued %d times", appends)
+		}
 	})
 }

@@ -54,6 +54,7 @@ func everyOp() (commands []Command) {
 	gappy := v
 	gappy.PartMD5s = []byte("sums")
 	gappy.Upload[15] = 9
+	gappy.Shed = 300
 	gappy.Parts = slices.Clone(v.Parts)
 	gappy.Parts[len(v.Parts)-1].Number = 700
 	id := object.NewUploadID(at, v.Content)

@@ -106,7 +106,7 @@ func (o BorrowParts) takeLoan(s *state, content stripe.ContentID) error {
 	}
 	s.keep(source.Content)
 	s.replacePart(o.Bucket.Name, content, nil, object.Part{Number: object.LoanNumber, Size: source.Size, Loan: source.Blobs})
-	if o.From.Bucket == o.Bucket && o.From.Key == o.Key && s.isLentOnly(source) {
+	if o.From.Bucket == o.Bucket && o.From.Key == o.Key && s.isLentOnly(source) && source.MayBeContinued() {
 		s.setContinued(o.Bucket, o.Key, o.ID, source.Content)
 	}
 	return nil
@@ -135,6 +135,17 @@ func (s *state) blobsWithLoan(parts []object.Part, loan *object.Part, old *objec
 		return nil
 	}
 	return loan.ContinuedBy(parts)
+}
+
+// shed releases the blobs that v leaves out of its loan, and counts them.
+func (s *state) shed(blobs []stripe.Blob, old, v *object.Version) {
+	s.release(blobs)
+	if old != nil && old.Content == v.Content {
+		v.Shed = old.Shed
+	}
+	for _, b := range blobs {
+		v.Shed += b.Size
+	}
 }
 
 func without(all, kept []stripe.Blob) []stripe.Blob {

@@ -262,7 +262,7 @@ func (o Complete) apply(s *state) error {
 	}
 	s.release(BlobsOf(unused...))
 	if loan != nil {
-		s.release(without(loan.Loan, v.Blobs))
+		s.shed(without(loan.Loan, v.Blobs), old, &v)
 		s.replaceByCopy(o.Bucket.Name, v.Key, old, &v) // before the loan ends, which may be all that keeps the bytes
 	} else {
 		s.replace(o.Bucket.Name, v.Key, old, &v)

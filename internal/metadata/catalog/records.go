@@ -157,6 +157,9 @@ func codeVersion(c *codec.Coder, v *object.Version) {
 	if len(v.Parts) > 0 && c.Since(8) {
 		c.Bytes(&v.PartMD5s)
 		codeAnyContent(c, &v.Upload)
+		if v.Upload != (stripe.ContentID{}) {
+			codec.Number(c, &v.Shed)
+		}
 	}
 }
 
