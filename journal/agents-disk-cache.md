@@ -23,7 +23,16 @@ These were weighed on paper, unless a figure is given.
 | A slow client? | one stream from a gateway, as without a cache; keep to blocks | It keeps to blocks. They reach the disk at the network's speed, and it reads them there once the table has dropped them. |
 
 A download from the disk asks no gateway for blocks, so a revocation would have ended it only at its next renewal, 8 s later, or never.
-It now asks for its ticket's renewal whenever the last word is older than a block's life in the table.
+So the disk serves only while a gateway has accepted the ticket within a block's life in the table, and the download's lease is renewed early for that.
+
+| a read without a plan: a skim, or one of under 1 MiB | verdict |
+| --- | --- |
+| always ask for a plan | Built first. Every skim took a second trip, and short reads were never kept |
+| take the body, and drop it if the disk has it | Instances would still send it for each task. It remains for the first read of a path after a restart |
+| **say what the disk has of the object that the path last led to** | The gateway leaves the body out if its own lookup finds those very bytes. A hit and a miss each take one trip |
+
+A skim that goes on had a stream of its own, so 24 tasks that read a cold reference of 100 MB with htslib drew 2.3 times its size. After 8 MiB it now takes blocks, cut on the usual grid
+since it has no plan. Each such task still costs about 10 MB: for twelve at once and 500 MB, gateways sent 1.25 times the reference.
 
 A linked object that can be replaced has a spare GET opened for each long download, whose sockets fill with a few MB. For 300 tasks that
 alone would be several times a small reference. So a download that lies wholly on the disk opens none. If its file is then damaged and its
@@ -31,9 +40,33 @@ object is replaced as well, that download breaks.
 
 ## Measured
 
-[The results](../docs/results.md#a-reference-on-one-machine) have three runs of [the trial](trials/reference-on-one-machine.sh) on a quiet machine. The bytes and the first read meet their goals.
-A repeated read of 500 MB takes 0.19 to 0.23 s, where a third of the rival's time is 0.12. That is 2.2 to 2.6 GB/s in one stream, so I take the one socket to the client for the limit, and have not profiled it.
-The trial has 50 tasks, and the goal speaks of 300.
+[The results](../docs/results.md#a-reference-on-one-machine) have the runs of [the trial](trials/reference-on-one-machine.sh) on a quiet machine. The bytes and the first read meet their goals.
+
+**A repeated read in one stream cannot take a third of the rival's time.** For 500 MB that is 0.12 s, or 4.2 GB/s through one loopback socket. These are seconds for curl, on four shared cores, from a server that does nothing else, and from the agent:
+
+| sender | seconds | its core-seconds a GB |
+| --- | --- | --- |
+| writes one buffer of 256 KiB again and again, which no real server can | 0.11 to 0.16 | 0.21 |
+| `sendfile` from the page cache, with no check | 0.15 to 0.17 | 0.18 |
+| writes the file from its memory | 0.15 to 0.24 | 0.28 to 0.33 |
+| the agent | 0.20 to 0.25 | 0.82 |
+| with huge pages for the table, which was kept | 0.19 to 0.21, and 0.26 to 0.34 in a disturbed run | 0.79 |
+| and Reno for the client's socket | 0.20 to 0.25 | 0.82 |
+| and a window of 16 MiB | 0.18 to 0.23 | 0.78 |
+| huge pages and Reno, past the table, in one goroutine | 0.28 to 0.34 | 0.62 |
+
+[The variants](trials/repeated-read-variants.patch) were two runs of six reads each. The narrow window was left out, since it leaves a real disk only two reads at a time.
+
+**Nor does a third come off the agent's processor time for a read from gateways.** Huge pages took 2 to 4 % off a warm agent and about 10 % off its first read, which is within the noise of these runs.
+
+| share of the agent's time, by `perf` | plain, 0.6 core-seconds a GB | TLS, 1.4 |
+| --- | --- | --- |
+| the kernel's copy from the gateway's socket | 30 % | 16 % |
+| its copy to the client's, and the zeroing of those buffers | 31 % | 19 % |
+| AES-GCM | | 25 % |
+| the copies inside `crypto/tls` | | 9 % |
+
+Only lending pages saves the second row, and nothing tells the agent when an unmodified client has read them. The last two need [a record layer and a cipher of our own](trials/own-tls-records.patch).
 
 ## Wrong guesses
 
@@ -43,11 +76,14 @@ The trial has 50 tasks, and the goal speaks of 300.
   begins, and that GET then counted as a second reader. Found by reading. Guessed bytes now count as unread.
 - **Its six tests through an agent failed a whole CI run**, in which the hypervisor withheld a fifth of the cores, and took a neighbour with them. Side by side under the race detector, each took
   13 to 36 s, most of it in the kernel and the detector. One at a time, the small ones take half a second. They now run so.
+- **The disk was first consulted at five places in a download**, with a loop of its own for sending. It is now the first source of a block.
+- With 300 tasks at once on four cores, instances and the bucket sent 1.1 to 1.6 times the reference, and I took that for the cache's fault. In the runs that counted it, gateways sent the agent 1.00 times. The rest is probably what starved gateways fetch twice.
 - I meant to tell a slow disk from starved cores by the process's count of blocks read. That says nothing on NFS or FUSE. So on starved
   cores the cache can turn itself off for 10 s, which costs only bytes.
 
 ## Not built
 
-- Reads of under 1 MiB get no plan, and so are not kept.
+- Reads of up to 16 KiB get no ticket, and so are not kept.
+- A skim of a linked object that can be replaced keeps to its own stream.
 - `mayfly evict` does not wait for agents to confirm.
 - The chart's cache lasts as long as its pod. A `hostPath` would outlast an upgrade, but needs a privileged step to own the folder.
