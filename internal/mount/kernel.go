@@ -208,7 +208,10 @@ func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	f := k.file(in.NodeId)
 	bytes, err := f.read(k.ctx, buffer[:in.Size], int64(in.Offset))
-	return fuse.ReadResultData(bytes), k.status("read", f.name(), err)
+	if err != nil { // given any result, go-fuse drops the errno, and the kernel takes the file to end here
+		return nil, k.status("read", f.name(), err)
+	}
+	return fuse.ReadResultData(bytes), fuse.OK
 }
 
 func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/protocol"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/labtest"
 )
@@ -29,6 +30,7 @@ type spy struct {
 	url     string
 	sent    atomic.Int64 // bytes of the PUTs that have been answered
 	changes atomic.Int64 // requests that would take effect
+	forgets atomic.Bool  // it answers as an agent that has been restarted, and holds no version
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
 }
@@ -46,6 +48,10 @@ func (p *place) startSpy() *spy {
 	proxy.FlushInterval = -1
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.forgets.Load() && r.Header.Get(protocol.HeldHeader) != "" {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
 		var m *mishap
 		if takesEffect(r) {
 			s.changes.Add(1)
@@ -184,6 +190,20 @@ func closeFails(p *place) {
 			p.reads(m.path("f"), slices.Concat(data, old, old))
 			p.stored("f", slices.Concat(data, old, old))
 		}
+	}
+}
+
+func readFails(p *place) {
+	s, data := p.startSpy(), randomBytes(2*mib)
+	m, other := p.mount(s.url), p.mount(p.cluster.Agents[0])
+	p.must(os.WriteFile(other.path("f"), data, 0o644))
+	f := p.open(m.path("f"), os.O_RDONLY)
+	p.must(os.WriteFile(other.path("f"), data[:100], 0o644))
+	s.forgets.Store(true)
+	_, err := io.ReadAll(f)
+	p.fails(err, syscall.ESTALE)
+	if info, err := f.Stat(); err != nil || info.Size() != int64(len(data)) {
+		p.Errorf("the open file has changed its size: %v, %v", info, err)
 	}
 }
 

@@ -56,6 +56,7 @@ func TestMount(t *testing.T) {
 		{"each byte is sent once, and early", "files", sendsOnceAndEarly},
 		{"a sync stores only the parts that have changed", "files", syncsStoreOnlyNewParts},
 		{"a close reports a failure", "files", closeFails},
+		{"a read that fails does not end the file", "files", readFails},
 		{"a full scratch disk fails the write", "files", fullScratch},
 		{"a change whose answer is lost takes effect once", "files", lostAnswers},
 		{"a killed mount leaves only published states", "files", killedMount},
