@@ -17,13 +17,13 @@ const (
 	gatewayDeath    = "gateway-death"
 	gatewayDrain    = "gateway-drain"
 	gatewayPause    = "gateway-pause"
-	gatewayCut      = "gateway-cut"
 	leaderPause     = "leader-pause"
-	leaderCut       = "leader-cut"
 	slowGateway     = "slow-gateway"
 	slowLeader      = "slow-leader"
 	slowInvocations = "slow-invocations"
 )
+
+const pauseSeconds = 3
 
 // timeToAdapt is how long the store has to notice a slow node before its waits count.
 const timeToAdapt = 10 * time.Second
@@ -48,33 +48,26 @@ func (t trial) injectFault(ctx context.Context, start time.Time) error {
 		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Kill})
 	case gatewayDrain:
 		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Drain})
-	case gatewayPause, gatewayCut, leaderPause, leaderCut:
-		return t.silence(ctx, start.Add(timeOfDeath(t.traffic)))
+	case gatewayPause:
+		return t.injectAt(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Pause, ForS: pauseSeconds})
+	case leaderPause:
+		return t.hitLeader(ctx, start.Add(timeOfDeath(t.traffic)), labapi.Fault{Action: labapi.Pause, ForS: pauseSeconds})
 	case slowGateway:
 		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Slow, Factor: 0.1})
 	case slowInvocations:
 		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleScheduler, Action: labapi.Slow, DelayMS: 800})
 	case slowLeader:
-		leader, err := target.CatalogLeader(ctx, t.up.Etcd)
-		if err != nil {
-			return err
-		}
-		return t.injectAt(ctx, start, labapi.Fault{Role: labapi.RoleCatalog, Action: labapi.Slow, Factor: 0.1, Names: []string{leader}})
+		return t.hitLeader(ctx, start, labapi.Fault{Action: labapi.Slow, Factor: 0.1})
 	}
 	return nil
 }
 
-// silence pauses a gateway or the leader, or cuts it off, for three seconds.
-func (t trial) silence(ctx context.Context, when time.Time) error {
-	who, action, _ := strings.Cut(t.setup.Fault, "-")
-	fault := labapi.Fault{Role: labapi.RoleGateway, Action: labapi.Action(action), ForS: 3}
-	if who == "leader" {
-		leader, err := target.CatalogLeader(ctx, t.up.Etcd)
-		if err != nil {
-			return err
-		}
-		fault.Role, fault.Names = labapi.RoleCatalog, []string{leader}
+func (t trial) hitLeader(ctx context.Context, when time.Time, fault labapi.Fault) error {
+	leader, err := target.CatalogLeader(ctx, t.up.Etcd)
+	if err != nil {
+		return err
 	}
+	fault.Role, fault.Names = labapi.RoleCatalog, []string{leader}
 	return t.injectAt(ctx, when, fault)
 }
 
