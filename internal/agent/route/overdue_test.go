@@ -72,3 +72,15 @@ func TestOnlyAGatewayThatIsWaitedForIsProbedBetweenTicks(t *testing.T) {
 		t.Errorf("probing %v, though nothing waits any more", probe)
 	}
 }
+
+func TestAProbeThatBeganJustBeforeATickIsNotLateAtIt(t *testing.T) {
+	table := tableOf("a", "b")
+	table.Awaited("a")
+	table.Hasten()
+	for _, want := range []Health{Ready, Silent} {
+		pass(table, 1, func() { t.Error("it is probed twice at once") })
+		if got := table.View().Find("a").Health; got != want {
+			t.Errorf("it is %v, want %v", got, want)
+		}
+	}
+}

@@ -102,6 +102,7 @@ type record struct {
 type answers struct {
 	known   bool // it has answered as a gateway of this cluster
 	probing bool // a probe is under way
+	young   bool // it began after the last tick, so the next does not find it late
 	broken  bool // its last probe failed
 	// closed means that its port refuses connections, so it is dead or is finishing its last requests.
 	// That is no excuse for one that had fallen silent before: it was paused while it drained.
@@ -166,6 +167,11 @@ func (r *record) probe(addresses []string) []string {
 	return append(addresses, r.address)
 }
 
+func (r *record) probeBetweenTicks(addresses []string) []string {
+	r.young = r.young || !r.probing
+	return r.probe(addresses)
+}
+
 // Answered takes the answer to a probe. It returns further gateways to probe at once.
 func (t *Table) Answered(address string, status protocol.Status) (probe []string) {
 	r := t.gateways[address]
@@ -212,7 +218,7 @@ func (t *Table) Overdue(address string) (probe []string) {
 	r.overdue = true
 	for _, other := range t.gateways { // in random order
 		if other != r && !other.probing && !other.overdue && other.health() == Ready && !t.foreign(other) {
-			return other.probe(nil)
+			return other.probeBetweenTicks(nil)
 		}
 	}
 	return nil
@@ -250,7 +256,7 @@ func (t *Table) Awaited(address string) {
 func (t *Table) Hasten() (probe []string) {
 	for _, r := range t.gateways {
 		if r.urgent && !r.broken {
-			probe = r.probe(probe)
+			probe = r.probeBetweenTicks(probe)
 		}
 		r.urgent = false
 	}
@@ -312,7 +318,8 @@ func (t *Table) Tick() (probe []string) {
 
 // age lets one tick pass.
 func (r *record) age(anyAnswered bool) {
-	late := r.probing || r.broken
+	late := r.probing && !r.young || r.broken
+	r.young = false
 	if late {
 		r.silent++
 	} else if anyAnswered {
