@@ -117,7 +117,7 @@ func (b *block) leaveBucket(why error) {
 		return
 	}
 	b.spill = ""
-	if b.ctx.Err() != nil || errors.Is(why, spill.ErrGone) || errors.Is(why, spill.ErrBusy) {
+	if b.ctx.Err() != nil || errors.Is(why, spill.ErrGone) || errors.Is(why, spill.ErrBusy) || errors.Is(why, spill.ErrClogged) {
 		return
 	}
 	b.bucketBackoff.note(true)

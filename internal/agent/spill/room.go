@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/protocol"
 )
 
@@ -17,12 +18,17 @@ const (
 	mostOpen = 256
 	// longestTurn is several times what GETs take whose client keeps up.
 	longestTurn = 2 * time.Second
+	// lookEvery is how often a read in line looks whether it waits for slow clients.
+	lookEvery = 300 * time.Millisecond
 	// longestWait leaves time to use the addresses.
 	longestWait = protocol.AddressLife - 3*time.Second
 )
 
 // ErrBusy means that this agent has more reads for the bucket than its machine can carry.
 var ErrBusy = errors.New("too many reads are waiting to go to the bucket")
+
+// ErrClogged means that slow clients keep so many GETs open that a gateway should send the bytes.
+var ErrClogged = errors.New("slow clients keep too many GETs of the bucket open")
 
 // room bounds the GETs that are open.
 //
@@ -42,6 +48,14 @@ func (r *room) isClogged() bool { return r.lingering.Load() >= mostOpen }
 func (r *room) enter(ctx context.Context, gets int64) (leave func(), _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, longestWait, ErrBusy)
 	defer cancel()
+	ctx, leaveLine := context.WithCancelCause(ctx)
+	defer leaveLine(nil)
+	defer sleep.Every(ctx, lookEvery, func() bool { // behind a crowd of slow clients, each round would take longestTurn
+		if r.isClogged() {
+			leaveLine(ErrClogged)
+		}
+		return true
+	})()
 	if r.turns.Acquire(ctx, gets) != nil {
 		return nil, context.Cause(ctx)
 	}

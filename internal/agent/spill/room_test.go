@@ -48,3 +48,23 @@ func TestNoReadWaitsLongForASlowClients(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsBehindSlowClientsLeaveTheLineForAGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRoom()
+		var reads sync.WaitGroup
+		var clogged atomic.Int64
+		began := time.Now()
+		for range 10 {
+			reads.Go(func() {
+				if _, err := r.enter(t.Context(), mostOpen); errors.Is(err, ErrClogged) { // none leaves
+					clogged.Add(1)
+				}
+			})
+		}
+		reads.Wait()
+		if took := time.Since(began); clogged.Load() < 8 || took > 3*time.Second {
+			t.Errorf("%d left the line, within %v", clogged.Load(), took)
+		}
+	})
+}
