@@ -152,9 +152,15 @@ func (d discardingTier) Write(_ context.Context, _ stripe.Blob, _ store.Writer, 
 }
 
 func liveHeap() int64 {
-	runtime.GC()
-	runtime.GC() // the second empties the pools
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
+	var before, after runtime.MemStats
+	runtime.GC() // only the second empties the pools
+	for range 20 {
+		runtime.ReadMemStats(&before)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		if after.TotalAlloc-before.TotalAlloc < 256<<10 { // a collection frees nothing that is allocated while it runs
+			break
+		}
+	}
+	return int64(after.HeapAlloc)
 }
