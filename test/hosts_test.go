@@ -59,7 +59,7 @@ func TestHostsServeReadsThroughTheirFaultsAndGiveMemoryBack(t *testing.T) {
 		awaitMemory(onAll)
 	}
 
-	// That leaves room for one instance, beside the host's own 32 MiB.
+	// That leaves room for one instance, beside the host's own 64 MiB.
 	must(t, os.WriteFile(filepath.Join(dir, "host-2.memory"), []byte("150MiB"), 0o600))
 	awaitMemory(func(byHost map[string]int) bool { return byHost["host-2"] <= 1 })
 

@@ -64,7 +64,7 @@ func onLambda(c *cluster) string {
 
 func TestTheRenderedHostsRunTheInstancesOfTheirZones(t *testing.T) {
 	t.Parallel()
-	r := install(t, func(*cluster) string { return "hosts.enabled=true,hosts.memoryMiB=1056" })
+	r := install(t, func(*cluster) string { return "hosts.enabled=true,hosts.memoryMiB=1088" })
 	hosts := r.schedule("DaemonSet/mayfly-host", 2)
 	for _, p := range slices.Concat(hosts, r.members, r.gateways) {
 		r.start(p)

@@ -28,8 +28,8 @@ import (
 const (
 	// hostBandwidth is the link of a pipeline's machine, 25 Gbit/s.
 	hostBandwidth = 25e9 / 8
-	// hostOverhead is more than a host takes of its limit for itself, and less than any instance.
-	hostOverhead = 48 << 20
+	// hostOverhead is what a host takes of its limit for itself.
+	hostOverhead = 64 << 20
 	sweepPeriod  = time.Second
 	signalLimit  = 5 * time.Second
 )

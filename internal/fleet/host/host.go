@@ -54,7 +54,7 @@ func (c *Config) check() error {
 		}
 	}
 	if c.Memory <= ownMemory {
-		return errors.New("--memory must be more than the 32MiB that the host needs for itself")
+		return errors.New("--memory must be more than the 64MiB that the host needs for itself")
 	}
 	if c.Zone != "" && !protocol.IsZone(c.Zone) {
 		return fmt.Errorf("--zone %q is not a name of up to 32 letters, digits and dashes", c.Zone)

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// ownMemory is the part of the limit that the host's own process takes.
-	ownMemory = 32 << 20
+	// ownMemory is the part of the limit that the host's own process takes, with the program's code, which its instances share.
+	ownMemory = 64 << 20
 	// heldBackFor keeps a host that the machine has squeezed from taking the memory again at once.
 	heldBackFor = time.Minute
 )
