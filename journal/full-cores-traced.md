@@ -27,7 +27,7 @@ These are single runs on three cores of a busy machine, with under 5 % withheld.
 | **the stand-in mended** | 10 | 3.7 | 33,000 |
 | both | 2 | 3.1 | 27,700 |
 
-No run of these had an election but the one that followed the leader's death. Nor did two runs on two cores.
+The members' logs of four runs were read, two of them on two cores. None had an election but the one that followed the leader's death.
 
 ### The foyer lost
 
@@ -39,9 +39,9 @@ Writes then took 0.8 s in place of 1.0, and reads 1.25 s in place of 0.65, and a
 ## A gateway on one core
 
 3,000 clients that write 64 kB got no write through in the counted seconds. Their first rush is never refused, and at the entrance's least rate it made a line of 22 s.
-A request in that line now gives up after 2 s, once the gateway is shedding. Then 623 were served within 1.9 s, and 10,457 refused within 0.6 s.
+A request in that line now gives up after 2 s, once the gateway is shedding. Then 623 were served within 1.9 s, and 10,457 refused within 0.6 s. At a load average of 147 it failed again, with waits of 7 s.
 
-8,000 clients that read 64 kB still fail the test, since their refusals take 1.7 to 3.8 s. A refusal costs about 190 µs: 31 % is the collector, which scans 16,000 stacks, 16 % the signature, and 12 % stacks that shrink and grow again. It would have to cost under 130.
+8,000 clients that read 64 kB still fail the test, since their refusals take 1.7 to 4.9 s. A refusal costs about 190 µs: 31 % is the collector, which scans 16,000 stacks, 16 % the signature, and 12 % stacks that shrink and grow again. It would have to cost under 130.
 
 ## A full link
 
@@ -49,3 +49,13 @@ Both stalls in a run of `mayfly check --spills` were linked PUTs of 300 kB. A li
 
 The next run had no stall, but three PUTs of 300 kB got SlowDown. Reads had filled the link, and a gateway that was shedding refused every write while any turn waited long, however few writes it had.
 A transfer of under 1 MiB now enters if it has credit. The run after that passed. Letting in larger ones too was a mistake, which two tests of a full link caught.
+
+## A crowd of slow readers
+
+In "a crowd", 61 reads got 503 from their agent. They had been [spilled](spilled-reads.md), and waited 7 s for room behind slow clients, who each kept a turn for 2 s. A read in that line now goes back to a gateway once the room is clogged.
+In the one run since, no read failed, but others still stalled for up to 13 s, at a load average of 100.
+
+## What still fails
+
+`make full-cores` does not pass. With the stand-in mended, "a fault" had 131 stalls of up to 4.9 s in a second run on the busy machine. On three hyperthreads of a machine that was otherwise full, with 14 % withheld, it had 475, 183 and 316, of up to 7.6 s, and one write failed.
+Those cores carry about 450 requests a second, so 600 clients wait 1.3 s on average. What makes the tail there was not traced. "A storm" passed its one run, which was before these changes.

@@ -41,6 +41,8 @@ Nearly all of the 137 were commits that passed their 6 s. Some followed a leader
 
 In one run each, "a fault" then only stalled, and in "a crowd" one read got SlowDown. So this stays open.
 
+[Two more causes are mended](../full-cores-traced.md): the lab's object server fell silent for seconds, and spilled reads gave up behind slow clients. One write has failed in five runs of "a fault" since.
+
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).

@@ -24,6 +24,8 @@ The first run had 13 to 206 stalls of over 3 s, and 14 and 198 without the entra
 With all three, small writes passed four runs of five. Small reads failed all five, for refusals that took 1.3 to 2.1 s. That core gave about 5,500 refusals a second, and 8,000 clients ask for more, so the queue forms before any request is read.
 Both kinds also fail if the first rush, which is never refused, is still in line when the counting begins. Two of each five had five times the collector's slack, which did not help enough, and was not kept. No run was on a calm machine.
 
+**Traced since.** [Much of the whole cluster's stalls was the lab's object server](../full-cores-traced.md), and the first rush now leaves the line. That entry also says what still fails.
+
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It would starve the tests beside it, so it runs only when asked:

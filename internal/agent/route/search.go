@@ -31,8 +31,8 @@ const (
 // answers first wins. For example, with a gateway that is paused:
 //
 //	0.0 s  ask A, which is ready
-//	0.7 s  A's probe is overdue, so A is silent: ask B too
-//	0.8 s  B answers, and the caller cancels A
+//	0.2 s  A's probe is overdue, and B has answered one, so A is not ready: ask B too
+//	0.3 s  B answers, and the caller cancels A
 //
 // Times are measured from the start of the search, and leave out any pause of the agent.
 type Search struct {

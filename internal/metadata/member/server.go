@@ -34,7 +34,7 @@ import (
 )
 
 const (
-	// A leader is missed after 600 to 1,200 ms.
+	// Raft misses a leader after 600 to 1,200 ms. campaignEarly mostly does so first.
 	tickMillis    = 50
 	electionTicks = 12
 
