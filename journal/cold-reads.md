@@ -29,7 +29,7 @@ So one seek copies nothing, and the ninth does. So does a second read, 2 s or mo
 By arithmetic, leaving out the refill alone would give 3.5 bytes for each, since a row has 160 kB. The cells give the rest.
 
 A crowd of misses used to be cut down to cells after the lookup, and only if nobody shared them yet. That mechanism is gone.
-Such pieces were never cached. Now they are, and a stripe that has anything in the cache is fetched by whole rows again. Otherwise a reader of consecutive 4 KiB would miss at every cell.
+Such pieces were never cached. Now they are, and a read just after a cached piece fetches whole rows again. Otherwise a reader of consecutive 4 KiB would miss at every cell.
 
 ## Fewer requests, where nobody notices
 
@@ -50,9 +50,73 @@ Segments make a small file a fifth slower. So a fetch reads runs of columns only
 A run has 8 MiB at most. On a link it is two pieces, or 5 MiB.
 
 **The goal of 250 GETs a GB is missed for most own objects.** A stripe of 10 MiB is three objects in the bucket, so 286 is the least. Parts of 8 MiB allow 238, and a stripe in one large segment takes 191.
-Fewer segments would slow writes. A range that covers only part of a stripe still takes a request for each column.
-So `mayfly bench cold-ranges`, which reads files of 10 to 64 MB in ranges, took 2,640 and 2,550 GETs a GB before, and takes 2,680 now. A refill at a quarter of the stripe, in place of half, gave 2,590 and 2,570.
-To mend that, a cold download in ranges would have to fetch whole stripes, and keep them for its other ranges.
+Fewer segments would slow writes. No rule gives a lone file of 10 MB both few requests and its speed: three GETs take 105 ms by arithmetic, and ten take 87.
+
+A fetch in a hurry reads runs too, of 1 MiB. An answer begins after 30 to 80 ms, so the slowest of n takes 30 + 50n/(n+1), and narrow columns cost more in that wait than they save in transfer.
+By itself this took a file of 300 kB from 3 GETs to 1, and one of 2 MB from 10 to 2, with no longer a wait.
+
+## A download in ranges reads each stripe once
+
+Any part of a stripe takes a request for each column. So when memory lacks a stripe of which a download wants a part, that fetch takes over the rest (`reading/gather.go`).
+A range counts as part of a download if it has an SDK's size, or a sixteenth of its object.
+
+| GETs for one cold read, directly, of an object from one PUT | the bucket | 1a3612a1 | now |
+| --- | --- | --- | --- |
+| 10 MB in ten ranges | 10 | 35 | 10 |
+| 10 MB as the Common Runtime reads it; its time in ms | 2; 240 | 21; 185 | 10; 101 |
+| 30 MB in ten ranges | 10 | 87 | 30 |
+| 30 MB as the CLI reads it | 5 | 57 | 30 |
+| 100 MB as the CLI reads it; its time in ms | 13; 350 | 170; 223 | 30; 244 |
+| 100 MB as the Common Runtime reads it; its time in ms | 12; 331 | 177; 269 | 42; 291 |
+| 10 MB in ten ranges, 30 files at once on full cores | 10 | 42 to 52 | 8 to 26 |
+
+**Cost.** Large downloads in ranges are now thrifty, as one stream was, and take a tenth longer. A client that wants only one such range moves its whole stripe.
+
+| option | verdict |
+| --- | --- |
+| Always fetch whole stripes for a download, warm or cold | Not built. Each edge of ten ranges would be fetched twice from instances. |
+| Ask the directory first, and then decide | Not built. It adds a lookup to warm reads. |
+| Wait 2 ms for the other ranges, and guess nothing | Not built. The CLI's ranges come further apart than that. |
+| Keep only the pieces that the first range did not ask for | The Common Runtime's second range then fetched the stripe again: twice the bytes. |
+| With no cache, let go of a piece once two ranges have had it | On full cores, stragglers fetched the stripe again: 1.31 times the bytes. So all stay for 250 ms. |
+
+## A linked read makes one trip
+
+A link's HEAD came before its GET, so a short cold read took twice the bucket's time. That was the worst gap of all sizes and clients. There are now two rules (`s3api/linkedtrips.go`).
+
+- If some gateway has looked the key up, the bytes of that version are fetched beside the HEAD. The client gets them only if the HEAD finds the same version.
+- If none has, a read of up to 2 MiB is passed on. So is a GET without a range, and if that turns out long, its headers stand for the HEAD.
+
+| medians in ms, on a link outside immutable prefixes | the bucket | 1a3612a1 | now |
+| --- | --- | --- | --- |
+| 12 kB: a first read; a second, cold one | 53 to 64 | 114; 117 | 59, 60; 67, 72 |
+| 2 MB: the same | 76 to 86 | 143; 145 | 81, 84; 98, 99 |
+| a seek of 64 kB | 47 to 57 | 128, 134 | 60 to 68 |
+| 10 MB in ten ranges: a first read; a second | 89 to 92 | 181; 164 | 96, 101; **158** |
+| 10 MB as the CLI reads it: through an agent; directly | 200 to 215 | 231; 239 | 217, 226; 164, 199 |
+| 10 MB as the Common Runtime reads it: the same | 225 to 243 | 345; 345 | **302, 325**; 208, 231 |
+| 30 MB in ten ranges, through an agent | 113 | 191 | **190** |
+| 100 MB in ten ranges, through an agent | 187 to 194 | 243 | **237** |
+| 100 MB as the CLI reads it, directly | 342 to 354 | 486 | **426** |
+
+The second run of each pair shared its cores with a whole test suite.
+
+**Still slower than the bucket** are the reads that get a plan. Their blocks go through other gateways, and a guess at the first one would move the bytes twice. The homes would have to be told to fetch and hold them.
+A seek of 64 kB into an own object is too, at the median: it waits for the slowest of five GETs, 80 ms against 57. Its p90 is 86 against 77.
+
+**Cost.** A linked object of up to 2 MiB enters memory at its second read. The first read of a long one wastes a GET and its connection.
+Passing on every short read would be as quick, but would leave a crowd to the bucket's rate limit, and a warmed object unused.
+
+## Mechanisms that the tests do not need
+
+Each of these was switched off in turn, under the tests of slow, late and stalling buckets in `internal/datapath`, once.
+
+| switched off | tests |
+| --- | --- |
+| shorter turns in a long line; giving up a run's other columns after a stall | fail |
+| the lateness that is taken off a turn; growth under throttling; a begun download's head start; a long line for memory as a sign of a slow bucket; more turns beside stuck ones; the limit on a turn's time; a held-up stream's slow ramp | pass |
+
+None of the second row was deleted. Passing shows only that these tests lack their cases, and there was no time to play each on real processes.
 
 ## A full fleet waits for a second read
 
@@ -67,7 +131,8 @@ New data of another zone is exempt, since its first read is what the load was fo
 | a working set of three times the fleet: bytes copied for each that is read, writes included | 1.47 | 0.72 |
 | its share from memory, beside plain LRU's on the same trace | 31 and 22 % | 34 and 28 % |
 
-Those two runs drew different traces. On one trace, in `BenchmarkAWorkingSetOfThreeTimesTheMemory` of `internal/fleet/pool`:
+Those two runs drew different traces. On one trace of 554 reads, b4d63ebe copied 1.42 bytes for each that was read, and this build 0.72, of which writes are 0.61. Their shares from memory were 34 and 36 %.
+The same shows in `BenchmarkAWorkingSetOfThreeTimesTheMemory` of `internal/fleet/pool`:
 
 | for each read | before | now |
 | --- | --- | --- |

@@ -31,17 +31,39 @@ These are from `mayfly up` with an agent, no gateway cache and the profile `aws`
 | bytes from instances | 247 kB | 170 kB |
 | p50 and p90, ms | 33, 45; 26, 34 | 30, 41 |
 
-**Cost.** A read of 4 KiB now has the tail of one wake-up, which parity used to hide.
+**Cost.** A read of 4 KiB now has the tail of one wake-up, which parity used to hide. In 400 reads of each build:
 
-## Not done: a query of samtools
+| 4 KiB | calls | p50, ms | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| b4d63ebe, on busier cores | 14.4 | 25.5 | 31.3 | 34.7 |
+| now | 1.7 | 20.9 | 34.9 | 56.3 |
 
-A query of 1 kb takes 64 to 74 calls and 5 to 6 MB, as before. The goal was 12 calls and 2 MB.
+**Three calls and the old tail cannot both be had.** A cell has one holder, and the only other way to it is ten. Three calls on average let one read in seven wake the others.
+The best time for that is after 25 ms, and those wake 17 ms later, which is beyond the p90. By arithmetic it would take 8 ms off the p99. Setting `fewWanted` to 0 brings back the old tail, at 14 calls.
+
+## A query of samtools
 
 samtools 1.16 sends four GETs with no end: for the header, for the last 28 bytes, for the header again, and for the region. It leaves each open until the next is answered.
-Meanwhile the sockets take all that they are sent, so a stream cannot tell such a client from one that reads on, and fetches further.
+Meanwhile the sockets take all that they are sent, so a stream could not tell such a client from one that reads on, and fetched further.
 
-- The region alone needs about 140 kB, which is nine columns. With the other three GETs, 12 calls leave no holder to spare, and the last of nine wakes twice as late as the first ten of 14.
-- Holding a stream back for 60 ms after its first bytes would save about half of the calls and most of the bytes, by arithmetic. But a client that does read on would then be slower than on the bare bucket. It was not built.
-- With a gateway cache, the header and the end are in it after the first query.
+Such a stream now pauses after its first 512 KiB, for twice as long as those took, between 15 and 50 ms (`reading/skim.go`). With no cache, an object's first piece stays for 250 ms, for the second GET of the header.
+An agent also closes its connection to the gateway as soon as its client hangs up, where it used to wait for the next bytes.
 
-What might work is for the agent, which is on the client's machine, to ask the kernel how much the client has really read.
+| medians of 20 queries into 350 MB, through an agent, with no cache | ms | calls | MB from instances |
+| --- | --- | --- | --- |
+| 1 kb: the bare bucket | 234 to 263 | | |
+| b4d63ebe | 182 | 78 | 5.3 |
+| 1a3612a1 | 152 | 65 | 6.0 |
+| the pause alone, with a read-ahead that then grew four times as fast | 72 | 58 | 6.9 |
+| **and the hang-up passed on** | 66 | 39 | 1.7 |
+| the same, on cores that a test suite filled | 99 | 45 | 3.0 |
+| 500 kb: b4d63ebe | 260 | 147 | 21.5 |
+| with that faster growth | 235 | 110 | 49.4 |
+| **as chosen** | 222 | 95 | 18.9 |
+
+The calls include about 2.5 that an idle fleet makes meanwhile.
+
+**The goal of 12 calls is missed.** The header and the region each wake 14 holders. The region needs nine columns, and the last of nine wakes twice as late as the first ten of 14.
+With a gateway cache the header stays there, which should leave the region's 14. That was not measured, since the cache then had the whole file.
+
+**Cost.** A client that reads on loses the pause once, and wins it back from a larger second fetch.
