@@ -31,10 +31,10 @@ type Config struct {
 	SourceAddress string `help:"Local IP address for all outgoing connections." placeholder:"IP"`
 	ClusterSecret string `help:"Random secret that all nodes of a cluster share. Prefer the environment to this flag." placeholder:"SECRET"`
 	// InternalTLS gains links that nobody without the cluster secret can read or join. It is off because on loopback it protects little, and it
-	// added 17 % to the gateways' processor time and 19 % to the instances'. Turn it on whenever nodes are on different machines. See
-	// journal/internal-tls.md and journal/encryption-cost.md.
+	// costs the gateways a pass of a cipher over each chunk. Turn it on whenever nodes are on different machines. See
+	// journal/internal-tls.md and journal/read-path-cores.md.
 	InternalTLS bool `name:"internal-tls" help:"Encrypt and authenticate links between gateways, catalog members and instances, with keys derived from the cluster secret."`
-	// AllowPlainLinks saves that processor time, 0.7 s per GB on gateways and 0.6 on instances, where nodes are on different machines. It is off
+	// AllowPlainLinks saves that processor time, about 0.2 s per GB, where nodes are on different machines. It is off
 	// so that no link crosses a network in the clear by accident. Turn it on only if you trust everybody who can reach that network. See
 	// journal/internal-tls.md.
 	AllowPlainLinks bool `help:"Allow unencrypted internal links off loopback."`

@@ -30,7 +30,7 @@ type slowLine struct {
 	Msg, Path, Request string
 	Began              time.Time
 	Duration, Link     time.Duration
-	Relays             int
+	Relays, Spills     int
 	Waited             map[string]time.Duration
 }
 
@@ -125,6 +125,9 @@ func (l slowLine) addTo(causes map[string]time.Duration, scale float64) {
 		causes[cause] += time.Duration(scale * float64(waited))
 	}
 	add("own link", l.Link)
+	if l.Spills > 0 {
+		add("spill", left)
+	}
 	if l.Relays > 0 {
 		add("relay", left)
 	}
