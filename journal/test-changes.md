@@ -2373,7 +2373,7 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | `TestEachWriteWaitsForSoManyTripsToTheBucket` | A direct Create must take no trip just after another write, and one in an idle store. Its part begins half a trip after the Create's answer, which it once followed by a whole trip; right behind the answer it waits 10 ms more for its entry, which `TestAFirstPartDoesNotWaitForTheEntryOfItsCreate` bounds | a tester who wrote none of it: stricter for the Create. The part's rest hides only the 10 ms that the other test bounds |
 | the simulation | Its direct gateways have a secret, so their Creates are promised. No seed, fault or limit has changed | a tester who wrote none of it: as strict |
 | five tests of linked reads in `internal/s3api`, and the linked rig of `internal/agent` | They play a fault between a HEAD and a GET, or in the data path, which [the first read of an unseen key](cold-reads.md) now skips. So their gateway has a silent peer (`withASilentPeer`), with which it takes the old way. No assertion has changed | a tester who wrote none of it: as strict for the way that they were written for, which every later read takes. They no longer cover a key's first read, which a tester tried under faults |
-| `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail. Its throttling bucket is now [a test of its own](bugs/late-bucket-fails-a-crowd-that-fills-memory.md), which fails if two of 200 reads do. Buckets, readers and the limit of 25 s are unchanged | awaiting an independent check |
+| `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` | It was allowed to fail. Its throttling bucket is now [a test of its own](bugs/late-bucket-fails-a-crowd-that-fills-memory.md), which fails if two of 200 reads do. Buckets, readers and the limit of 25 s are unchanged | a tester who wrote none of it: stricter than at b4d63ebe. Its uneven half was strict for a while, and is a known issue again |
 
 ## Tests that failed by their own rigs
 
@@ -2383,4 +2383,4 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the tests of `test/restore_test.go` that put the bucket back | `TestMembersThatAreKilledRightAfterAWriteRememberIt` failed once at a load of 90: the store refused to serve, rightly, but named the lost entry and `mayfly salvage`, where the test wants `mayfly restore`. So the bucket still showed that the entry had been applied. By inference, a killed member's mark landed after the test's one listing. `putBack` now lists until nothing is left to take. No demand has changed | a tester who wrote none of it: as strict: the bucket is now left as the test says. The cause is inferred, and a mark that lands after the last listing would still fail it |
 | the two tests of `gateway/bucketwatch/hung_test.go` | Their rig reached its mock without credentials, which no node does, and which the bucket's client no longer can. It has a key. No demand has changed | a tester who wrote none of it: as strict. Links without credentials have a client of their own |
 | every test that uses the lab's object server | Its listings no longer decode small bodies, and the overwrite of a small object no longer holds up all reads. [Both made it seconds late on full cores](full-cores-traced.md), which no profile asks for. No delay, limit or fault of a profile has changed | a tester who wrote none of it: right. Answers are the same, and S3 has no such lock. Times on full cores from before this change are not comparable with later ones |
-| the tests of `internal/s3api` that measure the heap | `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice` failed in 3 of 36 runs at a load of 100. In just those, 8 to 11 MB had been allocated during the measuring collection, which cannot free them. `liveHeap` now collects again until under 256 KiB is allocated meanwhile. No limit has changed | awaiting an independent check |
+| the tests of `internal/s3api` that measure the heap | `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice` failed in 3 of 36 runs at a load of 100. In just those, 8 to 11 MB had been allocated during the measuring collection, which cannot free them. `liveHeap` now collects again until under 256 KiB is allocated meanwhile. No limit has changed | a tester who wrote none of it: as strict, since what stays allocated is still counted |

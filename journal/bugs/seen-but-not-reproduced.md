@@ -34,4 +34,4 @@ Both held when run alone.
 
 ## On format 8
 
-[The record of the outside reproductions](../runs/reproductions-at-21c38b79.md) has a salvage after which some keys got 503. [A tester's record](../runs/aimed-faults-of-format-8.md) has stalled writes and segments that stayed.
+[The 503s after a salvage](salvage-ends-before-the-members-notice.md), and the segments that stayed in [a tester's runs](../runs/aimed-faults-of-format-8.md), have been traced since. That record also has stalled writes.
