@@ -9,7 +9,7 @@ const items = {
 };
 
 const seconds = s => `${s < 100 ? s.toFixed(1) : count(Math.round(s))} s`;
-const dollars = d => `$${d.toFixed(d > 0 ? Math.min(7, Math.max(2, 1 - Math.floor(Math.log10(d)))) : 2)}`;
+const dollars = d => `$${d.toFixed(d >= 1e-7 ? Math.min(7, Math.max(2, 1 - Math.floor(Math.log10(d)))) : 2)}`;
 const clock = time => new Date(time).toLocaleTimeString("en-GB");
 const row = (...cells) => element("tr", {}, ...cells.map(text => element("td", {}, text)));
 

@@ -148,7 +148,7 @@ func (r Report) verdict() string {
 // Dollars shows cents, or two digits of an amount below ten cents.
 func Dollars(amount float64) string {
 	digits := 2
-	if amount > 0 {
+	if amount >= 1e-7 {
 		digits = min(max(digits, 1-int(math.Floor(math.Log10(amount)))), 7)
 	}
 	return fmt.Sprintf("$%.*f", digits, amount)
