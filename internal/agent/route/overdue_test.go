@@ -84,3 +84,23 @@ func TestAProbeThatBeganJustBeforeATickIsNotLateAtIt(t *testing.T) {
 		}
 	}
 }
+
+func TestProbesBetweenTicksDoNotHurryWritesFromAGatewayThatIsOutOfTouch(t *testing.T) {
+	table := tableOf("a", "b")
+	pass(table, falteringTicks, func() { table.Answered("a", fit()) })
+	hasten := func() {
+		for range 3 {
+			table.Awaited("a")
+			table.Hasten()
+			table.Answered("a", protocol.Status{})
+		}
+	}
+	hasten()
+	for ticks, want := range []bool{false, true} {
+		pass(table, 1, func() { table.Answered("a", protocol.Status{}) })
+		hasten()
+		if got := table.View().Leaves("a"); got != want {
+			t.Errorf("after %d ticks, whether a write leaves is %v", ticks+1, got)
+		}
+	}
+}

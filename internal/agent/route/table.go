@@ -108,7 +108,8 @@ type answers struct {
 	// That is no excuse for one that had fallen silent before: it was paused while it drained.
 	closed bool
 	status protocol.Status
-	adrift bool // its last two answers both said that it is out of touch
+	lapsed bool // it has said at a tick that it is out of touch, and nothing else since
+	adrift bool // it has said so at two
 
 	overdue   bool // it has kept the agent waiting, and no other gateway has answered since
 	overtaken int  // times in a row that one has then done so
@@ -192,7 +193,11 @@ func (t *Table) Answered(address string, status protocol.Status) (probe []string
 	status.Gateways = nil
 	status.Roles = nil
 	overtaken := r.overtaken
-	r.answers = answers{known: true, troubled: troubled, status: status, adrift: !status.InTouch && !r.status.InTouch && troubled > 0}
+	lapsed, adrift := true, r.lapsed
+	if r.young { // or a busy gateway would lose its writes sooner for being asked more often
+		lapsed, adrift = r.lapsed, r.adrift
+	}
+	r.answers = answers{known: true, troubled: troubled, status: status, lapsed: lapsed && !status.InTouch, adrift: adrift && !status.InTouch}
 	r.rested = 0
 	t.heard = true
 	if status.Overdue {
