@@ -37,3 +37,17 @@ The model has 615 states, and catches ten mistakes. Two more cases show that the
 
 - I took a part's entry to be free behind its Create's. It waits for the least gap between entries, 10 ms, which only a tiny part can notice.
 - An orderly stop of all nodes is a loss of the catalog too. So a gateway now waits up to a second for its promised commands before it exits.
+
+## The scan for promises cost the simulation its margin
+
+Every new judge, and so the first commit after each rest, scanned the catalog once more. The simulation aims a fault at a share of all calls, so more of its writes ended with an unknown fate.
+`TestSeeds` demands two answered writes for each of those, and failed. These are its first 300 seeds, three runs each:
+
+| build | answered for each of unknown fate |
+| --- | --- |
+| 1a3612a1 | 2.17 to 2.20 |
+| with [the members' search for gaps](bugs/only-the-gateway-searched-for-gaps.md) | 2.04 to 2.05 |
+| with promises | 1.90 to 1.93 |
+| with neighbouring ranges read in one scan: the missing keys with the intents, and the voids with the promises | 2.06 to 2.07 |
+
+The test is unchanged. The margin is thin, so the next call that is added to a judge's start must pay for itself.

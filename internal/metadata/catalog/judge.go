@@ -45,6 +45,8 @@ type Judge struct {
 	level uint64
 	// earlierVoids is how many of the void verdicts are not its last entry's.
 	earlierVoids int
+	// promised are the commands that raft held when it took over.
+	promised []Command
 }
 
 // NewJudge returns a Judge whose first entry follows a head of the catalog. It knows of no intents, so a leader uses TakeOver.

@@ -18,7 +18,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -64,17 +63,8 @@ func (j *Judge) Promise(c Command) (IntentVerdict, bool) {
 	return IntentVerdict{changes: Entry{Writes: []Pair{record}}}, true
 }
 
-// Promised returns the commands that raft holds for a judge that has made no entry yet.
-func (j *Judge) Promised(ctx context.Context) (commands []Command, _ error) {
-	s := newState(ctx, j.view)
-	for _, p := range s.all(promiseKeys) {
-		commands = append(commands, parse(s, p, codePromise).Command())
-	}
-	if errors.Is(s.err, ErrUnreadable) { // as for the voids in inherit
-		return commands, nil
-	}
-	return commands, s.err
-}
+// Promised returns the commands that raft held when the judge took over.
+func (j *Judge) Promised() []Command { return j.promised }
 
 // keepPromise is called for every command that an entry judges, whatever its result.
 func (s *state) keepPromise(c Command) {

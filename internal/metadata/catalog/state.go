@@ -161,6 +161,19 @@ func (s *state) prescan(v *view, ranges []Range) error {
 	return nil
 }
 
+// prescanNeighbours reads two ranges that touch in one call. If they are long, or either is unreadable, each is read when it is needed.
+func (s *state) prescanNeighbours(first, second Range) {
+	pairs, more, err := s.view.scan(s.ctx, Range{first.From, second.To}, prescanPage)
+	if !errors.Is(err, ErrUnreadable) {
+		s.check(err)
+	}
+	if err == nil && !more {
+		split, _ := slices.BinarySearchFunc(pairs, second.From, func(p Pair, key string) int { return strings.Compare(p.Key, key) })
+		s.ranges[first] = pairs[:split]
+		s.ranges[second] = pairs[split:]
+	}
+}
+
 func (s *state) scan(r Range, limit int) (pairs []Pair, more bool, err error) {
 	if pairs, known := s.ranges[r]; known {
 		return pairs, false, nil

@@ -61,12 +61,13 @@ func (c *Catalog) TakeOver(ctx context.Context, from Head, term Term) (*Judge, e
 	return j, j.inherit(ctx)
 }
 
-// inherit reads what a new judge must know of the intents.
+// inherit reads what a new judge must know of the intents and promises. Every commit waits meanwhile, so it makes few calls.
 func (j *Judge) inherit(ctx context.Context) error {
 	if _, err := j.view.get(ctx, nil); err != nil {
 		return err
 	}
 	s := newState(ctx, j.view)
+	s.prescanNeighbours(under(missingKeys), under(intentKeys))
 	for _, p := range s.all(intentKeys) {
 		j.intents.add(parse(s, p, codeIntent))
 	}
@@ -74,8 +75,12 @@ func (j *Judge) inherit(ctx context.Context) error {
 		return s.err
 	}
 	// Only a part of a checkpoint can be unreadable, and a verdict that matters has been published since that was loaded.
-	if voids := load(s, voidsKey, codeVoids); voids != nil {
-		j.intents.voids = *voids
+	s.prescanNeighbours(under(voidsKey), under(promiseKeys))
+	for _, p := range s.all(voidsKey) {
+		j.intents.voids = *parse(s, p, codeVoids)
+	}
+	for _, p := range s.all(promiseKeys) {
+		j.promised = append(j.promised, parse(s, p, codePromise).Command())
 	}
 	j.intents.missing = s.readMissing()
 	if errors.Is(s.err, ErrUnreadable) {

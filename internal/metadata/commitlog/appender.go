@@ -319,9 +319,8 @@ func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, 
 	if err != nil {
 		return nil, err
 	}
-	promised, err := judge.Promised(ctx)
-	a.queuePromised(promised)
-	return judge, err
+	a.queuePromised(judge.Promised())
+	return judge, nil
 }
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.

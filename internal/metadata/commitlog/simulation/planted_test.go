@@ -106,7 +106,7 @@ var plantedUploadBugs = []plantedBug{
 }
 
 var plantedCreateBugs = []plantedBug{
-	{"leave an earlier leader's promises", "../appender.go", "a.queuePromised(promised)", "_ = promised"},
+	{"leave an earlier leader's promises", "../appender.go", "a.queuePromised(judge.Promised())", ""},
 	{"give up a promised command", "../promises.go", "\tl.keepSending(ctx, p)", ""},
 	{"revive no upload", "../../../store/create.go", "standing != catalog.Forgotten {", "standing != catalog.Forgotten || true {"},
 	{"take an upload that has ended for a promised one", "../../catalog/promises.go",
