@@ -58,4 +58,4 @@ In the one run since, no read failed, but others still stalled for up to 13 s, a
 ## What still fails
 
 `make full-cores` does not pass. With the stand-in mended, "a fault" had 131 stalls of up to 4.9 s in a second run on the busy machine. On three hyperthreads of a machine that was otherwise full, with 14 % withheld, it had 475, 183 and 316, of up to 7.6 s, and one write failed.
-Those cores carry about 450 requests a second, so 600 clients wait 1.3 s on average. What makes the tail there was not traced. "A storm" passed its one run, which was before these changes.
+Those cores carry about 450 requests a second, so 600 clients wait 1.3 s on average. What makes the tail there was not traced. "A storm" passed before these changes, [failed once](silent-machines.md#what-went-wrong), and passed after that fix.

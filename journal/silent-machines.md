@@ -41,7 +41,8 @@ These are single runs on four cores. The first column is from an earlier day, on
 | the leader is paused | 949, 1,425 | 227, 577 | 347, 790 |
 | the leader is cut off | 781, 1,098 | 354, 732 | 635, 1,051 |
 
-The last column shows the limit stretching. That run had three faults of a leader, and just three elections. Nor was there a further one in [the runs on full cores](full-cores-traced.md) whose logs were read.
+The last column shows the limit stretching. That run had three faults of a leader, and just three elections. Of eight [runs of the checker on full cores or links](full-cores-traced.md) whose logs were read, **one had an election with no member at fault**: a storm on three cores, at a load average of 110.
+The logs do not say whether an early campaign or raft's own timeout began it. No request failed.
 
 **At a fifth of the peak,** in slow motion, with a pause of 3 s in the middle of 8. These are single runs on a machine of their own, with 8 to 15 % withheld at worst, and 115 small reads in each cell. Nothing failed.
 
@@ -57,6 +58,8 @@ The peak's network cannot cut a node off, so that was not measured there.
 ## What went wrong
 
 Ticks took any probe that was under way for a late one. Once probes also began between ticks, a gateway that was well counted as silent for a few milliseconds now and then. A crowd's log showed it.
+
+Two answers of "out of touch" could also come 80 ms apart, where the rule meant a tick. A storm on starved cores then moved 197 writes in the middle of their commits, and 36 failed. With the tick restored, it moved none, and passed. Each is one run.
 
 ## What is left
 
