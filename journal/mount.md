@@ -34,45 +34,47 @@ Writes still cross a loopback socket to the agent, whose repeats rest on asking 
 | What if the key changes between that HEAD and that GET? | ESTALE, on which Linux looks again once. For a second, that key's lookups then open what they find, so the race cannot be lost twice | Nothing for other keys |
 | A repeated write gets 412. Did its first try land? | Each write stores a random id in its metadata, and a HEAD tells | One entry of metadata |
 | An upload's metadata is fixed at its start. What is a long file's time? | That start. A time or mode that a program sets later is a second request, which moves no bytes | The time can be earlier than the last write |
-| Renaming a folder | EXDEV, on which `mv` and Python's `shutil.move` copy | A bare `rename` fails. Moving keys one by one would show half a folder |
+| Renaming a folder | EXDEV. Moving keys one by one would show half a folder under the name that programs use to say that it is whole | A bare `rename` fails. Snakemake uses `shutil.move`, and Nextflow's tasks `mv`, which both copy. Nextflow's own mode `move` uses Java's `Files.move`, which fails for a folder |
+| How does a sync keep the file's other parts? | At the first write, the upload [borrows all published parts](appends.md) with one request for each 256, and lists them to check their sizes and learn their ETags | The last part is sent again, since only a last part may be under 5 MiB. Remembering ETags would save the listing, but would not serve a file that is opened anew |
 
 Parts lie at fixed offsets, so [the books of a file](../internal/mount/draft/draft.go) are one state for each part and a list of inherited ranges, and a model plays 80,000 steps on them in under a second.
 
 ## Measurements
 
-`lab/bench/mount.sh`, three runs on a quiet machine of 32 cores with under 1 % withheld, a BAM of 334 MB, 28 instances and no gateway cache. *Own* has the agent in the mount's process, and *shared* uses a separate one. Every output was compared.
+MEASURED
 
-| | own | shared | beside | goal | |
-| --- | --- | --- | --- | --- | --- |
-| `dd`, not cached, ms | 403 to 433 | 428 to 599 | curl 212 to 223; FUSE's ceiling 222 to 245 | 80 % of the lower | **missed**: 57 % |
-| from the agent's disk | 308 to 363 | | that ceiling | 80 % | **missed**: 74 % |
-| from the kernel's pages | 51 to 54 | | a local file 33 to 34 | half | met: 63 % |
-| a task that reads, seeks, writes and renames, s | 1.37 to 1.42 | 1.43 to 2.10 | staged 2.4 to 3.8; rclone 5.2 to 6.8; s3fs 3.6 to 5.9 | half of each | **missed** for staging, at 0.54; met for the mounts, at 0.26 and 0.38 |
-| 30 region queries | 26 MB, 1.7 to 2.0 s | | rclone 3.2 to 3.4 GB, 2.3 to 2.4 s | 100 MB | met |
-| `samtools sort -n -@4` onto it, s | 27.5 | | local 7.0 to 7.3 | 1.3 times | **missed**: 3.8 times |
+**The sort is bound by its syncs.** htslib's threaded writer calls `fdatasync` 21 times for this output, and compresses nothing meanwhile. The goal leaves 90 ms for each beyond the local disk's.
+Each takes about 290: 110 to store the last part, 90 for the Complete's look for its segments, and 80 for its entry. Even without the look it needs two trips to the bucket in a row, which would give 1.6 times. Ignoring the call would meet the goal and break the third tenet.
 
-**The sort is slow because htslib's threaded writer calls `fdatasync` again and again.** Each call publishes the file, and the gateway stores all of it anew, so 3.5 GB were read back for an output of a tenth of that.
-Ignoring the call would meet the goal and break the third tenet. The cure is a version that can keep its predecessor's blobs, and it is the mount's largest gap.
+**An uncached `dd` pays two waits that FUSE's ceiling has not.** Its first range takes about 27 ms, and the range for all the rest 30 to 50 more, since a file's first read does not show whether its header or all of it is wanted. curl pays about 75 ms at its start too.
+The ceiling is the reader's own thread, which allocates and clears the pages. Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass it, and was not built: such a call waits for the lock of a page that the mount itself must fill, so a killed mount might never end.
 
 | change | with it | without |
 | --- | --- | --- |
 | a run from a file's start asks for all the rest after 1 MiB, and not after 16: `dd`, ms | 403 to 433 | 495 to 653 |
 | reading from the table, and not over loopback: `dd`, ms | 403 to 433 | 428 to 599 |
 | early parts: `cp` of the BAM and its index, s | 1.19 to 1.33 | 1.26 to 2.34, which is no clear gain in time |
+| syncs keep the published parts: the sort, over a local disk's | 2.0 to 2.1 | 3.8 |
+| a continued file's parts are not answered early, and so get two segments: a sync after 16 MB, on four shared cores, ms | 290 | 340, with a slightly quicker writer |
+| a long range is buffered ahead of the kernel, together with huge pages in the table and Reno on the agent's sockets: 1 GiB uncached; through a separate agent; from the disk, medians in ms | 1,063; 1,086; 836 | 1,184; 1,318; 907 |
 
-An uncached `dd` takes about 100 ms more than one from the disk. The likely cause is that the open, the first range and the rest are asked for one after another, but that was not traced.
+On four cores the buffers alone gained nothing. Reno was not kept, since it had [gained nothing by itself](agents-disk-cache.md#measured).
 
 ## Failures and wrong guesses
 
 - **A new run of reads could be joined by another read first**, and taken past its start. The test of concurrent reads failed in about one run of five under the race detector, and CI found it. The mount had hidden it by repeating the read.
 - **The kernel ignores a short write of a mapping's pages.** Reading the code showed that a full scratch disk could have had a mixture published. Such a file is now never published again.
 - **The first rename sent its source as `BUCKET/KEY`**, as a copy does. RenameObject reads that as a key. The tester found it by reading both sides.
-- **"A continued file costs only its new bytes" holds for the mount's link alone.** [A version has the blobs of one content](copies-in-parts.md), so the gateway stores the kept parts again at each Complete. A long file that is synced often costs the square of its size. We took that for a rare case until the sort was timed.
+- **"A continued file costs only its new bytes" first held for the mount's link alone.** The gateway stored the kept parts again at each Complete. We took that for a rare case until the sort was timed, which read 3.5 GB back.
+- **[Every failed read looked like the end of the file](bugs/a-failed-read-ended-a-mounted-file.md).** The first recorded run of two mounts found it. With the fix, the same seed passed.
+- **With `--allow-other`, another user's `cp -p` failed.** Linux refuses an ACL to all but the owner, before it asks the mount. [Playing the guides' recipes](trials/mount-recipes.sh) showed it, and each user now sees the files as their own.
+- A linked bucket ignored the request to keep many parts, and copied the whole file as one. The check of their sizes kept the result right.
 - A write that failed with EIO during an outage appeared when the bucket returned, as a PUT that got 503 may. The guide says so.
 - With `--vfs-write-back 0s`, rclone left the task's output under its temporary name. The benchmark gives it 100 ms.
 
 ## Not done
 
 - The kernel reads ahead by only 128 KiB, and raising that needs root. It was not tried.
-- Only root has mounted it. The way through `fusermount3` was run with another effective user, since this machine's `/dev/fuse` is root's alone.
-- The test of two mounts under faults kills gateways only, and judges each read as it returns. The recorder does not drive mounts.
+- Only root has mounted it. This machine's `/dev/fuse` is root's alone, so for the user `nobody` the mount reaches `fusermount3` and reports its refusal.
+- Neither Nextflow nor Kubernetes has run on it. The trial of the recipes imitates them with a shell, Java and mount namespaces.
+- An encrypted or linked file is still stored anew at each sync.
