@@ -41,7 +41,19 @@ Parts lie at fixed offsets, so [the books of a file](../internal/mount/draft/dra
 
 ## Measurements
 
-MEASURED
+`lab/bench/mount.sh` on a quiet machine of 32 cores, with a BAM of 334 MB, a file of 1 GiB, 28 instances and no gateway cache. *Own* has the agent in the mount's process, and *shared* uses a separate one. Every output was compared.
+There are three runs of the build in the next table's last row, and two of the sort without that change. The figures for rclone, s3fs and region queries are from an earlier build.
+
+| | own | shared | beside | goal | |
+| --- | --- | --- | --- | --- | --- |
+| `dd`, not cached: the BAM, ms | 341 to 386 | 364 to 410 | curl 177 to 186; FUSE's ceiling 224 to 278 | 80 % of the slower | **missed**: 62 to 72 % |
+| 1 GiB | 1,040 to 1,384 | 1,077 to 1,377 | curl 426 to 649; the ceiling 720 to 896 | | **missed**: 65 to 69 % |
+| from the agent's disk: the BAM | 260 to 288 | | that ceiling | 80 % | met in two runs of three: 78, 86 and 101 % |
+| 1 GiB | 816 to 1,207 | | | | likewise: 87, 88 and 74 % |
+| from the kernel's pages | 51 to 60 | | a local file 33 to 36 | half | met: 62 % |
+| a task that reads, seeks, writes and renames, s | 1.22 to 1.27 | 1.21 to 1.26 | staged 2.33 to 2.38; rclone 5.2 to 6.8; s3fs 3.6 to 5.9 | half of each | **missed** for staging, at 0.51 to 0.54; met for the mounts |
+| 30 region queries | 26 MB, 1.7 to 2.0 s | | rclone 3.2 to 3.4 GB, 2.3 to 2.4 s | 100 MB | met |
+| `samtools sort -n -@4` onto it, s | 12.3 and 12.7 | | local 6.2 and 6.1; through a pipe onto the mount 6.3 and 6.5 | 1.3 times | **missed**: 2.0 times, and 1.04 through the pipe |
 
 **The sort is bound by its syncs.** htslib's threaded writer calls `fdatasync` 21 times for this output, and compresses nothing meanwhile. The goal leaves 90 ms for each beyond the local disk's.
 Each takes about 290: 110 to store the last part, 90 for the Complete's look for its segments, and 80 for its entry. Even without the look it needs two trips to the bucket in a row, which would give 1.6 times. Ignoring the call would meet the goal and break the third tenet.
