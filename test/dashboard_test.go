@@ -37,7 +37,7 @@ func TestDashboardShowsReadsOutlivingAStorm(t *testing.T) {
 		must(t, chromedp.Do(page, chromedp.Reload()))
 		shows(t, page, "#read .y-axis", `B/s`)
 		began, err := chromedp.Run(page, chromedp.Evaluate[float64](start))
-		if err == nil && began > 99.8 {
+		if err == nil && began > 98 {
 			err = fmt.Errorf("the chart begins at %v of 100", began)
 		}
 		return err

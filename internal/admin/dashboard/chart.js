@@ -1,7 +1,8 @@
-// A line chart of the last hour, with a scale on each axis.
+// A line chart of the last hour, or of as much as is known, with a scale on each axis.
 import { element } from "./dom.js";
 
 export const spanMs = 60 * 60 * 1000;
+const leastSpanMs = 5 * 60 * 1000;
 const gapMs = 15 * 1000; // points further apart than this are not joined
 
 function svg(tag, attributes, ...children) {
@@ -28,16 +29,17 @@ export function newChart(format) {
   const yAxis = element("div", { className: "y-axis" }), xAxis = element("div", { className: "x-axis" });
 
   function draw(points, now, least) {
+    const shownMs = Math.max(leastSpanMs, now - points[0][0]);
     const known = points.filter(([, value]) => value !== null);
     const top = roundUp(Math.max(least, ...known.map(([, value]) => value)) || 1);
     const steps = points.map(([time, value], i) => {
       if (value === null) return "";
       const joined = i > 0 && points[i - 1][1] !== null && time - points[i - 1][0] < gapMs;
-      return `${joined ? "L" : "M"}${100 - 100 * (now - time) / spanMs} ${100 - 100 * value / top}h0`;
+      return `${joined ? "L" : "M"}${100 - 100 * (now - time) / shownMs} ${100 - 100 * value / top}h0`;
     });
     line.setAttribute("d", steps.join(""));
     yAxis.replaceChildren(...labels([format(top), format(top / 2), "0"]));
-    xAxis.replaceChildren(...labels([spanMs, spanMs / 2, 0].map(ago => new Date(now - ago).toLocaleTimeString("en-GB"))));
+    xAxis.replaceChildren(...labels([shownMs, shownMs / 2, 0].map(ago => new Date(now - ago).toLocaleTimeString("en-GB"))));
   }
   return { node: element("div", { className: "chart" }, yAxis, plot, xAxis), draw };
 }
