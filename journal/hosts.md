@@ -27,7 +27,7 @@ The goal for small reads of old files was a p99 of 40 ms, since nothing has to w
 So waking was not what made the tail. The slowest reads waited in `send` and `relay`, nearly all while the lab's own cores were full.
 
 `mayfly check --up=--hosts=14` passed at its first run, with seed 737706764: 139,218 operations and 296 faults, with a host killed every 43 s.
-A shorter run with `--idle`, relays and a slow scheduler passed too (seed 444733807).
+It passed again at `81198087`, with seed 199543358. A shorter run with `--idle`, relays and a slow scheduler passed too (seed 444733807).
 
 One run failed: three zones, TLS, three agents and 15 hosts, all on two cores of a machine whose load average was 126 (seed 586038534). After the zone's cut, four requests stalled for up to 3.3 s, where 3 are allowed.
 No answer was wrong. Requests stalled for 2.3 s there with no fault at all, and agents kept finding live gateways silent.
