@@ -132,3 +132,10 @@ The first row's waits were not traced. All its bursts meet on one link, and slow
 
 Under the profile `bursts`, a busy instance is silent for up to 100 ms. A gateway that had not invoked it itself did so after 44 ms of quiet, and was refused. It now waits for 140.
 An instance that has really fallen asleep under another gateway's invocation is so woken 96 ms later, while the stripe's other holders stand in.
+
+**The limit for a VPC matters far more.** In the small run above it is 1.5 GB/s, where the traffic's mean need is about 0.9. The slowest small reads took 670 ms, of which 625 were the transfer from instances, and the bill rose from $104 to 231,
+since instances are billed while they wait. The bucket never joined those fetches, probably because some column kept arriving, which counts as progress. A fetch should go to the bucket by its expected end. That was not built.
+The whole peak's limit is 14 times as large, and a burst the same, so it should suffer less. That was not run.
+In that run 693 invocations found their function busy, against 248 under `aws`. So only the waker's own test shows that a stall causes no second one.
+
+With TLS, that run's small p99s were 1.14 to 1.18 times the plain ones, and its medium ones 1.2 to 3.1 times, with 5 % withheld and another run on the same cores. [The results](../docs/results.md#shorter-runs-of-a-later-build) have the rows.
