@@ -33,9 +33,16 @@ A heartbeat would spare it that, for about $26 a month.
 
 The model has 615 states, and catches ten mistakes. Two more cases show that the limits in the docs are real. The simulation keeps the entry from the bucket, loses the gateway, the leader or the catalog, and tries five first requests. It catches six planted bugs.
 
+## What it gains
+
+By itself, it takes a Create from one entry's time, about 80 ms, to 9 ms. The parts of 8 MiB then take 135 ms, and the Complete 87. Those are medians of 30 uploads by boto3, one request at a time.
+An upload of 32 MB by the CLI took 1.13 to 1.20 of the bucket's time before, and 0.85, 0.86 and 1.07 [after](runs/overwrites-and-hot-keys.md), together with that day's changes to the path of the bytes. The goal is 0.8.
+What is left is the slowest of eight segments, and then the slowest of an entry's two copies and the Complete's looks.
+
 ## Wrong guesses
 
 - I took a part's entry to be free behind its Create's. It waits for the least gap between entries, 10 ms, which only a tiny part can notice.
+- I gave each new judge a read of its own for the promises. In the simulation's random runs, where every call may fail, that left more writes unanswered than `TestSeeds` allows.
 - An orderly stop of all nodes is a loss of the catalog too. So a gateway now waits up to a second for its promised commands before it exits.
 
 ## The scan for promises cost the simulation its margin

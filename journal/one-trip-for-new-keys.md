@@ -74,5 +74,5 @@ The command is `mayfly bench writes --ways agents --rows put,cli.32MB,task.100 -
 | 32 MB by the CLI | 1.44, 1.42, 1.50 | 1.13, 1.17, 1.20 | 0.8 |
 | a task, at 100 a second | 0.82, 0.79, 0.80 | 0.64, 0.64, 0.65 | 0.6 |
 
-A million PUTs of 12 kB cost $19 in requests, where they cost $27. No run measured overwrites, or keys that many write at once, whose entries now wait for raft when they cancel an intent.
+A million PUTs of 12 kB cost $19 in requests, where they cost $27. Overwrites, and keys that many write at once, [take as long as before](runs/overwrites-and-hot-keys.md), although an entry that cancels an intent now waits for raft.
 What is left for a small PUT is the slowest of an entry's two copies, its segment and the reads beside them. An upload by the CLI then still waited a trip for [its Create](create-without-a-trip.md).
