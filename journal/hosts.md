@@ -25,6 +25,7 @@ On Lambda a boot id is odd and names no host, so the pool decides exactly as bef
 
 The goal for small reads of old files was a p99 of 40 ms, since nothing has to wake. [The first runs](../docs/results.md#on-hosts) had 125 to 129, and fresh files, which no instance serves, were slower still.
 So waking was not what made the tail. The slowest reads waited in `send` and `relay`, nearly all while the lab's own cores were full.
+The waits in `send` turned out to be reads that were spilled from links that were a quarter full. Mending that rule (`35f192af`) took one seed on Lambda from 127, 66, 121 to 72, 66, 76. The runs on hosts were not repeated.
 
 `mayfly check --up=--hosts=14` passed at its first run, with seed 737706764: 139,218 operations and 296 faults, with a host killed every 43 s.
 It passed again at `81198087`, with seed 199543358. A shorter run with `--idle`, relays and a slow scheduler passed too (seed 444733807).
