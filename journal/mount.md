@@ -55,6 +55,9 @@ There are three runs of the build in the next table's last row, and two of the s
 | 30 region queries | 26 MB, 1.7 to 2.0 s | | rclone 3.2 to 3.4 GB, 2.3 to 2.4 s | 100 MB | met |
 | `samtools sort -n -@4` onto it, s | 12.3 and 12.7 | | local 6.2 and 6.1; through a pipe onto the mount 6.3 and 6.5 | 1.3 times | **missed**: 2.0 times, and 1.04 through the pipe |
 
+Three later runs of `a4adf2f3` had a slower machine of that kind, and the first of them waited for its cores. Uncached, `dd` of the BAM reached 51, 61 and 65 % of the ceiling, and from the disk 65, 83 and 90 %.
+The task took 0.43, 0.52 and 0.48 of staging's time, and one sort 12.9 s, or 1.7 times the local one. So the task and the cached `dd` lie at their goals, and not safely within them.
+
 **The sort is bound by its syncs.** htslib's threaded writer calls `fdatasync` 21 times for this output, and compresses nothing meanwhile. The goal leaves 90 ms for each beyond the local disk's.
 Each takes about 290: 110 to store the last part, 90 for the Complete's look for its segments, and 80 for its entry. Even without the look it needs two trips to the bucket in a row, which would give 1.6 times. Ignoring the call would meet the goal and break the third tenet.
 
