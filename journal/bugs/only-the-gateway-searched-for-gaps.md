@@ -17,5 +17,6 @@ So a follower that is seldom asked does not list the whole log.
   That search asks for an entry's copy early, so both requests hung, and were hedged ever more seldom. The first two guesses, a shared listing and a chain of searches, explained only the median.
 
 **Cost.** None on S3 itself. Elsewhere two members each read the entries that hold no client's command, and mostly share the other reads. A gateway's first write has them list the log, if they have been asked nothing lately.
+Under the simulation's random faults a few more writes end with an unknown fate: `TestSeeds` has 2.04 answered calls for each, where it had 2.17.
 
 **Test.** `TestNoCommitIsAcknowledgedBeyondAnEntryThatTheLeaderAndTheGatewaySawInACopy` in `internal/metadata/identity`, which fails without the fix.
