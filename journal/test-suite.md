@@ -138,3 +138,6 @@ The cost is that results are not cached, so `make quick` still uses plain `go te
 That run found another cause of chance failures: **a data race inside etcd 3.7.4**, when a member that is still starting refuses a snapshot. etcd closes the request's body while `net/http` reads it,
 and its `Close` reads a count only to choose an error that nobody looks at. The members' rig [suppresses that one function](../internal/metadata/member/testdata/harmless-races.txt).
 A trial program with that race and another one reported both without the file, and only the other with it.
+
+`TestALostPartIsAskedForOnlyByTheDownload` failed in 3 of 800 runs at a load of 120. A reader of a lost part pauses before it fails, and the part could come back meanwhile.
+Pebble then gave that stale failure to a later reader of the same table. The reader now looks again after its pause: 0 of 800, with the test unchanged.

@@ -155,8 +155,11 @@ func (f *lazyFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	end := min(offset+int64(len(p)), f.table.Size)
 	for part := offset / checkpoint.PartSize; part*checkpoint.PartSize < end; part++ {
-		if loss := f.table.lost[part].Load(); loss != nil {
+		if f.table.lost[part].Load() != nil {
 			sleep.For(f.fs.alive, lostPause)
+		}
+		// The part may be back by now, and Pebble gives this answer to all who have since come to open the table.
+		if loss := f.table.lost[part].Load(); loss != nil {
 			return 0, *loss
 		}
 		if err := f.fs.fill(f.path, f.table, int(part)); err != nil {
