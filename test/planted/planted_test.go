@@ -397,7 +397,7 @@ func TestTheScriptsCatch(t *testing.T) {
 		{"a copy onto itself that takes a staged write for an earlier one", "./internal/store", "TestACopyOntoItselfDoesNotUndoAWriteThatWasStagedWhenItsUploadBegan", "",
 			[]bug{
 				{"internal/metadata/catalog/ops_upload.go", ", versionKey(name, o.Upload.Key)}", "}"},
-				{"internal/metadata/catalog/ops_upload.go", "load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion)", "&s.head"},
+				{"internal/metadata/catalog/ops_upload.go", "object.StampOf(load(s, versionKey(o.Bucket.Name, o.Upload.Key), summariseVersion))", "s.head.Stamp"},
 				{"internal/object/upload.go", "RequiredStamp(source uint64) uint64 {", "RequiredStamp(source uint64) uint64 { if source <= u.Stamp { return source };"},
 			}},
 	} {
