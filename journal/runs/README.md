@@ -42,6 +42,7 @@ Each of these records what was measured, checked or read at one commit. None des
 | [ninth-review](ninth-review.md) | What was wrong with 32b5cf1, with format 6, and with the last fixes? |
 | [a-new-users-day](a-new-users-day.md) | What did the guides and bad input show of the new commands? |
 | [promises-and-their-tests](promises-and-their-tests.md) | Which test stood behind each promise? |
+| [promise-list](promise-list.md) | What does each P-number mean, and which of today's promises holds it? |
 | [promises-at-505ead59](promises-at-505ead59.md) | What did the list of promises say before the fixes that followed that release? |
 | [all-promises-at-505ead59](all-promises-at-505ead59.md) | What did the brief, the documents and `--help` promise then, and what does each Q-number mean? |
 | [checks-that-can-fail](checks-that-can-fail.md) | Why did planted bugs escape, and how did the restored checks fare? |

@@ -27,7 +27,7 @@ The machine's load was 100 to 180 on 32 cores, so no time is judged here. Where 
 
 ## The recorder
 
-[The list of promises](../../docs/testing/promise-list.md) was the measure. Each run had 28 clients and the agents' disk cache. The first two had eight cores, and the last twelve.
+[The list of promises](promise-list.md) was the measure. Each run had 28 clients and the agents' disk cache. The first two had eight cores, and the last twelve.
 
 | commit, and seed | requests, and faults | verdict |
 | --- | --- | --- |

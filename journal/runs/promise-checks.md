@@ -2,7 +2,7 @@ Record
 
 # Checks against the list of promises
 
-The numbers are those of [the list](../../docs/testing/promise-list.md), and the runs are [the recorder's](../../test/recorder/README.md), by a tester who wrote none of the store.
+The numbers are those of [the list](promise-list.md), and the runs are [the recorder's](../../test/recorder/README.md), by a tester who wrote none of the store.
 Every node was a process of its own. Seeds were drawn afresh. No run was repeated, and none is left out.
 
 ## While the first fixes were landing

@@ -2,7 +2,7 @@ Record
 
 # Each promise beside its tests, at 72d26606
 
-The manual once had a row for every promise, with its mechanism and the names of its tests. At 10,000 words it was a sixth of the manual, repeated [the numbered list](../../docs/testing/promise-list.md),
+The manual once had a row for every promise, with its mechanism and the names of its tests. At 10,000 words it was a sixth of the manual, repeated [the numbered list](promise-list.md),
 and went stale whenever a test was renamed. [The page](../../docs/design/promises.md) now has what users rely on. This is the whole table as it last stood.
 
 ## The five

@@ -2,7 +2,7 @@ Record
 
 # The list of promises at 505ead59
 
-This is that release's list, with only its links changed, so that [today's](../../docs/testing/promise-list.md) can be compared with it.
+This is that release's list, with only its links changed, so that [the later one](promise-list.md) can be compared with it.
 
 All this holds while any node crashes, pauses, is cut off, or returns with an old or empty disk.
 Exceptions are italic, or in [the limits](../../docs/limits.md) and [the known issues](../../docs/known-issues.md).

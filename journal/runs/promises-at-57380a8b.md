@@ -2,7 +2,7 @@ Record
 
 # Every promise at 57380a8b
 
-A tester of the core, who did not write the code, judged these with a recorder and a checker of its own, which are not part of the project. The Q-numbers are those of [all promises at 505ead59](all-promises-at-505ead59.md). Those in brackets are from [the list of promises](../../docs/testing/promise-list.md).
+A tester of the core, who did not write the code, judged these with a recorder and a checker of its own, which are not part of the project. The Q-numbers are those of [all promises at 505ead59](all-promises-at-505ead59.md). Those in brackets are from [the list of promises](promise-list.md).
 
 The record is seven runs: 174,905 requests, 227 episodes, 975 keys, **none undecided**. In four (161 episodes) a proxy delivered members' and gateways' requests up to 45 s late, or refused single ones, beside elections, rebuilds and checkpoints.
 In a fifth my proxy saw only segments, by my mistake. Two more did not start and one was stopped while I mended that. Directed cases ran once each.

@@ -6,7 +6,7 @@ A tester of the core, who wrote none of the code, recorded 115,871 requests in e
 Six runs had the lab's faults, on own and linked buckets. Two killed leaders behind a proxy that delivered the bucket's requests up to 40 s late, refused them, or lost their replies. The rest comes from directed runs, mostly one each.
 
 Of the tester's 182 promises, 57 held, 23 held as far as they were judged, 15 broke, and 87 were not judged.
-They are grouped differently from [the list](../../docs/testing/promise-list.md), whose numbers are used here. A number counts as broken if any promise that it belongs to broke.
+They are grouped differently from [the list](promise-list.md), whose numbers are used here. A number counts as broken if any promise that it belongs to broke.
 
 ## Broken
 

@@ -104,7 +104,7 @@ type Command struct {
 
 // Help adds examples to --help.
 func (*Command) Help() string {
-	return `docs/testing/promise-list.md lists what is checked. Examples:
+	return `docs/design/promises.md lists what is checked. Examples:
 
     mayfly check
     mayfly check --duration 30m --idle --min-ops 1000000 --min-faults 1000

@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Checks a record of record.py against docs/testing/promise-list.md.
+"""Checks a record of record.py against journal/runs/promise-list.md.
 
 judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags|rename] [--as-plain]"""
 

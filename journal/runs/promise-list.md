@@ -1,8 +1,13 @@
+Record
+
+The manual had this list until its 148 rows became [44 promises in whole sentences](../../docs/design/promises.md). It is kept as it last stood, with only its links changed,
+because the recorder and the journal cite its numbers. [The table at the end](#where-each-promise-is-now) says where each row went.
+
 # What Mayfly promises
 
 All this holds while any node crashes, pauses, is cut off, or returns with an old or empty disk.
-Exceptions are italic, or in [the limits](../limits.md) and [the known issues](../known-issues.md). An exception to [the five promises](../design/promises.md#the-five) is a gap to close, and no part of the promise.
-[The recorder](../../test/recorder/README.md) and [its runs](../../journal/runs/promise-checks.md) cite these numbers, so never reuse one. P137 was reused once: in early runs it was about moving a link.
+Exceptions are italic, or in [the limits](../../docs/limits.md) and [the known issues](../../docs/known-issues.md). An exception to [the five promises](../../docs/design/promises.md#the-five) is a gap to close, and no part of the promise.
+[The recorder](../../test/recorder/README.md) and [its runs](promise-checks.md) cite these numbers, so never reuse one. P137 was reused once: in early runs it was about moving a link.
 
 ## The job
 
@@ -18,12 +23,12 @@ Exceptions are italic, or in [the limits](../limits.md) and [the known issues](.
 - **P1/P2/P152** A write is acknowledged only once durable in the bucket, whether direct or witnessed, and survives the loss of every node and disk.
 - **P3/P5/P15** Reads, listings, buckets, tags and ACLs are linearizable per key. Acknowledged deletes never reappear.
 - **P4/P102** A response is one version, with its own length, ETag, metadata and checksum, or breaks its connection. *Ranges without `If-Match` may mix versions.*
-- **P6/P7/P8** A failed write takes effect whole or not at all, once at most, and undoes no later call. A refusal, or a wrong signature, checksum or length, changes nothing. *As on S3, it can undo one if [nothing tells it from a new request](../design/promises.md#a-write-that-its-client-gave-up).*
+- **P6/P7/P8** A failed write takes effect whole or not at all, once at most, and undoes no later call. A refusal, or a wrong signature, checksum or length, changes nothing. *As on S3, it can undo one if [nothing tells it from a new request](../../docs/design/promises.md#a-write-that-its-client-gave-up).*
 - **P9** Conditions on writes, copies and deletes are atomic, also for each key of DeleteObjects.
 - **P10/P11** A copy, also in parts, is of one whole version, and outlives its source. One onto itself undoes nothing, and none cuts its source short. *Parts that name their source's ETag, or take all of it, get that.*
 - **P213** With `--early-parts`, a part's 200 is no acknowledgement, but its Complete and ListParts through that agent wait until it is durable. Only the agent's death, a refusal or an outage of a minute loses it, and the Complete then fails.
 - **P12/P13** Acknowledged parts stay until replaced or closed. Complete takes exactly the named parts, and can be repeated. No upload outlives its end or its bucket.
-- **P252** An upload whose start has been answered outlives every node, and never comes back after its end. *[Listings can lack it for a while](../limits.md#a-new-upload-on-s3), and it can begin in an outage's first second.*
+- **P252** An upload whose start has been answered outlives every node, and never comes back after its end. *[Listings can lack it for a while](../../docs/limits.md#a-new-upload-on-s3), and it can begin in an outage's first second.*
 - **P253** An append stores only its new bytes, and changes no copy of its object.
 - **P230** Through a mount, an open finds what any machine has closed, and keeps that version. *A replaced version gives ESTALE on a link, or after a separate agent's restart.*
 - **P231** A mount's close or fsync returns once the file is durable, or fails. Others see only published states, and a file that was replaced since its open is not overwritten.
@@ -178,3 +183,159 @@ Exceptions are italic, or in [the limits](../limits.md) and [the known issues](.
 - **P209** `make planted` fails unless each planted bug is caught, and the commit protocol passes 10,000 simulated seeds.
 - **P210** Benchmarks check every byte, fail for a wrong answer or a failed operation, and touch only keys that they made.
 - **P211** The example pipeline calls the same variants on Mayfly as on local files, while instances are killed.
+
+## Where each promise is now
+
+A plain number is one of [today's promises](../../docs/design/promises.md). Rows that were only a description, a price or a fact of the lab are in the page that is linked.
+For a Q-number, [the list of 505ead59](all-promises-at-505ead59.md) gives the P-number or the guide.
+
+| old | now |
+| --- | --- |
+| P1/P2/P152 | 1 |
+| P3/P5/P15 | 2 and 3 |
+| P4/P102 | 2 |
+| P6/P7/P8 | 3 and 6 |
+| P9 | 7 |
+| P10/P11 | 8 |
+| P12/P13 | 9 |
+| P14 | 10 |
+| P16/P121 | 7, and [answers that need a clock](../../docs/design/promises.md#answers-that-need-a-clock) |
+| P17/P105 | 4 |
+| P18/P151 | 13 |
+| P19/P111 | 4 and 12 |
+| P20/P112 | 12 and 24 |
+| P21/P25/P156 | 13 |
+| P22 | 14 |
+| P23 | 14, and [the agent](../../docs/guide/agent.md#what-a-client-sees-when-something-fails) for the writes that it cannot repeat |
+| P24 | 15 |
+| P26/P27/P163 | 20 |
+| P28/P29 | 5 and 21 |
+| P30/P31 | 21 |
+| P32/P33/P38 | 22 |
+| P34/P157 | 22 and 25 |
+| P35/P36 | 17 |
+| P37/P96/P110 | 40 |
+| P39/P108/P126 | 27 |
+| P40/P107 | 27 |
+| P41/P42/P125 | 28 |
+| P43 | 28 |
+| P44 | 25 |
+| P45/P50 | 27 |
+| P46/P128 | 30 |
+| P47/P134 | 30 |
+| P48/P158 | 31 |
+| P49/P155 | 40 |
+| P51/P52/P122 | 32 |
+| P53/P115 | 33 |
+| P54 | 34 |
+| P55 | 32 and 33 |
+| P56/P131 | 34 |
+| P57/P130 | 32 and 34 |
+| P58/P59/P60 | 10 |
+| P61/P62 | 10, and [the differences](../../docs/guide/s3-compatibility.md#differences) for long copies |
+| P63/P64 | 18 |
+| P65/P66/P68 | 25 |
+| P67/P118 | 25 |
+| P69 | 26 |
+| P70 | 25 |
+| P71/P72 | 35 and 36 |
+| P73/P144 | 35 |
+| P74/P75/P147 | 35 |
+| P76 | 35 |
+| P77/P132 | 36 |
+| P78 | 36 |
+| P79/P81/P148 | 37 |
+| P80 | 37 |
+| P82/P84 | 38 |
+| P83/P85 | 38 |
+| P86/P138 | 39 |
+| P87/P88 | 43, and [the access log](../../docs/guide/audit.md#the-access-log) and [early parts](../../docs/guide/agent.md#early-parts) for the exceptions |
+| P89/P119 | 43 |
+| P90 | 43 |
+| P91/P92 | 43 |
+| P93/P133 | 42 |
+| P94/P136 | 42 |
+| P95 | 42 |
+| P97 | [every flag](../../docs/guide/configure.md) |
+| P98 | 44 |
+| P99/P120 | 44, and [the lab](../../docs/testing/lab.md#mayfly-up) |
+| P100 | [the lab](../../docs/testing/lab.md#the-lab-api) and [the checker](../../docs/design/promises.md#the-checker) |
+| P101 | 33 |
+| P103 | 28 |
+| P104 | 3 |
+| P106/P135 | 13 and 25 |
+| P109 | 40 |
+| P113 | 12 |
+| P114 | 32 |
+| P116 | 37 |
+| P117/P150 | 39 |
+| P123 | 29 |
+| P124/P140/P141 | 29 |
+| P127/P139 | 40 |
+| P129 | [a write that its client gave up](../../docs/design/promises.md#a-write-that-its-client-gave-up), under 6 |
+| P137 | 33, and the sentence before 32 |
+| P142 | 42 |
+| P143 | 29 |
+| P145 | 39 |
+| P146 | 38 |
+| P149 | 17 and 37 |
+| P153 | 16 |
+| P154 | 1 and 20 |
+| P159 | 26 |
+| P160/P161 | 19 |
+| P162 | 40 |
+| P164 | 26 |
+| P170/P171 | 41 |
+| P172 | 41 |
+| P173 | 23 |
+| P174 | 23 |
+| P175 | 23 |
+| P176 | 24 |
+| P177 | 24 |
+| P178 | a description, in [the architecture](../../docs/architecture.md) |
+| P179 | 23 |
+| P180 | 24 |
+| P181 | 24 |
+| P182 | 14 to 16 |
+| P183 | [running an agent](../../docs/guide/agent.md#running-an-agent) |
+| P184 | 23 |
+| P185 | 24 |
+| P186 | 24, and [zones](../../docs/guide/scaling.md#zones) |
+| P187 | 40 |
+| P188 | 25, and [the catalog](../../docs/guide/catalog.md#disk-and-memory) for the sizes |
+| P189 | 27 |
+| P190 | 33 |
+| P191 | 34 and 36 |
+| P192 | [linked buckets](../../docs/guide/linked-buckets.md) |
+| P193 | 10 |
+| P194 | 7 and 8, and [the differences](../../docs/guide/s3-compatibility.md#differences) |
+| P195 | [the limits of requests](../../docs/guide/s3-compatibility.md#limits), under 10 |
+| P196 | 41, and [export](../../docs/guide/export.md) |
+| P197 | 41, and [backups](../../docs/guide/backup.md) for the memory |
+| P198 | [scaling the gateways](../../docs/guide/deploy.md#7-scaling-the-gateways) |
+| P199 | [scaling](../../docs/guide/scaling.md) |
+| P200 | [the results](../../docs/results.md), under 23 |
+| P201 | [cost](../../docs/guide/cost.md) |
+| P202 | [Kubernetes](../../docs/guide/kubernetes.md), under 44 |
+| P203 | [its Secrets](../../docs/guide/kubernetes.md#secrets), under 44 |
+| P204 | [Nextflow](../../docs/guide/nextflow.md), under 44 |
+| P205 | [stand-ins](../../docs/guide/stand-ins.md) and [hosts](../../docs/guide/hosts.md), under 44 |
+| P206 | [the lab](../../docs/testing/lab.md) |
+| P207 | [the stand-ins](../../docs/testing/lab.md#the-stand-ins) |
+| P208 | [the stand-ins](../../docs/testing/lab.md#the-stand-ins) and [the scheduler](../../lab/fakelambda/README.md) |
+| P209 | [the checker](../../docs/design/promises.md#the-checker) |
+| P210 | [the benchmarks](../../docs/testing/benchmarks.md) |
+| P211 | [the example](../../examples/variant-calling/README.md) |
+| P212 | 31 and 42 |
+| P213 | 1, and [early parts](../../docs/guide/agent.md#early-parts) |
+| P230 | 11, and [the mount](../../docs/guide/mount.md) for ESTALE |
+| P231 | 11 |
+| P240 | 10, and [CORS](../../docs/guide/s3-compatibility.md#cors) |
+| P241 | [storage classes](../../docs/guide/s3-compatibility.md#storage-classes), under 10 |
+| P250 | 19 |
+| P251 | 37 |
+| P252 | 5 and 9 |
+| P253 | 8 |
+| P254 | 11 |
+| P255 | 4 and 12 |
+| P256 | 43 |
