@@ -17,6 +17,7 @@ Each of these records what was measured, checked or read at one commit. None des
 | [whole-pipelines](whole-pipelines.md) | How do whole pipelines compare with other stores, and why do uploads still miss their goal? |
 | [catalog-at-size](catalog-at-size.md) | What do lookups, listings and a lost member cost at 20 and 100 million objects? |
 | [reading-for-losses](reading-for-losses.md) | Where can the newest code lose data, and where can it not? |
+| [five-jobs-by-the-manual](five-jobs-by-the-manual.md) | Where does a reader who has not seen the code stop, with only the manual? |
 | [scaling-out](scaling-out.md) | What broke on many machines, and at 5,000 instances? |
 | [simulated-day](simulated-day.md) | What does a whole day at full size need, and cost? |
 | [the-bill](the-bill.md) | What would Larkspur pay in all, why are the targets missed, and what should an autoscaler watch? |
