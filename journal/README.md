@@ -75,6 +75,7 @@ Read these in order, and the rest when you need them.
 | [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
 | [starts-in-gateways](starts-in-gateways.md) | Which bytes should a gateway's cache keep longest? |
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
+| [hand-over-by-expected-end](hand-over-by-expected-end.md) | When could the bucket take over from instances that are slow, but not silent? A trial. |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
 | [silent-machines](silent-machines.md) | How is a paused gateway or leader passed by quickly, when a starved one must not be? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
