@@ -2385,4 +2385,5 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | every test that uses the lab's object server | Its listings no longer decode small bodies, and the overwrite of a small object no longer holds up all reads. [Both made it seconds late on full cores](full-cores-traced.md), which no profile asks for. No delay, limit or fault of a profile has changed | a tester who wrote none of it: right. Answers are the same, and S3 has no such lock. Times on full cores from before this change are not comparable with later ones |
 | the tests of `internal/s3api` that measure the heap | `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice` failed in 3 of 36 runs at a load of 100. In just those, 8 to 11 MB had been allocated during the measuring collection, which cannot free them. `liveHeap` now collects again until under 256 KiB is allocated meanwhile. No limit has changed | a tester who wrote none of it: as strict, since what stays allocated is still counted |
 | the planted bug "leave an earlier leader's promises" | Its line has changed with the call that it takes out | a tester who wrote none of it: the same bug |
-| the planted bug "a copy onto itself that takes a staged write for an earlier one" | Its edit no longer compiled. It makes the same mistake in the new line, and is caught | awaiting an independent check |
+| the planted bug "a copy onto itself that takes a staged write for an earlier one" | Its edit no longer compiled. It makes the same mistake in the new line, and is caught | a tester who wrote none of it: the same bug, since the upload still takes the head's stamp for its key's. Its test failed with it, and passed without |
+| the recorder's shared upload, under `--wide` (7519adb7, e3a39768) | With `--early-parts`, only gateways replace, list and complete its part. It once went through agents too, and [that run failed](runs/promises-at-61f89ed2.md#runs-that-failed-for-other-reasons) | a tester who wrote none of it, by reading: right, and the same without that flag. The judge is unchanged, and the guide had forbidden the old workload before the failure. **With the flag it covers less**: no part is replaced or listed through an agent. Only `mayfly check --early-parts` does that |

@@ -53,5 +53,6 @@ Each of these records what was measured, checked or read at one commit. None des
 | [what-the-fixes-cost](what-the-fixes-cost.md) | How much slower is the store for the fixes after 505ead59? |
 | [aimed-faults-of-format-8](aimed-faults-of-format-8.md) | What held, and what broke, when a tester aimed faults at each change after b4d63ebe? |
 | [promises-at-61f89ed2](promises-at-61f89ed2.md) | Which promises held with appends, hosts, mounts and Creates without a trip, and what broke on the way? |
+| [promises-at-6c6cbab7](promises-at-6c6cbab7.md) | Did they hold after the last two changes, and do the programs of formats 1 to 6 upgrade to format 8? |
 | [reproductions-at-21c38b79](reproductions-at-21c38b79.md) | Do the outside reproductions hold on format 8? |
 | [overwrites-and-hot-keys](overwrites-and-hot-keys.md) | Did one trip for new keys slow overwrites or a hot key, and where does the leader spend its time? |
