@@ -53,3 +53,6 @@ A share alone would let a backup finish with most of its segments under a KMS ke
 The deletes ran at 4,500 a second with ten batches or twenty, so that is probably the limit of the lab's bucket here, whose index has one writer.
 The page was then cut to 40,000, since a release may name thousands of blobs. With deletes at the pace of 15,000, arithmetic gives 8,700 a second.
 One census for any number of pages would be safe too, but would have changed the order of steps on which the collector's safety rests, for no more than a third.
+
+**In turn with b4d63ebe**, on a quiet machine with up to 3 % withheld, 80,000 deleted objects were freed at 3,450, 3,780 and 3,790 a second, against 1,580, 1,560 and 1,520. That includes a pause of 5 s between passes.
+Once under way the rate was about 4,000, so **the goal of 6,000 is missed**, and the arithmetic above was too hopeful. Whether the lab's bucket is the limit has not been measured by itself.
