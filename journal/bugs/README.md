@@ -612,3 +612,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Two errors put secret keys into logs and `status`](errors-quote-secrets.md)
 - [`usage` billed storage twice for a gateway's pause, and not at all for an outage](usage-bills-a-pause-twice.md)
 - [Four slips: a password in errors, two losses of log lines, and a late keep-alive](four-slips-around-the-gateway.md)
+- [A lost part of the checkpoint hid the last leader's verdicts from the next](lost-part-hides-the-verdicts.md)

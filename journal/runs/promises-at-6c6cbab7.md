@@ -34,6 +34,8 @@ The intents were readable in each case, so a judge would start. It would know of
 The tester found no way to lose a write by this: the judge's name in each entry also stops a late entry, and gateways send promised Creates again. That is reasoning, and no cluster was run in this state.
 So one of two protections is off until the part is salvaged, and the comment is wrong.
 
+*Since fixed: [the verdicts are read from memory](../bugs/lost-part-hides-the-verdicts.md).*
+
 ## Not judged
 
 Heavy load, since the recorder made about 70 requests a second. Its other episodes, and hosts, mounts, early parts and the agents' caches on this commit. Faults beside a lost part.

@@ -43,3 +43,26 @@ func TestACommandWhoseRecordsAreLostFailsAlone(t *testing.T) {
 		t.Errorf("the entry leaves %d objects", e.Totals.Objects)
 	}
 }
+
+// lostAt cannot scan any range that has a key.
+type lostAt struct {
+	catalog.KV
+	key string
+}
+
+func (kv lostAt) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, bool, error) {
+	if q.Contains(kv.key) {
+		return nil, false, catalog.ErrUnreadable
+	}
+	return kv.KV.Scan(ctx, q)
+}
+
+func TestANewLeaderDoesWithoutNothingButTheMissingKeys(t *testing.T) {
+	for key, what := range map[string]string{"#": "voids", "$": "promises", "i": "intents", "h": "missing keys"} {
+		c, head := readyCatalog(t, lostAt{memkv.New(), key})
+		_, err := c.TakeOver(t.Context(), head, catalog.Term{})
+		if mayGoOn := key == "h"; mayGoOn && err != nil || !mayGoOn && !errors.Is(err, catalog.ErrUnreadable) {
+			t.Errorf("a leader that cannot read the %s gets %v", what, err)
+		}
+	}
+}

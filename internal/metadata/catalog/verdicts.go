@@ -71,10 +71,6 @@ func (j *Judge) inherit(ctx context.Context) error {
 	for _, p := range s.all(intentKeys) {
 		j.intents.add(parse(s, p, codeIntent))
 	}
-	if s.err != nil {
-		return s.err
-	}
-	// Only a part of a checkpoint can be unreadable, and a verdict that matters has been published since that was loaded.
 	s.prescanNeighbours(under(voidsKey), under(promiseKeys))
 	for _, p := range s.all(voidsKey) {
 		j.intents.voids = *parse(s, p, codeVoids)
@@ -82,6 +78,11 @@ func (j *Judge) inherit(ctx context.Context) error {
 	for _, p := range s.all(promiseKeys) {
 		j.promised = append(j.promised, parse(s, p, codePromise).Command())
 	}
+	if s.err != nil {
+		return s.err
+	}
+	// The missing keys are records, which a lost part of the checkpoint can hide. They only inform the operator, so the
+	// judge does without them. It never does without the rest.
 	j.intents.missing = s.readMissing()
 	if errors.Is(s.err, ErrUnreadable) {
 		return nil

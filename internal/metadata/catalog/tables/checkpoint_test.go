@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -251,5 +252,49 @@ func TestTheCheckBeforeARebuildReadsLittleOfALargeCheckpoint(t *testing.T) {
 	})
 	if err := m.CheckWhole(t.Context(), bucket); err != nil || reads.Load() != 1 {
 		t.Errorf("it reads %d parts: %v", reads.Load(), err)
+	}
+}
+
+// A new leader must read its predecessor's verdicts, which sort before the records, whatever the bucket has lost.
+func TestALostPartHidesNothingThatSortsBeforeTheRecords(t *testing.T) {
+	bucket, base := built(t)
+	saver, _ := openLazily(t, bucket, base)
+	advance(t, saver, 2, catalog.Pair{Key: "#", Value: []byte("old")}, catalog.Pair{Key: "$old", Value: []byte("old")}, catalog.Pair{Key: "b", Value: []byte("record")})
+	m, err := saver.Save(t.Context(), bucket, base.Tables)
+	must(t, err)
+	must(t, bucket.Delete(t.Context(), checkpoint.BothCopies(m.Tables[len(m.Tables)-1].PartKey(0))...))
+
+	opened, _ := openLazily(t, bucket, m)
+	if _, _, err := opened.Get("b"); !errors.Is(err, catalog.ErrUnreadable) {
+		t.Fatalf("the record of the lost part gives %v", err)
+	}
+	want := []catalog.Pair{{Key: "#", Value: []byte("void")}, {Key: "$a", Value: []byte("promise")}}
+	advance(t, opened, 3, want[1], catalog.Pair{Key: "$b", Value: []byte("kept")}, want[0])
+	advance(t, opened, 4, catalog.Pair{Key: "$b"})
+	expectFront(t, opened, want)
+}
+
+func TestACopyHasWhatSortsBeforeTheRecords(t *testing.T) {
+	w := newTwins(t)
+	want := []catalog.Pair{{Key: "#", Value: []byte("void")}, {Key: "$a", Value: []byte("promise")}}
+	advance(t, w.Tables, 1, want[0], want[1], catalog.Pair{Key: "$b", Value: []byte("cleared")})
+	must(t, w.Apply(catalog.Batch{Clears: []catalog.Range{{From: "$b", To: "%"}}}, tables.Position{Count: 2, Revision: 2}))
+	expectFront(t, w.Tables, want)
+	copied, err := fetch(t, w.Tables)
+	must(t, err)
+	defer copied.Close()
+	expectFront(t, copied, want)
+}
+
+func expectFront(t *testing.T, in *tables.Tables, want []catalog.Pair) {
+	t.Helper()
+	for limit := 1; limit <= len(want); limit++ {
+		got, more, err := in.Scan(catalog.Query{Range: catalog.Range{From: "#", To: "%"}, Limit: limit})
+		if err != nil || more != (limit < len(want)) || !reflect.DeepEqual(got, want[:limit]) {
+			t.Errorf("a scan for %d gives %q, more=%v: %v", limit, got, more, err)
+		}
+	}
+	if got, _, err := in.Get(want[0].Key, "$old"); err != nil || !bytes.Equal(got[0], want[0].Value) || got[1] != nil {
+		t.Errorf("a read gives %q: %v", got, err)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -99,14 +100,17 @@ func Open(dir string) (*Tables, error) {
 	t.isOpen.Store(true)
 	first := &view{snapshot: t.db.NewSnapshot()}
 	t.views.add(first)
-	values, _, err := t.Get(positionKey, catalog.HeadKey)
+	values, _, err := t.Get(positionKey)
 	if err == nil && values[0] != nil {
 		_, err = binary.Decode(values[0], binary.BigEndian, &first.Position)
+	}
+	if err == nil {
+		q := catalog.Query{Range: frontKeys(), Limit: math.MaxInt}
+		err = t.page(q, func(records *pebble.Iterator, _ *view) { first.front, _ = scan(records, q, math.MaxInt) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
-	first.head = values[1]
 	return t, nil
 }
 
@@ -251,12 +255,7 @@ func (t *Tables) Apply(b catalog.Batch, at Position) error {
 				return err
 			}
 		}
-		next := &view{Position: at}
-		_, next.head = t.Latest()
 		for _, p := range b.Writes {
-			if p.Key == catalog.HeadKey {
-				next.head = bytes.Clone(p.Value)
-			}
 			if p.Value == nil {
 				_ = batch.Delete([]byte(p.Key), nil)
 			} else {
@@ -269,8 +268,7 @@ func (t *Tables) Apply(b catalog.Batch, at Position) error {
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		next.snapshot = t.db.NewSnapshot()
-		t.views.add(next)
+		t.views.add(&view{Position: at, front: t.latest().front.after(b), snapshot: t.db.NewSnapshot()})
 		return nil
 	})
 	if err != nil {
@@ -298,7 +296,7 @@ func (t *Tables) clear(batch *pebble.Batch, r catalog.Range) error {
 }
 
 func within(r catalog.Range) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte(max(r.From, positionKey+"\x00")), UpperBound: []byte(r.To)}
+	return &pebble.IterOptions{LowerBound: []byte(max(r.From, frontKeys().From)), UpperBound: []byte(r.To)}
 }
 
 // read calls visit with an iterator over the state at a revision, or over the latest for 0.
@@ -337,8 +335,8 @@ func (t *Tables) Get(keys ...string) (values [][]byte, revision int64, err error
 }
 
 func (v *view) get(records *pebble.Iterator, key string) []byte {
-	if key == catalog.HeadKey && v.head != nil {
-		return v.head
+	if frontKeys().Contains(key) {
+		return v.front.get(key)
 	}
 	if !records.SeekPrefixGE([]byte(key)) {
 		return nil
@@ -366,17 +364,11 @@ func (t *Tables) getSideBySide(records *pebble.Iterator, v *view, keys []string,
 
 // Scan is catalog.KV's. It returns ErrNotKept for a revision that is too old, or is still to come.
 func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err error) {
-	err = t.page(q, func(records *pebble.Iterator) {
-		size := 0
-		for more = records.First(); more && len(pairs) < q.Limit && size < maxScanBytes; {
-			p := catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(records.Value())}
-			pairs = append(pairs, p)
-			size += len(p.Key) + len(p.Value)
-			if end, grouped := q.Groups.End(p.Key); grouped {
-				more = records.SeekGE([]byte(end))
-			} else {
-				more = records.Next()
-			}
+	err = t.page(q, func(records *pebble.Iterator, v *view) {
+		if q.To <= frontKeys().To {
+			pairs, more = v.front.scan(q)
+		} else {
+			pairs, more = scan(records, q, maxScanBytes)
 		}
 	})
 	if err != nil {
@@ -385,10 +377,24 @@ func (t *Tables) Scan(q catalog.Query) (pairs []catalog.Pair, more bool, err err
 	return pairs, more, nil
 }
 
+func scan(records *pebble.Iterator, q catalog.Query, room int) (pairs []catalog.Pair, more bool) {
+	for more = records.First(); more && len(pairs) < q.Limit && room > 0; {
+		p := catalog.Pair{Key: string(records.Key()), Value: bytes.Clone(records.Value())}
+		pairs = append(pairs, p)
+		room -= len(p.Key) + len(p.Value)
+		if end, grouped := q.Groups.End(p.Key); grouped {
+			more = records.SeekGE([]byte(end))
+		} else {
+			more = records.Next()
+		}
+	}
+	return pairs, more
+}
+
 // Sift is catalog.Sifter's.
 func (t *Tables) Sift(q catalog.Query, f catalog.Filter) (catalog.Sifted, error) {
 	sifted := catalog.Sifted{Next: q.To}
-	err := t.page(q, func(records *pebble.Iterator) {
+	err := t.page(q, func(records *pebble.Iterator, _ *view) {
 		for size, more := 0, records.First(); more; more = records.Next() {
 			if sifted.Examined == int64(q.Limit) || size >= maxScanBytes {
 				sifted.Next = string(records.Key())
@@ -409,12 +415,12 @@ func (t *Tables) Sift(q catalog.Query, f catalog.Filter) (catalog.Sifted, error)
 }
 
 // page gives take an iterator over what q asks for. It must leave that at the first record beyond the page.
-func (t *Tables) page(q catalog.Query, take func(*pebble.Iterator)) error {
+func (t *Tables) page(q catalog.Query, take func(*pebble.Iterator, *view)) error {
 	return t.read(q.Revision, within(q.Range), func(records *pebble.Iterator, v *view) error {
-		if q.Head != nil && !bytes.Equal(q.Head, v.head) {
+		if q.Head != nil && !bytes.Equal(q.Head, v.front.get(catalog.HeadKey)) {
 			return catalog.ErrOtherHead
 		}
-		take(records)
+		take(records, v)
 		if q.Bulk {
 			v.inMidScan.Store(records.Valid())
 		}

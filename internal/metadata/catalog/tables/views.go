@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"mayfly/internal/metadata/catalog"
 )
 
 // History is how long a state should stay readable after the next batch, and after each scan of it.
@@ -22,7 +24,7 @@ var ErrNotKept = errors.New("the catalog's state at that revision is no longer k
 // view is the state after one batch.
 type view struct {
 	Position
-	head     []byte
+	front    front
 	snapshot *pebble.Snapshot
 	made     time.Time
 	scanned  atomic.Pointer[time.Time]
@@ -46,10 +48,14 @@ func (vs *views) add(v *view) {
 
 // Latest returns the position of the last batch, and the head that it left.
 func (vs *views) Latest() (at Position, head []byte) {
+	v := vs.latest()
+	return v.Position, v.front.get(catalog.HeadKey)
+}
+
+func (vs *views) latest() *view {
 	vs.mu.RLock()
 	defer vs.mu.RUnlock()
-	v := vs.kept[len(vs.kept)-1]
-	return v.Position, v.head
+	return vs.kept[len(vs.kept)-1]
 }
 
 // Oldest returns the position of the oldest state that is kept. Only what was deleted up to there can be reclaimed.
