@@ -97,9 +97,8 @@ func (c *backupCommand) Run(ctx context.Context, out io.Writer, logger *slog.Log
 	if err != nil {
 		return err
 	}
-	servers := backing.EachWithRetry(target)
-	if err = identity.CheckServers(ctx, servers, ""); err == nil {
-		err = identity.CheckOrder(ctx, servers)
+	if err = identity.CheckServers(ctx, target, ""); err == nil {
+		err = identity.CheckOrder(ctx, target)
 	}
 	if err != nil {
 		return fmt.Errorf("the target, bucket %q: %w", name, err)

@@ -61,7 +61,7 @@ func (f durableFlags) withStore(ctx context.Context, use func(durableStore) erro
 	if err != nil {
 		return err
 	}
-	if err := identity.CheckServers(ctx, backing.EachWithRetry(way.Bucket), ""); err != nil { // the catalog has recorded the number
+	if err := identity.CheckServers(ctx, way.Bucket, ""); err != nil { // the catalog has recorded the number
 		return err
 	}
 	return use(durableStore{etcd: etcd, catalog: cat, bucket: bucket, bare: bare, way: way})

@@ -26,15 +26,15 @@ const recordsPerPage = 10_000
 // check fails unless a bucket holds a store or a finished backup, and has all of its servers.
 // It reports whether members have ever opened it.
 func check(ctx context.Context, bare backing.Bucket) (opened bool, _ error) {
-	bucket := backing.EachWithRetry(bare)
+	bucket := backing.WithRetry(bare)
 	epochs, err := identity.ReadEpochs(ctx, bucket)
 	if err == nil && !epochs.Exist() {
-		err = cmp.Or(CheckHasHistory(ctx, bucket), identity.CheckOrder(ctx, bucket))
+		err = cmp.Or(CheckHasHistory(ctx, bucket), identity.CheckOrder(ctx, bare))
 	}
 	if err != nil {
 		return false, err
 	}
-	return epochs.Exist(), identity.CheckServers(ctx, bucket, epochs.Last.Store)
+	return epochs.Exist(), identity.CheckServers(ctx, bare, epochs.Last.Store)
 }
 
 // ErrNoStore means that members would start a new store in a bucket.

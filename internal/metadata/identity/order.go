@@ -11,7 +11,9 @@ import (
 // CheckOrder returns ErrMismatch if a bucket's servers are named in another order than its segments were dealt in.
 //
 // It is for a backup, whose servers have no labels. It goes by most of each server's segments, so that a stray one shuts nobody out.
+// It repeats requests that fail for a passing reason.
 func CheckOrder(ctx context.Context, bucket backing.Bucket) error {
+	bucket = backing.EachWithRetry(bucket)
 	for i, server := range backing.Servers(bucket)[1:] { // the first is known by all else that it holds
 		place := i + 1
 		keys, err := sampleSegments(ctx, server)

@@ -28,7 +28,9 @@ func NoteServers(ctx context.Context, bucket backing.Bucket, count int) error {
 }
 
 // CheckServers returns ErrMismatch if the store with that id is spread over another number of servers than bucket has.
+// It repeats requests that fail for a passing reason.
 func CheckServers(ctx context.Context, bucket backing.Bucket, id string) error {
+	bucket = backing.EachWithRetry(bucket)
 	count := len(backing.Servers(bucket))
 	evidence, err := contradiction(ctx, bucket, id, count)
 	if err != nil || evidence == "" {

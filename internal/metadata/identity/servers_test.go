@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/backing/backingtest"
@@ -63,4 +64,30 @@ func TestAStoreWithoutLabelsShowsItsListOfServers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheChecksOfServersOutlastAPassingFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		first, second := backingtest.New(), backingtest.New()
+		must(t, identity.NoteServers(ctx, first, 2))
+		failOnce := func() {
+			for _, server := range []*backingtest.Fake{first, second} {
+				server.SetHook(func(c backingtest.Call) backingtest.Fault {
+					if c.N == 1 {
+						return backingtest.Fail
+					}
+					return backingtest.None
+				})
+			}
+		}
+		failOnce()
+		must(t, identity.CheckServers(ctx, backing.Spread(first, second), "ID"))
+		failOnce()
+		must(t, identity.CheckOrder(ctx, backing.Spread(first, second)))
+		failOnce()
+		if err := identity.CheckServers(ctx, first, "ID"); !errors.Is(err, identity.ErrMismatch) {
+			t.Errorf("one server of two gives %v", err)
+		}
+	})
 }
