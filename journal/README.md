@@ -113,7 +113,9 @@ Read these in order, and the rest when you need them.
 | [outcomes-in-the-log](outcomes-in-the-log.md) | How does the log stop depending on what an operation means, and how do old stores get there? |
 | [format-8](format-8.md) | Why does format 8 stop all nodes, and rewrite nothing? |
 | [garbage](garbage.md) | When is it safe to delete bytes? |
-| [cors-and-classes](cors-and-classes.md) | Where do CORS rules and storage classes live, and which two faults of clients are left? |
+| [cors-and-classes](cors-and-classes.md) | Where do CORS rules and storage classes live? |
+| [slow-clocks](slow-clocks.md) | How is a client whose clock is behind told from a write that was held up? |
+| [cutting-a-file-by-a-copy](cutting-a-file-by-a-copy.md) | Why does s3fs need an option to make a large file shorter? |
 | [copies-in-parts](copies-in-parts.md) | How does a copy in parts, or a rename, store no bytes? |
 | [publishing-to-a-link](publishing-to-a-link.md) | Why does a copy to a linked bucket take twice that bucket's time? |
 | [appends](appends.md) | How does an append store only its new bytes? |

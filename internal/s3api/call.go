@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/store"
 )
 
@@ -40,11 +41,12 @@ type call struct {
 	key        string
 	speaksSTS  bool // its errors take STS's form
 
-	links      linked.Buckets // as they were when the request came
-	handler    handler        // chosen by bucketName
-	copiesFrom copySource     // nil unless the request is a copy
-	bucket     object.Bucket  // set by the handler, once access is settled
-	change     *store.Write   // nil unless the request may change something
+	links      linked.Buckets     // as they were when the request came
+	handler    handler            // chosen by bucketName
+	copiesFrom copySource         // nil unless the request is a copy
+	bucket     object.Bucket      // set by the handler, once access is settled
+	change     *store.Write       // nil unless the request may change something
+	attempt    clientconn.Attempt // of that change
 }
 
 func (s *Server) newCall(e *exchange) *call {

@@ -60,8 +60,8 @@ func (c *call) newWrite(client store.Client) *store.Write {
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
-	onTime := c.trackLag(signed, arrived)
-	if onTime {
+	c.attempt = c.refusals.Follow(clientconn.Attempt{Call: o.Call, Number: o.Attempt, Signed: signed, Arrived: arrived})
+	if c.trackLag(signed, arrived) || c.attempt.IsClockSkew() {
 		w.NoteSentAt(arrived)
 	}
 	return w
@@ -95,16 +95,16 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-// holdIfSuperseded delays the refusal of a late write by clientconn.ProvingTime. If the client's clock is merely behind, its next
-// attempt then shows a steady lag. checkWaiting also reads the rest of the body, so that the attempt can use the same
-// connection.
+// holdIfSuperseded delays the refusal of a late write. If the client's clock is merely behind, its next attempts then show
+// a steady lag. checkWaiting also reads the rest of the body, so that they can use the same connection.
 func (c *call) holdIfSuperseded(err error) {
 	if !errors.Is(err, object.ErrSuperseded) {
 		return
 	}
 	gone := c.checkWaiting()
 	if gone == nil {
-		sleep.For(c.ctx, time.Until(c.start.Add(clientconn.ProvingTime)))
+		sleep.For(c.ctx, time.Until(c.start.Add(c.attempt.Hold())))
+		c.refusals.Add(c.attempt, c.clock.Now())
 	}
 }
 

@@ -178,7 +178,8 @@ type Server struct {
 	downloads      atomic.Int64 // GETs under way
 	expensiveBatch sync.Mutex   // only one at a time is served
 
-	strangersLookups chan struct{} // of CORS rules
+	strangersLookups chan struct{}       // of CORS rules
+	refusals         clientconn.Refusals // of writes that looked late
 
 	// For the store's own buckets.
 	buckets   *lru.Cache[string, object.Bucket] // each as it was last seen
@@ -234,6 +235,7 @@ func New(config Config) (*Server, error) {
 		hashPlaces: payload.NewPlaces(int64(placesBudget * scale)),
 		hashLanes:  payload.NewLanes(config.Cores),
 
+		refusals:         clientconn.NewRefusals(),
 		strangersLookups: make(chan struct{}, strangersLookups),
 
 		linkedHeaders: newLinkedHeaders(),

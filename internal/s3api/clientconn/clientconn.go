@@ -1,7 +1,8 @@
 // Package clientconn is a gateway's end of its S3 clients' connections, below net/http.
 //
 // It drops a client that stops reading (conn.go) or sending (body.go), but not one that is merely slow. It also gives
-// a handler what it needs to tell whether its client still waits: the socket, an agent's replies, and the client's lag.
+// a handler what it needs to tell whether its client still waits: the socket, an agent's replies, and the client's lag
+// (lag.go, attempts.go).
 package clientconn
 
 import (
