@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"mayfly/internal/admin"
@@ -20,7 +21,8 @@ type statusCommand struct {
 
 func (*statusCommand) Help() string {
 	return `Any gateway answers for the whole cluster. Rates cover the last five seconds, and
-a gateway's utilisation the last fifteen.
+a gateway's utilisation the last fifteen. It exits with 0 whenever a gateway has
+answered, so a script reads the problems from --json.
 
 Examples:
 
@@ -34,7 +36,7 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	return c.print(out, s.Cluster, func(w io.Writer) {
-		printProblems(w, s.Problems)
+		printHealth(w, s.Cluster)
 		printTraffic(w, s.Traffic)
 		printFleet(w, s.Fleet)
 		fmt.Fprintf(w, "Catalog\t%d of %d members answer, %.0f %% full\n", s.Catalog.Members-s.Catalog.Silent, s.Catalog.Members, 100*s.Catalog.Fullness)
@@ -46,6 +48,15 @@ func (c *statusCommand) Run(ctx context.Context, out io.Writer) error {
 			fmt.Fprintf(w, "%s\t%s\t%.0f %%\t%d\t%v/s\t%v/s\t%v\t%s\n", g.Name, g.State, 100*g.Utilisation, g.Shards, size(g.ReadRate), size(g.WriteRate), size(g.Memory), g.Version)
 		}
 	})
+}
+
+// printHealth does not vouch for a gateway that has only just started, or stopped being ready, and has named no problem yet.
+func printHealth(w io.Writer, c status.Cluster) {
+	if len(c.Problems) == 0 && slices.ContainsFunc(c.Gateways, func(g status.Gateway) bool { return g.State == "not ready" }) {
+		fmt.Fprint(w, "Health\tnot known yet, since a gateway is not ready; ask again in a few seconds\n")
+		return
+	}
+	printProblems(w, c.Problems)
 }
 
 func printProblems(w io.Writer, problems []health.Problem) {

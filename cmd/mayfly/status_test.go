@@ -14,3 +14,13 @@ func TestStatusDoesNotGiveLostStripesAsAShareOfTheReadableOnes(t *testing.T) {
 		t.Errorf("it says:\n%s", out.String())
 	}
 }
+
+func TestStatusDoesNotCallAGatewayHealthyBeforeItIsReady(t *testing.T) {
+	for state, want := range map[string]string{"ready": "no problem found", "not ready": "not known yet"} {
+		var out strings.Builder
+		printHealth(&out, status.Cluster{Gateways: []status.Gateway{{State: state}}})
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("of a gateway that is %s, it says: %s", state, out.String())
+		}
+	}
+}

@@ -28,7 +28,7 @@ All five jobs succeeded, and the file came back whole each time that it was comp
 
 ## What the product did that surprised the reader
 
-None of these loses data, and none was mended.
+None of these loses data, and none was mended then. `status` has since learnt to say that it does not know yet, and the advice names the file.
 
 - **`mayfly status` said "no problem found" while no request could be served.** The gateways and members had been killed, the bucket emptied, and the nodes started again. The gateway logged its first problem 3 s after its start, and a call at about that time showed none. The next call, 10 s after the start, showed `catalog-unreachable`.
 - **`mayfly status` exits with 0 under a critical problem.** No page promises otherwise, but a script must use `--json`.

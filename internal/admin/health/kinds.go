@@ -101,7 +101,7 @@ func (k Kind) advice() (Severity, string) {
 	case BucketVersioned:
 		return Warning, "Suspend versioning, and add a lifecycle rule that expires noncurrent versions only. `mayfly fsck` counts the bytes."
 	case LinkedBucketUnusable:
-		return Critical, "Check the link's name, endpoint, region and credentials, and the route to it. The credentials need s3:ListBucket, and s3:GetObject on epochs/*, to show that it is not Mayfly's own bucket."
+		return Critical, "If the file of links is broken, mend the line that is named. Otherwise check the link's name, endpoint, region and credentials, and the route to it. The credentials need s3:ListBucket, and s3:GetObject on epochs/*, to show that it is not Mayfly's own bucket."
 	case CatalogUnreachable:
 		return Critical, "Bring the members back, and check that gateways reach the addresses in --etcd. The catalog rebuilds itself from the bucket. If members run and wait, as they do for a bucket that has lost its store, their logs say why."
 	case CatalogFull:
