@@ -29,7 +29,7 @@ type datedConn struct {
 func (c *datedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && !c.closed.Load() {
-		c.breaks.last.Store(new(time.Now().Add(time.Nanosecond))) // later than any check so far, however coarse the clock
+		c.breaks.note()
 	}
 	return n, err
 }
@@ -40,21 +40,33 @@ func (c *datedConn) WriteBuffers(buffers *net.Buffers) (int64, error) {
 }
 
 func (c *datedConn) Close() error {
-	c.closed.Store(true)
+	if !c.closed.Swap(true) {
+		c.breaks.open.Add(-1)
+	}
 	return c.Conn.Close()
 }
 
-// breaks notes when a server last broke a connection.
-type breaks struct{ last atomic.Pointer[time.Time] }
+// longestTrust bounds how old a check may be that serves for a new connection, since a break can go unnoticed.
+const longestTrust = 7500 * time.Millisecond
 
-// unbrokenSince returns a time since which no server has broken a connection. It goes back half an idle lifetime at
-// most: before that, there may have been no open connection on which to notice a break.
-func (b *breaks) unbrokenSince() time.Time {
-	since := time.Now().Add(-idleLifetime / 2)
-	if last := b.last.Load(); last != nil {
-		return latest(since, *last)
+// breaks notes when a server may last have broken a connection.
+type breaks struct {
+	last atomic.Pointer[time.Time]
+	open atomic.Int64 // connections
+}
+
+func (b *breaks) note() {
+	b.last.Store(new(time.Now().Add(time.Nanosecond))) // later than any check so far, however coarse the clock
+}
+
+// add counts a new connection, and returns a time since which no server has broken one. While none was open, no break
+// could be noticed.
+func (b *breaks) add() time.Time {
+	if b.open.Load() == 0 {
+		b.note()
 	}
-	return since
+	b.open.Add(1)
+	return latest(time.Now().Add(-longestTrust), *b.last.Load())
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -74,7 +86,7 @@ func (t *transport) dating(dial dialFunc) datingDialer {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.lastDialled = time.Now().Add(time.Nanosecond) // later than any check so far, however coarse the clock
-		return &datedConn{Conn: conn, dialled: t.lastDialled, unbrokenSince: t.breaks.unbrokenSince(), breaks: t.breaks}, nil
+		return &datedConn{Conn: conn, dialled: t.lastDialled, unbrokenSince: t.breaks.add(), breaks: t.breaks}, nil
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"mayfly/internal/base/awsendpoint"
 	"mayfly/internal/base/bill"
 	"mayfly/internal/base/clock"
 	"mayfly/internal/base/owntime"
@@ -19,9 +20,6 @@ import (
 const (
 	defaultStall    = 4 * time.Second
 	idleConnections = 4096
-	// S3 closes an idle connection after about 20 s. Leaving first avoids
-	// sending a write down a connection that is being closed.
-	idleLifetime = 15 * time.Second
 )
 
 // transport sends HTTP requests, and abandons those that stop making progress.
@@ -47,7 +45,7 @@ func newTransport(c Config, probe func()) *transport {
 		stall: stall, stalls: &stallDetector{stall: stall}, probe: probe, breaks: new(breaks), bill: new(bill.Tally),
 		http: &http.Transport{
 			MaxIdleConnsPerHost: idleConnections,
-			IdleConnTimeout:     idleLifetime,
+			IdleConnTimeout:     awsendpoint.IdleLifetime,
 			DisableCompression:  true,
 		},
 	}

@@ -22,13 +22,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mayfly/internal/base/awsendpoint"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/cluster/network"
 )
 
 const (
-	// S3 closes an idle connection after about 20 s, so we leave first.
-	idleLifetime    = 15 * time.Second
 	idleConnections = 1024
 	// answerTime is ample for reading an answer that has arrived already.
 	answerTime = time.Second
@@ -46,7 +45,7 @@ func newTransport(dial func(ctx context.Context, network, address string) (net.C
 		network.LimitResending(conn, resendTime)
 		return &guardedConn{Conn: conn}, nil
 	}
-	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, DisableCompression: true}
+	return &http.Transport{DialContext: dialGuarded, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: awsendpoint.IdleLifetime, DisableCompression: true}
 }
 
 // guardedConn writes nothing more for a request that has ended or been abandoned. That includes

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/awsendpoint"
 	"mayfly/internal/base/knownissue"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -160,7 +161,7 @@ func TestAGatewayThatStartsInAnOutageLearnsAnImmutableObjectFromAnother(t *testi
 		config.Links[0].ImmutablePrefixes = warmer.ImmutablePrefixes
 		config.Recall = func(_ context.Context, r Recollection) Recalled { return warmer.set.Recall(r) }
 		watching, stop := context.WithCancel(t.Context())
-		defer time.Sleep(2 * idleLifetime) // a check that is stopped as it dials leaves its connection idle
+		defer time.Sleep(2 * awsendpoint.IdleLifetime) // a check that is stopped as it dials leaves its connection idle
 		defer stop()
 		start := func() *Bucket {
 			set, err := New(t.Context(), config)
@@ -255,7 +256,7 @@ func (c *changingBucket) start(t *testing.T) *Bucket {
 	}
 	b := set.Find("refs")
 	go b.Watch(t.Context(), "epochs/1", "STORE-ID")
-	t.Cleanup(func() { time.Sleep(2 * idleLifetime) })
+	t.Cleanup(func() { time.Sleep(2 * awsendpoint.IdleLifetime) })
 	time.Sleep(time.Minute)
 	return b
 }

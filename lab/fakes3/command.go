@@ -53,6 +53,9 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	slog.Info("object server ready", "address", listener.Addr(), "profile", c.Profile, "seed", c.Seed)
 	front := &http.Server{Handler: server, IdleTimeout: 2 * time.Minute}
+	if server.rough {
+		shortenConnections(front)
+	}
 	defer context.AfterFunc(ctx, func() { front.Close() })()
 	// Whatever was acknowledged is on the disk already, so there is nothing to wait for.
 	if err := front.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"mayfly/internal/base/awsendpoint"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
 
-// See journal/platform-as-documented.md for idleLifetime.
 const (
 	fillTimeout = 10 * time.Second
 	// fillMemory bounds the chunks being rebuilt. It covers the bucket's latency
@@ -24,10 +24,8 @@ const (
 	fillMemory = 7 << 20
 	// fillRows is how much of a column is read at a time.
 	fillRows = 4
-	// Connections to the bucket are kept for the next fills. S3 closes an idle one after
-	// about 20 s, so we leave first.
+	// Connections to the bucket are kept for the next fills.
 	idleConnections = 16
-	idleLifetime    = 15 * time.Second
 	// answerTimeout ends a request on a kept connection that has vanished without a reset.
 	answerTimeout = 2 * time.Second
 )
@@ -46,7 +44,7 @@ type filler struct {
 
 func newFiller(dial Dial) *filler {
 	transport := &http.Transport{
-		DialContext: dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleLifetime, ResponseHeaderTimeout: answerTimeout,
+		DialContext: dial, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: awsendpoint.IdleLifetime, ResponseHeaderTimeout: answerTimeout,
 	}
 	return &filler{client: &http.Client{Transport: transport}, room: semaphore.NewWeighted(fillMemory)}
 }
