@@ -31,7 +31,8 @@ func TestACheckServesForANewConnectionOnlyIfABreakWouldHaveBeenNoticed(t *testin
 		first.Close()
 		second := dialAfter(time.Second, "after all were closed", false)
 
-		time.AfterFunc(time.Second, func() { server.Close() })
+		broken := server
+		time.AfterFunc(time.Second, func() { broken.Close() })
 		go second.Read(make([]byte, 1))
 		dialAfter(2*time.Second, "after the server broke one", false)
 	})
