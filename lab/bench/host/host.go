@@ -4,6 +4,7 @@ package host
 
 import (
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 )
 
@@ -11,6 +12,7 @@ import (
 type State struct {
 	FreeGB float64
 	cores  map[int64]procfs.CPUStat
+	disks  []blockdevice.Diskstats
 }
 
 // Look reads the machine's state.
@@ -27,7 +29,12 @@ func Look() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	return State{FreeGB: float64(*memory.MemAvailableBytes) / 1e9, cores: stat.CPU}, nil
+	devices, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return State{}, err
+	}
+	disks, err := devices.ProcDiskstats()
+	return State{FreeGB: float64(*memory.MemAvailableBytes) / 1e9, cores: stat.CPU, disks: disks}, err
 }
 
 // Use is the shares of some cores' time in which any process worked, and in which a hypervisor withheld them.
@@ -36,6 +43,8 @@ type Use struct {
 	Busy, Stolen float64
 	// Kernel is the part of Busy that was not spent in programs.
 	Kernel float64
+	// Disk is the share of the time in which the busiest disk had work.
+	Disk float64
 }
 
 // Since returns the use of the given cores between an earlier state and this one.
@@ -49,7 +58,11 @@ func (s State) Since(earlier State, cores []int) Use {
 		stolen += b.Steal - a.Steal
 	}
 	all := max(busy+idle+stolen, 0.01) // the kernel counts in hundredths of a second
-	return Use{Cores: len(cores), Busy: busy / all, Stolen: stolen / all, Kernel: kernel / all}
+	var diskMS uint64
+	for i := range min(len(s.disks), len(earlier.disks)) {
+		diskMS = max(diskMS, s.disks[i].IOsTotalTicks-earlier.disks[i].IOsTotalTicks)
+	}
+	return Use{Cores: len(cores), Busy: busy / all, Stolen: stolen / all, Kernel: kernel / all, Disk: float64(diskMS) / 1e3 * float64(len(cores)) / all}
 }
 
 // Allowed returns the cores that this process may use.

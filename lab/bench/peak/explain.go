@@ -17,13 +17,8 @@ import (
 	"mayfly/lab/bench/peak/traffic"
 )
 
-// explainingFlags have the nodes log every block that is slower than one from an idle gateway's memory.
-func explainingFlags() (flags []string) {
-	for _, role := range []string{"gateway", "agent"} {
-		flags = append(flags, "--"+role+"-flag=--slow-read=10ms", "--"+role+"-flag=--log-format=json")
-	}
-	return flags
-}
+// explainingFlags have gateways and agents log every block.
+func explainingFlags() []string { return []string{"--slow-read=1us", "--log-format=json"} }
 
 // slowLine is an agent's "slow block", or a gateway's "slow read" for the same Request.
 type slowLine struct {
@@ -32,6 +27,7 @@ type slowLine struct {
 	Duration, Link     time.Duration
 	Relays, Spills     int
 	Waited             map[string]time.Duration
+	gateway            string
 }
 
 func (l slowLine) end() time.Time { return l.Began.Add(l.Duration) }
@@ -47,41 +43,65 @@ func readSlowLines(file string) (lines []slowLine, err error) {
 	return lines, err
 }
 
-// explain fills in the causes of the reads of a run that began at start.
-func (r *result) explain(logs string, start time.Time) error {
+// explainFromLogsBeside explains runs on separate machines. Each file of records has its node's log beside it.
+func (p pool) explainFromLogsBeside(files []string) error {
+	for _, run := range p {
+		logs := map[string]string{}
+		for _, file := range files {
+			part, err := readResult(file)
+			if err != nil {
+				return err
+			}
+			for node := range part.Usage.Separate {
+				if part.Traffic == run.Traffic {
+					logs[node] = filepath.Join(filepath.Dir(file), nodeLog)
+				}
+			}
+		}
+		if err := run.explain(func(node string) string { return logs[node] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explain fills in the causes of the run's reads.
+func (r *result) explain(logOf func(node string) string) error {
 	atGateways := map[string]slowLine{}
 	for i := range r.Setup.Gateways {
-		lines, err := readSlowLines(filepath.Join(logs, gatewayName(i)+".log"))
+		lines, err := readSlowLines(logOf(gatewayName(i)))
 		if err != nil {
 			return err
 		}
 		for _, l := range lines {
+			l.gateway = gatewayName(i)
 			atGateways[l.Request] = l
 		}
 	}
 	if r.Setup.WayIn == throughDNS {
 		for i, record := range r.Records {
 			if last, logged := atGateways[record.Request]; logged {
-				r.Records[i].Causes = causesWithoutAgent(record, last)
+				r.Records[i].Causes, r.Records[i].Gateway = causesWithoutAgent(record, last), last.gateway
 			}
 		}
 		return nil
 	}
 	for machine := range r.Traffic.Machines {
-		lines, err := readSlowLines(filepath.Join(logs, machineName(machine)+".log"))
+		lines, err := readSlowLines(logOf(machineName(machine)))
 		if err != nil {
 			return err
 		}
 		byKey := map[string][]slowLine{}
 		for _, l := range lines {
-			l.Waited = atGateways[l.Request].Waited
+			l.Waited, l.gateway = atGateways[l.Request].Waited, atGateways[l.Request].gateway
 			_, key, _ := strings.Cut(strings.TrimPrefix(l.Path, "/"), "/")
 			key = strings.TrimSuffix(key, traffic.StockSuffix)
 			byKey[key] = append(byKey[key], l)
 		}
 		for i, record := range r.Records {
 			if blocks := byKey[record.Key]; record.Machine == machine && isRead(record) && len(blocks) > 0 {
-				r.Records[i].Causes = causesOf(record, blocks, start)
+				last := slices.MaxFunc(blocks, func(a, b slowLine) int { return a.end().Compare(b.end()) })
+				r.Records[i].Causes, r.Records[i].Gateway = causesOf(record, blocks, last, r.Start), last.gateway
 			}
 		}
 	}
@@ -90,10 +110,9 @@ func (r *result) explain(logs string, start time.Time) error {
 
 // causesOf divides a read's wait. A small read asks for all its blocks at once, so only the last to end
 // matters. A larger one is held up by many in turn, and is divided as their summed time is.
-func causesOf(read traffic.Record, blocks []slowLine, start time.Time) map[string]time.Duration {
+func causesOf(read traffic.Record, blocks []slowLine, last slowLine, start time.Time) map[string]time.Duration {
 	causes := map[string]time.Duration{}
 	if traffic.Classes()[0].Holds(read.Size) {
-		last := slices.MaxFunc(blocks, func(a, b slowLine) int { return a.end().Compare(b.end()) })
 		last.addTo(causes, 1)
 		causes["plan"] = last.Began.Sub(start) - read.Due
 		causes["client"] = read.Due + read.Wait - last.end().Sub(start)
@@ -139,10 +158,14 @@ func (l slowLine) addTo(causes map[string]time.Duration, scale float64) {
 	add("send", left)
 }
 
+func rankedCauses(r traffic.Record) []string {
+	return slices.SortedFunc(maps.Keys(r.Causes), func(a, b string) int { return cmp.Compare(r.Causes[b], r.Causes[a]) })
+}
+
 // describeCauses lists those that make up a twentieth of a wait or more, the largest first.
 func describeCauses(read traffic.Record) string {
 	var words []string
-	for _, cause := range slices.SortedFunc(maps.Keys(read.Causes), func(a, b string) int { return cmp.Compare(read.Causes[b], read.Causes[a]) }) {
+	for _, cause := range rankedCauses(read) {
 		if waited := read.Causes[cause]; waited >= read.Wait/20 {
 			words = append(words, fmt.Sprint(cause, " ", waited.Milliseconds()))
 		}

@@ -27,10 +27,10 @@ func TestASmallReadIsExplainedByItsLastBlockAndALargeOneByAll(t *testing.T) {
 		agent.Info("slow block", "path", path, "began", start.Add(5*ms), "duration", 20*ms, "request", "other", "relays", 1)
 	}
 	gateway.Info("slow read", "request", "last", "waited", trace.Trace{trace.Wake: 30 * ms, trace.Send: 50 * ms})
-	run := result{Traffic: traffic.Settings{Machines: 1}, Setup: &Setup{Gateways: 1}, Records: []traffic.Record{
+	run := result{Start: start, Traffic: traffic.Settings{Machines: 1}, Setup: &Setup{Gateways: 1}, Records: []traffic.Record{
 		{Way: traffic.CLI, Key: "a/small", Size: 20e6, Wait: 100 * ms}, {Way: traffic.CLI, Key: "a/large", Size: 1e9, Wait: 1000 * ms},
 	}}
-	if err := run.explain(logs, start); err != nil {
+	if err := run.explain(func(node string) string { return filepath.Join(logs, node+".log") }); err != nil {
 		t.Fatal(err)
 	}
 	for i, want := range []string{"send 42, wake 30, client 15, own link 8, plan 5", "send 420, wake 300, relay 200, own link 80"} {

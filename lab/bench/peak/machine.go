@@ -39,6 +39,8 @@ const (
 	localAgent, localScheduler            = "http://127.0.0.1:9600", "http://127.0.0.1:9301"
 )
 
+const nodeLog = "node.log"
+
 // MachineCommand is `mayfly-lab peak-machine`.
 type MachineCommand struct {
 	Step  string     `arg:"" enum:"start,stock,restart,play,stop" help:"start: start this machine's node, and wait until it is ready. stock: write the old files. restart: start gateways and agents anew. play: play the traffic, and write records.json. stop: kill the node."`
@@ -50,8 +52,10 @@ type MachineCommand struct {
 	Zones       int      `default:"3" help:"How many zones."`
 	Cache       string   `default:"0" help:"Each gateway's cache."`
 	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
-	Fault       string   `default:"none" enum:"none,zone-kill" help:"zone-kill: half way through, kill the leader's zone and a tenth of the other agents."`
+	Fault       string   `default:"none" enum:"none,zone-kill,zone-cut" help:"zone-kill: half way through, kill the leader's zone and a tenth of the other agents. zone-cut: kill only the agents, and leave it to you to cut off the rest of that zone at the same time."`
 	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway. Repeatable."`
+	AgentFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
+	Profile     string   `default:"aws" help:"The schedulers' profile. Under bursts, each has an equal part of the limit for a VPC."`
 	AccessKey   string   `required:"" env:"AWS_ACCESS_KEY_ID" help:"The key of the object servers, and of the store's one user."`
 	SecretKey   string   `required:"" env:"AWS_SECRET_ACCESS_KEY" help:"Its secret."`
 }
@@ -117,11 +121,11 @@ func (c *MachineCommand) locate() (m machine, err error) {
 	case c.Zones < 1 || len(m.hosts[labapi.RoleScheduler])%c.Zones != 0:
 		return m, errors.New("every zone needs the same number of schedulers")
 	case c.Fault != noFault && c.Zones < 3:
-		return m, errors.New("--fault zone-kill needs three zones or more")
+		return m, errors.New("--fault needs three zones or more")
 	}
 	c.Machines = len(m.hosts[labapi.RoleAgent])
 	m.setup = Setup{WayIn: throughAgents, Gateways: len(m.hosts[labapi.RoleGateway]), Gbit: 25,
-		Cache: c.Cache, Storm: c.Storm, Zones: c.Zones, Fault: c.Fault, GatewayFlag: c.GatewayFlag}
+		Cache: c.Cache, Storm: c.Storm, Zones: c.Zones, Fault: c.Fault, GatewayFlag: c.GatewayFlag, AgentFlag: c.AgentFlag, UpFlag: []string{"--profile=" + c.Profile}}
 	return m, nil
 }
 
@@ -174,7 +178,8 @@ func (m machine) commandLine(bin string) []string {
 	case labapi.RoleBacking:
 		return []string{lab, "objectserver", "--listen=" + m.own(objectServerPort), "--dir=data", "--panel=panel", "--bucket=mayfly"}
 	case labapi.RoleScheduler:
-		return []string{lab, "scheduler", "--listen=" + m.own(lambdaPort), fmt.Sprint("--account-concurrency=", scaled(peakConcurrency)/len(m.hosts[m.role]))}
+		return []string{lab, "scheduler", "--listen=" + m.own(lambdaPort), fmt.Sprint("--account-concurrency=", scaled(peakConcurrency)/len(m.hosts[m.role])),
+			"--profile=" + m.Profile, fmt.Sprint("--peak-share=", m.Share*float64(m.Zones)/float64(len(m.hosts[m.role])))}
 	case labapi.RoleCatalog:
 		var members []string
 		for i, address := range m.addresses("", m.role, memberPeerPort) {
@@ -183,7 +188,7 @@ func (m machine) commandLine(bin string) []string {
 		return append([]string{mayfly, "catalog", "--dir=data", "--members=" + strings.Join(members, ","),
 			"--peer-listen=" + m.own(memberPeerPort), "--client-listen=" + m.own(memberClientPort)}, store...)
 	case labapi.RoleAgent:
-		return []string{mayfly, "agent", zone, "--gateway=" + list(labapi.RoleGateway, s3Port), "--relay-listen=:9601"}
+		return slices.Concat([]string{mayfly, "agent", zone, "--gateway=" + list(labapi.RoleGateway, s3Port), "--relay-listen=:9601"}, explainingFlags(), m.AgentFlag)
 	}
 	gateway := []string{"taskset", "-c", coreList(m.cores()), mayfly, "gateway", zone, "--users-file=users.json", "--scratch-dir=.",
 		"--etcd=" + list(labapi.RoleCatalog, memberClientPort), "--lambda-endpoint=" + strings.Join(m.lambdaEndpoints(), ","),
@@ -193,7 +198,7 @@ func (m machine) commandLine(bin string) []string {
 	for i := range m.Zones {
 		gateway = append(gateway, fmt.Sprint("--zones=zone-", i))
 	}
-	return slices.Concat(gateway, store, m.GatewayFlag)
+	return slices.Concat(gateway, store, explainingFlags(), m.GatewayFlag)
 }
 
 // start replaces any node that an earlier step has started. The new one outlives this command.
@@ -202,7 +207,7 @@ func (m machine) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := os.Lstat(m.path("node.log")); err != nil { // no node has run here
+	if _, err := os.Lstat(m.path(nodeLog)); err != nil { // no node has run here
 		for _, name := range []string{"users.json", "pid"} {
 			if _, err := os.Lstat(m.path(name)); err == nil {
 				return fmt.Errorf("%s would be overwritten: give --dir a folder of its own", m.path(name))
@@ -213,7 +218,7 @@ func (m machine) start(ctx context.Context) error {
 	if err := errors.Join(err, m.stop(), os.MkdirAll(m.Dir, 0o700), os.WriteFile(m.path("users.json"), users, 0o600)); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(m.path("node.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	log, err := os.OpenFile(m.path(nodeLog), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -17,6 +18,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -60,6 +62,7 @@ func (m machine) play(ctx context.Context) error {
 	r.Setup = &m.setup
 	r.Usage = used
 	r.Watched = m.watched()
+	r.Start = start
 	return r.save(m.load().Out)
 }
 
@@ -81,7 +84,7 @@ func (m machine) loseZone(ctx context.Context, when time.Time) (lost []int, err 
 	if err := sleepUntil(ctx, when); err != nil {
 		return nil, err
 	}
-	inZone := m.role != labapi.RoleBacking && zones.Zone(m.number%m.Zones) == zone
+	inZone := m.Fault == "zone-kill" && m.role != labapi.RoleBacking && zones.Zone(m.number%m.Zones) == zone
 	if inZone || m.role == labapi.RoleAgent && slices.Contains(lost, m.number) {
 		err = m.stop()
 	}
@@ -127,7 +130,7 @@ func askScheduler(path string, answer any) error {
 
 // watch counts what this machine uses. The report adds up those of all machines.
 func (m machine) watch(ctx context.Context, start time.Time) (*usage, error) {
-	processors, sent := newGrowth[labapi.Process](), newGrowth[string]()
+	processors, sent := newProcessTimes(), newGrowth[string]()
 	var looks []look
 	steps := max(1, m.watched()/time.Second)
 	for step := range steps + 1 {
@@ -140,6 +143,9 @@ func (m machine) watch(ctx context.Context, start time.Time) (*usage, error) {
 			return nil, err
 		}
 		if now.State, err = host.Look(); err != nil {
+			return nil, err
+		}
+		if now.link, err = m.readLink(); err != nil {
 			return nil, err
 		}
 		if err := m.seeProcessors(processors, step == 0); err != nil {
@@ -156,20 +162,38 @@ func (m machine) watch(ctx context.Context, start time.Time) (*usage, error) {
 	}
 
 	first, last := looks[0], looks[len(looks)-1]
-	u := &usage{Before: first.stats, After: last.stats, CoreSeconds: map[labapi.Role]float64{}}
+	u := &usage{Before: first.stats, After: last.stats, Nodes: processors.efforts("instances of " + m.name())}
 	u.Before.Zones, u.After.Zones = new(labapi.ZoneStats), new(labapi.ZoneStats)
 	for socket := range sent.last {
 		u.After.Zones.CrossingBytes += int64(sent.of(socket))
 	}
-	for p := range processors.last {
-		u.CoreSeconds[p.Role] += processors.of(p)
+	own := last.Since(first.State, m.cores())
+	for _, e := range u.Nodes {
+		e.Withheld, e.Disk = own.Stolen, own.Disk
 	}
+	u.Nodes[m.name()].Link = last.link.minus(first.link)
 	u.Host = hostUsage{Stolen: last.Since(first.State, host.Allowed()).Stolen, LeastFreeGB: first.FreeGB}
 	for i, now := range looks[1:] {
 		u.Host = u.Host.worse(hostUsage{BusiestSecond: now.Since(looks[i].State, host.Allowed()).Busy, LeastFreeGB: now.FreeGB})
 	}
 	u.Separate = map[string][]hostSecond{m.name(): secondsBetween(looks, m.cores())}
 	return u, nil
+}
+
+// readLink has the counters of the device that has this machine's address.
+func (m machine) readLink() (l link, err error) {
+	name, err := exec.Command("ip", "-oneline", "address", "show", "to", m.Host.String()).Output()
+	fields := strings.Fields(string(name))
+	if err != nil || len(fields) < 2 {
+		return l, errors.Join(fmt.Errorf("ip names no device for %v", m.Host), err)
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return l, err
+	}
+	devices, err := self.NetDev()
+	d := devices[fields[1]]
+	return link{queue{float64(d.RxBytes), float64(d.RxDropped)}, queue{float64(d.TxBytes), float64(d.TxDropped)}}, err
 }
 
 // stats has the counters of this machine's stand-in, if it runs one.
@@ -187,19 +211,19 @@ func (m machine) stats() (stats labapi.Stats, err error) {
 }
 
 // seeProcessors notes the processor time of the node and of its children, which are instances.
-func (m machine) seeProcessors(processors growth[labapi.Process], beginning bool) error {
+func (m machine) seeProcessors(processors processTimes, beginning bool) error {
 	node, alive := m.node()
 	if !alive {
-		return fmt.Errorf("the %s has ended: see %s", m.role, m.path("node.log"))
+		return fmt.Errorf("the %s has ended: see %s", m.role, m.path(nodeLog))
 	}
 	all, err := procfs.AllProcs()
 	for _, p := range all {
 		switch stat, ended := p.Stat(); {
 		case ended != nil:
 		case p.PID == node.PID:
-			processors.see(labapi.Process{Role: m.role, PID: p.PID}, stat.CPUTime(), beginning)
+			processors.see(labapi.Process{Role: m.role, Name: m.name(), PID: p.PID}, beginning)
 		case stat.PPID == node.PID:
-			processors.see(labapi.Process{Role: labapi.RoleInstance, PID: p.PID}, stat.CPUTime(), beginning)
+			processors.see(labapi.Process{Role: labapi.RoleInstance, PID: p.PID}, beginning)
 		}
 	}
 	return err
@@ -227,9 +251,7 @@ func (m machine) sentToOtherZones(sockets string) map[string]float64 {
 func (u *usage) add(other *usage) {
 	addCounters(reflect.ValueOf(&u.Before), reflect.ValueOf(&other.Before))
 	addCounters(reflect.ValueOf(&u.After), reflect.ValueOf(&other.After))
-	for role, seconds := range other.CoreSeconds {
-		u.CoreSeconds[role] += seconds
-	}
+	maps.Copy(u.Nodes, other.Nodes)
 	u.Host = u.Host.worse(other.Host)
 	if u.Separate == nil {
 		u.Separate = map[string][]hostSecond{}

@@ -62,7 +62,7 @@ ESTAB 0 0 10.0.0.0:5 10.0.2.1:9200 cubic bytes_acked:100
 func TestTheUseOfSeparateMachinesAddsUp(t *testing.T) {
 	var files []string
 	for i := range 2 {
-		used := &usage{CoreSeconds: map[labapi.Role]float64{labapi.RoleAgent: 1.5}, Host: hostUsage{Stolen: float64(i) / 10, LeastFreeGB: float64(4 + i)}}
+		used := &usage{Nodes: map[string]*effort{machineName(i): {Role: labapi.RoleAgent, User: 1, Kernel: 0.5}}, Host: hostUsage{Stolen: float64(i) / 10, LeastFreeGB: float64(4 + i)}}
 		used.After = labapi.Stats{Instances: labapi.InstanceStats{BilledGBSeconds: 2.5}, Zones: &labapi.ZoneStats{CrossingBytes: 7}}
 		files = append(files, filepath.Join(t.TempDir(), fmt.Sprint(i)))
 		if err := (result{Traffic: traffic.Settings{Machines: 2}, Played: []int{i}, Usage: used}).save(files[i]); err != nil {
@@ -74,7 +74,7 @@ func TestTheUseOfSeparateMachinesAddsUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	u := runs[0].Usage
-	if u.After.Instances.BilledGBSeconds != 5 || u.After.CrossingBytes() != 14 || u.CoreSeconds[labapi.RoleAgent] != 3 || u.Host.Stolen != 0.1 || u.Host.LeastFreeGB != 4 {
+	if u.After.Instances.BilledGBSeconds != 5 || u.After.CrossingBytes() != 14 || u.coreSeconds(labapi.RoleAgent) != 3 || u.Host.Stolen != 0.1 || u.Host.LeastFreeGB != 4 {
 		t.Errorf("got %+v", u)
 	}
 }
@@ -87,7 +87,7 @@ func TestEachSecondNamesItsWorstMachines(t *testing.T) {
 			seconds = append(seconds, hostSecond{From: time.Duration(n) * time.Second, To: time.Duration(n+1) * time.Second, Use: use})
 		}
 		part := result{Traffic: traffic.Settings{Machines: 2, Duration: 2 * time.Second}, Played: []int{i}, Setup: &Setup{Zones: 2}}
-		part.Usage = &usage{Separate: map[string][]hostSecond{fmt.Sprint("agent-", i): seconds}}
+		part.Usage = &usage{Nodes: map[string]*effort{}, Separate: map[string][]hostSecond{fmt.Sprint("agent-", i): seconds}}
 		for n, second := range seconds {
 			wait := time.Duration(10*(n+1)+i) * time.Millisecond
 			part.Records = append(part.Records, traffic.Record{Way: traffic.CLI, Size: 20e6, Machine: i, Due: second.From, Wait: wait})

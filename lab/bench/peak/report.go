@@ -42,7 +42,7 @@ func (s Setup) hasCache() bool { return s.Cache != "0" }
 
 // ReportCommand is `mayfly-lab peak-report`.
 type ReportCommand struct {
-	Files   []string `arg:"" help:"The records of one run for each seed: one file from peak, or each machine's from peak-machine or peak-load."`
+	Files   []string `arg:"" help:"The records of one run for each seed: one file from peak, or each machine's from peak-load, or from peak-machine with its node.log beside it."`
 	Bucket  string   `placeholder:"PATTERN" help:"The same for the bare bucket, as in 'results/peak-*-bucket.json'. Without it there are no gains."`
 	Slowest int      `placeholder:"N" help:"List the N slowest reads of each size class."`
 }
@@ -52,6 +52,11 @@ func (c *ReportCommand) Run() error {
 	runs, err := readPool(c.Files)
 	if err != nil {
 		return err
+	}
+	if runs[0].Usage != nil && len(runs[0].Usage.Separate) > 0 {
+		if err := runs.explainFromLogsBeside(c.Files); err != nil {
+			return err
+		}
 	}
 	files, err := filepath.Glob(c.Bucket)
 	if err != nil {
@@ -102,7 +107,8 @@ func printDetails(w io.Writer, runs, buckets pool, slowest int) {
 	printSeeds(w, runs)
 	if first := runs[0]; first.Usage != nil && first.Setup.WayIn != bareBucket {
 		printSeconds(w, runs)
-		printGateways(w, runs)
+		printPhases(w, runs.until(first.Watched))
+		printEfforts(w, runs.until(first.Watched)[0])
 		printBill(w, runs.until(first.Watched))
 		if strings.HasPrefix(first.Setup.Fault, "gateway-") || strings.HasPrefix(first.Setup.Fault, "leader-") {
 			printGatewayLoss(w, runs)
@@ -174,13 +180,7 @@ func sorted(records []traffic.Record, of func(traffic.Record) time.Duration) (t 
 	return t
 }
 
-// ms returns a quantile by nearest rank, so the p99 of fewer than 100 is their maximum.
-func (t times) ms(quantile float64) float64 {
-	if len(t) == 0 {
-		return math.NaN()
-	}
-	return t[int(math.Ceil(quantile*float64(len(t))))-1].Seconds() * 1e3
-}
+func (t times) ms(share float64) float64 { return quantile(t, share) / 1e6 }
 
 func ofKind(class traffic.Class, way traffic.Way) func(traffic.Record) bool {
 	return func(r traffic.Record) bool { return r.Way == way && class.Holds(r.Size) }
@@ -314,11 +314,11 @@ func printSlowest(w io.Writer, runs pool, count int) {
 	if count <= 0 {
 		return
 	}
-	fmt.Fprintln(w, "\nslowest reads, ms\tdue at, s\tway\tMB\told\tmachine\treaders at once\tkey\tlast request\twaited for")
+	fmt.Fprintln(w, "\nslowest reads, ms\tdue at, s\tway\tMB\told\tmachine\treaders at once\tkey\tlast request\tgateway\twaited for")
 	for _, class := range traffic.Classes() {
 		reads := runs.slowestFirst(class)
 		for _, r := range reads[:min(count, len(reads))] {
-			fmt.Fprintf(w, "%d\t%.3f\t%s\t%d\t%t\t%d\t%d\t%s\t%s\t%s\n", r.Wait.Milliseconds(), r.Due.Seconds(), r.Way, r.Size/1e6, r.Old, r.Machine, r.Together, r.Key, r.Request, describeCauses(r))
+			fmt.Fprintf(w, "%d\t%.3f\t%s\t%d\t%t\t%d\t%d\t%s\t%s\t%s\t%s\n", r.Wait.Milliseconds(), r.Due.Seconds(), r.Way, r.Size/1e6, r.Old, r.Machine, r.Together, r.Key, r.Request, r.Gateway, describeCauses(r))
 		}
 	}
 }

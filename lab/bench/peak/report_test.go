@@ -36,7 +36,7 @@ func played(seed uint64, upload, read time.Duration) result {
 	r := result{
 		Traffic: traffic.Settings{Share: 0.2083, Machines: 20, Seed: seed, Warmup: 3 * time.Second, Duration: 15 * time.Second, Old: 50}, Slow: 4,
 		Setup: &Setup{WayIn: throughAgents, Gateways: 5, Gbit: 25, Cache: "0", Fault: slowInvocations, Product: "other"},
-		Usage: &usage{CoreSeconds: map[labapi.Role]float64{labapi.RoleGateway: 300}},
+		Usage: &usage{Nodes: map[string]*effort{"gateway-0": {Role: labapi.RoleGateway, User: 300}}},
 	}
 	for machine := range r.Traffic.Machines {
 		r.Played = append(r.Played, machine)

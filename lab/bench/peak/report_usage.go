@@ -35,7 +35,7 @@ func (p pool) perGB(total float64) float64 {
 }
 
 func (p pool) coreSecondsPerGB(role labapi.Role) float64 {
-	return p.perGB(p.total(func(r result) float64 { return r.Usage.CoreSeconds[role] }))
+	return p.perGB(p.total(func(r result) float64 { return r.Usage.coreSeconds(role) }))
 }
 
 func (p pool) used() bill.PerGB {
@@ -159,18 +159,6 @@ func printSeparateSeconds(w io.Writer, runs pool) {
 				worst(func(s hostSecond) float64 { return s.Busy }),
 				worst(func(s hostSecond) float64 { return s.Kernel }),
 				worst(func(s hostSecond) float64 { return s.Stolen }))
-		}
-	}
-}
-
-func printGateways(w io.Writer, runs pool) {
-	fmt.Fprintln(w, "\nseed\tgateway\tlink in, %\tlink out, %\tdrops in\tdrops out\tits use of its cores, %\tanyone's, %")
-	for _, run := range runs {
-		seconds := run.Traffic.Duration.Seconds()
-		capacity := run.Setup.Gbit * 1e9 / 8 * seconds
-		for i, g := range run.Usage.Gateways {
-			fmt.Fprintf(w, "%d\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\n", run.Traffic.Seed, i, 100*g.Link.In.Bytes/capacity, 100*g.Link.Out.Bytes/capacity,
-				g.Link.In.Drops, g.Link.Out.Drops, 100*g.CoreSeconds/(seconds*run.Setup.Gbit*coresPerGbit), 100*g.Busy)
 		}
 	}
 }

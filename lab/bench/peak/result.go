@@ -19,6 +19,8 @@ import (
 type result struct {
 	Traffic traffic.Settings
 	Slow    int
+	// Start is when the run began, on the slowed clock.
+	Start time.Time `json:",omitzero"`
 	// Played lists the machines whose records these are.
 	Played  []int
 	Records []traffic.Record

@@ -157,7 +157,9 @@ func (s stage) upFlags(setup Setup, dir string) ([]string, error) {
 		flags = append(flags, fmt.Sprint("--agents=", s.Machines))
 	}
 	if s.explains(setup) {
-		flags = append(flags, explainingFlags()...)
+		for _, flag := range explainingFlags() {
+			flags = append(flags, "--gateway-flag="+flag, "--agent-flag="+flag)
+		}
 	}
 	flags = append(flags, fmt.Sprint("--zones=", setup.Zones))
 	if setup.Product != "" {
@@ -236,7 +238,8 @@ func (t trial) play(ctx context.Context) (result, error) {
 	r.markFullHost(full)
 	r.Timeline = t.moments(timeline)
 	if t.stage.explains(t.setup) {
-		if err := r.explain(filepath.Join(t.up.Dir, "logs"), start); err != nil {
+		r.Start = start
+		if err := r.explain(func(node string) string { return filepath.Join(t.up.Dir, "logs", node+".log") }); err != nil {
 			return r, err
 		}
 	}

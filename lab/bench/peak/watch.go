@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/procfs"
 
 	"mayfly/lab/bench/host"
 	"mayfly/lab/cluster/labapi"
@@ -24,20 +23,12 @@ type usage struct {
 	// Counters are the growth of the gateways' own, summed. Each is under its name, and also under
 	// NAME/VALUE for the value of each of its labels.
 	Counters map[string]float64
-	// CoreSeconds are real ones, by role.
-	CoreSeconds map[labapi.Role]float64
-	Gateways    []gatewayUsage
+	Nodes    map[string]*effort
 	// MachineDrops counts the packets lost on the links of the pipelines' machines.
 	MachineDrops float64
 	Host         hostUsage
 	// Separate has each machine's seconds, by its node's name, in a run on separate machines.
 	Separate map[string][]hostSecond `json:",omitempty"`
-}
-
-type gatewayUsage struct {
-	Link link
-	// Busy is the share of its cores that any process used, and CoreSeconds what it used itself.
-	Busy, CoreSeconds float64
 }
 
 // hostUsage describes the cores that the gateways leave, whoever used them.
@@ -83,7 +74,7 @@ type watcher struct {
 	trial
 	web *http.Client
 
-	processors growth[labapi.Process]
+	processors processTimes
 	counters   growth[gatewayCounter]
 	looks      []look
 }
@@ -92,6 +83,7 @@ type watcher struct {
 type look struct {
 	at    time.Duration
 	stats labapi.Stats
+	link  link // of a separate machine
 	host.State
 }
 
@@ -115,7 +107,7 @@ func (t trial) watch(ctx context.Context, start time.Time) (*usage, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &watcher{trial: t, web: web, processors: newGrowth[labapi.Process](), counters: newGrowth[gatewayCounter]()}
+	w := &watcher{trial: t, web: web, processors: newProcessTimes(), counters: newGrowth[gatewayCounter]()}
 	var links []map[string]link
 	steps := max(1, t.traffic.Duration/time.Second)
 	for step := range steps + 1 {
@@ -166,9 +158,7 @@ func (w *watcher) look(ctx context.Context, start time.Time) error {
 		return err
 	}
 	for _, p := range processes {
-		if seconds, alive := coreSeconds(p.PID); alive {
-			w.processors.see(p, seconds, beginning)
-		}
+		w.processors.see(p, beginning)
 	}
 	for i := range w.setup.Gateways {
 		// Later on, a gateway that does not answer keeps its last figures.
@@ -177,15 +167,6 @@ func (w *watcher) look(ctx context.Context, start time.Time) error {
 		}
 	}
 	return nil
-}
-
-func coreSeconds(pid int) (seconds float64, alive bool) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, false
-	}
-	stat, err := process.Stat()
-	return stat.CPUTime(), err == nil
 }
 
 // scrape notes a gateway's counters, and leaves all its metrics beside its log.
@@ -224,26 +205,20 @@ func (w *watcher) scrape(gateway int, beginning bool) error {
 
 func (w *watcher) sum(linksBefore, linksAfter map[string]link) *usage {
 	first, last := w.looks[0], w.looks[len(w.looks)-1]
-	u := &usage{Before: first.stats, After: last.stats, Counters: map[string]float64{}, CoreSeconds: map[labapi.Role]float64{}}
+	u := &usage{Before: first.stats, After: last.stats, Counters: map[string]float64{}, Nodes: w.processors.efforts("instances")}
 	for counter := range w.counters.last {
 		u.Counters[counter.name] += w.counters.of(counter)
 	}
-	byName := map[string]float64{}
-	for p := range w.processors.last {
-		u.CoreSeconds[p.Role] += w.processors.of(p)
-		byName[p.Name] += w.processors.of(p)
-	}
-	for i := range w.setup.Gateways {
-		name, cores := gatewayName(i), w.stage.cores.gateways[i]
-		busy := last.Since(first.State, cores).Busy
-		u.Gateways = append(u.Gateways, gatewayUsage{linksAfter[name].minus(linksBefore[name]), busy, byName[name]})
+	whole := last.Since(first.State, w.stage.cores.all)
+	for name, e := range u.Nodes {
+		e.Link, e.Withheld, e.Disk = linksAfter[name].minus(linksBefore[name]), whole.Stolen, whole.Disk
 	}
 	for i := range w.traffic.Machines {
 		passed := linksAfter[machineName(i)].minus(linksBefore[machineName(i)])
 		u.MachineDrops += passed.In.Drops + passed.Out.Drops
 	}
 	u.Host = hostUsage{LeastFreeGB: first.FreeGB}
-	u.Host.Stolen = last.Since(first.State, w.stage.cores.all).Stolen
+	u.Host.Stolen = whole.Stolen
 	u.Host.Seconds = secondsBetween(w.looks, w.stage.cores.others)
 	for _, second := range u.Host.Seconds {
 		u.Host.BusiestSecond = max(u.Host.BusiestSecond, second.Busy)

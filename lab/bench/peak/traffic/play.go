@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync"
 	"time"
@@ -45,7 +46,9 @@ type Record struct {
 	// Request is the id of the GET that ended last.
 	Request string `json:",omitempty"`
 	Error   string `json:",omitempty"`
-	// Causes divides a read's Wait, if the nodes have logged what it waited for.
+	// Gateway served or referred a read's last block, if the nodes' logs say so.
+	Gateway string `json:",omitempty"`
+	// Causes divides an upload's Wait, and a read's if the nodes have logged what it waited for.
 	Causes map[string]time.Duration `json:",omitempty"`
 	// MetFullHost says that the lab's own cores were full for some of that time.
 	MetFullHost bool `json:",omitempty"`
@@ -165,8 +168,19 @@ func (p *Player) write(ctx context.Context, file int, due time.Time) error {
 	if err := await(ctx, time.After(time.Until(due))); err != nil {
 		return err
 	}
-	written := p.measure(ctx, Record{Way: Upload, Key: f.Key, Size: f.Size, Linked: f.Linked}, due, func(ctx context.Context, _ *Record) error {
-		return p.put(ctx, f, f.Object)
+	written := p.measure(ctx, Record{Way: Upload, Key: f.Key, Size: f.Size, Linked: f.Linked}, due, func(ctx context.Context, r *Record) error {
+		var mu sync.Mutex
+		var requests []time.Time
+		err := p.put(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) {
+			mu.Lock()
+			defer mu.Unlock()
+			requests = append(requests, time.Now())
+		}}), f, f.Object)
+		if err == nil && len(requests) > 2 { // the first request created the upload, and the last one completed it
+			firstPart, complete := requests[1], requests[len(requests)-1]
+			r.Causes = map[string]time.Duration{"create": firstPart.Sub(due), "parts": complete.Sub(firstPart), "complete": time.Since(complete)}
+		}
+		return err
 	})
 	return p.haveRead(ctx, file, written || f.Old)
 }
