@@ -99,7 +99,14 @@ func (r *result) explain(logOf func(node string) string) error {
 			byKey[key] = append(byKey[key], l)
 		}
 		for i, record := range r.Records {
-			if blocks := byKey[record.Key]; record.Machine == machine && isRead(record) && len(blocks) > 0 {
+			if record.Machine != machine || !isRead(record) {
+				continue
+			}
+			// Another task of the machine may have read the file earlier or later.
+			blocks := slices.DeleteFunc(slices.Clone(byKey[record.Key]), func(l slowLine) bool {
+				return l.end().Sub(r.Start) < record.Due || l.Began.Sub(r.Start) > record.Due+record.Wait
+			})
+			if len(blocks) > 0 {
 				last := slices.MaxFunc(blocks, func(a, b slowLine) int { return a.end().Compare(b.end()) })
 				r.Records[i].Causes, r.Records[i].Gateway = causesOf(record, blocks, last, r.Start), last.gateway
 			}

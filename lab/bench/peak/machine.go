@@ -52,7 +52,7 @@ type MachineCommand struct {
 	Zones       int      `default:"3" help:"How many zones."`
 	Cache       string   `default:"0" help:"Each gateway's cache."`
 	Storm       float64  `default:"8" placeholder:"PERCENT" help:"Percentage of the instances to kill, evenly over the duration."`
-	Fault       string   `default:"none" enum:"none,zone-kill,zone-cut" help:"zone-kill: half way through, kill the leader's zone and a tenth of the other agents. zone-cut: kill only the agents, and leave it to you to cut off the rest of that zone at the same time."`
+	Fault       string   `default:"none" enum:"none,gateway-pause,leader-pause,zone-kill,zone-cut" help:"The fault comes half way through. gateway-pause, leader-pause: for 3 s. zone-kill: kill the leader's zone and a tenth of the other agents. zone-cut: kill only the agents, and leave it to you to cut off the rest of that zone at the same time."`
 	GatewayFlag []string `sep:"none" placeholder:"FLAG" help:"A further flag for every gateway. Repeatable."`
 	AgentFlag   []string `sep:"none" placeholder:"FLAG" help:"The same for agents."`
 	Profile     string   `default:"aws" help:"The schedulers' profile. Under bursts, each has an equal part of the limit for a VPC."`
@@ -120,8 +120,8 @@ func (c *MachineCommand) locate() (m machine, err error) {
 		return m, fmt.Errorf("%s does not list %v", c.Hosts, c.Host)
 	case c.Zones < 1 || len(m.hosts[labapi.RoleScheduler])%c.Zones != 0:
 		return m, errors.New("every zone needs the same number of schedulers")
-	case c.Fault != noFault && c.Zones < 3:
-		return m, errors.New("--fault needs three zones or more")
+	case (Setup{Fault: c.Fault}).losesZone() && c.Zones < 3:
+		return m, errors.New("the loss of a zone needs three zones or more")
 	}
 	c.Machines = len(m.hosts[labapi.RoleAgent])
 	m.setup = Setup{WayIn: throughAgents, Gateways: len(m.hosts[labapi.RoleGateway]), Gbit: 25,

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,6 +27,7 @@ import (
 
 	"mayfly/lab/bench/host"
 	"mayfly/lab/bench/slowmotion"
+	"mayfly/lab/bench/target"
 	"mayfly/lab/cluster/labapi"
 	"mayfly/lab/cluster/zones"
 	"mayfly/lab/fakes3"
@@ -55,6 +57,7 @@ func (m machine) play(ctx context.Context) error {
 		lost, err = m.loseZone(ctx, start.Add(timeOfDeath(m.Settings)))
 		return err
 	})
+	tasks.Go(func() error { return m.pause(ctx, start.Add(timeOfDeath(m.Settings))) })
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
@@ -89,6 +92,25 @@ func (m machine) loseZone(ctx context.Context, when time.Time) (lost []int, err 
 		err = m.stop()
 	}
 	return lost, err
+}
+
+// pause stops this machine's node for a while, if it is the fault's victim.
+func (m machine) pause(ctx context.Context, when time.Time) (err error) {
+	var victim string
+	switch {
+	case m.Fault == gatewayPause:
+		victim = gatewayName(0)
+	case m.Fault == leaderPause && m.role == labapi.RoleCatalog:
+		victim, err = target.CatalogLeader(ctx, m.addresses("http://", labapi.RoleCatalog, memberClientPort))
+	}
+	node, alive := m.node()
+	if !alive || victim != m.name() {
+		return err
+	}
+	if err := sleepUntil(ctx, when); err != nil {
+		return err
+	}
+	return errors.Join(syscall.Kill(node.PID, syscall.SIGSTOP), sleepUntil(ctx, when.Add(pauseSeconds*time.Second)), syscall.Kill(node.PID, syscall.SIGCONT))
 }
 
 // storm kills this scheduler's share of the instances, at random moments.
