@@ -52,8 +52,9 @@ type session struct {
 	spoilt                  error // why bytes that were written to a mapping have been lost
 
 	// These need only changing.
-	upload *upload
-	doubts []string // the IDs of failed writes, any of which may have taken effect
+	upload        *upload
+	askedForParts bool
+	doubts        []string // the IDs of failed writes, any of which may have taken effect
 }
 
 func (s *session) changed() bool { return s != nil && (s.newBytes || s.newAttributes) }
@@ -264,6 +265,7 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (
 	}
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	f.adoptParts(ctx)
 	n, err := f.writeScratch(p, offset)
 	f.mu.Lock()
 	if err != nil && mapped {
@@ -312,6 +314,9 @@ func (f *file) edit(ctx context.Context, e edit) error {
 	defer f.leave()
 	f.changing.Lock()
 	defer f.changing.Unlock()
+	if e.size != nil && *e.size > 0 {
+		f.adoptParts(ctx)
+	}
 	later, err := f.apply(e)
 	if err != nil || later {
 		return err

@@ -193,15 +193,18 @@ func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName stri
 
 func (k *kernel) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	out.OpenOut = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
-	return k.entered("create", &in.InHeader, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(key, in.Mode&0o7777), nil })
+	return k.entered("create", &in.InHeader, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(k.ctx, key, in.Mode&0o7777) })
 }
 
 func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	*out = fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	f := k.file(in.NodeId)
 	if in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0 {
 		*out = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+		if err := k.tree.checkMayWrite(k.ctx, f.name()); err != nil {
+			return k.status("open", f.name(), err)
+		}
 	}
-	f := k.file(in.NodeId)
 	return k.status("open", f.name(), k.tree.open(k.ctx, f, in.Flags&syscall.O_TRUNC != 0))
 }
 

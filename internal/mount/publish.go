@@ -117,7 +117,7 @@ func (f *file) tryToPublish(ctx context.Context) error {
 
 func (f *file) publishBytes(ctx context.Context) error {
 	f.mu.Lock()
-	parts, size := f.draft.Parts(), f.draft.Size()
+	parts, size, short := f.draft.Parts(), f.draft.Size(), f.draft.Uneven()
 	f.mu.Unlock()
 	if size > 0 {
 		if err := f.needScratch(); err != nil {
@@ -156,7 +156,7 @@ func (f *file) publishBytes(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return f.commit(u.write, func() (remote.Version, error) { return u.complete(etags, size) })
+	return f.commit(u.write, func() (remote.Version, error) { return u.complete(etags, size, short) })
 }
 
 // fetch makes a range local, so that it can be sent.

@@ -24,6 +24,9 @@ const (
 	// racedFor is how long a lookup opens what it finds, once an open has found its key replaced. See tree.open.
 	racedFor  = time.Second
 	mostRaced = 1024
+	// writableFor is how long the store is not asked again whether files of a folder may be written.
+	writableFor  = time.Minute
+	mostWritable = 1024
 )
 
 // node is a *file or a *folder.
@@ -50,6 +53,7 @@ type tree struct {
 	began     time.Time
 	names     nameLocks
 	raced     *expirable.LRU[string, struct{}]
+	writable  *expirable.LRU[string, struct{}] // by the folder's prefix
 	partSlots chan struct{}
 	chores    sync.WaitGroup
 
@@ -65,7 +69,8 @@ func newTree(bucket *remote.Bucket, prefix string, scratch *os.Root, logger *slo
 	t := &tree{
 		bucket: bucket, logger: logger, scratch: scratch, began: time.Now(),
 		raced: expirable.NewLRU[string, struct{}](mostRaced, nil, racedFor), partSlots: make(chan struct{}, mostPartsUnderWay),
-		nodes: map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},
+		writable: expirable.NewLRU[string, struct{}](mostWritable, nil, writableFor),
+		nodes:    map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},
 	}
 	t.foundFolder(prefix, remote.Version{}).isRoot = true
 	return t
@@ -242,8 +247,23 @@ func (t *tree) open(ctx context.Context, f *file, truncate bool) error {
 	return err
 }
 
+// checkMayWrite tells a program that the mount's key lacks the right before it does its work, and not at its close.
+func (t *tree) checkMayWrite(ctx context.Context, key string) error {
+	if _, known := t.writable.Get(prefixOf(key)); known {
+		return nil
+	}
+	if err := t.bucket.CheckMayWrite(ctx, key); err != nil {
+		return err
+	}
+	t.writable.Add(prefixOf(key), struct{}{})
+	return nil
+}
+
 // create returns a new file, of which the caller is a user. Only this mount has it until it is published.
-func (t *tree) create(key string, permissions uint32) *file {
+func (t *tree) create(ctx context.Context, key string, permissions uint32) (node, error) {
+	if err := t.checkMayWrite(ctx, key); err != nil {
+		return nil, err
+	}
 	defer t.names.lock(key)()
 	f := &file{tree: t, key: key, attributes: remote.Attributes{Mode: syscall.S_IFREG | permissions}}
 	_ = f.use() // it is new
@@ -252,7 +272,7 @@ func (t *tree) create(key string, permissions uint32) *file {
 	defer t.mu.Unlock()
 	t.setName(key, f)
 	t.count(f)
-	return f
+	return f, nil
 }
 
 // putNew stores a short object under a key that must be absent.

@@ -26,7 +26,7 @@ type upload struct {
 	begun  func() (*remote.Upload, error)
 	// continues says that it keeps published parts. Such a file will probably be synced again soon.
 	continues bool
-	kept      map[draft.Range]string // the ETags of the published parts that it began with; set by begun
+	kept      map[remote.KeptPart]string // the ETags of the published parts that it began with; set by begun
 
 	early     map[int32]*earlyPart // the latest try of each
 	failed    atomic.Bool          // one of those has, or its beginning
@@ -36,6 +36,20 @@ type upload struct {
 type earlyPart struct {
 	done chan struct{}
 	etag string // empty if it failed
+}
+
+// adoptParts lets a long file go on from the parts that it has in the store. It comes before each change of the bytes,
+// and needs changing. A shorter file is sent again whole, since one PUT is quicker than the requests that would continue it.
+func (f *file) adoptParts(ctx context.Context) {
+	published := f.version()
+	if f.askedForParts || f.newBytes || published.Size <= draft.FirstPart {
+		return
+	}
+	f.askedForParts = true
+	sizes := f.tree.bucket.PartSizes(ctx, f.name(), published)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.draft.Adopt(sizes)
 }
 
 // startUpload returns the file's upload, which it begins in the background if need be. It needs changing.
@@ -65,18 +79,9 @@ func (f *file) startUpload(ctx context.Context) *upload {
 
 // keepPublished only saves work. If it fails, finish copies each part that is needed, and meets any lasting error.
 func (u *upload) keepPublished(begun *remote.Upload) {
-	parts := draft.New(u.write.Over.Size).Parts()
-	sizes := make([]int64, len(parts))
-	for i, part := range parts {
-		sizes[i] = part.To - part.From
-	}
-	etags, err := begun.KeepAll(u.ctx, sizes)
-	if err != nil {
+	var err error
+	if u.kept, err = begun.KeepAll(u.ctx); err != nil {
 		u.tree.logger.Debug("the published parts will be copied one by one", "key", u.write.Key, "error", err)
-	}
-	u.kept = map[draft.Range]string{}
-	for i, etag := range etags {
-		u.kept[parts[i].Range] = etag
 	}
 }
 
@@ -127,15 +132,15 @@ func (u *upload) finish(ctx context.Context, part draft.Part, file io.ReaderAt) 
 	if part.State != draft.Published {
 		return begun.Send(ctx, part.Number, file, part.From, part.To, true)
 	}
-	if etag, kept := u.kept[part.Range]; kept {
+	if etag, kept := u.kept[remote.KeptPart{Number: part.Number, From: part.From, To: part.To}]; kept {
 		return etag, nil
 	}
 	return begun.Keep(ctx, part.Number, part.From, part.To)
 }
 
-func (u *upload) complete(etags []string, size int64) (remote.Version, error) {
+func (u *upload) complete(etags []string, size int64, short bool) (remote.Version, error) {
 	begun, _ := u.begun() // it has parts
-	v, err := begun.Complete(u.ctx, etags, size)
+	v, err := begun.Complete(u.ctx, etags, size, short)
 	u.completed = err == nil
 	return v, err
 }

@@ -79,6 +79,7 @@ type ChosenPart struct {
 	Number   int
 	ETag     string // without quotes
 	Checksum string // compared with the part's, unless empty
+	Short    bool   // it need only have MinShortPart bytes
 }
 
 // ETagOfParts returns the ETag of the object that parts make. There is none unless all of theirs are MD5s.

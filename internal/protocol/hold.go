@@ -15,6 +15,10 @@ const (
 	AwaitedHeader = HeaderPrefix + "Awaited"
 )
 
+// ShortPartsHeader, on a CompleteMultipartUpload, allows parts of object.MinShortPart bytes. In the answer to a
+// GetObjectAttributes, it says that the bucket would honour it. See docs/guide/s3-compatibility.md#appends.
+const ShortPartsHeader = "X-Amz-Mayfly-Short-Parts"
+
 // Cut returns the plan of the bytes [from, to) of the body, of which there must be some.
 func (p Plan) Cut(from, to int64) Plan {
 	cut := Plan{First: p.First, Lengths: slices.Clone(p.Lengths), Positions: p.Positions}

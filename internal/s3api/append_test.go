@@ -62,6 +62,22 @@ func TestAnAppendToAnObjectThatHasBeenCopiedStoresItAnew(t *testing.T) {
 	s.expectWrites(5)
 }
 
+func TestPartsMayBeShortOnlyIfTheCompleteAsks(t *testing.T) {
+	t.Parallel()
+	const asking = "X-Amz-Mayfly-Short-Parts: true"
+	_, c := withBucket(t)
+	p, short := partCopy{c, "/bkt/k", c.begin()}, strings.Repeat("s", object.MinShortPart)
+	complete := func(first string, headers ...string) answer {
+		p.send(1, first)
+		return c.do("POST "+p.upload, chosen(1, first, 2, "end"), headers...)
+	}
+	p.send(2, "end")
+	complete(short[1:], asking).is("400 EntityTooSmall")
+	complete(short).is("400 EntityTooSmall")
+	complete(short, asking).is("200")
+	c.do("GET /bkt/k", "").holds(short + "end")
+}
+
 func TestAnAppendUndoesNoOtherWrite(t *testing.T) {
 	t.Parallel()
 	_, c := withBucket(t)

@@ -6,6 +6,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/acl"
 	"mayfly/internal/s3api/syntax"
 )
@@ -47,6 +48,7 @@ func (c *ownHandler) getObjectAttributes() error {
 		return err
 	}
 	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
+	c.set(protocol.ShortPartsHeader, "true")
 	return c.replyXML("GetObjectAttributesResponse", out)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
@@ -34,6 +35,9 @@ func (c *ownHandler) completeUpload() error {
 	}
 	if asked.parts, err = parseChosenParts(text); err != nil {
 		return err
+	}
+	for i := range asked.parts {
+		asked.parts[i].Short = c.header(protocol.ShortPartsHeader) == "true"
 	}
 	finish := func(u object.Upload, parts []object.Part) (object.Digest, error) {
 		if err := c.requireKeysOfParts(parts); err != nil {

@@ -113,7 +113,7 @@ func newVocabulary() vocabulary {
 			"DeleteObject":            namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
 			"CreateMultipartUpload":   namesIn(attributes, encryption),
 			"UploadPartCopy":          namesIn(source, "x-amz-copy-source-range x-amz-mayfly-part-count"),
-			"CompleteMultipartUpload": namesIn(ifWrite, "x-amz-mp-object-size"),
+			"CompleteMultipartUpload": namesIn(ifWrite, "x-amz-mp-object-size x-amz-mayfly-short-parts"),
 			"PutObjectAcl":            namesIn(grants),
 			"PutBucketAcl":            namesIn(grants),
 			"CreateBucket":            namesIn(grants, "x-amz-object-ownership x-amz-bucket-namespace"),

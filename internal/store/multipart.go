@@ -206,8 +206,10 @@ func pick(uploaded []object.Part, chosen []object.ChosenPart) ([]object.Part, er
 		}
 		parts[i] = uploaded[at]
 	}
-	if slices.ContainsFunc(parts[:len(parts)-1], func(p object.Part) bool { return p.Size < object.MinPartSize }) {
-		return nil, object.ErrEntityTooSmall
+	for i, p := range parts[:len(parts)-1] {
+		if p.Size < object.MinShortPart || p.Size < object.MinPartSize && !chosen[i].Short {
+			return nil, object.ErrEntityTooSmall
+		}
 	}
 	return parts, nil
 }

@@ -119,7 +119,25 @@ func sendsOnceAndEarly(p *place) {
 	}
 }
 
-// An object that was uploaded in other parts is stored anew once, and then has the mount's.
+func continuesWithoutSendingAgain(p *place) {
+	s, data := p.startSpy(), randomBytes(part+3*mib)
+	m, stored := p.mount(s.url), len(data)
+	p.uploadInParts("f", data[:part+mib], data[part+mib:])
+	for range 2 {
+		f := p.open(m.path("f"), os.O_WRONLY|os.O_APPEND)
+		for _, finish := range []func(*os.File) error{closeDuplicate, (*os.File).Close} {
+			more := randomBytes(mib + 7)
+			data = append(data, more...)
+			p.write(f, more)
+			p.must(finish(f))
+		}
+	}
+	p.stored("f", data)
+	if sent := s.sent.Load(); sent != int64(len(data)-stored) {
+		p.Errorf("%d bytes were sent, to append %d", sent, len(data)-stored)
+	}
+}
+
 func syncsStoreOnlyNewParts(p *place) {
 	m, data := p.mount(p.cluster.S3[0]), randomBytes(3*part+100)
 	p.uploadInParts("f", data[:part-5], data[part-5:2*part], data[2*part:3*part], data[3*part:])
@@ -128,8 +146,8 @@ func syncsStoreOnlyNewParts(p *place) {
 		p.must(err)
 		return stats.Backing.PutBytes
 	}
-	var before int64
-	for round := range 3 {
+	before := bucketTook()
+	for range 3 {
 		f := p.open(m.path("f"), os.O_WRONLY|os.O_APPEND)
 		for _, finish := range []func() error{f.Sync, f.Close} {
 			more := randomBytes(1000)
@@ -138,15 +156,12 @@ func syncsStoreOnlyNewParts(p *place) {
 			p.must(finish())
 		}
 		p.stored("f", data)
-		if round == 0 {
-			before = bucketTook()
-		}
 	}
 	data = data[:3*part+50]
 	p.must(os.Truncate(m.path("f"), int64(len(data))))
 	p.stored("f", data)
 	if took := bucketTook() - before; took > 2*part {
-		p.Errorf("the bucket took %d bytes for five small changes", took)
+		p.Errorf("the bucket took %d bytes for seven small changes", took)
 	}
 }
 

@@ -52,8 +52,10 @@ func TestMount(t *testing.T) {
 		{"a replaced file is not overwritten", "files", conflicts},
 		{"files are ordinary objects", "files", ordinaryObjects},
 		{"what cannot work says so", "files", refusals},
+		{"a key that may only read fails the open", "files", readOnlyKey},
 		{"other users can be let in", "files", otherUsers},
 		{"each byte is sent once, and early", "files", sendsOnceAndEarly},
+		{"an append sends only its own bytes", "files", continuesWithoutSendingAgain},
 		{"a sync stores only the parts that have changed", "files", syncsStoreOnlyNewParts},
 		{"a close reports a failure", "files", closeFails},
 		{"a read that fails does not end the file", "files", readFails},
@@ -75,6 +77,7 @@ type place struct {
 	*testing.T
 	cluster        *harness.Cluster
 	bucket, prefix string
+	key            []string // for the environment of its mounts, in place of the cluster's
 }
 
 func (p *place) must(err error) {
@@ -167,6 +170,7 @@ func (p *place) mountOn(dir, endpoint string, flags ...string) *mounted {
 	cmd := exec.Command(filepath.Join(labtest.Bin(p), "mayfly"), "mount", "s3://"+p.bucket+"/"+p.prefix, dir, "--endpoint", endpoint)
 	cmd.Args = append(cmd.Args, flags...)
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=" + p.cluster.AccessKey, "AWS_SECRET_ACCESS_KEY=" + p.cluster.SecretKey}
+	cmd.Env = append(cmd.Env, p.key...)
 	cmd.Stderr = &log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	p.must(cmd.Start())

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/sts"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -195,6 +196,27 @@ func refusals(p *place) {
 			p.Errorf("a mount that should fail with %s said %q (%v)", want, said, err)
 		}
 	}
+}
+
+func readOnlyKey(p *place) {
+	p.uploadInParts("f", []byte("kept"))
+	policy := fmt.Sprintf(`{"Statement": [{"Effect": "Allow", "Action": ["s3:Get*", "s3:List*"], "Resource": "*"},
+		{"Effect": "Allow", "Action": "s3:PutObject", "Resource": "arn:aws:s3:::%s/%sout/*"}]}`, p.bucket, p.prefix)
+	issued, err := sts.New(sts.Options{BaseEndpoint: &p.cluster.S3[0], Region: p.cluster.Region, Credentials: p.s3().Options().Credentials}).
+		AssumeRole(p.Context(), &sts.AssumeRoleInput{RoleArn: new("arn:aws:iam::000000000000:role/any"), RoleSessionName: new("reader"), Policy: &policy})
+	p.must(err)
+	key := issued.Credentials
+	p.key = []string{"AWS_ACCESS_KEY_ID=" + *key.AccessKeyId, "AWS_SECRET_ACCESS_KEY=" + *key.SecretAccessKey, "AWS_SESSION_TOKEN=" + *key.SessionToken}
+	m := p.mount(p.cluster.S3[0])
+
+	p.must(os.Mkdir(m.path("out"), 0o755))
+	p.must(os.WriteFile(m.path("out/new"), []byte("allowed"), 0o644))
+	for name, flags := range map[string]int{"f": os.O_RDWR | os.O_TRUNC, "new": os.O_WRONLY | os.O_CREATE} {
+		_, err := os.OpenFile(m.path(name), flags, 0o644)
+		p.fails(err, syscall.EACCES)
+	}
+	p.reads(m.path("f"), []byte("kept"))
+	p.stored("out/new", []byte("allowed"))
 }
 
 func otherUsers(p *place) {

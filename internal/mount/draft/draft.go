@@ -5,8 +5,8 @@
 // scratch copy, at its own offset, and is zero if nobody wrote it. Publishing changes none of that. An inherited byte is
 // the same in every version that the draft publishes, so any of them can supply it.
 //
-// For publishing, the file is cut into parts at fixed offsets. A part that is unchanged since the last published version
-// is copied from that version, and any other is sent.
+// For publishing, the file is cut into parts. A part that is unchanged since the last published version is copied from
+// that version, and any other is sent. So an append sends the last part again, unless the store lets that end early (Adopt).
 package draft
 
 import (
@@ -21,6 +21,10 @@ const (
 	partsOfASize = 1000
 	// MostBytes is the size of that object.
 	MostBytes = 5 << 40
+	// The first mostUneven parts may be up to unevenBy times shorter or longer than that. The others still hold MostBytes.
+	mostUneven  = 8 * partsOfASize
+	unevenBy    = 8
+	longestPart = 5 << 30
 )
 
 // Range is the bytes [From, To).
@@ -52,17 +56,40 @@ type Part struct {
 type Draft struct {
 	size      int64
 	inherited []Range // in order, and apart
-	states    []State // one for each part
+	parts     []Part  // the last one ends where it will be full
+	uneven    bool
 }
 
 // New returns the draft of a published version of that size.
 func New(size int64) *Draft {
-	d := &Draft{size: size, states: make([]State, countParts(size))}
+	d := &Draft{size: size}
+	d.cover(size, Published)
 	if size > 0 {
 		d.inherited = []Range{{0, size}}
 	}
 	return d
 }
+
+// Adopt cuts a file that is unchanged as its published version is cut, in a store that takes parts of an eighth of
+// FirstPart. From then on an append begins a new part. It does nothing if the sizes are unfit.
+func (d *Draft) Adopt(sizes []int64) {
+	adopted := Draft{size: d.size, inherited: d.inherited, uneven: true}
+	for i, size := range sizes {
+		usual, isLast := sizeOf(i), i == len(sizes)-1
+		fits := size == usual || isLast && size < usual || i < mostUneven && usual/unevenBy <= size && size <= min(usual*unevenBy, longestPart)
+		if size <= 0 || !fits {
+			return
+		}
+		adopted.add(size, Published)
+	}
+	if last := len(sizes) - 1; last >= 0 && adopted.end() == d.size {
+		adopted.parts[last].To += max(0, sizeOf(last)-sizes[last])
+		*d = adopted
+	}
+}
+
+// Uneven reports whether Adopt has taken effect.
+func (d *Draft) Uneven() bool { return d.uneven }
 
 // Size is the file's present size.
 func (d *Draft) Size() int64 { return d.size }
@@ -74,11 +101,11 @@ func (d *Draft) Write(written Range) (finished []Part) {
 		d.Truncate(written.To)
 	}
 	d.Fetched(written)
-	for i := partAt(written.From); i < len(d.states) && startOf(i) < written.To; i++ {
+	for i := d.partAt(written.From); i < len(d.parts) && d.parts[i].From < written.To; i++ {
 		d.change(i)
-		if whole := (Range{startOf(i), startOf(i + 1)}); whole.To <= written.To && d.states[i] == Changed && d.Inherited(whole) == nil {
-			d.states[i] = Sent
-			finished = append(finished, d.part(i))
+		if part := &d.parts[i]; part.To <= written.To && part.State == Changed && d.Inherited(part.Range) == nil {
+			part.State = Sent
+			finished = append(finished, *part)
 		}
 	}
 	return finished
@@ -89,24 +116,47 @@ func (d *Draft) Truncate(size int64) {
 	if size == d.size {
 		return
 	}
-	d.Fetched(Range{size, MostBytes})
-	cut := partAt(min(size, d.size))
-	for len(d.states) < countParts(size) {
-		d.states = append(d.states, Changed)
+	if last := len(d.parts) - 1; size > d.size && d.mayEndEarly(last) {
+		d.parts[last].To = d.size
 	}
-	d.states = d.states[:countParts(size)]
-	if cut < len(d.states) { // the store can keep only whole parts without storing the file anew
+	d.Fetched(Range{size, MostBytes})
+	cut := d.partAt(min(size, d.size))
+	d.cover(size, Changed)
+	if cut < len(d.parts) { // the store can keep only whole parts without storing the file anew
 		d.change(cut)
 	}
 	d.size = size
 }
 
+func (d *Draft) mayEndEarly(last int) bool {
+	return d.uneven && 0 <= last && last < mostUneven && d.parts[last].State == Published && d.size-d.parts[last].From >= sizeOf(last)/unevenBy
+}
+
+// cover adds or drops parts, until the last one has the last of so many bytes.
+func (d *Draft) cover(size int64, added State) {
+	for d.end() < size {
+		d.add(sizeOf(len(d.parts)), added)
+	}
+	d.parts = d.parts[:sort.Search(len(d.parts), func(i int) bool { return d.parts[i].From >= size })]
+}
+
+func (d *Draft) add(size int64, state State) {
+	d.parts = append(d.parts, Part{Number: int32(len(d.parts) + 1), Range: Range{d.end(), d.end() + size}, State: state})
+}
+
+func (d *Draft) end() int64 {
+	if len(d.parts) == 0 {
+		return 0
+	}
+	return d.parts[len(d.parts)-1].To
+}
+
 func (d *Draft) change(i int) {
-	switch d.states[i] {
+	switch part := &d.parts[i]; part.State {
 	case Published:
-		d.states[i] = Changed
+		part.State = Changed
 	case Sent:
-		d.states[i] = Rewritten
+		part.State = Rewritten
 	}
 }
 
@@ -141,46 +191,38 @@ func (d *Draft) overlapping(r Range) (first, end int) {
 
 // Parts returns all the parts of the file as it is now.
 func (d *Draft) Parts() []Part {
-	parts := make([]Part, len(d.states))
-	for i := range parts {
-		parts[i] = d.part(i)
+	parts := slices.Clone(d.parts)
+	if len(parts) > 0 {
+		parts[len(parts)-1].To = d.size
 	}
 	return parts
 }
 
-func (d *Draft) part(i int) Part {
-	return Part{Number: int32(i + 1), Range: Range{startOf(i), min(startOf(i+1), d.size)}, State: d.states[i]}
+// KeepsParts reports whether some part is unchanged since the last published version.
+func (d *Draft) KeepsParts() bool {
+	return slices.ContainsFunc(d.parts, func(p Part) bool { return p.State == Published })
 }
 
-// KeepsParts reports whether some part is unchanged since the last published version.
-func (d *Draft) KeepsParts() bool { return slices.Contains(d.states, Published) }
-
 // Publish notes that the file has been published as it is now.
-func (d *Draft) Publish() { clear(d.states) }
+func (d *Draft) Publish() {
+	for i := range d.parts {
+		d.parts[i].State = Published
+	}
+}
 
 // Abandon notes that the upload has been given up, with all that it was sent.
 func (d *Draft) Abandon() {
-	for i, state := range d.states {
-		if state != Published {
-			d.states[i] = Changed
+	for i, part := range d.parts {
+		if part.State != Published {
+			d.parts[i].State = Changed
 		}
 	}
 }
 
-// startOf returns the offset of the part that has that index.
-func startOf(i int) int64 {
-	size := int64(FirstPart) << (i / partsOfASize)
-	return (size-FirstPart)*partsOfASize + size*int64(i%partsOfASize)
-}
+// sizeOf returns the usual size of the part that has that index.
+func sizeOf(i int) int64 { return FirstPart << (i / partsOfASize) }
 
 // partAt returns the index of the part in which an offset lies.
-func partAt(offset int64) int {
-	return sort.Search(10*partsOfASize, func(i int) bool { return startOf(i+1) > offset })
-}
-
-func countParts(size int64) int {
-	if size == 0 {
-		return 0
-	}
-	return partAt(size-1) + 1
+func (d *Draft) partAt(offset int64) int {
+	return sort.Search(len(d.parts), func(i int) bool { return d.parts[i].To > offset })
 }

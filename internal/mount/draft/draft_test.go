@@ -66,6 +66,13 @@ func TestWhatIsReadAndWhatIsPublishedAreWhatWasWritten(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		opened := random.Perm(random.IntN(20))
 		m := &model{Draft: New(int64(len(opened)) * cell), want: slices.Clone(opened), opened: opened, published: opened, upload: map[int32][]int{}}
+		if seed%2 == 0 {
+			var sizes []int64
+			for left := m.Size(); left > 0; left -= sizes[len(sizes)-1] {
+				sizes = append(sizes, min(left, (1+random.Int64N(6))*cell))
+			}
+			m.Adopt(sizes)
+		}
 		for step := range 40 {
 			switch random.IntN(8) {
 			case 0:
@@ -113,16 +120,43 @@ func TestOnlyChangedPartsAreSentAndEachOnlyOnceEarly(t *testing.T) {
 	}
 }
 
-func TestTheLargestObjectKeepsToS3sLimitsOnParts(t *testing.T) {
-	parts := New(MostBytes).Parts()
-	end := int64(0)
-	for i, part := range parts {
-		if size := part.To - part.From; part.From != end || size > 5<<30 || size < 5<<20 && i < len(parts)-1 {
-			t.Fatalf("after %d comes %+v", end, part)
-		}
-		end = part.To
+func TestAnAppendBeginsANewPartUnlessTheLastIsTiny(t *testing.T) {
+	const mib = 1 << 20
+	d := New(21 * mib)
+	d.Adopt([]int64{20 * mib, mib})
+	d.Write(Range{21 * mib, 21*mib + 10})
+	d.Publish()
+	d.Write(Range{21*mib + 10, 22 * mib})
+	want := []Part{{1, Range{0, 20 * mib}, Published}, {2, Range{20 * mib, 21 * mib}, Published}, {3, Range{21 * mib, 22 * mib}, Changed}}
+	if !slices.Equal(d.Parts(), want) {
+		t.Errorf("the parts are %v", d.Parts())
 	}
-	if len(parts) > 10_000 || end != MostBytes {
-		t.Errorf("%d parts end at %d", len(parts), end)
+	for _, unfit := range [][]int64{nil, {100 * mib}, {1000, 50 * mib, 50*mib - 1000}, {50 * mib}, {50 * mib, 50 * mib, 0}} {
+		d := New(100 * mib)
+		if d.Adopt(unfit); d.Uneven() || !slices.Equal(d.Parts(), New(100*mib).Parts()) {
+			t.Errorf("%v was adopted", unfit)
+		}
+	}
+}
+
+func TestTheLargestObjectKeepsToS3sLimitsOnParts(t *testing.T) {
+	synced := New(1)
+	synced.Adopt([]int64{1})
+	for i := 0; synced.Size() < MostBytes && i < 9000; i++ { // each time, just enough for a part
+		synced.Truncate(min(MostBytes, synced.Size()+sizeOf(i)/unevenBy))
+		synced.parts[len(synced.parts)-1].State = Published
+	}
+	synced.Truncate(MostBytes)
+	for least, parts := range map[int64][]Part{5 << 20: New(MostBytes).Parts(), 1 << 20: synced.Parts()} {
+		end := int64(0)
+		for i, part := range parts {
+			if size := part.To - part.From; part.From != end || size > 5<<30 || size < least && i < len(parts)-1 {
+				t.Fatalf("after %d comes %+v", end, part)
+			}
+			end = part.To
+		}
+		if len(parts) > 10_000 || end != MostBytes {
+			t.Errorf("%d parts end at %d", len(parts), end)
+		}
 	}
 }

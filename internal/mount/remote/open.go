@@ -9,9 +9,7 @@ import (
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"mayfly/internal/mount/ahead"
 	"mayfly/internal/object"
@@ -45,7 +43,7 @@ func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
 	}
 	h := headers{o.Metadata, o.ContentType, o.ContentEncoding, o.ContentLanguage, o.ContentDisposition, o.CacheControl}
 	open := &Open{Version: h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified))}
-	if id := middleware.GetRawResponse(o.ResultMetadata).(*smithyhttp.Response).Header.Get(protocol.HeldHeader); id != "" {
+	if id := headerOf(o.ResultMetadata, protocol.HeldHeader); id != "" {
 		open.hold = o.Body
 		open.ranges = ahead.New(ctx, open.Size, func(ctx context.Context, from, to int64) (io.ReadCloser, error) { return b.ReadHeld(ctx, id, from, to) })
 		return open, nil

@@ -18,11 +18,13 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cenkalti/backoff/v5"
 
@@ -83,6 +85,10 @@ func telling(header string) func(*s3.Options) {
 			return client.Do(r)
 		})
 	}
+}
+
+func headerOf(answer middleware.Metadata, name string) string {
+	return awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response).Header.Get(name)
 }
 
 // Entry is a key or a common prefix of a listing.

@@ -12,6 +12,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"mayfly/internal/protocol"
 )
 
 // These are the names in an object's metadata. The first two are s3fs's.
@@ -63,6 +66,25 @@ func (b *Bucket) Head(ctx context.Context, key string) (Version, error) {
 	}
 	h := headers{o.Metadata, o.ContentType, o.ContentEncoding, o.ContentLanguage, o.ContentDisposition, o.CacheControl}
 	return h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified)), nil
+}
+
+// PartSizes returns those of a version, in a bucket that takes short parts. It returns none in any other case, which only
+// costs an append more bytes.
+func (b *Bucket) PartSizes(ctx context.Context, key string, v Version) (sizes []int64) {
+	input := &s3.GetObjectAttributesInput{Bucket: &b.name, Key: &key, ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesEtag, types.ObjectAttributesObjectParts}}
+	for {
+		o, _, err := insist(ctx, func() (*s3.GetObjectAttributesOutput, error) { return b.client.GetObjectAttributes(ctx, input) })
+		if err != nil || headerOf(o.ResultMetadata, protocol.ShortPartsHeader) == "" || aws.ToString(o.ETag) != strings.Trim(v.ETag, `"`) || o.ObjectParts == nil {
+			return nil
+		}
+		for _, part := range o.ObjectParts.Parts {
+			sizes = append(sizes, aws.ToInt64(part.Size))
+		}
+		if !aws.ToBool(o.ObjectParts.IsTruncated) {
+			return sizes
+		}
+		input.PartNumberMarker = o.ObjectParts.NextPartNumberMarker
+	}
 }
 
 // version reads the attributes. Whatever cannot be read has its default.

@@ -65,6 +65,16 @@ func (b *Bucket) commit(ctx context.Context, w Write, h headers, size int64, sen
 	return Version{}, staleIfAbsent(err)
 }
 
+// CheckMayWrite fails if the store says that the mount's key may not write under a key. It asks by sending a part to an
+// upload that does not exist, which changes nothing. Any other failure is left for the real write to meet.
+func (b *Bucket) CheckMayWrite(ctx context.Context, key string) error {
+	_, err := b.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: &b.name, Key: &key, UploadId: new("may-the-mount-write"), PartNumber: new(int32(1))})
+	if errno, _ := judge(err); errno == syscall.EACCES {
+		return fmt.Errorf("%w: %w", errno, err)
+	}
+	return nil
+}
+
 // Put publishes a short file.
 func (b *Bucket) Put(ctx context.Context, w Write, body io.ReaderAt, size int64) (Version, error) {
 	h := w.newHeaders()
@@ -204,51 +214,65 @@ func (u *Upload) copyPart(ctx context.Context, number int32, bytes *string, opti
 	return aws.ToString(o.CopyPartResult.ETag), nil
 }
 
+// KeptPart is a part that an upload has of the version that it replaces.
+type KeptPart struct {
+	Number   int32
+	From, To int64
+}
+
 // KeepAll gives the upload all the parts of the version that is being replaced, and returns their ETags. Later parts are
 // then stored beside that version's bytes, which the Complete neither reads nor stores again.
 //
-// It returns nil unless the version was uploaded in parts of those sizes, and the store can share them. Keep still works then.
-func (u *Upload) KeepAll(ctx context.Context, sizes []int64) (etags []string, _ error) {
-	if !strings.HasSuffix(u.Over.ETag, fmt.Sprintf(`-%d"`, len(sizes))) {
+// It returns none unless the version was uploaded in parts, and the store can share them. Keep still works then.
+func (u *Upload) KeepAll(ctx context.Context) (map[KeptPart]string, error) {
+	_, suffix, _ := strings.Cut(strings.Trim(u.Over.ETag, `"`), "-")
+	count, _ := strconv.Atoi(suffix) // 0 after a PUT
+	if count == 0 {
 		return nil, nil
 	}
 	copies, copying := errgroup.WithContext(ctx)
-	for done := 0; done < len(sizes); done += mostKept {
-		count := smithyhttp.SetHeaderValue(partCountHeader, strconv.Itoa(min(mostKept, len(sizes)-done)))
+	for done := 0; done < count; done += mostKept {
+		howMany := smithyhttp.SetHeaderValue(partCountHeader, strconv.Itoa(min(mostKept, count-done)))
 		copies.Go(func() error {
-			_, err := u.copyPart(copying, int32(done+1), nil, s3.WithAPIOptions(count))
+			_, err := u.copyPart(copying, int32(done+1), nil, s3.WithAPIOptions(howMany))
 			return err
 		})
 	}
 	if err := copies.Wait(); err != nil {
 		return nil, err
 	}
+	etags, last := map[KeptPart]string{}, KeptPart{}
 	for pages := s3.NewListPartsPaginator(u.bucket.client, &s3.ListPartsInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id}); pages.HasMorePages(); {
 		page, _, err := insist(ctx, func() (*s3.ListPartsOutput, error) { return pages.NextPage(ctx) })
 		if err != nil {
 			return nil, err
 		}
 		for _, part := range page.Parts {
-			if i := len(etags); i == len(sizes) || int(aws.ToInt32(part.PartNumber)) != i+1 || aws.ToInt64(part.Size) != sizes[i] {
-				return nil, nil
-			}
-			etags = append(etags, aws.ToString(part.ETag))
+			last = KeptPart{aws.ToInt32(part.PartNumber), last.To, last.To + aws.ToInt64(part.Size)}
+			etags[last] = aws.ToString(part.ETag)
 		}
+	}
+	if last.To != u.Over.Size { // then the offsets are not those of the version
+		return nil, nil
 	}
 	return etags, nil
 }
 
 func rangeOf(from, to int64) string { return fmt.Sprintf("bytes=%d-%d", from, to-1) }
 
-// Complete publishes the parts that have those ETags, and are numbered from 1.
-func (u *Upload) Complete(ctx context.Context, etags []string, size int64) (Version, error) {
+// Complete publishes the parts that have those ETags, and are numbered from 1. They may be short if PartSizes has answered.
+func (u *Upload) Complete(ctx context.Context, etags []string, size int64, short bool) (Version, error) {
+	var options []func(*s3.Options)
+	if short {
+		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue(protocol.ShortPartsHeader, "true")))
+	}
 	input := &s3.CompleteMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{}, MpuObjectSize: &size}
 	input.IfMatch, input.IfNoneMatch = u.conditions()
 	for i := range etags {
 		input.MultipartUpload.Parts = append(input.MultipartUpload.Parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etags[i]})
 	}
 	return u.bucket.commit(ctx, u.Write, u.newHeaders(), size, func() (*string, error) {
-		o, err := u.bucket.client.CompleteMultipartUpload(ctx, input)
+		o, err := u.bucket.client.CompleteMultipartUpload(ctx, input, options...)
 		if err != nil {
 			return nil, err
 		}
