@@ -237,10 +237,17 @@ func (c *change) put(table *bolt.Bucket, key []byte, record Object) {
 	c.grown += record.Size
 }
 
+// delete does not decode a body that is kept in the index. All changes take turns, and that would be most of this one's.
 func (c *change) delete(table *bolt.Bucket, key []byte) {
-	if old := c.get(table, key); old != nil {
-		c.check(table.Delete(key))
-		c.grown -= old.Size
-		c.dropped = append(c.dropped, *old)
+	value, read := table.Get(key), decodeWithoutPieces
+	if value == nil {
+		return
 	}
+	if bytes.Contains(value, []byte(`"File":`)) {
+		read = decode
+	}
+	old, err := read(value)
+	c.check(errors.Join(err, table.Delete(key)))
+	c.grown -= old.Size
+	c.dropped = append(c.dropped, old)
 }
