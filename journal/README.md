@@ -39,6 +39,7 @@ Read these in order, and the rest when you need them.
 
 | entry | the question |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | What does the whole peak wait for, and how far is it from the limit? |
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |

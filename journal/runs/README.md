@@ -14,6 +14,7 @@ Each of these records what was measured, checked or read at one commit. None des
 | [final-figures](final-figures.md) | What did writes, neighbours and the catalog measure at the end? |
 | [the-peak-in-one-zone](the-peak-in-one-zone.md) | What does the whole peak do with no cache, when no machine shares its cores? |
 | [the-peak-in-three-zones](the-peak-in-three-zones.md) | And in three zones, one of which is lost? |
+| [the-limits-on-separate-machines](the-limits-on-separate-machines.md) | Where does the whole peak break, under more load and through faults? |
 | [whole-pipelines](whole-pipelines.md) | How do whole pipelines compare with other stores, and why do uploads still miss their goal? |
 | [catalog-at-size](catalog-at-size.md) | What do lookups, listings and a lost member cost at 20 and 100 million objects? |
 | [reading-for-losses](reading-for-losses.md) | Where can the newest code lose data, and where can it not? |

@@ -1,0 +1,69 @@
+Record
+
+# Where the time goes
+
+## The whole peak, at f7dd1c64
+
+**Machines mostly wait.** A typical small read waits for instances to wake, and the slowest ones for a gateway whose machine is starved. Medium and large reads are within twice their limit, small reads are at 2.6 times, and uploads at 4 to 5.
+
+One run of seed 761: 24.7 GB/s read and 5.9 written for 18 s, through 24 gateways with no cache, 48 agents and 5,000 instances. Half of the files were old, and 8 % of the instances were killed. Every byte was checked, and nothing failed.
+It ran on 115 virtual machines of 2 to 4 cores, 382 in all, **slowed 16 times**, because [their links carry no more](runs/the-limits-on-separate-machines.md). A gateway's one core so stood for 16, where the guide advises 8.
+The hypervisors withheld 3 % of the median machine, and 17 to 21 % of three gateways. The machines' processors are of several makes. `mayfly-lab peak-report` prints these figures from [the run's records](../docs/testing/benchmarks.md#on-separate-machines).
+
+Times are in ms. *Typical* is the mean of the middle tenth of the operations, and *slowest* that of the slowest 1 %, so that the phases add up. *Machines* are the means that half, 90 % and all of the 48 machines stayed within.
+
+| | 10 to 64 MB: typical | slowest | machines | to 512 MB: typical | slowest | machines | to 2 GB: typical | slowest | machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **a read**, of so many | 3,951 | | | 1,113 | | | 108 | | |
+| lookup and plan | 2.5 | 8 | 3.1, 3.5, 4.2 | | | | | | |
+| finding the holders | 0 | 3 | 0, 0, 0.7 | 0 | 0 | 0, 0, 0 | 0 | 0 | 0, 0, 0 |
+| waking instances | **21** | 15 | 14, 16, 18 | 15 | 15 | 16, 19, 25 | 38 | 130 | 44, 69, 92 |
+| transfer from them | 0.6 | 6 | 0.8, 1.5, 1.7 | 5 | 7 | 6, 7, 9 | 18 | 69 | 23, 38, 53 |
+| the bucket | 0 | **29** | 0, 1.3, 2.8 | 0 | 0 | 0, 2, 5 | 0 | 0 | 0, 0, 14 |
+| a turn at the gateway's link | 1.5 | 1 | 1.9, 2.3, 2.8 | 4 | 6 | 4, 5, 6 | 16 | 91 | 22, 53, 90 |
+| from its socket to the agent | 7.4 | **50** | 10, 12, 13 | 17 | 46 | 21, 28, 33 | 71 | 98 | 44, 88, 128 |
+| a relay from another agent | 3.8 | 13 | 7, 9, 12 | **42** | **178** | 49, 63, 82 | **168** | 27 | 127, 289, 454 |
+| a turn at the reader's link | 0 | 0 | 0, 0, 0 | 22 | **173** | 28, 41, 59 | **137** | **630** | 187, 305, 667 |
+| the last byte | 37 | 124 | 38, 41, 43 | 105 | 425 | 124, 150, 169 | 448 | 1,046 | 507, 658, 986 |
+| its p50 and p99 | 37 | 100 | | 104 | 357 | | 446 | 986 | |
+| the limit: the reader's link | 8 | 23 | | 57 | 230 | | 283 | 810 | |
+| the limit, from sleeping instances | 28 | 39 | | | | | | | |
+| **over the limit** | 1.3 | **2.6** | | 1.8 | 1.6 | | 1.6 | 1.2 | |
+| **an upload**, of so many | 932 | | | 262 | | | 25 | | |
+| Create | 4 | 9 | 4, 5, 6 | 5 | 3 | 3, 8, 12 | 7 | 2 | 3, 9, 12 |
+| its parts | **141** | 320 | 153, 163, 172 | **351** | 839 | 393, 535, 746 | **1,506** | 2,885 | 1,400, 2,556, 2,885 |
+| Complete | **87** | 101 | 86, 89, 93 | 88 | 98 | 87, 92, 95 | 86 | 97 | 90, 97, 102 |
+| its p50 and p99 | 232 | 382 | | 443 | 929 | | 1,646 | 2,984 | |
+| the limit: the writer's link, and one trip to the bucket | 63 | 100 | | 111 | 239 | | 358 | 668 | |
+| **over the limit** | **3.7** | **3.8** | | **4.0** | **3.9** | | **4.6** | **4.5** | |
+| **8 or more machines on one file**, p50 and p99 | 75 files | | | 20 | | | 3 | | |
+| half had finished | 41 | 107 | | 118 | 282 | | 445 | 555 | |
+| 90 % had | 45 | 110 | | 146 | 439 | | 555 | 603 | |
+| the last had | 47 | 110 | | 146 | 472 | | 555 | 667 | |
+
+The job as a whole is offered for 18 s. Half of the machines had finished after 18.0 s, 90 % after 18.6, and the last after 20.4. So the store keeps up.
+
+**How the limits were counted.** A reader's link carries 25 Gbit/s. Its p99 is that of a store that answers at once, whose links carry the shortest read first. From sleeping instances, each block of 8 MiB also waits for the tenth of 14 invocations,
+with a median of 13 ms and a p99 of 50, and then for a tenth of its bytes at 75 MB/s. That limit is the platform's, and a read that finds its bytes in a gateway can beat it. A trip to the bucket takes 55 ms, and 80 at most.
+
+| half of the nodes, 90 %, the most | cores computing | cores in the kernel | link in, % | link out, % | disk busy, % | waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 gateways, of 8 cores | 2.3, 2.3, 3.0 | 1.7, 1.8, 2.3 | 25, 26, 27 | 47, 49, 50 | 0.1 | Half of 8 cores are idle. A GET spends 42 % on its socket, 39 % on waking, 9 % on the transfer and 8 % in line for the link |
+| 48 agents | 0.5, 0.6, 0.8 | 0.8, 1.0, 1.5 | 16, 22, 23 | 9, 12, 14 | 0 | Blocks spend 44 % on gateways, 30 % on relays and 25 % in line for the link |
+| 5,000 instances, together | 17 | 59 | | | | They are awake for 5 % of the time, and a column's transfer takes under half as long as its waking |
+| 3 members | 1.4, 3.6, 3.6 | 1.0, 1.9, 1.9 | 0.1 | 0.1 | 0.6 | A lookup takes 1 ms. Complete waits for the bucket |
+| 12 object servers, a stand-in | 0.5, 0.5, 1.0 | 2.2, 2.4, 2.4 | 15, 20, 21 | 3, 4, 5 | 5, 6, 6 | A PUT takes 89 ms, and a part 127 |
+
+Cores are what the node would need with no slow motion. That overstates whatever a process does when it idles, and so most of all the members. By samples of two to four machines of each role, a gateway spends 61 % of its time computing, 21 % sending and receiving,
+and 17 % in the rest of the kernel. Its largest function is MD5, with 12 %. An agent has 39, 39 and 21 %. **Instances spend 47 % on page faults**, which are dear on these hosts, 19 % on the network, and 15 % computing.
+
+### Why the last ones were last
+
+| who | why | the evidence |
+| --- | --- | --- |
+| The slowest small reads | **A slower machine.** A file has two to eight blocks, and one starved gateway among them sets its time | 30 of the 40 slowest met a gateway or an agent of which over 15 % was withheld in that second. The 3,019 reads that met none have a p99 of 80, and the other 932 of 134. 22 of the 40 ended at the same two gateways |
+| 12 of those 40 | **The remedy for it.** A gateway that finds itself slow leaves, 2 to 3 s after it was first starved. Fresh files then came from the bucket, after up to 52 ms of looking for their holders | They fall in the two seconds in which gateways left. One departure moved 3, 5, 3 and 12 of the 40 shards, where a gateway has under two. Four of the 24 left, and none came back |
+| Small reads on calm machines | **Waiting for the platform.** Nearly two thirds of all blocks that gateways sent waited for instances to wake | Waking takes 19 ms at the median and 39 at p99. A file that is read within 0.7 s of its upload takes 21 ms, and any other 40. A block then spends 12 ms on its socket, and 50 at p90, where the link needs 3 |
+| Medium reads | **More work, and waiting for others** who have more | 7 of the 12 slowest waited mostly for their own link. The other 5 waited for a relay: of 7 machines on one file of 503 MB, half had finished after 0.4 s and the last after 0.6 |
+| Large reads | **More work** | Their own link takes three fifths of the time |
+| Uploads | **Waiting for the bucket**, once for each ten parts and once more for Complete | A part takes 127 ms, of which its link needs 3. Only [early parts](early-parts.md) let this client have more than ten under way |
