@@ -3,6 +3,7 @@
 // Each step of such a hash needs the result of the one before, so a single stream leaves most of a core idle.
 // But a vector unit can take MD5's step in eight or sixteen streams at once, and the instructions for SHA-256 can
 // work on two in turn. Each stream then moves a little more slowly than it would on a core of its own.
+// Intel's gain nothing from the second stream, so a crowd of SHA-256s takes the vector unit there.
 //
 // The package guarantees that a stream's hash ends in the state that writing its blocks to it,
 // in order, would have left; and that a few MD5s on idle cores, or any streams on a processor without
@@ -96,9 +97,11 @@ func (s *Stream) Add(block *[BlockSize]byte, done func()) {
 
 // plan says how many workers the active streams call for, and how many streams each should take.
 func (p *Pool) plan() (workers, streams int) {
-	streams = p.Algorithm.lanes()
+	streams, widest := p.Algorithm.lanes()
 	if p.hasCoreForEach() {
 		streams = 1
+	} else if p.isCrowded() {
+		streams = widest
 	}
 	return min((p.active+streams-1)/streams, runtime.GOMAXPROCS(0)), streams
 }
@@ -108,6 +111,11 @@ func (p *Pool) plan() (workers, streams int) {
 func (p *Pool) hasCoreForEach() bool {
 	cores := p.Cores
 	return p.Algorithm == MD5 && cores != nil && p.active*spareShare <= cores.Capacity() && cores.Waiting(turns.Serving)+cores.Waiting(turns.Coding) == 0
+}
+
+// isCrowded reports whether bodies wait for the cores rather than for their hashes, so that only the cost counts.
+func (p *Pool) isCrowded() bool {
+	return p.Cores != nil && (p.active >= max(worthGathering, p.Cores.Capacity()) || p.Cores.Waiting(turns.Coding) >= worthGathering)
 }
 
 // hire starts a worker if one is missing.
@@ -134,11 +142,8 @@ func (p *Pool) hash(jobs []job) []job {
 		jobs = p.awaitTurn(jobs)
 		defer p.Cores.Leave()
 	}
-	if len(jobs) > 1 {
-		p.Algorithm.hashTogether(p.Algorithm.lanes(), jobs)
-	} else {
-		hashApart(jobs)
-	}
+	_, widest := p.Algorithm.lanes()
+	p.Algorithm.hashTogether(widest, jobs)
 	return jobs
 }
 
@@ -146,12 +151,12 @@ func (p *Pool) hash(jobs []job) []job {
 // first. Otherwise each block would be hashed alone as it comes, at several times the cost, just when the cores are short.
 func (p *Pool) awaitTurn(jobs []job) []job {
 	p.Cores.Enter(BlockSize)
-	lanes := p.Algorithm.lanes()
+	_, lanes := p.Algorithm.lanes()
 	if lanes == 1 || !p.hasSeveralStreams() {
 		return jobs
 	}
 	for range mostPassing {
-		if len(jobs) >= min(lanes, worthGathering) || p.Cores.Waiting(turns.Coding) < worthGathering {
+		if len(jobs) == lanes || p.Cores.Waiting(turns.Coding) < worthGathering {
 			break
 		}
 		p.Cores.Leave()

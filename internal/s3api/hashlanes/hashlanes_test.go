@@ -28,10 +28,16 @@ func algorithms() map[Algorithm]func() hash.Hash {
 	return map[Algorithm]func() hash.Hash{MD5: md5.New, SHA256: sha256.New}
 }
 
+func md5Lanes() int {
+	brisk, _ := MD5.lanes()
+	return brisk
+}
+
 func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
 	blocks := randomBlocks(2 * width)
 	for algorithm, newHash := range algorithms() {
-		for lanes := 2; lanes <= algorithm.lanes(); lanes++ {
+		_, widest := algorithm.lanes()
+		for lanes := 1; lanes <= widest; lanes++ {
 			jobs := make([]job, lanes)
 			for i := range jobs {
 				jobs[i].stream = &Stream{hash: newHash()}
@@ -40,7 +46,7 @@ func TestEveryLaneAgreesWithTheStandardLibrary(t *testing.T) {
 				for i := range jobs {
 					jobs[i].block = &blocks[2*i+round]
 				}
-				algorithm.hashTogether(lanes, jobs) // up to eight take AVX2, whatever else the processor has
+				algorithm.hashTogether(lanes, jobs) // up to eight MD5s take AVX2, whatever else the processor has
 			}
 			for i, j := range jobs {
 				want := newHash()
@@ -157,7 +163,7 @@ func TestUploadsThatFillTheCoresAreHashedTogether(t *testing.T) {
 		for range uploads * blocks {
 			moments[<-hashedAt] = true
 		}
-		if gathered := len(moments) <= uploads*blocks/4; gathered != (MD5.lanes() > 1) {
+		if gathered := len(moments) <= uploads*blocks/4; gathered != (md5Lanes() > 1) {
 			t.Errorf("%d blocks were hashed at %d moments", uploads*blocks, len(moments))
 		}
 	})
@@ -174,13 +180,23 @@ func TestAFewStreamsGetCoresOfTheirOwnOnlyWhileThoseAreIdle(t *testing.T) {
 			}
 		}
 		check(2, 1)
-		check(3, MD5.lanes())
+		check(3, md5Lanes())
 		done := make(chan struct{})
 		defer close(done)
 		for range 9 {
 			go cores.Do(turns.Serving, BlockSize, func() { <-done })
 		}
 		synctest.Wait()
-		check(2, MD5.lanes())
+		check(2, md5Lanes())
 	})
+}
+
+func TestSlowLanesAreOnlyForACrowd(t *testing.T) {
+	brisk, widest := SHA256.lanes()
+	for _, c := range []struct{ cores, active, want int }{{32, 10, brisk}, {4, 7, brisk}, {4, 10, widest}, {32, 32, widest}} {
+		pool := Pool{Algorithm: SHA256, Cores: &turns.Line{Width: c.cores}, active: c.active}
+		if _, streams := pool.plan(); streams != c.want {
+			t.Errorf("of %d streams on %d cores, a worker takes %d, want %d", c.active, c.cores, streams, c.want)
+		}
+	}
 }

@@ -5,21 +5,25 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
+	"slices"
 
 	"github.com/klauspost/cpuid/v2"
 )
 
-// lanes is how many streams this processor can hash at once.
-func (a Algorithm) lanes() int {
+// lanes returns how many streams this processor can hash at once. In brisk lanes each moves nearly as fast as it would alone.
+// In the widest it may be much slower, but costs least.
+func (a Algorithm) lanes() (brisk, widest int) {
 	switch has := cpuid.CPU.Supports; {
 	case a == MD5 && has(cpuid.AVX512F):
-		return 16
+		return 16, 16
 	case a == MD5 && has(cpuid.AVX2):
-		return 8
+		return 8, 8
+	case a == SHA256 && has(cpuid.AVX, cpuid.SHA, cpuid.AVX512BW) && cpuid.CPU.VendorID == cpuid.Intel: // AMD's pairs cost no more
+		return 2, 16
 	case a == SHA256 && has(cpuid.AVX, cpuid.SHA):
-		return 2
+		return 2, 2
 	}
-	return 1
+	return 1, 1
 }
 
 // state holds each word of a hash's state for every lane. MD5 uses the first four.
@@ -35,7 +39,12 @@ func md5Sixteen(state *state, data *[width]*byte, length int)
 //go:noescape
 func md5Eight(state *state, data *[width]*byte, length int)
 
-// sha256Two does so for the first two.
+// sha256Sixteen is like md5Sixteen.
+//
+//go:noescape
+func sha256Sixteen(state *state, data *[width]*byte, length int)
+
+// sha256Two advances the first two lanes.
 func sha256Two(state *state, data *[width]*byte, length int) {
 	order := [...]int{5, 4, 1, 0, 7, 6, 3, 2} // in which the processor wants the words
 	var pair [2][len(order)]uint32
@@ -59,14 +68,28 @@ const (
 	afterWords                = md5.BlockSize + 8
 )
 
-// hashTogether feeds each job to its stream's hash, in so many lanes. The processor must have those, and they must be enough.
+// hashTogether feeds each job to its stream's hash, in up to so many lanes. The processor must have those, and they must be enough.
 func (a Algorithm) hashTogether(lanes int, jobs []job) {
-	version, words, advance := md5Version, md5.Size/4, md5Eight
-	if a == SHA256 {
-		version, words, advance = sha256Version, sha256.Size/4, sha256Two
-	} else if lanes > 8 {
-		advance = md5Sixteen
+	switch {
+	case len(jobs) == 1:
+		hashApart(jobs)
+	case a == MD5 && lanes > 8:
+		advanceAll(jobs, md5Version, md5.Size/4, md5Sixteen)
+	case a == MD5:
+		advanceAll(jobs, md5Version, md5.Size/4, md5Eight)
+	case len(jobs) == 2:
+		advanceAll(jobs, sha256Version, sha256.Size/4, sha256Two)
+	case len(jobs) >= worthGathering:
+		advanceAll(jobs, sha256Version, sha256.Size/4, sha256Sixteen)
+	default:
+		for pair := range slices.Chunk(jobs, 2) {
+			a.hashTogether(2, pair)
+		}
 	}
+}
+
+// advanceAll takes each hash's state out, has advance feed it the job's block, and puts it back.
+func advanceAll(jobs []job, version string, words int, advance func(*state, *[width]*byte, int)) {
 	var (
 		room  [width][wordsAt + sha256.Size + afterWords]byte
 		state state

@@ -2,6 +2,6 @@
 
 package hashlanes
 
-func (Algorithm) lanes() int { return 1 }
+func (Algorithm) lanes() (brisk, widest int) { return 1, 1 }
 
 func (Algorithm) hashTogether(_ int, jobs []job) { hashApart(jobs) }
