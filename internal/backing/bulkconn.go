@@ -17,9 +17,9 @@ import (
 // over TLS one for each record of 16 KiB. See journal/write-path-cores.md.
 
 const (
-	// sendSize is how much of a body is sent at once. It fits in a core's own cache.
+	// sendSize is how much of a body is sent at once. Its TLS records fit in a core's own cache.
 	sendSize = 256 << 10
-	// idleSendMemory is the most that is kept for the next bodies.
+	// idleSendMemory is the most that is kept for the next records.
 	idleSendMemory = 32 * sendSize
 )
 
@@ -27,18 +27,34 @@ const (
 type bulkConn struct {
 	net.Conn // dated itself, or TLS over it
 	dated    *datedConn
-	buffers  *buffer.Pool
 }
 
-// ReadFrom is how net/http sends a body.
-func (c *bulkConn) ReadFrom(body io.Reader) (int64, error) {
-	size := int64(sendSize)
-	if known, ok := body.(*io.LimitedReader); ok {
-		size = max(1, min(size, known.N))
+// ReadFrom is how net/http sends a body. A loan's buffers go to the connection as they are.
+func (c *bulkConn) ReadFrom(body io.Reader) (sent int64, err error) {
+	known, _ := body.(*io.LimitedReader)
+	watched, lent := loanIn(known)
+	if lent == nil {
+		return buffer.ReadFrom(c.Conn, body)
 	}
-	scratch := c.buffers.Get(int(size))
-	defer c.buffers.Put(scratch)
-	return io.CopyBuffer(struct{ io.Writer }{c.Conn}, body, scratch) // the wrapper hides the socket's own ReadFrom
+	for known.N > 0 && err == nil {
+		var n int64
+		watched.progress()
+		n, err = lent.sendSome(c)
+		sent += n
+		known.N -= n
+	}
+	return sent, err
+}
+
+// loanIn finds the loan within the wrappers that a request's body has got, if it is one.
+func loanIn(body *io.LimitedReader) (watched *sentBody, lent *loan) {
+	if body != nil {
+		watched, _ = body.R.(*sentBody)
+	}
+	if watched != nil {
+		lent, _ = watched.ReadCloser.(*loan)
+	}
+	return watched, lent
 }
 
 // dialInBulk has a transport use bulkConns. Its TLSClientConfig, if it has one, still applies.
@@ -49,7 +65,7 @@ func dialInBulk(t *http.Transport, dial datingDialer) {
 		if err != nil {
 			return nil, err
 		}
-		return &bulkConn{dated, dated, buffers}, nil
+		return &bulkConn{dated, dated}, nil
 	}
 	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		dated, err := dial(ctx, network, address)
@@ -65,6 +81,6 @@ func dialInBulk(t *http.Transport, dial datingDialer) {
 			dated.Close()
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
-		return &bulkConn{secure, dated, buffers}, nil
+		return &bulkConn{secure, dated}, nil
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -72,4 +73,58 @@ func TestASegmentTravelsInFewCallsAndOnlyToATrustedServer(t *testing.T) {
 		}
 		answer.Close()
 	}
+}
+
+// stuckConn takes a request's head, and then no more until it is closed.
+type stuckConn struct {
+	net.Conn
+	stuck   chan struct{}
+	writing *atomic.Bool
+}
+
+func (c stuckConn) Write(p []byte) (int, error) {
+	if len(p) < sendSize {
+		return len(p), nil
+	}
+	c.writing.Store(true)
+	defer c.writing.Store(false)
+	close(c.stuck)
+	n, err := c.Conn.Write(p)
+	time.Sleep(time.Second) // in which it might still read p
+	return n, err
+}
+
+func TestACancelledPutReturnsOnlyWhenNothingReadsItsBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, _ := net.Pipe()
+		conn := stuckConn{ours, make(chan struct{}), new(atomic.Bool)}
+		b := NewS3(Config{
+			Endpoint: "http://127.0.0.1:1", Region: "us-east-1", Bucket: "bucket", Stall: time.Minute,
+			Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
+			Dial:        func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			<-conn.stuck
+			cancel()
+		}()
+		if err := b.Put(ctx, "key", AnyEncryption, make([]byte, 4*sendSize)); err == nil || conn.writing.Load() {
+			t.Errorf("the Put returned %v, and its buffer is still being written: %v", err, conn.writing.Load())
+		}
+	})
+}
+
+func TestTheEndOfALoanBreaksAWriteThatIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, _ := net.Pipe()
+		conn := stuckConn{ours, make(chan struct{}), new(atomic.Bool)}
+		dated := &datedConn{Conn: conn, breaks: new(breaks)}
+		body := lend([][]byte{make([]byte, 2*sendSize)})
+		go body.sendSome(&bulkConn{dated, dated})
+		<-conn.stuck
+		body.end()
+		if _, err := body.sendSome(&bulkConn{dated, dated}); !errors.Is(err, errLoanEnded) || conn.writing.Load() {
+			t.Errorf("the next write returned %v, and the last is still under way: %v", err, conn.writing.Load())
+		}
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"mayfly/internal/base/buffer"
 )
 
 var errLoanEnded = errors.New("request body was taken back")
@@ -22,6 +24,7 @@ type loan struct {
 	lent    int64 // so far
 	rest    net.Buffers
 	ended   bool
+	writing *datedConn // set while buffers are being written to it
 }
 
 func newLoan(size int64) *loan {
@@ -48,28 +51,71 @@ func (l *loan) extend(start [][]byte) {
 			l.lent = end
 		}
 	}
-	l.changed.Signal()
+	l.changed.Broadcast()
 }
 
-func (l *loan) Read(p []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// next waits for bytes to be lent, and fails unless some are. The caller holds l.mu.
+func (l *loan) next() error {
 	for len(l.rest) == 0 && l.lent < l.size && !l.ended {
 		l.changed.Wait()
 	}
 	switch {
 	case len(l.rest) == 0 && l.lent == l.size:
-		return 0, io.EOF
+		return io.EOF
 	case l.ended:
-		return 0, errLoanEnded
+		return errLoanEnded
+	}
+	return nil
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.next(); err != nil {
+		return 0, err
 	}
 	n, _ := l.rest.Read(p) // the end of what is lent need not be the end of the body
 	return n, nil
 }
 
+// Close is called by the transport. The lender ends the loan.
+func (l *loan) Close() error { return nil }
+
+// sendSome is Read without the copy: it writes up to sendSize bytes straight to a connection.
+func (l *loan) sendSome(to *bulkConn) (int64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.next(); err != nil {
+		return 0, err
+	}
+	var step net.Buffers
+	for size := 0; size < sendSize && len(l.rest) > 0; {
+		n := min(len(l.rest[0]), sendSize-size)
+		step, size = append(step, l.rest[0][:n]), size+n
+		if l.rest[0] = l.rest[0][n:]; len(l.rest[0]) == 0 {
+			l.rest = l.rest[1:]
+		}
+	}
+	l.writing = to.dated
+	l.mu.Unlock()
+	n, err := buffer.Write(to.Conn, step)
+	l.mu.Lock()
+	l.writing = nil
+	l.changed.Broadcast()
+	return n, err
+}
+
+// end returns once nothing reads the buffers. A write that is under way may be stuck, so its connection is closed.
+// No other request has that yet, because net/http reuses a connection only after its body has been written.
 func (l *loan) end() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ended = true
-	l.changed.Signal()
+	l.changed.Broadcast()
+	if l.writing != nil {
+		l.writing.Close()
+	}
+	for l.writing != nil {
+		l.changed.Wait()
+	}
 }

@@ -84,7 +84,7 @@ func (b *S3) request(ctx context.Context, method, key string, header http.Header
 	r := (&http.Request{Method: method, URL: where.of(key), Header: header}).WithContext(ctx)
 	r.URL.RawQuery = operationOf(method)
 	if body != nil && body.size > 0 {
-		r.Body, r.ContentLength = io.NopCloser(body), body.size
+		r.Body, r.ContentLength = body, body.size
 	}
 	if err := b.signer.SignHTTP(ctx, credentials, r, unsignedPayload, where.service, where.region, b.transport.clock.Told()); err != nil {
 		return nil, err

@@ -134,8 +134,10 @@ type sentBody struct {
 	flight *flight
 }
 
+func (b *sentBody) progress() { b.stalls.sent(time.Now(), b.flight) }
+
 func (b *sentBody) Read(p []byte) (int, error) {
-	b.stalls.sent(time.Now(), b.flight)
+	b.progress()
 	return b.ReadCloser.Read(p)
 }
 
