@@ -76,7 +76,7 @@ Read these in order, and the rest when you need them.
 | [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
 | [starts-in-gateways](starts-in-gateways.md) | Which bytes should a gateway's cache keep longest? |
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
-| [hand-over-by-expected-end](hand-over-by-expected-end.md) | When could the bucket take over from instances that are slow, but not silent? A trial. |
+| [window-of-instances](window-of-instances.md) | What does a gateway do when all instances are slow, but none is silent? |
 | [own-time](own-time.md) | How does a node that is late itself avoid blaming its peers? |
 | [silent-machines](silent-machines.md) | How is a paused gateway or leader passed by quickly, when a starved one must not be? |
 | [gateway-without-bucket](gateway-without-bucket.md) | What should a gateway do when it alone has lost the bucket? |
@@ -211,6 +211,7 @@ Read these in order, and the rest when you need them.
 
 | entry | the question | replaced by |
 | --- | --- | --- |
+| [hand-over-by-expected-end](hand-over-by-expected-end.md) | When could the bucket take over from instances that are slow, but not silent? | [window-of-instances](window-of-instances.md) |
 | [parts-beside-their-commit](parts-beside-their-commit.md) | How can an upload in parts be as quick as on the bare bucket? | [staged-writes](staged-writes.md) |
 | [what-a-write-waits-for](what-a-write-waits-for.md) | What else does an upload wait for, and why did writes stall for a second? | [staged-writes](staged-writes.md) |
 | [rival-appenders](rival-appenders.md) | While gateways appended, how did two commit when they could not reach each other? | [appender](appender.md) |

@@ -1,4 +1,4 @@
-Stands
+Replaced by [window-of-instances](window-of-instances.md)
 
 # The bucket takes over a fetch that it would end sooner
 

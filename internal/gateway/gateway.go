@@ -220,7 +220,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 	g.hub = link.New(link.Config{
 		Advertise: c.Links.linkAddress(), Secret: []byte(c.Links.ClusterSecret), CA: string(g.network.AuthorityPEM()),
 		Invoker: invoker, Resident: g.hosts != nil, Gateways: func(s wire.Slot) []string { return g.keeper.Links(s) }, Logger: g.logger,
-		ZoneGateways: func() []string { return g.keeper.ZoneLinks() },
+		ZoneGateways: func() []string { return g.keeper.ZoneLinks() }, Cores: &g.cores,
 		Budget: link.Budget{
 			DollarsPerHour: c.Tuning.FunctionBudget, Gateways: func() int { return len(g.roster.Members()) }, InstanceMemory: int64(c.Functions.InstanceMemory),
 		},

@@ -173,7 +173,7 @@ func (l *Line) DoFor(user fair.User, kind Work, bytes int, step func()) {
 // Without it, a small read's every step would wait behind one step of each large read. It returns
 // at the due time at the latest, or when ctx ends. Those who yield go on in the order of their due times.
 func (l *Line) Yield(ctx context.Context, due time.Time) {
-	if l == nil || !l.full() || time.Until(due) <= 0 {
+	if !l.Full() || time.Until(due) <= 0 {
 		return
 	}
 	ctx, cancel := context.WithDeadline(ctx, due)
@@ -183,7 +183,11 @@ func (l *Line) Yield(ctx context.Context, due time.Time) {
 	}
 }
 
-func (l *Line) full() bool {
+// Full reports whether a step would have to wait for its turn.
+func (l *Line) Full() bool {
+	if l == nil {
+		return false
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.running >= l.width()

@@ -102,6 +102,7 @@ func (p *Placer) distribute(ctx context.Context, s stripe.Stripe, data stripe.Gr
 
 func (p *Placer) put(ctx context.Context, s stripe.Stripe, target fleet.Target, chunk [][]byte, slack time.Duration) error {
 	due := time.Now().Add(slack)
+	defer p.cfg.Hub.Window.EnterToPut(ctx, int64(s.ChunkSize()))()
 	p.shared.Cores.Yield(ctx, due)
 	p.shared.Outbound.Wait(ctx, due, int64(s.ChunkSize()))
 	if err := ctx.Err(); err != nil {

@@ -55,11 +55,13 @@ const (
 	Loaded
 	// Bypassed means that another gateway could have sent them, but its link was full.
 	Bypassed
+	// Queued means that the instances' answers queued on their way. See link.Window.
+	Queued
 	misses
 )
 
 func (m Miss) String() string {
-	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded", "bypassed"}[m]
+	return [misses]string{"absent", "unlocated", "lost", "late", "budget", "loaded", "bypassed", "queued"}[m]
 }
 
 // noteNeedOfBucket notices when the instances can no longer complete the fetch. If the bucket is overloaded
@@ -204,7 +206,9 @@ func (f *fetcher) deliverColumn(body io.Reader, column, next, end int, why Miss)
 		_, err := io.CopyN(io.Discard, body, int64(at-offset)) // rows that another job has
 		b := f.shared.Buffers.Get(size)
 		if err == nil {
+			began := time.Now()
 			_, err = io.ReadFull(body, b)
+			f.cfg.Hub.Window.NoteBucket(size, time.Since(began))
 		}
 		if err == nil && !span.Verify(column, b) {
 			err = errCorrupt

@@ -94,11 +94,11 @@ func (r *Reader) peerFor(s stripe.Stripe, d demand) string {
 // bucket. If that fails it tries once more, with what the directory has learnt meanwhile.
 func (r *Reader) fetchFromHolders(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) {
 	pieces[0].origin.timeline.Enter(trace.Wake, time.Now())
-	first := r.newFetcher(ctx, pieces, holders, miss, d)
-	if d.spares {
-		go first.endIfBucketIsSilent()
+	left, err := r.tryFirst(ctx, pieces, holders, miss, d)
+	if err == link.ErrNoRoom {
+		d.spares = true
+		left, err = r.tryFirst(ctx, left, nil, Queued, d)
 	}
-	left, err := first.run()
 	// A linked bucket has been asked repeatedly already, and its readers are promised a refusal within 10 s.
 	linkIsDown := pieces[0].span.Stripe.ID.Linked() && errors.Is(err, object.ErrUnavailable) && !d.spares
 	if len(left) > 0 && ctx.Err() == nil && !linkIsDown && err != ErrHeldUp {
@@ -115,6 +115,24 @@ func (r *Reader) fetchFromHolders(ctx context.Context, pieces []*piece, holders 
 	for _, p := range left {
 		r.pieces.finish(p, nil, err)
 	}
+}
+
+// tryFirst makes a fetch's first try. It fails with link.ErrNoRoom if the bucket is to take over from the holders.
+func (r *Reader) tryFirst(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) (left []*piece, err error) {
+	// A linked bucket may have replaced the object.
+	if line := r.bucketLine; miss == Lost && !pieces[0].span.Stripe.ID.Linked() && !line.isThrottled() && !line.isSilent() && !line.behind() {
+		var leave func()
+		ctx, leave = r.cfg.Hub.Window.EnterToFetch(ctx, sizeOf(pieces), d.due)
+		defer leave()
+	}
+	f := r.newFetcher(ctx, pieces, holders, miss, d)
+	if d.spares {
+		go f.endIfBucketIsSilent()
+	}
+	if left, err = f.run(); len(left) > 0 && context.Cause(ctx) == link.ErrNoRoom {
+		err = link.ErrNoRoom
+	}
+	return left, err
 }
 
 // hedgeDelay is how long to wait for instances before racing the bucket.

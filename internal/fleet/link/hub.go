@@ -22,6 +22,7 @@ import (
 
 	"mayfly/internal/base/bill"
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/splittls"
 	"mayfly/internal/fleet/wire"
 )
@@ -76,11 +77,16 @@ type Config struct {
 	// ZoneGateways returns those of all the gateways in this one's zone.
 	ZoneGateways func() []string
 	Budget       Budget
-	Logger       *slog.Logger
+	// Cores, if set, is the line in which the sockets' reads and writes take turns.
+	Cores  *turns.Line
+	Logger *slog.Logger
 }
 
 // Hub is one gateway's links to all instances.
 type Hub struct {
+	// Window is entered by the callers of Get and Put, before they wake an instance.
+	Window Window
+
 	cfg           Config
 	buffers       buffer.Pool
 	hungUp        chan wire.Instance

@@ -76,8 +76,8 @@ func (s *Session) Get(want wire.Range, done func([]byte, error)) {
 // Put stores a chunk, after dropping others. It does not touch body once it returns.
 func (s *Session) Put(ctx context.Context, chunk stripe.Chunk, body [][]byte, drop []stripe.ChunkID) error {
 	meta := wire.AppendChunkIDs(wire.AppendChunk(nil, chunk), drop[:min(len(drop), maxDrop)]...)
-	c := &call{stripe: chunk.Stripe, body: body, written: make(chan struct{})}
-	_, err := s.await(ctx, wire.Header{Kind: wire.KindPut, Body: chunk.Stripe.ChunkSize()}, meta, c)
+	c := &call{stripe: chunk.Stripe, body: body, size: chunk.Stripe.ChunkSize(), written: make(chan struct{})}
+	_, err := s.await(ctx, wire.Header{Kind: wire.KindPut, Body: c.size}, meta, c)
 	s.remote.reclaim(c)
 	return err
 }

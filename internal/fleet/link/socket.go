@@ -21,7 +21,8 @@ type socket struct {
 	calls    map[uint32]*call
 	lastCall uint32
 	// A put is sent only once lastPut has been answered. The kernel would take several at once, and nothing overtakes them there.
-	lastPut uint32
+	lastPut      uint32
+	lastPutBegan time.Time
 	// Small frames overtake puts, which take the instance milliseconds to read.
 	small   net.Buffers // wrapped already
 	puts    []*call
@@ -43,6 +44,7 @@ type call struct {
 	stripe  stripe.Stripe
 	seal    wire.Seal
 	body    [][]byte
+	size    int // of body
 	written chan struct{}
 }
 
@@ -109,9 +111,11 @@ func (r *remote) receive(s *socket) error {
 	var body []byte
 	if h.Body > 0 {
 		body = r.hub.buffers.Get(h.Body)
+		began := time.Now()
 		if err := s.conn.ReadBody(body, h.Seal.IsZero()); err != nil {
 			return err
 		}
+		r.hub.timeBody(h.Body, began, false)
 		if c != nil && !h.Seal.IsZero() {
 			h.Seal.From(c.offset).XORKeyStream(body, body)
 		}
@@ -128,6 +132,9 @@ func (r *remote) receive(s *socket) error {
 	} else {
 		delete(s.calls, h.Call)
 	}
+	if h.Call == s.lastPut && c != nil {
+		r.hub.timeBody(c.size, s.lastPutBegan, true)
+	}
 	if h.Call == s.lastPut && len(s.puts) > 0 {
 		s.prompt()
 	}
@@ -140,6 +147,14 @@ func (r *remote) receive(s *socket) error {
 		c.done(body, err)
 	}
 	return nil
+}
+
+// timeBody tells the window of a body that has just ended. One that may have waited for this gateway's cores counts as quick.
+func (h *Hub) timeBody(bytes int, began time.Time, isPut bool) {
+	if h.cfg.Cores.Full() {
+		began = time.Now()
+	}
+	h.Window.NoteInstance(bytes, time.Since(began), isPut)
 }
 
 func (r *remote) heard() {
@@ -171,7 +186,7 @@ func (r *remote) write(s *socket) {
 		var put *call
 		if len(s.puts) > 0 && s.calls[s.lastPut] == nil {
 			put = s.puts[0]
-			s.lastPut = put.id
+			s.lastPut, s.lastPutBegan = put.id, time.Now()
 			s.puts = s.puts[1:]
 			frames = append(frames, s.wrap(put.message()...)...)
 		}
