@@ -7,8 +7,9 @@ import (
 )
 
 // holds are how long the first attempts at a call wait for their refusals, while each is in step with the one before.
-// A client that gives its attempts up, unanswered, signs them at its own pace, which slackens. It does not keep this one.
-var holds = [...]time.Duration{ProvingTime, 2 * ProvingTime, 0}
+// A client that gives its attempts up, unanswered, signs them its timeout and its backoff apart. No SDK's second backoff
+// is as long as the difference between the last two holds, so such a client cannot keep this pace.
+var holds = [...]time.Duration{ProvingTime, 4 * ProvingTime, 0}
 
 const (
 	// longestBackoff is how soon after a refusal the next attempt must arrive to be in step.

@@ -23,16 +23,22 @@ func believedAt(start time.Time, attempts uint64, next func(number uint64, signe
 	return 0
 }
 
-// javasBackoff is that of AWS's Java SDK 2 after a 503.
-func javasBackoff(random *rand.Rand, number uint64) time.Duration {
-	return time.Duration(random.Int64N(int64(100*time.Millisecond) << (number - 1)))
+// These are the longest first backoffs of AWS's SDKs after a 503.
+const (
+	javasFirst  = 100 * time.Millisecond
+	boto3sFirst = time.Second
+	gosFirst    = 2 * time.Second
+)
+
+func backoff(random *rand.Rand, first time.Duration, number uint64) time.Duration {
+	return time.Duration(random.Int64N(int64(first) << (number - 1)))
 }
 
 func TestASlowClockIsBelievedAtItsFourthAttempt(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1000 {
 		got := believedAt(time.Unix(1e9, random.Int64N(1e9)), 4, func(number uint64, _, refused time.Time) (time.Time, time.Time) {
-			sent := refused.Add(javasBackoff(random, number))
+			sent := refused.Add(backoff(random, javasFirst, number))
 			return sent.Add(-time.Minute), sent
 		})
 		if got != 4 {
@@ -48,9 +54,11 @@ func TestAttemptsThatTimedOutBehindAProxyAreNeverBelieved(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, arrival := range proxies {
-		for timeout := 10 * time.Millisecond; timeout < 10*time.Second; timeout += 3 * time.Millisecond {
+		for call := range 30_000 {
+			timeout := time.Duration(random.Int64N(int64(10 * time.Second)))
+			first := []time.Duration{javasFirst, boto3sFirst, gosFirst}[call%3]
 			got := believedAt(time.Unix(1e9, random.Int64N(1e9)), 10, func(number uint64, signed, refused time.Time) (time.Time, time.Time) {
-				signed = signed.Add(timeout + javasBackoff(random, number))
+				signed = signed.Add(timeout + backoff(random, first, number))
 				return signed, arrival(signed, refused)
 			})
 			if got != 0 {
