@@ -49,6 +49,8 @@ func (c *Command) run(ctx context.Context, out, progress io.Writer) error {
 		return c.runPipelines(ctx, out, progress)
 	case writesScenario:
 		return c.runWrites(ctx, out, progress)
+	case readsScenario:
+		return c.runReads(ctx, out, progress)
 	case neighboursScenario:
 		return c.runNeighbours(ctx, out, progress)
 	case samtoolsScenario:

@@ -42,7 +42,7 @@ type workloadFlags struct {
 }
 
 type pipelineFlags struct {
-	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise. For writes and neighbours, the names of their rows, or their beginnings, such as put."`
+	Rows    []string `placeholder:"ROW" help:"Play only these of scatter.x1, scatter.x10, shared.x1, shared.x10 and cli; or regions, cli.stage and cli.stage.nofleet, which are not played otherwise. For writes, reads and neighbours, the names of their rows, or their beginnings, such as put."`
 	Deaths  float64  `default:"2" help:"Percentage of the instances to kill every two to four seconds."`
 	Slowest int      `placeholder:"N" help:"List so many of Mayfly's slowest operations of each kind, with their request ids."`
 }
@@ -80,6 +80,7 @@ func (*Command) Help() string {
 	help.WriteString("Scenarios:\n\n")
 	fmt.Fprintf(&help, "  %-15s %s\n", pipelinesScenario, pipelinesAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", writesScenario, writesAbout)
+	fmt.Fprintf(&help, "  %-15s %s\n", readsScenario, readsAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", neighboursScenario, neighboursAbout)
 	fmt.Fprintf(&help, "  %-15s %s\n", samtoolsScenario, samtoolsAbout)
 	for _, s := range scenarios() {

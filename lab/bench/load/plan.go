@@ -77,6 +77,8 @@ type Shape struct {
 	NoBody bool
 	// Region asks for everything from a random offset on, and hangs up after so many bytes.
 	Region int64
+	// Seek asks for just so many bytes at a random offset, or for the last so many if it is negative.
+	Seek int64
 	// Pace limits each stream, in bytes a second.
 	Pace float64
 }

@@ -27,6 +27,15 @@ func (r *Reader) Query(ctx context.Context, endpoint int, bam, index Object, off
 	return read.trace, nil
 }
 
+// QueryIndexed is Query of one region, for a client that has the index already.
+func (r *Reader) QueryIndexed(ctx context.Context, endpoint int, bam Object, offset int64) error {
+	read := reading{Reader: r, object: bam, endpoint: endpoint}
+	if err := read.openBAM(ctx); err != nil {
+		return err
+	}
+	return read.fetchFrom(ctx, offset, RegionSize)
+}
+
 func (r *reading) query(ctx context.Context, index Object, offsets []int64) error {
 	if err := r.openBAM(ctx); err != nil {
 		return err

@@ -98,7 +98,13 @@ func (r *reading) run(ctx context.Context) error {
 		r.trace.FirstByte = time.Now()
 		return nil
 	}
-	if r.shape.Region > 0 {
+	switch seek := r.shape.Seek; {
+	case seek < 0:
+		return r.fetch(ctx, fmt.Sprintf("bytes=%d", seek), size+seek, -seek)
+	case seek > 0:
+		offset := rand.Int64N(size - seek + 1)
+		return r.fetch(ctx, fmt.Sprintf("bytes=%d-%d", offset, offset+seek-1), offset, seek)
+	case r.shape.Region > 0:
 		wanted := r.shape.bytesOf(size)
 		return r.fetchFrom(ctx, rand.Int64N(size-wanted+1), wanted)
 	}

@@ -34,6 +34,8 @@ import (
 type Service struct {
 	Endpoints                    []string
 	Region, AccessKey, SecretKey string
+	// App, if set, is named in the User-Agent.
+	App string
 	// TLS says whom to trust for HTTPS endpoints; nil trusts the system's authorities.
 	TLS *tls.Config
 	// FlowGbit, if set, caps what the client sends on each connection, in gigabits a second.
@@ -60,7 +62,7 @@ func OpenS3(ctx context.Context, service Service, bucket string) (*S3, error) {
 	}
 	for _, endpoint := range service.Endpoints {
 		s.clients = append(s.clients, s3.New(s3.Options{
-			BaseEndpoint: &endpoint, UsePathStyle: true, Region: service.Region,
+			BaseEndpoint: &endpoint, UsePathStyle: true, Region: service.Region, AppID: service.App,
 			Credentials: credentials.NewStaticCredentialsProvider(service.AccessKey, service.SecretKey, ""),
 			HTTPClient:  &http.Client{Transport: s.transport}, Retryer: service.retryer(),
 
