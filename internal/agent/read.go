@@ -94,6 +94,9 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil || asksToHold(r)) {
 		request = askingForPlan(request)
+		if a.series.areReadAhead(r.URL.Path) {
+			request.header.Set(protocol.BlockHeader, protocol.ReadAhead)
+		}
 	}
 	if offer := a.spillOffer(protocol.InColumns); r.Method == http.MethodGet && how != atOnce && offer != "" {
 		request = request.with(protocol.SpillHeader, offer)

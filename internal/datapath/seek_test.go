@@ -16,6 +16,7 @@ import (
 	"mayfly/internal/datapath"
 	"mayfly/internal/datapath/reading"
 	"mayfly/internal/datapath/writing"
+	"mayfly/internal/fleet"
 	"mayfly/internal/stripe"
 )
 
@@ -25,6 +26,17 @@ type meter struct {
 	linked          stripe.Blob
 	data            []byte
 	requests, bytes atomic.Int64
+	used            atomic.Int64 // the bytes that the directory was told were read
+}
+
+type meteredDirectory struct {
+	fleet.Directory
+	used *atomic.Int64
+}
+
+func (d meteredDirectory) Locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, error) {
+	d.used.Add(int64(use.Bytes))
+	return d.Directory.Locate(ctx, s, use)
 }
 
 func (m *meter) GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
@@ -46,7 +58,7 @@ func newColdRig(t *testing.T, shape stripe.Shape, size int64, linked bool, cache
 	m := &meter{data: make([]byte, size), linked: stripe.LinkedBlob(stripe.NewContentID(), size, shape)}
 	rand.NewChaCha8([32]byte{2}).Read(m.data)
 	r, _ := newEmptyBucketRig(t, 1e12, func(cfg *datapath.Config) {
-		m.Bucket = cfg.Bucket
+		m.Bucket, cfg.Directory = cfg.Bucket, meteredDirectory{cfg.Directory, &m.used}
 		cfg.Bucket, cfg.Linked, cfg.MemoryLimit, cfg.CacheSize = m, m, 1<<30, cache
 	})
 	r.blobs, r.data = []stripe.Blob{m.linked}, m.data
@@ -213,4 +225,55 @@ func TestASmallReadTakesOneCellFromOneHolderButOutlivesIt(t *testing.T) {
 	}
 	r.platform.Kill(0)
 	r.must(r.read(2, 4096))
+}
+
+func TestAColdRegionIsFetchedFurtherThanAHeaderAndIsNotCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, offset = 10_000_000, 1_000_000
+		r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 64}, size, false, 0)
+		s, err := r.Reader.Open(t.Context(), r.blobs, offset, size-offset, reading.Intent{Skim: true})
+		r.must(err)
+		defer s.Close()
+		time.Sleep(100 * time.Millisecond)
+		if moved, uses := m.bytes.Load(), m.used.Load(); moved < 8<<20 || moved > 8<<20+500_000 || uses > 700_000 {
+			t.Errorf("%d bytes were fetched before the client read any, and %d counted as read", moved, uses)
+		}
+		if got, err := io.ReadAll(s); err != nil || !bytes.Equal(got, r.data[offset:]) {
+			t.Errorf("a client that read on got %d bytes, and %v", len(got), err)
+		}
+	})
+}
+
+func TestAReadFindsTheBytesThatWereExpectedAndOthersAreLetGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, offset, length = 4_000_000, 900_000, 3_000_000
+		r, m := newColdRig(t, stripe.Shape{Data: 10, Rows: 10}, size, true, 0)
+		for _, comes := range []bool{true, false} {
+			m.requests.Store(0)
+			r.Reader.Expect(t.Context(), r.blobs[0], offset, length, reading.Intent{})
+			time.Sleep(80 * time.Millisecond)
+			expected := m.requests.Load()
+			if comes {
+				r.must(r.readWithoutHanging(offset, length))
+			}
+			time.Sleep(time.Second)
+			if held := r.Stats().ReadBuffers; expected == 0 || m.requests.Load() != expected || held != 0 {
+				t.Errorf("%d requests were sent early, and %d in all; %d bytes are still held", expected, m.requests.Load(), held)
+			}
+		}
+	})
+}
+
+func TestExpectedBytesAreFetchedAtTheirHome(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, usual(), sharedSize)
+	before := r.directory.lookups.Load()
+	other := r.addGateway()
+	r.eventually("the home asks for the holders", func() bool {
+		other.Reader.Expect(t.Context(), r.blobs[0], 0, 4096, reading.Intent{})
+		return r.directory.lookups.Load() > before
+	})
+	if stats := other.Stats(); stats.PeerBytes+stats.MemoryBytes+stats.BucketBytes > 0 {
+		t.Errorf("the other gateway fetched some itself: %+v", stats.ReadStats)
+	}
 }

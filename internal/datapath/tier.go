@@ -61,6 +61,8 @@ type Config struct {
 	Evicted func(stripe.ID)
 	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
 	Lateness func() time.Duration
+	// Twins is twin.Budget.Pairs for the bucket.
+	Twins int64
 }
 
 // Tier is one gateway's data path.
@@ -95,7 +97,7 @@ func New(cfg Config) *Tier {
 	t.Reader = reading.New(t.Shared, reading.Config{
 		Bucket: cfg.Bucket, Linked: cfg.Linked, Hub: cfg.Hub, Directory: cfg.Directory, Peers: cfg.Peers, Shape: cfg.Shape, Key: cfg.Key,
 		ZoneInstances: cfg.ZoneInstances, CacheSize: cacheSize, Logger: cfg.Logger,
-		ReadsAreThrottled: cfg.ReadsAreThrottled, HearsEvictions: cfg.HearsEvictions, Lateness: cfg.Lateness,
+		ReadsAreThrottled: cfg.ReadsAreThrottled, HearsEvictions: cfg.HearsEvictions, Lateness: cfg.Lateness, Twins: cfg.Twins,
 		Written: t.gate.Held, Refill: func(s stripe.Stripe) { t.Placer.Refill(s) },
 	})
 	t.Placer = placing.New(t.Shared, t.Reader, placing.Config{

@@ -25,6 +25,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/clock"
 	"mayfly/internal/base/turns"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/cluster/membership"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/rpc"
@@ -235,7 +236,7 @@ func (g *gateway) buildMemory(ctx context.Context) error {
 		Peers: reading.Peers{Address: c.Links.peerAddress(), Server: g.peerServer, Client: g.peerClient},
 		Spool: g.spool, Cores: &g.cores, Logger: g.logger, ZoneInstances: fleet.MaxInstances / fleet.ZoneCount(),
 		Gateways: func() int { return len(g.roster.Members()) }, ReadsAreThrottled: g.bucketTurns.ReadsAreThrottled, Lateness: g.bucketTurns.Lateness,
-		HearsEvictions: g.roster.Registered, Evicted: g.evictions.note,
+		HearsEvictions: g.roster.Registered, Evicted: g.evictions.note, Twins: twin.UsualPairs,
 		Early: writing.Early{Bucket: g.announcing, Allowed: func() bool { return g.bucket.Passed() && !g.bucketTurns.WritesAreThrottled() }},
 	})
 	g.roster.OnRejoin = g.tier.Reader.EmptyCache // it may have missed evictions

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"mayfly/internal/admin/residency"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/cluster/rpc"
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -21,7 +22,7 @@ const askRemembered rpc.Method[linked.Recollection, linked.Recalled] = "LinkedRe
 func (g *gateway) buildLinks(ctx context.Context) (err error) {
 	config := linked.Config{
 		Region: g.config.Bucket.Region, OwnBucket: g.config.Bucket.BackingBucket, Dial: g.network.Dial, AskOthers: g.askOthersForOrigin, Logger: g.logger,
-		Spool: g.spool,
+		Spool: g.spool, Twins: twin.UsualPairs,
 		Recall: func(ctx context.Context, r linked.Recollection) linked.Recalled {
 			return askAll(ctx, g, askRemembered, r)
 		},

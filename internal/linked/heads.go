@@ -50,7 +50,7 @@ func (b *Bucket) LookAfresh(ctx context.Context, key string) (*Object, error) {
 func (b *Bucket) sendHead(ctx context.Context, key string) (*Object, error) {
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
 	if statusOf(err) == http.StatusNotFound {
-		b.noteSighting(key, nil)
+		b.NoteAbsent(key)
 		return nil, object.ErrNoSuchKey
 	}
 	if err != nil {

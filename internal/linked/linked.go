@@ -44,6 +44,7 @@ import (
 
 	"mayfly/internal/base/awsconfig"
 	"mayfly/internal/base/rightsfile"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/stripe"
 )
@@ -72,6 +73,8 @@ type Config struct {
 	// ReplaceNote is catalog.ReplaceNote.
 	ReplaceNote func(ctx context.Context, name, old, text string) error
 	Spool       *spool.Disk
+	// Twins is twin.Budget.Pairs for each bucket.
+	Twins int64
 	// MaxKept, unless it is 0, replaces the most bytes of a body that are kept there. It is for tests.
 	MaxKept int64
 	Logger  *slog.Logger
@@ -127,6 +130,7 @@ type Bucket struct {
 	namesAbsence atomic.Bool
 
 	heads heads // see heads.go
+	twins twin.Budget
 
 	// See turn.go.
 	heard  atomic.Pointer[time.Time]
@@ -183,6 +187,7 @@ func (s *Set) bucketAt(l Link, root url.URL, onS3 bool) *Bucket {
 		batches: semaphore.NewWeighted(lockedAtOnce),
 	}
 	b.admitted.Store(&l)
+	b.twins.Pairs = s.config.Twins
 	b.spareTransport = newTransport(s.config.Dial)
 	b.spareTransport.DisableKeepAlives = true
 	b.declaration.Store(new(declaration))

@@ -29,8 +29,8 @@ import (
 
 // The journal has what the first costs.
 const (
-	// maxTaken is the longest download that is taken in whole, and takenAtOnce how much of them a gateway holds.
-	maxTaken    = 32 << 20
+	// MaxTaken is the longest download that is taken in whole, and takenAtOnce how much of them a gateway holds.
+	MaxTaken    = 32 << 20
 	takenAtOnce = 2 << 30
 	// takeTime is how long a client waits for that, once the first bytes have come.
 	takeTime = 1500 * time.Millisecond
@@ -52,7 +52,7 @@ func (b *Bucket) Immutable(key string) bool { return b.covers(key) }
 // Outlast returns the bytes that open gives, which are a range of the version at an origin. Its WriteTo goes on to
 // their end whatever happens to the key. It may call open twice.
 func (b *Bucket) Outlast(ctx context.Context, encodedOrigin string, first, length int64, open func() (Stream, error)) (Stream, error) {
-	fits := length <= spool.BlockSize || length <= maxTaken && b.set.config.Spool.HasRoom()
+	fits := length <= spool.BlockSize || length <= MaxTaken && b.set.config.Spool.HasRoom()
 	if fits && b.set.taken.TryAcquire(length) {
 		whole, err := b.set.takeWhole(length, open)
 		if !errors.Is(err, errTooSlowToTake) && !errors.Is(err, spool.ErrFailed) {

@@ -23,6 +23,7 @@ import (
 	"mayfly/internal/base/owntime"
 	"mayfly/internal/base/s3answer"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/object"
 )
 
@@ -106,10 +107,23 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 	if err := b.admit(ctx, r); err != nil {
 		return nil, err
 	}
+	ask := b.ask
 	if r.Method == http.MethodHead {
-		return b.head(ctx, r)
+		ask = b.head
 	}
-	return b.ask(ctx, r)
+	if !r.mayBeShortRead() {
+		return ask(ctx, r)
+	}
+	return twin.Ask(ctx, &b.twins, func(ctx context.Context) (*http.Response, error) { return ask(ctx, r) },
+		func(answer *http.Response) io.ReadCloser { return answer.Body })
+}
+
+// mayBeShortRead reports whether a client waits for the start of the answer, and perhaps for little more.
+func (r Request) mayBeShortRead() bool {
+	var first, last int64
+	n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last) // a suffix gives a negative first
+	isLong := n == 2 && last-first >= twin.Short || -first > twin.Short
+	return r.Key != "" && len(r.Query) == 0 && !r.spare && !r.forChange && !isLong
 }
 
 // head is ask for a HEAD, whose refusal has no code. The key may be absent, or the whole bucket, or a proxy's route.
@@ -326,6 +340,7 @@ func (x *exchange) explain(method string, status int, document io.Reader) error 
 	}
 	switch {
 	case refusal.throttles():
+		x.twins.Rest()
 		return fmt.Errorf("%w: linked bucket %s: %v", object.ErrBusy, x.Bucket.Bucket, refusal)
 	case !refuses(status), slices.Contains(faultsOfTheLink, refusal.Code), fromProxy:
 		return x.unavailable(refusal)

@@ -77,7 +77,8 @@ const (
 	// ZoneHeader names the agent's zone, if it knows that.
 	ZoneHeader = HeaderPrefix + "Zone"
 	// BlockHeader allows the gateway to answer with a plan in place of the body.
-	BlockHeader = HeaderPrefix + "Block"
+	// Its value is ReadAhead if the agent has probably fetched those blocks already.
+	BlockHeader, ReadAhead = HeaderPrefix + "Block", "ahead"
 	// CrowdHeader allows the gateway to turn a read away with 421, if its block is in great demand.
 	CrowdHeader = HeaderPrefix + "Crowd"
 	// OffsetHeader and LengthHeader are the part of a ticket's bytes that is wanted.

@@ -9,6 +9,7 @@ package s3api
 // operations, parameters and headers are passed on, and nothing that configures the bucket or grants access.
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -217,31 +218,45 @@ func (c *linkedHandler) passRead(r route) error {
 // relay sends a bucket's answer on as it comes.
 func (c *linkedHandler) relay(answer *http.Response) error {
 	defer answer.Body.Close()
+	c.relayHead(answer)
+	breakOff(c.relayBody(answer.Body))
+	return nil
+}
+
+func (c *linkedHandler) relayHead(answer *http.Response) {
 	c.releaseDocuments()
 	c.returnHeaders(answer.Header, c.linkedHeaders.returned)
 	c.begin(answer.StatusCode)
+}
+
+// relayBody flushes each step, because S3 keeps a slow answer alive with spaces.
+func (c *linkedHandler) relayBody(body io.Reader) error {
 	buffer := make([]byte, relayStep)
 	for {
-		n, err := answer.Body.Read(buffer)
-		if n > 0 && !c.relayBytes(buffer[:n]) {
-			panic(http.ErrAbortHandler)
+		n, err := body.Read(buffer)
+		if n > 0 {
+			c.link.Pace(c.ctx, n)
+			n, err := c.w.Write(buffer[:n])
+			c.served.BytesOut += int64(n)
+			if err := cmp.Or(err, c.body.Control.Flush()); err != nil {
+				return err
+			}
 		}
 		if err == io.EOF {
 			return nil
 		}
 		if err != nil {
 			c.served.Broken = c.ctx.Err() == nil
-			panic(http.ErrAbortHandler) // net/http's way to break the connection
+			return err
 		}
 	}
 }
 
-// relayBytes reports whether the client took them. It flushes, because S3 keeps a slow answer alive with spaces.
-func (c *linkedHandler) relayBytes(bytes []byte) bool {
-	c.link.Pace(c.ctx, len(bytes))
-	n, err := c.w.Write(bytes)
-	c.served.BytesOut += int64(n)
-	return err == nil && c.body.Control.Flush() == nil
+// breakOff ends an answer whose body has failed, in net/http's way of breaking the connection.
+func breakOff(err error) {
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // returnHeaders spells them as S3 does, which net/http has not kept.

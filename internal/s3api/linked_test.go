@@ -25,7 +25,6 @@ import (
 
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/linked"
-	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/users"
@@ -57,11 +56,11 @@ type linkedTier struct {
 	guessed *atomic.Int64
 }
 
+func (t linkedTier) Expect(_ context.Context, _ stripe.Blob, _, length int64, _ store.Intent) {
+	t.guessed.Add(length)
+}
+
 func (t linkedTier) Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent store.Intent) (store.Stream, error) {
-	if intent.Guessed {
-		t.guessed.Add(length)
-		return nil, object.ErrBusy
-	}
 	first := blobs[0].Stripe(0)
 	if !first.ID.Linked() {
 		return t.Tier.Open(ctx, blobs, offset, length, intent)

@@ -3,6 +3,7 @@ package s3api
 // This file reads objects of linked buckets. See linked.go.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -60,7 +61,11 @@ func (c *linkedHandler) asksForOnlyPart() (bool, error) {
 // With onlyShort, it fails with errNotShort if the answer turns out long, and leaves the version that it found to c.source.
 func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 	isLookup := onlyShort && c.header("Range") == ""
+	awaitLasting := c.lookUpLasting(onlyShort)
 	answer, err := c.askForObject(r, isLookup)
+	if errors.Is(err, object.ErrNoSuchKey) {
+		c.link.NoteAbsent(c.key)
+	}
 	if err != nil {
 		return err
 	}
@@ -72,9 +77,11 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 	if err != nil {
 		return err
 	}
-	if isLookup && found.Version.Size > shortRead && !found.Young {
+	lasting := awaitLasting()
+	mayHangUp := c.skims(span{}) && c.header(protocol.KeptHeader) == ""
+	if isLookup && found.Version.Size > c.longestPassed() && !found.Young && !mayHangUp {
 		c.releasePlaces()
-		c.source.justFound = found
+		c.source.justFound = cmp.Or(lasting, found)
 		return errNotShort
 	}
 	if isLookup && c.header("X-Amz-Checksum-Mode") == "" {
@@ -109,7 +116,14 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 			answer.Header.Set(name, override)
 		}
 	}
-	return c.relay(answer)
+	if onlyShort {
+		c.prepareForTheNext(found, lasting, part)
+	}
+	c.relayHead(answer)
+	if c.r.Method == http.MethodHead || c.query.Has("partNumber") || !c.overtake(answer, found, first) {
+		breakOff(c.relayBody(answer.Body))
+	}
+	return nil
 }
 
 // selectPassed is selectBytes, unless only the bucket can tell which bytes are meant.

@@ -241,6 +241,7 @@ func (c *linkedSource) agentSecures() bool {
 func outlastOverwrite(reading *store.Reading, link *linked.Bucket, origin string) {
 	usual := *reading
 	reading.Source = func(ctx context.Context, offset, length int64, intent store.Intent) (io.ReadCloser, error) {
+		intent.Skim = intent.Skim && length > linked.MaxTaken // a short one is taken whole, whatever its client does
 		return link.Outlast(ctx, origin, offset, length, func() (linked.Stream, error) { return usual.Open(ctx, offset, length, intent) })
 	}
 }

@@ -2,44 +2,57 @@ package s3api
 
 // This file spares a GET of a linked object one of its two trips to the bucket.
 //
-// Outside immutable prefixes, a read must ask the bucket what the key holds. If it fetched the bytes only then, a short one
-// would take twice as long as on the bare bucket. So:
+// A read must ask the bucket what the key holds, unless that is under an immutable prefix and is remembered. If it fetched
+// the bytes only then, it would take one trip longer than on the bare bucket. So:
 //
 //   - If the key has been looked up before, the bytes of the version that it held are fetched while the bucket is asked.
-//   - If no gateway has seen it, a short read is passed on. A read of the whole object is too, since its size is unknown.
-//     If that turns out long, the answer's headers stand for the lookup, and the data path does the rest.
+//   - If no gateway has seen it, a short read is passed on, and the key is looked up for the next. A read of the whole object
+//     is passed on too, since its size is unknown. If that turns out long, the answer's headers stand for the lookup.
+//   - A long read whose client will probably hang up early is passed on. If the client reads on, the data path overtakes that GET.
 //
 // See journal/cold-reads.md.
 
 import (
 	"context"
 	"errors"
-	"time"
+	"io"
+	"net/http"
+	"sync"
 
+	datapath "mayfly/internal/datapath/reading"
 	"mayfly/internal/linked"
+	"mayfly/internal/object"
 	"mayfly/internal/protocol"
+	"mayfly/internal/store"
 )
 
 const (
-	// shortRead takes a connection to the bucket about as long as instances take to wake.
-	shortRead = 2 << 20
+	// shortRead takes one connection to the bucket as long as the data path takes for a second trip.
+	shortRead = 10 << 20
+	// An agent's disk keeps nothing that was passed on. So for an agent that has one, only shortBesideDisk is short.
+	shortBesideDisk = 2 << 20
 	// firstRanges of a key may be passed on by each gateway. Any more are a crowd, or a reader who stays, and memory is for those.
 	firstRanges = 12
-	// mostGuessed bytes are fetched on a guess, and kept for guessLife at most.
+	// mostGuessed bytes are fetched on a guess.
 	mostGuessed = 32 << 20
-	guessLife   = 1500 * time.Millisecond
+	// A client that has taken readsOn is reading on, since the sockets on its way hold less. The bucket's GET sends it
+	// headStart more, which takes about as long as the data path needs to begin.
+	readsOn, headStart = 6 << 20, 8 << 20
 )
 
 var errNotShort = errors.New("the object is better read through the data path")
 
 func (c *linkedHandler) getObject(r route) error {
 	mayGetNoBytes := c.header("If-None-Match") != "" || c.header("If-Modified-Since") != ""
-	if c.link.Immutable(c.key) || c.query.Has("partNumber") || mayGetNoBytes {
+	if c.link.Remembers(c.key) || c.query.Has("partNumber") || mayGetNoBytes {
 		return c.read(r, c.sendObject)
 	}
 	guess, unseen := c.link.Guess(c.ctx, c.key, c.firstReads())
+	if c.isLongSkim(guess) {
+		return c.passObject(r, false)
+	}
 	if guess != nil {
-		defer c.fetchOnAGuess(guess)()
+		c.fetchOnAGuess(guess)
 	}
 	if unseen {
 		if err := c.passObject(r, true); err != errNotShort {
@@ -49,36 +62,114 @@ func (c *linkedHandler) getObject(r route) error {
 	return c.read(r, c.sendObject)
 }
 
+// longestPassed is the most that a first read may be long, and be passed on.
+func (c *linkedHandler) longestPassed() int64 {
+	if c.header(protocol.KeptHeader) != "" {
+		return shortBesideDisk
+	}
+	return shortRead
+}
+
 // firstReads is how many reads of a key may have come to this gateway, this one included, for it to be passed on.
 func (c *linkedHandler) firstReads() int {
 	first, last, ranged := splitRange(c.header("Range"))
 	switch {
 	case c.header("Range") == "" && (c.header("X-Amz-Checksum-Mode") == "" || c.header("X-Amz-Checksum-Mode") == "ENABLED"):
 		return 1
-	case ranged && last != absent && last-max(first, 0) < shortRead && c.header("If-Range") == "":
+	case ranged && c.header("If-Range") == "" && last != absent && last-max(first, 0) < c.longestPassed():
+		return firstRanges
+	case ranged && c.header("If-Range") == "" && last == absent && c.header(protocol.KeptHeader) == "":
 		return firstRanges
 	}
 	return 0
 }
 
-// fetchOnAGuess begins to fetch what the request would read of a version. If the key still holds that, the read shares the fetch.
-func (c *linkedHandler) fetchOnAGuess(guess *linked.Object) (stop func()) {
-	part, err := parseRange(c.header("Range"), guess.Version.Size)
-	planned := c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned // its blocks go through other gateways
-	onAgentsDisk := protocol.ParseKept(c.header(protocol.KeptHeader)).To > part.offset
-	if err != nil || planned || onAgentsDisk {
-		return func() {}
+// isLongSkim reports whether a client that will probably hang up early asks for much of an object that can be replaced. The data
+// path would give it nothing until a HEAD and then a spare GET had been answered.
+func (c *linkedHandler) isLongSkim(guess *linked.Object) bool {
+	if guess == nil || c.link.Immutable(c.key) || c.header(protocol.KeptHeader) != "" {
+		return false
 	}
-	ctx, stop := context.WithTimeout(c.ctx, guessLife)
-	reading := c.source.readingOf(guess, guess.Version)
-	intent := c.directIntent(guess.Version, part)
-	intent.Guessed = true
-	stream, err := reading.Open(ctx, part.offset, min(part.length, mostGuessed), intent)
-	context.AfterFunc(ctx, func() {
-		if err == nil {
-			stream.Close()
-		}
-		reading.Close()
-	})
-	return stop
+	part, err := parseRange(c.header("Range"), guess.Version.Size)
+	return err == nil && c.skims(part) && part.length > shortRead
+}
+
+// fetchOnAGuess begins to fetch what the request would read of a version. If the key still holds that, the read shares the fetch.
+func (c *linkedHandler) fetchOnAGuess(guess *linked.Object) {
+	part, err := parseRange(c.header("Range"), guess.Version.Size)
+	agentHasIt := protocol.ParseKept(c.header(protocol.KeptHeader)).To > part.offset || c.header(protocol.BlockHeader) == protocol.ReadAhead
+	if err != nil || agentHasIt || c.skims(part) && part.length > shortRead {
+		return
+	}
+	reading := c.source.readingOf(guess, guess.Version) // the gateway remembers its origin for a while after Close
+	defer reading.Close()
+	intent := store.IntentOf(guess.Version.Size, part.length, false)
+	intent.InBlocks = c.header(protocol.BlockHeader) != "" && part.length >= protocol.LeastPlanned
+	reading.Expect(c.ctx, part.offset, min(part.length, mostGuessed), intent)
+}
+
+// lookUpLasting looks up a key under an immutable prefix while its first read is being passed on, so that the gateway
+// remembers it. The function that it returns waits for that, and gives nil for any other key, or after a failure.
+func (c *linkedHandler) lookUpLasting(isFirstRead bool) (wait func() *linked.Object) {
+	var found *linked.Object
+	var looking sync.WaitGroup
+	if isFirstRead && c.link.Immutable(c.key) {
+		looking.Go(func() { found, _ = c.link.Lookup(c.ctx, c.key) })
+	}
+	return func() *linked.Object {
+		looking.Wait()
+		return found
+	}
+}
+
+// prepareForTheNext is for a first read that is being passed on. Under an immutable prefix, it has the bytes fetched into
+// memory too, so that they outlast an outage. Elsewhere it looks the key up, unless the read is small, so that the next goes
+// through memory in one trip. The answer for a range does not name its version in full.
+func (c *linkedHandler) prepareForTheNext(passed, lasting *linked.Object, part span) {
+	switch {
+	case passed.Young || part.length == 0:
+	case lasting != nil && lasting.Version.Size == passed.Version.Size && !c.skims(part):
+		reading := c.source.readingOf(lasting, lasting.Version)
+		defer reading.Close()
+		reading.Expect(c.ctx, part.offset, part.length, store.Intent{})
+	case lasting == nil && part.length > shortBesideDisk && c.link.Sighted(passed) == nil:
+		go c.link.LookAfresh(context.Background(), c.key)
+	}
+}
+
+// overtake relays the start of a long answer, whose bytes begin at first. If the client reads on, and the data path can secure
+// the rest of that version, the rest comes from there. It reports whether it did.
+func (c *linkedHandler) overtake(answer *http.Response, passed *linked.Object, first int64) bool {
+	const lead = readsOn + headStart
+	if answer.ContentLength < 2*lead || passed.Young || passed.MaybeYoung {
+		return false
+	}
+	breakOff(c.relayBody(io.LimitReader(answer.Body, readsOn)))
+	found := c.link.Sighted(passed)
+	if found == nil {
+		return false
+	}
+	found.Version.Attributes = found.Version.WithEncryption(object.Encryption{Algorithm: passed.Header.Get(object.EncryptionHeader)})
+	reading := c.source.readingOf(found, found.Version)
+	defer reading.Close()
+	if !c.link.Immutable(c.key) {
+		outlastOverwrite(reading, c.link, found.Origin)
+	}
+	rest := span{offset: first + lead, length: answer.ContentLength - lead}
+	var relayed sync.WaitGroup
+	var relayErr error
+	relayed.Go(func() { relayErr = c.relayBody(io.LimitReader(answer.Body, headStart)) })
+	stream, err := c.openForClient(reading, rest.offset, rest.length, datapath.DirectIntent(found.Version.Size, rest.length, false))
+	relayed.Wait()
+	if err == nil {
+		defer stream.Close()
+	}
+	if breakOff(relayErr); err != nil {
+		return false
+	}
+	answer.Body.Close()
+	c.releasePlaces()
+	defer func() { c.served.BytesOut += lead }()
+	c.sendBody(stream, rest.length, func() error { return c.source.checkKMS(found.Version, rest) })
+	return true
 }

@@ -40,6 +40,8 @@ type Tier interface {
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)
 	// Follow is a hint that a download has asked for the bytes before blockEnd, and will go on to end.
 	Follow(download string, blobs []stripe.Blob, blockEnd, end int64) (done func())
+	// Expect is a hint that a range of a blob is about to be read, through any gateway.
+	Expect(ctx context.Context, blob stripe.Blob, offset, length int64, intent Intent)
 	// Forget is a hint that blobs will not be read.
 	Forget(blobs []stripe.Blob)
 }

@@ -7,6 +7,7 @@ package reading
 // the time, or if requests are scarce. See journal/cold-reads.md.
 
 import (
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/base/fair"
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/stripe"
 )
 
@@ -29,6 +31,8 @@ const (
 	thriftyRun = 8 << 20
 	// quickRun is the same for other fetches. It takes 12 ms, and halving it would save less than the slower of two answers loses.
 	quickRun = 1 << 20
+	// mostTwinned is the largest fetch whose requests are sent twice. It allows for the first of a skim.
+	mostTwinned = firstSkim + 256<<10
 )
 
 // A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
@@ -157,7 +161,7 @@ func (f *fetcher) readBucket(column, from, end int, why Miss) {
 func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bool, err error) {
 	segment, chunk := f.stripe.FindColumn(column)
 	offset, length := stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}.InChunk()
-	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(chunk+offset), int64(length))
+	answer, err := f.getRange(segment, chunk+offset, length, why)
 	if err != nil {
 		return next, false, err // the bucket's own wrapper has retried already
 	}
@@ -166,10 +170,21 @@ func (f *fetcher) streamColumn(column, next, end int, why Miss) (_ int, again bo
 	return next, err != nil && f.ctx.Err() == nil, err
 }
 
+// getRange asks twice for a short range that only the bucket has, if a client is waiting and requests are not scarce.
+func (f *fetcher) getRange(segment stripe.Segment, offset, length int, why Miss) (io.ReadCloser, error) {
+	get := func(ctx context.Context) (io.ReadCloser, error) {
+		return f.cfg.Bucket.GetRange(ctx, segment.Key, int64(offset), int64(length))
+	}
+	if why != Absent || f.thrifty || f.inTurn || length > twin.Short || sizeOf(f.wanted) > mostTwinned {
+		return get(f.ctx)
+	}
+	return twin.Ask(f.ctx, &f.twins, get, func(body io.ReadCloser) io.ReadCloser { return body })
+}
+
 // readRun is readBucket for the columns [first, end) of one segment and all of the stripe's pieces, in one request.
 func (f *fetcher) readRun(first, end int, why Miss) {
 	segment, offset := f.stripe.FindColumn(first)
-	answer, err := f.cfg.Bucket.GetRange(f.ctx, segment.Key, int64(offset), int64((end-first)*f.stripe.ChunkSize()))
+	answer, err := f.getRange(segment, offset, (end-first)*f.stripe.ChunkSize(), why)
 	if err == nil {
 		defer answer.Close()
 	}

@@ -57,8 +57,8 @@ type Intent struct {
 	// Begun says that the read continues a download. It is then not refused for a long line, which would break the
 	// download.
 	Begun bool `cbor:"-"`
-	// Guessed says that there is no client yet. Open then only begins to fetch, for a stream that will want the same pieces.
-	Guessed bool `cbor:"-"`
+	// InBlocks tells Expect that an agent will ask for each stripe by itself.
+	InBlocks bool `cbor:"-"`
 	// Unsent says that the bytes stay in this gateway, and so need no turns at its link.
 	Unsent bool `cbor:"-"`
 	// Stored says that the bytes will be stored again, so they must come from the bucket. A hostile instance

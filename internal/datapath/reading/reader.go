@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"mayfly/internal/backing"
+	"mayfly/internal/base/twin"
 	"mayfly/internal/datapath/limits"
 	"mayfly/internal/fleet"
 	"mayfly/internal/fleet/link"
@@ -51,6 +52,8 @@ type Config struct {
 	HearsEvictions func() bool
 	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
 	Lateness func() time.Duration
+	// Twins is twin.Budget.Pairs for the bucket.
+	Twins int64
 }
 
 // Reader is the reading side of one gateway.
@@ -60,6 +63,7 @@ type Reader struct {
 	coder  stripe.Coder
 	pieces *pieceTable
 
+	twins        twin.Budget
 	bucketLine   *bucketLine
 	linkedLines  sync.Map // a *bucketLine for each linked bucket, by name
 	linkedMemory portion
@@ -82,8 +86,10 @@ func New(shared *limits.Shared, cfg Config) *Reader {
 		pieces:     newPieceTable(shared.Buffers, 0, cfg.CacheSize),
 		bucketLine: newBucketLine(&portion{}, cfg.ReadsAreThrottled, cfg.Lateness),
 	}
+	r.twins.Pairs = cfg.Twins
 	r.pieces.written = cfg.Written
 	piecesMethod.Handle(cfg.Peers.Server, r.sendPieces)
+	expectMethod.Handle(cfg.Peers.Server, r.takeExpectation)
 	return r
 }
 

@@ -6,7 +6,10 @@ package reading
 // its next GET has been answered. Meanwhile the sockets take megabytes, so the stream cannot see that nobody reads them.
 //
 // So such a stream fetches a little, and then pauses for about as long as the client's next GET would take. A client that
-// is still there after that reads on, and the read-ahead grows with what it takes. See journal/small-reads.md.
+// is still there after that reads on, and the read-ahead grows with what it takes.
+//
+// The bucket takes as many requests and nearly as long for a stripe as for a little of it, and each trip is three times as long
+// as to instances. So a stream that needs the bucket fetches more at each step. See journal/small-reads.md.
 
 import (
 	"context"
@@ -21,6 +24,8 @@ const (
 	leastSkimPause, mostSkimPause = 15 * time.Millisecond, 50 * time.Millisecond
 	// secondSkim is then fetched ahead, and as much as the client has been given.
 	secondSkim = 2 << 20
+	// firstColdSkim and secondColdSkim are about what one GET of the bare bucket has sent by the time of the following fetch.
+	firstColdSkim, secondColdSkim = 8 << 20, 24 << 20
 )
 
 // skimming is a stream's state for that.
@@ -32,12 +37,28 @@ type skimming struct {
 // skimDistance is the most that the stream may have fetched ahead.
 func (s *Stream) skimDistance() int64 {
 	switch {
+	case s.readsOn && s.cold:
+		return secondColdSkim + s.given - s.start
 	case s.readsOn:
 		return secondSkim + s.given - s.start
+	case s.skimsCold():
+		return firstColdSkim
 	case s.pauseEnds.IsZero():
 		return firstSkim
 	}
 	return 0
+}
+
+// skimsCold reports whether the stream has yet to get the first bytes of a region that memory lacks. At the start of an object
+// there is only a header to read. The directory is not told of what it fetches then, since most of that will not be read.
+func (s *Stream) skimsCold() bool { return s.skim && s.cold && s.start > 0 && s.pauseEnds.IsZero() }
+
+// lastToFetch is the offset at which the read-ahead must stop for now.
+func (s *Stream) lastToFetch() int64 {
+	if s.skimsCold() {
+		return min(s.end, s.start+firstColdSkim)
+	}
+	return s.end
 }
 
 // noteFirstBytes is called whenever the next bytes are in hand, after a wait since began.
@@ -45,7 +66,11 @@ func (s *Stream) noteFirstBytes(began time.Time) {
 	if !s.skim || !s.pauseEnds.IsZero() {
 		return
 	}
-	s.pauseEnds = time.Now().Add(min(max(leastSkimPause, 2*time.Since(began)), mostSkimPause))
+	pause := min(max(leastSkimPause, 2*time.Since(began)), mostSkimPause)
+	if s.skimsCold() { // the sockets do not take all that it has fetched, unless the client reads on
+		pause = 0
+	}
+	s.pauseEnds = time.Now().Add(pause)
 	if s.start == 0 { // htslib looks at the end of the file, and then asks for its header again
 		s.reader.pieces.keepBriefly(s.ahead[0].piece)
 	}

@@ -130,12 +130,7 @@ func (r *Reader) Open(ctx context.Context, blobs []stripe.Blob, offset, length i
 	s := r.newStream(ctx, blobs, offset, length, intent)
 	s.count(1)
 	s.mu.Lock()
-	var err error
-	if intent.Guessed {
-		err = s.topUp(ctx, s.readAheadSize(), false)
-	} else {
-		_, err = s.next(0)
-	}
+	_, err := s.next(0)
 	s.mu.Unlock()
 	if err != nil && err != io.EOF {
 		s.Close()
@@ -221,9 +216,9 @@ func (s *Stream) awaitHead() error {
 	return err
 }
 
-// turnsCold reports whether a long stream has just learnt that memory lacks part of its read-ahead.
+// turnsCold reports whether a long or skimming stream has just learnt that memory lacks part of its read-ahead.
 func (s *Stream) turnsCold() bool {
-	if s.cold || s.class != long {
+	if s.cold || s.class != long && !s.skim {
 		return false
 	}
 	return s.ahead[0].piece.isAbsent(s.ctx) || slices.ContainsFunc(s.ahead, func(p part) bool { return p.piece.origin.absent.Load() })
@@ -279,10 +274,10 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 	if s.reader.pieces.scarce() && s.fetched-s.given > 4*distance {
 		s.shed(distance) // it turned out slow, and others need the room
 	}
-	for s.fetched < s.end {
+	for end := s.lastToFetch(); s.fetched < end; {
 		st, at := s.stripes.locate(s.fetched)
 		from := int(s.fetched - at)
-		to, rows := s.fetchEnd(st, from, int(min(s.end-at, int64(st.Size))), distance)
+		to, rows := s.fetchEnd(st, from, int(min(end-at, int64(st.Size))), distance)
 		if len(s.ahead) > 0 && at+int64(to)-s.given > distance {
 			return nil
 		}
@@ -295,7 +290,7 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		slack := s.slack()
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
-			divisible: true, firstRow: span.From, private: s.private, only: only,
+			divisible: true, firstRow: span.From, private: s.private, only: only, peek: s.skimsCold(),
 			wantsRest: s.entire && (s.start > at || s.end < at+int64(st.Size)),
 		}
 		if rows == stripe.PieceRows && s.takesWholePieces() {

@@ -298,6 +298,9 @@ func gather(blob stripe.Blob, stored []byte) []byte {
 // Forget implements store.Tier.
 func (Tier) Forget([]stripe.Blob) {}
 
+// Expect implements store.Tier.
+func (Tier) Expect(context.Context, stripe.Blob, int64, int64, store.Intent) {}
+
 // Follow implements store.Tier.
 func (Tier) Follow(string, []stripe.Blob, int64, int64) func() { return func() {} }
 
