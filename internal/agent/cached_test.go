@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/agent"
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/store/storetest"
 )
 
 // These tests run one at a time. Under the race detector their caches' buffers stall the whole process, and with it
@@ -114,6 +116,26 @@ func TestALinkedObjectComesFromTheDiskUntilItIsReplacedDirectly(t *testing.T) {
 	s.comesFromDisk(func() { s.expect(s.open("GET /refs/k"), 200, old) })
 	latest := s.tier.linked.put(size)
 	s.expect(s.open("GET /refs/k"), 200, latest)
+}
+
+// defaultKey is a bucket that may have a KMS key as its default, which no write then needs to name.
+type defaultKey struct {
+	storetest.NoKMS
+	inUse bool
+}
+
+func (k defaultKey) InUse() bool { return k.inUse }
+
+func TestAnObjectUnderTheBucketsDefaultKMSKeyStaysOffTheDisk(t *testing.T) {
+	s := startSite(t, options{gateways: 1, cache: true, underKMS: true})
+	data := s.putLong("/bkt/k", 1<<20)
+	for range 3 {
+		answer := s.open("GET /bkt/k")
+		s.expect(answer, 200, data)
+		if answer.Header.Get(agent.CacheHeader) != "" {
+			t.Fatal("it came from the disk")
+		}
+	}
 }
 
 func TestASlowClientKeepsToTheDisk(t *testing.T) {

@@ -72,6 +72,7 @@ type gateway struct {
 }
 
 type options struct {
+	underKMS   bool
 	gateways   int
 	tls, trust bool
 	stallLimit time.Duration // of the gateways
@@ -191,7 +192,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	server, err := s3api.New(s3api.Config{
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []users.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
-		Agents: agents, Linked: links, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil },
+		Agents: agents, Linked: links, KMS: defaultKey{inUse: o.underKMS}, AllowWrite: func() error { return nil },
 	})
 	must(s.t, err)
 	g.users = server.Users()

@@ -41,7 +41,7 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (defe
 	if kept := c.header(protocol.KeptHeader); planned || kept != "" {
 		place := protocol.Place{
 			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: ownKey,
-			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: reading.Version.Encryption().UsesKMS(),
+			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: from.mayUseKMS(reading.Version),
 		}
 		c.set(protocol.PlaceHeader, place.String())
 		onAgentsDisk = !planned && protocol.ParseKept(kept).Serves(place, part.length, c.skims(part))

@@ -54,6 +54,11 @@ func (c *ownSource) resolveFor(key string, p acl.Permission) (*store.Reading, er
 	return reading, err
 }
 
+// mayUseKMS does not go by the version alone. That names a key only if its writer did, and the bucket's default applies to all.
+func (c *ownSource) mayUseKMS(v object.Version) bool {
+	return c.kms.InUse() || v.Encryption().UsesKMS()
+}
+
 func (c *ownSource) checkKMS(v object.Version, wanted span) error {
 	check := c.kms.CheckRead
 	if c.served.Operation == "CopyObject" {
