@@ -31,7 +31,9 @@ const (
 const (
 	// evictionsEvery is how long `mayfly evict` takes to reach the disk.
 	evictionsEvery = time.Second
-	mostPaths      = 1 << 14
+	// diskWindow gives the disk four reads at a time.
+	diskWindow = 4 * protocol.UsualBlock
+	mostPaths  = 1 << 14
 )
 
 // lastFound remembers which bytes each path last led to. It only decides what to tell a gateway (protocol.Kept), so an
@@ -79,6 +81,14 @@ func (o onDisk) kept() protocol.Kept {
 		return protocol.Kept{}
 	}
 	return protocol.Kept{Object: o.object.Name().Object, From: o.start, To: o.object.Reach(o.start)}
+}
+
+// fitToDisk narrows a window that lies on the disk. The table's pages for a wide one would delay the first bytes.
+func (d *download) fitToDisk(window int64) int64 {
+	if window > diskWindow && d.disk.has(d.sent, min(d.sent+window, d.length)) {
+		return diskWindow
+	}
+	return window
 }
 
 // diskSource is one block's use of the cache.

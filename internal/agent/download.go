@@ -218,7 +218,7 @@ func (d *download) topUp() {
 	if d.skims { // it may still hang up
 		window = min(window, d.sent)
 	}
-	window = d.reader.Window(window)
+	window = d.reader.Window(d.fitToDisk(window))
 	if d.place.MayVanish && d.length <= alwaysHeld {
 		window = alwaysHeld
 	}
