@@ -60,8 +60,6 @@ require github.com/yuin/goldmark v1.8.8
 
 require github.com/hanwen/go-fuse/v2 v2.12.1
 
-require github.com/klauspost/readahead v1.4.0
-
 require (
 	codeberg.org/go-fonts/liberation v0.5.0 // indirect
 	codeberg.org/go-latex/latex v0.2.0 // indirect

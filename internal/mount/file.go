@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"mayfly/internal/mount/ahead"
 	"mayfly/internal/mount/draft"
 	"mayfly/internal/mount/remote"
 )
@@ -174,29 +175,34 @@ func (f *file) takeBase(open, failed *remote.Open) bool {
 	return right
 }
 
-// read returns the file's bytes from an offset on, in p. There are fewer only at its end.
-func (f *file) read(ctx context.Context, p []byte, offset int64) ([]byte, error) {
+// read returns the file's bytes from an offset on, as many as p could hold. There are fewer only at its end.
+func (f *file) read(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
 	f.mu.Lock()
 	p = p[:max(0, min(int64(len(p)), f.draft.Size()-offset))]
 	inherited := f.draft.Inherited(draft.Range{From: offset, To: offset + int64(len(p))})
 	local := localBytes{f.scratch}
 	f.mu.Unlock()
 
-	if len(inherited) != 1 || inherited[0].To-inherited[0].From < int64(len(p)) {
-		if _, err := local.ReadAt(p, offset); err != nil {
-			return nil, err
-		}
+	if len(inherited) == 1 && inherited[0].To-inherited[0].From == int64(len(p)) {
+		return f.readInherited(ctx, p, offset)
+	}
+	if _, err := local.ReadAt(p, offset); err != nil {
+		return ahead.Bytes{}, err
 	}
 	for _, run := range inherited {
-		if err := f.readInherited(ctx, p[run.From-offset:run.To-offset], run.From); err != nil {
-			return nil, err
+		into := p[run.From-offset : run.To-offset]
+		got, err := f.readInherited(ctx, into, run.From)
+		if err != nil {
+			return ahead.Bytes{}, err
 		}
+		copy(into, got.Data)
+		got.Done()
 	}
-	return p, nil
+	return ahead.Bytes{Data: p}, nil
 }
 
 // readInherited turns to the published version if the one that was opened is gone, as after the agent's restart.
-func (f *file) readInherited(ctx context.Context, p []byte, offset int64) error {
+func (f *file) readInherited(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
 	current := func() *remote.Open {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -204,15 +210,15 @@ func (f *file) readInherited(ctx context.Context, p []byte, offset int64) error 
 	}
 	base := current()
 	if base != nil {
-		if err := base.Read(ctx, p, offset); err == nil || !errors.Is(err, syscall.ESTALE) && current() == base {
-			return err
+		if got, err := base.Read(ctx, p, offset); err == nil || !errors.Is(err, syscall.ESTALE) && current() == base {
+			return got, err
 		}
 	}
 	if err := f.openBase(ctx, base); err != nil {
-		return err
+		return ahead.Bytes{}, err
 	}
 	if base = current(); base == nil {
-		return errReplaced
+		return ahead.Bytes{}, errReplaced
 	}
 	return base.Read(ctx, p, offset)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"mayfly/internal/mount/ahead"
 	"mayfly/internal/mount/remote"
 )
 
@@ -157,7 +158,9 @@ func (k *kernel) Readlink(_ <-chan struct{}, in *fuse.InHeader) (target []byte, 
 	err := k.tree.open(k.ctx, f, false)
 	if err == nil {
 		defer f.leave()
-		target, err = f.read(k.ctx, make([]byte, remote.LongestLink), 0)
+		var got ahead.Bytes
+		got, err = f.read(k.ctx, make([]byte, remote.LongestLink), 0)
+		target = got.Data // nothing is lent of so short a file
 	}
 	return target, k.status("open", f.name(), err)
 }
@@ -214,8 +217,19 @@ func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.R
 	if err != nil { // given any result, go-fuse drops the errno, and the kernel takes the file to end here
 		return nil, k.status("read", f.name(), err)
 	}
-	return fuse.ReadResultData(bytes), fuse.OK
+	return readResult{bytes}, fuse.OK
 }
+
+// readResult lends its bytes to go-fuse. That calls Done after it has sent what Slices returns, but may do so before it
+// has sent what Bytes returns, which is therefore a copy.
+type readResult struct{ lent ahead.Bytes }
+
+func (r readResult) Slices() ([][]byte, fuse.Status) { return [][]byte{r.lent.Data}, fuse.OK }
+func (r readResult) Bytes(p []byte) ([]byte, fuse.Status) {
+	return append(p[:0], r.lent.Data...), fuse.OK
+}
+func (r readResult) Size() int { return len(r.lent.Data) }
+func (r readResult) Done()     { r.lent.Done() }
 
 func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	f := k.file(in.NodeId)

@@ -167,11 +167,13 @@ func (f *file) fetch(ctx context.Context, wanted draft.Range) error {
 	for _, run := range runs {
 		buffer := make([]byte, min(run.To-run.From, draft.FirstPart))
 		for at := run.From; at < run.To; at += int64(len(buffer)) {
-			step := buffer[:min(run.To-at, int64(len(buffer)))]
-			if err := f.readInherited(ctx, step, at); err != nil {
+			got, err := f.readInherited(ctx, buffer[:min(run.To-at, int64(len(buffer)))], at)
+			if err != nil {
 				return err
 			}
-			if _, err := f.scratch.WriteAt(step, at); err != nil {
+			_, err = f.scratch.WriteAt(got.Data, at)
+			got.Done()
+			if err != nil {
 				return err
 			}
 		}

@@ -35,7 +35,7 @@ func (p *place) stat(path string) os.FileInfo {
 
 func openFindsAndKeeps(p *place) {
 	a, b := p.twoMounts()
-	for _, size := range []int{100, 20 * mib} {
+	for _, size := range []int{100, 21 * mib} {
 		for writer, reader := range map[*mounted]*mounted{a: b, b: a} {
 			first, second := randomBytes(size), randomBytes(size)
 			_, err := os.Open(reader.path("f"))

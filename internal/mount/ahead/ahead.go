@@ -13,8 +13,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-
-	"github.com/klauspost/readahead"
 )
 
 const (
@@ -28,10 +26,6 @@ const (
 
 	mostSkipped = 4 << 20 // by each run
 	mostRuns    = 32
-
-	// A range of over longRun is read into buffers ahead of the kernel, which has only two requests under way.
-	buffers    = 4
-	bufferSize = 512 << 10
 )
 
 var errPassed = errors.New("the run has passed those bytes")
@@ -87,12 +81,13 @@ func New(ctx context.Context, size int64, source Source) *Reader {
 // Close ends all ranges.
 func (r *Reader) Close() { r.cancel() }
 
-// Read fills p from an offset on. All of that must lie within the file. After an error, it may be called again.
-func (r *Reader) Read(p []byte, offset int64) error {
+// Read returns len(p) bytes from an offset on, in p or in a buffer that it lends. All of them must lie within the file.
+// After an error, it may be called again.
+func (r *Reader) Read(p []byte, offset int64) (Bytes, error) {
 	if near := r.join(offset); near != nil {
 		near.mu.Lock()
-		if err := r.readAndUnlock(near, p, offset); err != errPassed {
-			return err
+		if got, err := r.readAndUnlock(near, p, offset); err != errPassed {
+			return got, err
 		}
 	}
 	return r.readAndUnlock(r.begin(offset), p, offset)
@@ -133,9 +128,9 @@ func (r *Reader) end(ended *run) {
 	r.runs = slices.DeleteFunc(r.runs, func(other *run) bool { return other == ended })
 }
 
-func (r *Reader) readAndUnlock(run *run, p []byte, offset int64) error {
+func (r *Reader) readAndUnlock(run *run, p []byte, offset int64) (Bytes, error) {
 	defer run.mu.Unlock()
-	err := r.read(run, p, offset)
+	got, err := r.read(run, p, offset)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -147,10 +142,11 @@ func (r *Reader) readAndUnlock(run *run, p []byte, offset int64) error {
 	if run.err != nil {
 		r.end(run)
 	}
-	return err
+	return got, err
 }
 
-func (r *Reader) read(run *run, p []byte, offset int64) error {
+func (r *Reader) read(run *run, whole []byte, offset int64) (Bytes, error) {
+	p := whole
 	for _, s := range run.skipped {
 		if s.offset <= offset && offset < s.offset+int64(len(s.bytes)) {
 			n := copy(p, s.bytes[offset-s.offset:])
@@ -159,21 +155,26 @@ func (r *Reader) read(run *run, p []byte, offset int64) error {
 		}
 	}
 	if len(p) == 0 {
-		return nil
+		return Bytes{Data: whole}, nil
 	}
 	if offset < run.at {
-		return errPassed
+		return Bytes{}, errPassed
 	}
 	r.ask(run, offset+int64(len(p)))
 	run.skipped = slices.DeleteFunc(run.skipped, func(s piece) bool { return s.offset < offset-mostSkipped })
 	if offset > run.at {
 		skipped := piece{run.at, make([]byte, offset-run.at)}
 		if err := run.take(skipped.bytes); err != nil {
-			return err
+			return Bytes{}, err
 		}
 		run.skipped = append(run.skipped, skipped)
 	}
-	return run.take(p)
+	if len(p) == len(whole) {
+		if lent := run.borrow(len(p)); lent.Data != nil {
+			return lent, nil
+		}
+	}
+	return Bytes{Data: whole}, run.take(p)
 }
 
 // ask sees to it that the bytes up to an offset have been asked for, and as many after them as the run has earned.
@@ -201,12 +202,26 @@ func (r *Reader) ask(run *run, needed int64) {
 			return
 		}
 		if end-from > longRun {
-			s.body, _ = readahead.NewReadCloserSize(s.body, buffers, bufferSize) // fails only for sizes of 0
+			s.body = newBuffered(ctx, s.body)
 		}
 		context.AfterFunc(ctx, func() { s.body.Close() })
 	}(run.asked)
 	run.ranges = append(run.ranges, s)
 	run.asked = end
+}
+
+// borrow returns the run's next bytes if they lie together in a buffer, and else none.
+func (run *run) borrow(n int) (lent Bytes) {
+	if run.err != nil {
+		return Bytes{}
+	}
+	s := run.ranges[0]
+	<-s.opened
+	if b, isBuffered := s.body.(*buffered); isBuffered {
+		lent = b.lend(n)
+		run.advance(int64(len(lent.Data)))
+	}
+	return lent
 }
 
 // take fills p with the run's next bytes. A failure ends the run.
@@ -219,11 +234,14 @@ func (run *run) take(p []byte) error {
 			_, run.err = io.ReadFull(s.body, p[:n])
 		}
 		p = p[n:]
-		run.at += n
-		if run.at == s.end {
-			s.cancel()
-			run.ranges = run.ranges[1:]
-		}
+		run.advance(n)
 	}
 	return run.err
+}
+
+func (run *run) advance(n int64) {
+	if run.at += n; run.at == run.ranges[0].end {
+		run.ranges[0].cancel()
+		run.ranges = run.ranges[1:]
+	}
 }

@@ -55,17 +55,23 @@ func (b *body) Close() error {
 	return nil
 }
 
-// read checks the first byte of each page.
 func read(t *testing.T, r *Reader, offset, length int64) error {
-	p := make([]byte, length)
-	err := r.Read(p, offset)
-	for i := int64(0); i < length && err == nil; i += 4096 {
-		if p[i] != byteAt(offset+i) {
-			t.Errorf("a read at %d has a wrong byte at %d", offset, i)
-			break
-		}
+	got, err := r.Read(make([]byte, length), offset)
+	if err == nil {
+		check(t, got, offset, length)
 	}
 	return err
+}
+
+// check looks at the first byte of each page, and gives the bytes back.
+func check(t *testing.T, got Bytes, offset, length int64) {
+	defer got.Done()
+	for i := int64(0); i < length; i += 4096 {
+		if got.Data[i] != byteAt(offset+i) {
+			t.Errorf("a read at %d has a wrong byte at %d", offset, i)
+			return
+		}
+	}
 }
 
 func with(t *testing.T, size int64, test func(*testing.T, *origin, *Reader)) {
@@ -92,6 +98,28 @@ func TestAFileThatIsReadSlightlyOutOfOrderIsFetchedOnceInFewRanges(t *testing.T)
 		}
 		if o.asked.Load() != size || o.ranges.Load() > 3 {
 			t.Errorf("%d bytes were asked for in %d ranges", o.asked.Load(), o.ranges.Load())
+		}
+	})
+}
+
+func TestBytesThatAreLentStayUntilTheyAreGivenBack(t *testing.T) {
+	const size = 256 * step
+	with(t, size, func(t *testing.T, _ *origin, r *Reader) {
+		kept := map[int64]Bytes{}
+		for at := int64(0); at < size; at += step {
+			if at%(31*step) != 0 {
+				_ = read(t, r, at, step)
+			} else if got, _ := r.Read(make([]byte, step), at); got.lender != nil {
+				kept[at] = got
+			}
+		}
+		r.Close()
+		synctest.Wait()
+		for at, got := range kept {
+			check(t, got, at, step)
+		}
+		if len(kept) < 5 {
+			t.Errorf("only %d reads were lent their bytes", len(kept))
 		}
 	})
 }

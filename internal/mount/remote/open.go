@@ -85,14 +85,13 @@ func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.Rea
 	return nil, fmt.Errorf("the agent answered %s", answer.Status)
 }
 
-// Read fills p from an offset on. All of that must lie within the version.
-func (o *Open) Read(ctx context.Context, p []byte, offset int64) error {
+// Read is ahead.Reader.Read.
+func (o *Open) Read(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
 	if o.ranges == nil {
-		copy(p, o.whole[offset:])
-		return nil
+		return ahead.Bytes{Data: o.whole[offset:][:len(p)]}, nil
 	}
-	_, _, err := insist(ctx, func() (any, error) { return nil, o.ranges.Read(p, offset) })
-	return staleIfAbsent(err)
+	got, _, err := insist(ctx, func() (ahead.Bytes, error) { return o.ranges.Read(p, offset) })
+	return got, staleIfAbsent(err)
 }
 
 // Close lets the version go.
