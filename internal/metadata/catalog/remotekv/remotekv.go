@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/base/patience"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -35,8 +36,9 @@ type Members interface {
 
 // KV implements catalog.KV.
 type KV struct {
-	members Members
-	shared  sharer
+	members  Members
+	shared   sharer
+	patience patience.Patience // with the answer to a lookup
 }
 
 // New returns the KV that the members hold.
@@ -107,7 +109,7 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 	for _, key := range keys {
 		request = request.text(key)
 	}
-	reply, err := call(ctx, request, timeFor(max(len(keys)<<8, len(request))), kv.members.Records)
+	reply, err := call(ctx, request, timeFor(max(len(keys)<<8, len(request))), kv.askPastSilence)
 	if err != nil {
 		return 0, err
 	}
@@ -116,6 +118,27 @@ func (kv *KV) get(ctx context.Context, keys []string, values [][]byte) (revision
 		values[i] = reply.bytes()
 	}
 	return revision, reply.err
+}
+
+// askPastSilence asks the member in use, and a second one too if that answer is overdue. Either answer is linearizable.
+// The client takes longer to leave a silent member, since that breaks off the writes in flight.
+func (kv *KV) askPastSilence(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked, second := time.Now(), make(chan []byte, 1)
+	defer time.AfterFunc(kv.patience.Limit(asked), func() {
+		if reply, err := kv.members.RecordsAside(ctx, request); err == nil {
+			second <- reply
+			cancel()
+		}
+	}).Stop()
+	reply, err := kv.members.Records(ctx, request)
+	if err == nil {
+		kv.patience.Note(time.Now(), time.Since(asked))
+	} else if len(second) > 0 {
+		return <-second, nil
+	}
+	return reply, err
 }
 
 // Scan implements catalog.KV.

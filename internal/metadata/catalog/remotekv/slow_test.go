@@ -3,10 +3,12 @@ package remotekv_test
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mayfly/internal/base/patience"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
@@ -75,6 +77,45 @@ func TestABulkScanTurnsToTheMemberInUse(t *testing.T) {
 		pairs, _, err := kv.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "a", To: "z"}, Limit: 10, Bulk: true})
 		if err != nil || len(pairs) != len(keys) {
 			t.Fatalf("got %d of %d keys: %v", len(pairs), len(keys), err)
+		}
+	})
+}
+
+// pausing has two members, of which the one in use can stop.
+type pausing struct {
+	nearby
+	paused atomic.Bool
+	asides atomic.Int64
+}
+
+func (m *pausing) Records(ctx context.Context, request []byte) ([]byte, error) {
+	if m.paused.Load() {
+		return m.nearby.RecordsAside(ctx, request)
+	}
+	time.Sleep(time.Millisecond)
+	return m.nearby.Records(ctx, request)
+}
+
+func (m *pausing) RecordsAside(ctx context.Context, request []byte) ([]byte, error) {
+	m.asides.Add(1)
+	return m.nearby.Records(ctx, request)
+}
+
+func TestALookupPassesASilentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := &pausing{nearby: nearby{memkv.New()}}
+		kv := remotekv.New(members)
+		keys := fill(t, kv, "key", 1, 40)
+		for range 10 {
+			_, _, err := kv.Get(t.Context(), keys...)
+			must(t, err)
+			time.Sleep(time.Second)
+		}
+		members.paused.Store(true)
+		began := time.Now()
+		values, _, err := kv.Get(t.Context(), keys...)
+		if took := time.Since(began); err != nil || len(values[0]) == 0 || took > patience.Least || members.asides.Load() != 1 {
+			t.Errorf("got %q and %v after %v, and the other member was asked %d times", values, err, took, members.asides.Load())
 		}
 	})
 }
