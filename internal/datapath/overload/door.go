@@ -8,6 +8,10 @@ const credit = 600 * time.Millisecond
 // A transfer below smallTransfer enters whenever it has credit. To refuse it would not shorten the waits inside.
 const smallTransfer = 1 << 20
 
+// A line that is longer than floodLine, and that newcomers still join after floodFor, is no burst. To wait for the
+// Judge would let in transfers that take over the promised 3 s.
+const floodLine, floodFor = 2 * time.Second, 500 * time.Millisecond
+
 // Load is how a gateway stands with one user's reads, or writes.
 type Load struct {
 	// Full says that the gateway's cores or link have had a line nearly all the time lately.
@@ -28,6 +32,9 @@ type Door struct {
 	judge  Judge
 	line   []waiter
 	queued int64 // bytes
+	// entering is about the bytes let in over the last 0.4 s. On full cores it can take them that long to count as under way.
+	entering int64
+	flooded  time.Duration // for which newcomers have joined a line longer than floodLine
 }
 
 type waiter struct {
@@ -41,24 +48,32 @@ type waiter struct {
 // later part of an upload or a download.
 func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 	answer := make(chan bool, 1)
+	// One who gets into the short line of a gateway that is shedding has been accepted, and is refused only as a last resort.
+	w := waiter{bytes: bytes, begun: begun || d.judge.IsShedding(), answer: answer}
 	isNext := len(d.line) == 0 && d.hasCredit(l)
 	switch {
 	case isNext && bytes < smallTransfer:
-		answer <- true
+		d.letIn(w)
 	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
 		answer <- false
 	case isNext:
-		answer <- true
+		d.letIn(w)
 	default:
-		d.line = append(d.line, waiter{bytes: bytes, begun: begun, answer: answer})
+		d.line = append(d.line, w)
 		d.queued += bytes
 	}
 	return answer
 }
 
+func (d *Door) letIn(w waiter) {
+	d.entering += w.bytes
+	w.answer <- true
+}
+
 // hasCredit goes on counting while the Judge sheds, since transfers that were let in together end together, and
 // leave the gateway idle for a moment.
 func (d *Door) hasCredit(l Load) bool {
+	l.UnderWay = max(l.UnderWay, d.entering)
 	switch {
 	case l.Full, l.Filling:
 		return l.timeFor(l.UnderWay) <= credit
@@ -70,6 +85,15 @@ func (d *Door) hasCredit(l Load) bool {
 
 // Look must be called once in each Period, with the longest wait of the work that is inside.
 func (d *Door) Look(l Load, wait time.Duration) {
+	if n := len(d.line); l.Full && n > 0 && d.line[n-1].waited == 0 && l.timeFor(d.queued) > floodLine {
+		d.flooded += Period
+	} else {
+		d.flooded = max(0, d.flooded-Period/4)
+	}
+	if d.flooded >= floodFor {
+		d.judge.shedding, d.flooded = calmAfter, 0
+	}
+	d.entering -= d.entering / 8
 	line := d.line
 	d.line, d.queued = nil, 0
 	for _, w := range line {
@@ -77,7 +101,7 @@ func (d *Door) Look(l Load, wait time.Duration) {
 		switch {
 		case len(d.line) == 0 && d.hasCredit(l):
 			l.UnderWay += w.bytes
-			w.answer <- true
+			d.letIn(w)
 		case d.judge.RefusesBehind(l.timeFor(d.queued), w.begun), d.judge.RefusesAfter(w.waited, w.begun):
 			w.answer <- false
 		default:

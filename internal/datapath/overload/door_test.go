@@ -61,7 +61,7 @@ func (g *doorway) offer(times float64, length time.Duration, begun bool) (p pass
 func TestFromItsFirstSecondAnOverloadIsKeptOutsideWithoutLosingThroughput(t *testing.T) {
 	for _, times := range []float64{2, 4, 10} {
 		var g doorway
-		if p := g.offer(times, time.Minute, false); p.longestBacklog > credit+Period || p.done < time.Minute || p.longestWait > 4500*time.Millisecond {
+		if p := g.offer(times, time.Minute, false); p.longestBacklog > credit+Period || p.done < time.Minute || p.longestWait+credit > 3*time.Second {
 			t.Errorf("in the first minute at %v times: %+v", times, p)
 		}
 		if p := g.offer(times, time.Minute, false); p.longestBacklog > credit+Period || p.done < time.Minute || p.longestWait > time.Second || p.slowestRefusal > Period {
@@ -124,5 +124,27 @@ func TestAFewWritesAreNotRefusedForALinkThatReadsFill(t *testing.T) {
 	}
 	if !<-d.Knock(few, 3e5, false) || <-d.Knock(many, 3e5, false) {
 		t.Error("a small write must be refused if, and only if, it has no credit")
+	}
+}
+
+func TestTransfersThatAreNotUnderWayYetUseUpCredit(t *testing.T) {
+	var d Door
+	unseen, entered := Load{Full: true, Rate: 1e9}, 0
+	for range 200 {
+		entered += len(d.Knock(unseen, 1e7, false))
+	}
+	if entered > 61 {
+		t.Errorf("%d entered at once, where the credit is for 60", entered)
+	}
+}
+
+func TestWhoeverJoinsTheLineOfASheddingGatewayIsNotRefusedWhenItsRateDips(t *testing.T) {
+	var g doorway
+	g.offer(4, time.Minute, false)
+	for range time.Second / Period {
+		g.door.Look(Load{Full: true, UnderWay: 1e9, Rate: 3e8}, 0)
+	}
+	if i := slices.IndexFunc(g.waiting, func(k knocking) bool { return len(k.answer) > 0 }); len(g.waiting) == 0 || i >= 0 {
+		t.Errorf("number %d of %d in line was refused late", i, len(g.waiting))
 	}
 }
