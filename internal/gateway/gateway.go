@@ -293,7 +293,7 @@ func (g *gateway) buildFront() error {
 	g.s3, err = s3api.New(s3api.Config{
 		Store: g.store, Clock: g.clock, Linked: g.linked, MemoryLimit: int64(g.config.MemoryLimit), Users: accounts, Region: g.config.Bucket.Region, Domains: c.Domain,
 		AllowPublicACLs: c.AllowPublicACLs, TLS: g.publicTLS, Spool: g.spool, Cores: &g.cores, Logger: g.logger, Observe: g.observe,
-		AllowWrite: g.lifecycle.AllowWrite, Memory: g.memory, Admits: g.tier.Shedder.Admits, Sheds: g.tier.Shedder.Sheds, KMS: g.kms,
+		AllowWrite: g.lifecycle.AllowWrite, Memory: g.memory, Enter: g.tier.Shedder.Entrance.Enter, Sheds: g.tier.Shedder.Sheds, KMS: g.kms,
 		Agents: g.agentConfig(), Audit: g.audit.record, Sessions: session.Sealer{Secret: g.config.Links.ClusterSecret},
 		DefaultEncryption: func(ctx context.Context) (object.Encryption, error) { return backing.DefaultEncryption(ctx, g.bucket) },
 	})

@@ -44,6 +44,7 @@ type exchange struct {
 	received   *spool.Buffer // the body, if it is needed whole
 	endListing func()        // set while it has a turn at making a listing
 	counted    *fair.User    // the user under whom the ledger counts the request, if it does
+	leavePlace func()        // nil unless it has had a place at the entrance
 
 	preview atomic.Pointer[http.Header] // of a part's answer: see protocol.EarlyHeader
 

@@ -13,6 +13,7 @@ import (
 
 // begin sends the status line. From here on an error cannot be reported.
 func (c *exchange) begin(status int) {
+	c.givePlaceUp()
 	c.served.Status = status
 	c.served.FirstByte = time.Since(c.start)
 	if c.r.ContentLength == 0 && strings.EqualFold(c.header("Expect"), "100-continue") {

@@ -90,8 +90,8 @@ type Config struct {
 	Memory *ledger.Ledger
 	// AllowWrite is asked before each change to one of the store's own buckets. Its error is shown to the client. It is required.
 	AllowWrite func() error
-	// Admits, if set, is asked before each request of a client, and may wait. See limits.Shedder.Admits.
-	Admits func(ctx context.Context, write, begun bool) bool
+	// Enter, if set, is asked before each request of a client, and may wait. See entrance.Entrance.Enter.
+	Enter func(ctx context.Context, write, begun bool) (leave func())
 	// Sheds, if set, is asked before each large transfer, and may wait. See limits.Shedder.Sheds.
 	Sheds  func(ctx context.Context, bytes int64, write, begun bool) bool
 	Users  []users.User // until Server.Users is given a newer version of their file

@@ -3,6 +3,7 @@ package s3api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/versity/versitygw/s3err"
 
@@ -13,6 +14,9 @@ import (
 
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
 const leastShed = 256 << 10
+
+// hangUpTime is how long a client that listens takes to close its connection after a refusal.
+const hangUpTime = 250 * time.Millisecond
 
 // errShed is a full gateway's refusal. A flood gets thousands a second, so only the access log records them.
 var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrSlowDown))
@@ -29,10 +33,19 @@ func (c *call) enter() error {
 	if err := c.takeMemory(begun); err != nil {
 		return err
 	}
-	if c.config.Admits != nil && !c.config.Admits(c.ctx, !c.isRead(), begun) {
-		return errShed
+	if c.config.Enter != nil {
+		if c.leavePlace = c.config.Enter(c.ctx, !c.isRead(), begun); c.leavePlace == nil {
+			return errShed
+		}
 	}
 	return nil
+}
+
+// givePlaceUp lets another request enter. What is left of this one is a transfer, which takes turns at the cores.
+func (c *exchange) givePlaceUp() {
+	if c.leavePlace != nil {
+		c.leavePlace()
+	}
 }
 
 // continuesWork reports whether a client's request is a part of work that has begun.
@@ -74,6 +87,7 @@ func (c *exchange) refuseForMemory() error {
 }
 
 func (c *exchange) leave() {
+	c.givePlaceUp()
 	if c.counted != nil {
 		c.memory.Leave(*c.counted)
 	}
@@ -81,7 +95,11 @@ func (c *exchange) leave() {
 
 // shed waits until the gateway has credit for the caller's transfer, or answers SlowDown, before any byte has moved.
 func (c *call) shed(bytes int64, write, begun bool) error {
-	if bytes >= leastShed && c.config.Sheds != nil && c.config.Sheds(c.ctx, bytes, write, begun) {
+	if bytes < leastShed {
+		return nil
+	}
+	c.givePlaceUp()
+	if c.config.Sheds != nil && c.config.Sheds(c.ctx, bytes, write, begun) {
 		return errShed
 	}
 	return nil
@@ -107,4 +125,17 @@ func (c *call) shedWrite() error {
 		return c.shed(promise.Size, true, c.served.Operation == "UploadPart")
 	}
 	return nil
+}
+
+// mayAwaitDrain is for a write that has been sent errShed. It reports whether the rest of its body must be read, so
+// that a client which sends everything before it listens gets that answer. Reading every such body took half of a full gateway's time.
+func (c *call) mayAwaitDrain() bool {
+	if c.header(protocol.AskHeader) != "" {
+		return false // an agent listens while it sends
+	}
+	// A client that listens, as Go's SDK does, soon closes its socket, but its kernel goes on sending the megabytes that
+	// it holds. A closed socket answers any further byte with a reset, and other clients ignore what follows the answer.
+	time.Sleep(hangUpTime)
+	_, err := c.conn.Write([]byte("\r\n"))
+	return err == nil
 }

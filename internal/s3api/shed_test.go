@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,8 +43,11 @@ func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T)
 func TestAUserWhoFloodsTheEntranceIsRefusedAllButItsOpenUploads(t *testing.T) {
 	var flooding atomic.Bool
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Admits = func(ctx context.Context, _, begun bool) bool {
-			return !flooding.Load() || begun || fair.UserOf(ctx).Name == ""
+		config.Enter = func(ctx context.Context, _, begun bool) (leave func()) {
+			if flooding.Load() && !begun && fair.UserOf(ctx).Name != "" {
+				return nil
+			}
+			return func() {}
 		}
 	})
 	c.do("PUT /bkt/small", "x").is("200")
@@ -71,5 +75,38 @@ func TestAFullGatewayHangsUpOnAnAgentWithoutWaitingForTheBody(t *testing.T) {
 	answer, err := io.ReadAll(agent)
 	if err != nil || !bytes.Contains(answer, []byte("SlowDown")) {
 		t.Errorf("got %q, %v", answer, err)
+	}
+}
+
+func TestARefusedClientThatListensOnlyAfterItsBodyGetsSlowDown(t *testing.T) {
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Sheds = func(context.Context, int64, bool, bool) bool { return true }
+	})
+	conn := c.dial()
+	defer conn.Close()
+	must(t, c.request("PUT /bkt/large", strings.Repeat("x", 12<<20)).Write(conn)) // more than the sockets hold
+	answer, err := io.ReadAll(conn)
+	if err != nil || !bytes.HasSuffix(answer, []byte("</Error>\r\n")) || !bytes.Contains(answer, []byte("SlowDown")) {
+		t.Errorf("got %q, %v", answer, err)
+	}
+}
+
+func TestALargeTransferKeepsNoPlaceAtTheEntrance(t *testing.T) {
+	var inside, waitedWithPlace atomic.Int64
+	_, c := withBucket(t, func(config *s3api.Config) {
+		config.Enter = func(context.Context, bool, bool) (leave func()) {
+			inside.Add(1)
+			return sync.OnceFunc(func() { inside.Add(-1) })
+		}
+		config.Sheds = func(context.Context, int64, bool, bool) bool {
+			waitedWithPlace.Add(inside.Load())
+			return false
+		}
+	})
+	c.do("PUT /bkt/large", strings.Repeat("x", 300<<10)).is("200")
+	c.do("GET /bkt/large", "").is("200")
+	c.do("GET /bkt/absent", "").is("404 NoSuchKey")
+	if inside.Load() != 0 || waitedWithPlace.Load() != 0 {
+		t.Errorf("%d places are still taken, and %d were during a wait for credit", inside.Load(), waitedWithPlace.Load())
 	}
 }

@@ -128,7 +128,9 @@ func (q *Queue[T]) Remove(item T) (found bool) {
 	for _, l := range q.lanes {
 		if i := slices.IndexFunc(l.entries, func(e entry[T]) bool { return e.item == item }); i >= 0 {
 			cost := l.entries[i].cost
-			l.entries = slices.Delete(l.entries, i, i+1)
+			copy(l.entries[1:], l.entries[:i]) // the oldest give up first, so this is the shorter side
+			l.entries[0] = entry[T]{}
+			l.entries = l.entries[1:]
 			q.shrink(cost)
 			return true
 		}

@@ -135,9 +135,6 @@ func timeFor(bytes int64, rate float64) time.Duration {
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
-// SetRate changes the rate, also for the turns that are waiting.
-func (l *Link) SetRate(rate float64) { l.update(func() { l.rate = rate }) }
-
 // Backlog is how long the link needs for the turns that are waiting.
 func (l *Link) Backlog() time.Duration {
 	if l == nil {

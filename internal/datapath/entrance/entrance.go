@@ -1,191 +1,221 @@
-// Package entrance lets requests into a gateway no faster than its cores can serve them.
+// Package entrance keeps the requests that a gateway works on at once few enough for its cores.
 //
 // The problem: bulk work waits for the cores in fair queues, but a small request is dozens of steps that
 // are each too short for that. A flood of such requests queues in Go's scheduler instead, which knows
-// nothing of users. Every step of everybody's request then waits for the whole flood.
+// nothing of users or of age. Every step of every request then waits for the whole flood, so a write, which has
+// the most steps, takes several times the mean.
 //
-// So each user has an allowance, which is more than usual traffic needs, and requests beyond it pass one
-// fair queue. The rate of that queue follows the number of goroutines that are ready to run:
+// So each request needs a place, and those that find none wait in one fair queue. The number of places follows the
+// number of goroutines that are ready to run:
 //
-//  1. While few are, it rises if requests wait, and otherwise returns to a resting rate.
-//  2. While many are, it falls.
+//  1. While few are, it grows, until no request waits. Requests that wait for a slow client or a slow bucket
+//     make no goroutine ready, so they only widen the entrance.
+//  2. While many are, it shrinks.
 //
-// The line then forms here, where it holds only those who flood, and where a full gateway can see whom
-// to refuse. A user who is alone may keep far more goroutines ready, since full cores get the most done.
-// See journal/fair-shares.md.
+// A request then waits once, in order of arrival, and a full gateway can see whom to refuse. See journal/places.md.
 package entrance
 
 import (
 	"context"
-	"maps"
 	"math"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"mayfly/internal/base/fair"
-	"mayfly/internal/base/pace"
+	"mayfly/internal/datapath/overload"
 )
 
-// Rates are requests a second. They and the counts are for each core.
 const (
-	// allowance is about twice what the peak needs. Among more than two users, two allowances are shared out.
-	allowance, allowanceBurst = 150, 24
-	// The rate changes by one of these factors in each period. So it settles where one look in eight finds a crowd.
+	// These two are for each core's worth of time that the process gets.
+	mostReady, leastPlaces = 12, 24
+	// The places change by one of these factors in each period. So they settle where one look in five finds a crowd.
 	period     = 10 * time.Millisecond
-	fall, rise = 0.8, 1.03
-	// While requests are being refused, and for floodMemory after, it rises only by floodRise. A write's work comes
-	// well after its entry, so a quick rise lets in seconds of work before the first crowd shows.
-	floodRise   = 1.01
-	floodMemory = 2 * time.Second
-	// burst is how far ahead of the rate requests may enter.
-	burst = 10 * time.Millisecond
-	// writeCost is for how many reads a write counts in the line. At the least rate, writes would otherwise enter faster
-	// than a core can commit them, and queue inside, where nobody is refused.
-	writeCost = 4
-	// userMemory is how long a user who has stopped still counts.
-	userMemory = 10 * time.Second
+	fall, rise = 0.9, 1.03
+	// longestStay is how long a request keeps its place. One that takes longer waits for something other than the cores.
+	longestStay = time.Second
+	// headStart is about how much longer than a read a write takes on full cores. With it, both end equally late.
+	headStart = 800 * time.Millisecond
+	// A process that gets under half of its cores is short because of other processes, and none of its users is to blame.
+	// A request then enters after patience at the latest, and none is refused, until mostInside for each core have entered.
+	patience   = 1700 * time.Millisecond
+	mostInside = 256
+	// smoothing is the weight of one Look in the means.
+	smoothing = 0.1
 )
-
-type regime struct {
-	restingRate float64
-	// leastRate keeps requests moving if something else fills the cores, such as their own refusals.
-	leastRate float64
-	mostReady int
-	rise      float64
-}
-
-func regimeFor(users int) regime {
-	if users > 1 {
-		return regime{restingRate: 500, leastRate: 50, mostReady: 12, rise: rise}
-	}
-	return regime{restingRate: 50_000, leastRate: 400, mostReady: 256, rise: rise}
-}
-
-func (r regime) inFlood() regime {
-	return regime{restingRate: r.leastRate, leastRate: r.leastRate, mostReady: r.mostReady, rise: floodRise}
-}
-
-// next returns the rate after a look that found so many goroutines ready, so many periods after the last look.
-func (r regime) next(rate float64, ready int, line bool, periods float64) float64 {
-	switch drift := math.Pow(r.rise, periods); {
-	case ready > r.mostReady:
-		return max(r.leastRate, rate*fall)
-	case line:
-		return rate * r.rise
-	case rate < r.restingRate:
-		return min(r.restingRate, rate*drift)
-	default:
-		return max(r.restingRate, rate/drift)
-	}
-}
 
 // Entrance decides when each of a gateway's requests may start. It is safe for concurrent use.
 type Entrance struct {
-	line         *pace.Link // each read counts as one byte
 	cores, ready func() int
 
 	mu        sync.Mutex
 	users     map[string]*user
-	inLine    map[string]int // requests, by user
-	rate      float64
-	looked    time.Time
-	refused   time.Time
+	line      fair.Queue[*waiter]
+	inside    int // requests that have a place
+	begun     int // those, and the ones that have outstayed theirs
+	places    float64
+	used      float64 // cores that the process has lately had
+	adjusted  time.Time
 	lastReady int
 }
 
 type user struct {
-	allowance *rate.Limiter
-	seen      time.Time
+	judge   overload.Judge
+	inside  int
+	entered int     // since the last Look
+	rate    float64 // at which its requests have lately entered, in a second
+}
+
+type waiter struct {
+	user       *user
+	continues  bool
+	since, due time.Time
+	enters     chan bool
 }
 
 // New returns an entrance. The functions say how many cores the process has, and how many of its goroutines are ready to run.
 func New(cores, ready func() int) *Entrance {
-	rate := regimeFor(1).restingRate
-	return &Entrance{line: pace.New(rate, burst), cores: cores, ready: ready, users: map[string]*user{}, inLine: map[string]int{}, rate: rate}
+	return &Entrance{cores: cores, ready: ready, users: map[string]*user{}, places: math.Inf(1)}
 }
 
-// Allows reports whether a request is within its user's allowance, and if so counts it. Any other must Wait.
-// While a user has requests in line, its allowance speeds up that line instead, or newcomers would pass them for ever.
-func (e *Entrance) Allows(name string) bool {
+// Enter waits for a place for a request of the context's user. It returns nil, mostly at once, if that user has for some
+// time sent more requests than the cores can serve, or if ctx ends in line. With continues, the request is a later part of
+// an upload. Call leave, any number of times, once the request has its answer or begins a large transfer.
+func (e *Entrance) Enter(ctx context.Context, write, continues bool) (leave func()) {
+	w := &waiter{continues: continues, since: time.Now(), enters: make(chan bool, 1)}
+	if w.due = w.since; write {
+		w.due = w.due.Add(-headStart)
+	}
+	e.update(func() { e.knock(fair.UserOf(ctx), w) })
+	if len(w.enters) == 0 {
+		defer context.AfterFunc(ctx, func() { e.update(func() { e.refuse(w) }) })()
+	}
+	if !<-w.enters {
+		return nil
+	}
+	vacate := func() {
+		e.inside--
+		w.user.inside--
+	}
+	stay := time.AfterFunc(longestStay, func() { e.update(vacate) })
+	return sync.OnceFunc(func() {
+		e.update(func() {
+			if e.begun--; stay.Stop() {
+				vacate()
+			}
+		})
+	})
+}
+
+// Look must be called once in each overload.Period, with the time since the last call, and the processor time in it.
+func (e *Entrance) Look(elapsed, used time.Duration) {
+	e.update(func() {
+		e.used += smoothing * (min(used.Seconds()/elapsed.Seconds(), float64(e.cores())) - e.used)
+		waits := fair.Waits{}
+		e.line.AddWaits(waits)
+		for name, u := range e.users {
+			wait, inLine := waits[name]
+			if e.isLenient() && !u.judge.IsShedding() {
+				wait = 0
+			}
+			u.judge.Note(wait)
+			u.rate += smoothing * (float64(u.entered)/elapsed.Seconds() - u.rate)
+			u.entered = 0
+			e.refuseFirstRush(fair.User{Name: name})
+			if !inLine && u.inside == 0 && u.rate < 1 && !u.judge.IsShedding() {
+				delete(e.users, name)
+			}
+		}
+	})
+}
+
+// Open lets in all who wait, and makes every user calm.
+func (e *Entrance) Open() {
+	e.update(func() {
+		e.places, e.lastReady = math.Inf(1), 0
+		for _, u := range e.users {
+			u.judge = overload.Judge{}
+		}
+	})
+}
+
+// update makes a change, and hands out the places that are then free. All the methods below run within it.
+func (e *Entrance) update(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	change()
 	e.adjust()
-	u := e.users[name]
-	if u == nil {
-		u = &user{allowance: rate.NewLimiter(e.allowanceOfEach(), allowanceBurst*e.cores())}
-		e.users[name] = u
-		if len(e.users) == 2 { // or a flood's first thousand requests would all be inside before the rate fell
-			e.setRate(min(e.rate, regimeFor(2).restingRate))
+	for e.line.Len() > 0 && (float64(e.inside) < e.places || e.isLenient() && e.hasOverdue()) {
+		e.admit(e.line.Pop())
+	}
+}
+
+func (e *Entrance) knock(who fair.User, w *waiter) {
+	if e.users[who.Name] == nil {
+		e.users[who.Name] = &user{}
+	}
+	w.user = e.users[who.Name]
+	ahead := e.line.LenOf(who)
+	switch {
+	case ahead == 0 && w.user.inside == 0:
+		e.admit(w)
+	case w.user.judge.RefusesBehind(time.Duration(float64(ahead)/max(w.user.rate, 1)*float64(time.Second)), w.continues):
+		w.enters <- false
+	default:
+		e.line.Push(who, w, w.due, 1)
+	}
+}
+
+func (e *Entrance) admit(w *waiter) {
+	e.inside++
+	e.begun++
+	w.user.inside++
+	w.user.entered++
+	w.enters <- true
+}
+
+// refuse does nothing if the request has left the line.
+func (e *Entrance) refuse(w *waiter) {
+	if e.line.Remove(w) {
+		w.enters <- false
+	}
+}
+
+// refuseFirstRush is for those who came before any was refused, and may stand in a line of a minute.
+func (e *Entrance) refuseFirstRush(who fair.User) {
+	for {
+		w, found := e.line.Head(who)
+		if !found || !w.user.judge.RefusesAfter(time.Since(w.since), w.continues) {
+			return
+		}
+		e.refuse(w)
+	}
+}
+
+func (e *Entrance) isLenient() bool {
+	return e.used < float64(e.cores())/2 && e.begun < mostInside*e.cores()
+}
+
+func (e *Entrance) hasOverdue() bool {
+	for _, w := range e.line.Heads() {
+		if time.Since(w.due) > patience {
+			return true
 		}
 	}
-	u.seen = time.Now()
-	return e.inLine[name] == 0 && u.allowance.Allow()
+	return false
 }
 
-// Wait returns when it is the turn of a request of the context's user, or when ctx ends.
-func (e *Entrance) Wait(ctx context.Context, write bool) {
-	name := fair.UserOf(ctx).Name
-	e.countInLine(name, 1)
-	defer e.countInLine(name, -1)
-	cost := int64(1)
-	if write {
-		cost = writeCost
-	}
-	e.line.Wait(ctx, time.Now(), cost)
-}
-
-func (e *Entrance) countInLine(name string, change int) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.inLine[name] += change
-	if e.inLine[name] == 0 {
-		delete(e.inLine, name)
-	}
-	e.adjust()
-}
-
-// NoteRefusal says that a request was turned away because of the line.
-func (e *Entrance) NoteRefusal() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.refused = time.Now()
-}
-
-// Backlog is how long the requests in line will take to enter, at the present rate.
-func (e *Entrance) Backlog() time.Duration { return e.line.Backlog() }
-
-// AddWaits adds the requests that are in line.
-func (e *Entrance) AddWaits(to fair.Waits) { e.line.AddWaits(to) }
-
-func (e *Entrance) allowanceOfEach() rate.Limit {
-	return rate.Limit(2*allowance*e.cores()) / rate.Limit(max(2, len(e.users)))
-}
-
-// adjust takes a look if one is due. Goroutines become ready in batches, so a crowd counts only if two looks in a row find it.
+// adjust changes the places if that is due. Goroutines become ready in batches, so a crowd counts only if two looks in a row find it.
 func (e *Entrance) adjust() {
-	now := time.Now()
-	periods := float64(now.Sub(e.looked)) / float64(period)
+	periods := float64(time.Since(e.adjusted)) / float64(period)
 	if periods < 1 {
 		return
 	}
-	e.looked = now
-	maps.DeleteFunc(e.users, func(_ string, u *user) bool { return now.Sub(u.seen) > userMemory })
-	each := e.allowanceOfEach()
-	for _, u := range e.users {
-		u.allowance.SetLimit(each)
+	e.adjusted = time.Now()
+	cores, ready := max(1, e.used), e.ready()
+	if float64(min(ready, e.lastReady)) > mostReady*cores {
+		e.places = max(leastPlaces*cores, fall*min(e.places, float64(e.inside)))
+	} else {
+		e.places *= math.Pow(rise, periods)
 	}
-	ready := e.ready() / e.cores()
-	r := regimeFor(len(e.users))
-	if now.Sub(e.refused) < floodMemory {
-		r = r.inFlood()
-	}
-	e.setRate(r.next(e.rate, min(ready, e.lastReady), e.line.Backlog() > 0, periods))
 	e.lastReady = ready
-}
-
-func (e *Entrance) setRate(rate float64) {
-	e.rate = rate
-	e.line.SetRate(rate*float64(e.cores()) + float64(len(e.inLine))*float64(e.allowanceOfEach()))
 }

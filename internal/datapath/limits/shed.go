@@ -20,9 +20,6 @@ import (
 // On full cores a round can be that late too.
 const stoppedAfter = 400 * time.Millisecond
 
-// reviewEvery is how often a request that waits at the entrance asks whether it should give up.
-const reviewEvery = time.Second
-
 // Traffic is a gateway's reads, or its writes.
 type Traffic interface {
 	// AddWaits adds the transfers that wait for memory.
@@ -46,9 +43,10 @@ const readMemory, writeMemory = 500 * time.Millisecond, 2 * time.Second
 
 // Shedder decides whose requests a full gateway keeps waiting, refuses, or sends to the bucket.
 type Shedder struct {
-	shared   *Shared
-	cores    *turns.Line
-	entrance *entrance.Entrance
+	shared *Shared
+	cores  *turns.Line
+	// Entrance is where requests wait before they are served.
+	Entrance *entrance.Entrance
 
 	mu            sync.Mutex
 	reads, writes direction
@@ -65,7 +63,6 @@ type direction struct {
 }
 
 type userLoad struct {
-	requests      overload.Judge
 	reads, writes overload.Door
 }
 
@@ -73,7 +70,7 @@ type userLoad struct {
 func NewShedder(shared *Shared, reads Reads, writes Traffic) *Shedder {
 	cores := cmp.Or(shared.Cores, &turns.Line{})
 	return &Shedder{
-		shared: shared, cores: cores, entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{}, prompt: reads.Prompt,
+		shared: shared, cores: cores, Entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{}, prompt: reads.Prompt,
 		reads: direction{reads, overload.Pressure{Memory: readMemory}}, writes: direction{writes, overload.Pressure{Memory: writeMemory}},
 	}
 }
@@ -85,41 +82,6 @@ func (s *Shedder) isFull() bool { return s.fullness > 0.75 }
 // loadOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
 func (s *Shedder) loadOf(user string, d *direction) overload.Load {
 	return overload.Load{Full: s.isFull(), Filling: d.Stands() && s.fullness > 0.4, UnderWay: d.UnderWay(user), Rate: d.Rate()}
-}
-
-// Admits waits for the turn of a request of the context's user. It reports false, mostly at once, if that
-// user has for some time sent more requests than the gateway's cores can serve. See Sheds for begun.
-func (s *Shedder) Admits(ctx context.Context, write, begun bool) bool {
-	user := fair.UserOf(ctx).Name
-	allowed := s.entrance.Allows(user)
-	if allowed {
-		return true
-	}
-	if s.requestsOf(user).RefusesBehind(s.entrance.Backlog(), begun) {
-		s.entrance.NoteRefusal()
-		return false
-	}
-	// Those who came in the first rush, before any was refused, may stand in a line of a minute.
-	waiting, leave := context.WithCancel(ctx)
-	defer leave()
-	came := time.Now()
-	defer sleep.Every(waiting, reviewEvery, func() bool {
-		if s.requestsOf(user).RefusesAfter(time.Since(came), begun) {
-			leave()
-		}
-		return true
-	})()
-	s.entrance.Wait(waiting, write)
-	return waiting.Err() == nil || ctx.Err() != nil
-}
-
-func (s *Shedder) requestsOf(user string) overload.Judge {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if load := s.users[user]; load != nil {
-		return load.requests
-	}
-	return overload.Judge{}
 }
 
 // Sheds waits until the gateway has credit for a read or a write of the context's user, and reports whether that should
@@ -167,7 +129,7 @@ func (s *Shedder) bestRate() float64 {
 	return min(perCore*float64(s.cores.Capacity()), cmp.Or(s.shared.LinkRate, math.MaxFloat64))
 }
 
-// WatchLoad keeps Admits, Sheds and Spills up to date until ctx ends. All doors are open after that.
+// WatchLoad keeps the Entrance, Sheds and Spills up to date until ctx ends. All doors are open after that.
 func (s *Shedder) WatchLoad(ctx context.Context) error {
 	defer s.forget()
 	used := turns.ProcessorTime()
@@ -178,6 +140,7 @@ func (s *Shedder) WatchLoad(ctx context.Context) error {
 		if gap > stoppedAfter && used-usedBefore < gap/4 {
 			s.forget() // those waits are no user's doing
 		}
+		s.Entrance.Look(gap, used-usedBefore)
 		s.look(s.waitsForCoresAndLink(), gap)
 	}
 	return nil
@@ -185,6 +148,7 @@ func (s *Shedder) WatchLoad(ctx context.Context) error {
 
 // forget lets in all who wait, and makes every user calm.
 func (s *Shedder) forget() {
+	s.Entrance.Open()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, load := range s.users {
@@ -210,7 +174,7 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 	}
 	s.reads.Note(inLine, s.reads.Moved(), elapsed)
 	s.writes.Note(inLine, s.writes.Moved(), elapsed)
-	for _, byUser := range []fair.Waits{now.requests, now.reads, now.writes} {
+	for _, byUser := range []fair.Waits{now.reads, now.writes} {
 		for user := range byUser {
 			if s.users[user] == nil {
 				s.users[user] = &userLoad{}
@@ -218,10 +182,9 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 		}
 	}
 	for user, load := range s.users {
-		load.requests.Note(now.requests[user])
 		load.reads.Look(s.loadOf(user, &s.reads), now.reads[user])
 		load.writes.Look(s.loadOf(user, &s.writes), now.writes[user])
-		if !s.isFull() && load.requests == (overload.Judge{}) && load.reads.IsIdle() && load.writes.IsIdle() {
+		if !s.isFull() && load.reads.IsIdle() && load.writes.IsIdle() {
 			delete(s.users, user)
 		}
 	}
@@ -231,11 +194,10 @@ func (s *Shedder) look(now waits, elapsed time.Duration) {
 //
 // A read passes the turns at the link that are not due yet, so only lateness there counts among reads. A full
 // link thus refuses uploads first. A written byte takes it three times, and is wasted if its readers are refused.
-type waits struct{ requests, reads, writes fair.Waits }
+type waits struct{ reads, writes fair.Waits }
 
 func (s *Shedder) waitsForCoresAndLink() waits {
-	w := waits{fair.Waits{}, fair.Waits{}, fair.Waits{}}
-	s.entrance.AddWaits(w.requests)
+	w := waits{fair.Waits{}, fair.Waits{}}
 	s.shared.Outbound.AddLateness(w.reads)
 	s.shared.Inbound.AddLateness(w.reads)
 	s.shared.Cores.AddWaits(w.reads, turns.Serving)

@@ -22,19 +22,27 @@ func (noTraffic) Moved() int64          { return 0 }
 func TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewShedder(&Shared{Cores: &turns.Line{Width: 1}}, noTraffic{}, noTraffic{})
-		s.entrance = entrance.New(func() int { return 1 }, func() int { return 10_000 })
+		s.Entrance = entrance.New(func() int { return 1 }, func() int { return 10_000 })
 		go s.WatchLoad(t.Context())
 		for range 100 { // so that the entrance finds the cores full
-			s.Admits(t.Context(), false, false)
+			s.Entrance.Enter(t.Context(), false, false)()
 			time.Sleep(10 * time.Millisecond)
 		}
-		var rush sync.WaitGroup
+		var rush, served sync.WaitGroup
+		defer served.Wait()
 		var admitted atomic.Int64
+		core := make(chan struct{}, 1)
 		began := time.Now()
 		for range 4000 {
 			rush.Go(func() {
-				if s.Admits(t.Context(), true, false) {
+				if leave := s.Entrance.Enter(t.Context(), true, false); leave != nil {
 					admitted.Add(1)
+					served.Go(func() {
+						defer leave()
+						core <- struct{}{}
+						time.Sleep(7 * time.Millisecond)
+						<-core
+					})
 				}
 			})
 		}

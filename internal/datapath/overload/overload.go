@@ -60,6 +60,9 @@ func (j *Judge) Note(wait time.Duration) {
 	}
 }
 
+// IsShedding reports whether an overload has lasted.
+func (j Judge) IsShedding() bool { return j.shedding > 0 }
+
 // Refuses reports whether to refuse a transfer now. With begun, it is a later part of an upload or a download.
 func (j Judge) Refuses(begun bool) bool {
 	if begun {

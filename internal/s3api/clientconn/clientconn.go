@@ -39,6 +39,7 @@ func Listen(l net.Listener, cfg Config) net.Listener {
 
 // Conn is a client's connection, with or without TLS.
 type Conn interface {
+	io.Writer
 	io.ReaderFrom
 	// ExpectReply returns a channel that is closed when the agent's reply arrives.
 	ExpectReply() <-chan struct{}
