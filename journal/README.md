@@ -191,6 +191,7 @@ Read these in order, and the rest when you need them.
 | [spilled-reads](spilled-reads.md) | How does a read get past a gateway that is full? |
 | [full-cores-traced](full-cores-traced.md) | Why did writes stall for seconds on full cores, and on a full link? |
 | [credits](credits.md) | How much does a full gateway let in, and where does the rest wait? |
+| [places](places.md) | Where do requests wait when the cores are full, and what does a refusal cost? |
 | [overload](overload.md) | What does a full gateway refuse, and when? |
 | [slow-nodes-and-zones](slow-nodes-and-zones.md) | How are nodes slowed, and the borders of zones delayed, counted and cut? |
 | [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
