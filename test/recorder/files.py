@@ -1,9 +1,10 @@
 #!/usr/bin/python3 -B
-"""A trial of mounts and of appends, with the same arguments as trials.py. It needs /dev/fuse."""
+"""Trials of mounts and of appends, with the same arguments as trials.py. They need /dev/fuse."""
 
 import collections
 import contextlib
 import errno
+import itertools
 import json
 import multiprocessing
 import os
@@ -15,7 +16,7 @@ import time
 import botocore.exceptions as bx
 from judge import Op, among, linearize
 from record import POOL
-from trials import MAYFLY, MIB, demand, each, main, now, trial, within
+from trials import MAYFLY, MIB, demand, each, main, md5, now, read, trial, within
 
 FILES = "a", "b", "c"
 UNLEASED = "d"  # no agent reads it, so the collector soon takes what an append drops
@@ -284,6 +285,74 @@ def mounts(c):
     demand("every way has published, and a mount has lost a race", len(published) == 3 and errors["lost a race"], (published, errors))
     code, said = c.tool("fsck")
     demand("P92 fsck", code == 0, said)
+
+
+def edit_at_random(c, path, rng):
+    """Gives a file odd parts, and then changes it and a model of it alike. Returns the steps up to the first difference, if there is one."""
+    at = dict(Bucket="own", Key=os.path.basename(path))
+
+    def length():
+        return max(1, rng.choice([0, 0, MIB, MIB, 2 * MIB, 5 * MIB, 8 * MIB]) + rng.choice([-1, 0, 1, rng.randrange(70_000)]))
+
+    def data(n):
+        return bytes(POOL[rng.randrange(40 * MIB) :][:n])
+
+    parts = [data(5 * MIB + length() * rng.randrange(2)) for _ in range(rng.randrange(3))] + [data(length())]
+    upload = dict(at, UploadId=c.patient.create_multipart_upload(**at)["UploadId"])
+    sent = [{"PartNumber": n, "ETag": c.patient.upload_part(**upload, PartNumber=n, Body=p)["ETag"]} for n, p in enumerate(parts, 1)]
+    c.patient.complete_multipart_upload(**upload, MultipartUpload={"Parts": sent})
+    model, steps, copies = bytearray(b"".join(parts)), [[len(p) for p in parts]], {}
+    ends = [0, *itertools.accumulate(steps[0])]
+    file = os.open(path, os.O_RDWR)
+    try:
+        for _ in range(14):
+            step = rng.choice(["append"] * 5 + ["write", "write", "cut", "fsync", "fsync", "fsync", "reopen", "chmod", "rename", "copy"])
+            place = len(model) if step == "append" else max(0, rng.choice(ends) + rng.choice([-1, 0, 0, 1, length(), -length()]))
+            new = data(length()) if step in ("append", "write") else b""
+            steps.append((step, place, len(new)))
+            if new or step == "cut":
+                model.extend(bytes(max(0, place - len(model))))
+                model[place : place + len(new) if new else None] = new
+                os.pwrite(file, new, place) if new else os.ftruncate(file, place)
+                ends.append(len(model))
+            elif step == "chmod":
+                os.fchmod(file, rng.choice([0o600, 0o640]))
+            elif step == "rename":
+                os.rename(path, path := path + "'")
+                at["Key"] += "'"
+            else:
+                if step == "reopen":
+                    os.close(file)
+                    file = os.open(path, os.O_RDWR)
+                os.fsync(file)
+                if read(c.patient, "own", at["Key"]) != md5(model):
+                    return steps
+                if step == "copy":
+                    c.patient.copy_object(Bucket="own", Key=(copy := f"{at['Key']}-{len(steps)}"), CopySource=at)
+                    copies[copy] = md5(model)
+        if os.pread(file, len(model) + 1, 0) != model:
+            return steps
+    finally:
+        os.close(file)
+    c.left |= copies | {at["Key"]: md5(model)}
+
+
+@trial("--time-scale", "30")
+def edits(c):
+    """No fault and no race: writes, cuts and syncs fall on and beside the ends of parts. What they leave must outlast the collector and every node."""
+    c.s3.put_object(Bucket="own", Key=FILES[0], Body=b"")
+    c.left, mount = {}, Mount(c, "mount", c.info["s3"][0])
+    mount.start()
+    try:
+        seeds = [c.rng.getrandbits(32) for _ in range(60)]
+        wrong = each(lambda seed: edit_at_random(c, f"{mount.dir}/{seed}", random.Random(seed)), seeds, 4)
+    finally:
+        mount.stop()
+    demand("P230 each file is as its model", not any(wrong), [steps for steps in wrong if steps])
+    time.sleep(10)
+    c.destroy()
+    demand("P2 and so are it and its copies in the end", not (lost := c.differing(c.left)), lost or len(c.left))
+    demand("P92 fsck", (fsck := c.tool("fsck"))[0] == 0, fsck[1])
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 judge.py OUT [--plant stale|revived|byte|lost|late|twice|part|batch|label|tags|rename] [--as-plain]"""
 
 import argparse
+import bisect
 import collections
 import contextlib
 import datetime
@@ -642,6 +643,14 @@ def main():
     for mark, flag in MARKS.items():
         if not marked[mark] and any(argument.startswith(flag) for argument in notes["argv"]):
             broken["the run proves too little"].append(f"no answer had {mark}")
+    served = sorted(a[2] for r in records if r["client"] != 63 for a in r["attempts"] if 0 < a[3] < 500)
+    onsets = {f["undone"]: f["t0"] for f in reversed(notes["faults"]) if f["t0"] < served[-1]}.values()
+    rate = statistics.median(bisect.bisect(served, t) - bisect.bisect(served, t - 1) for t in onsets)
+    print(
+        f"{len(served) / (served[-1] - served[0]):.0f} requests were served a second, and {rate:.0f} in the median second before an episode"
+    )
+    if rate < notes.get("rate", 0) / 2:
+        broken["the run proves too little"].append(f"the faults met only {rate} requests a second")
     if notes["fsck"][0]:
         broken["P92 fsck"].append(notes["fsck"][1])
     good = collections.Counter(r["kind"] for r in records if "error" not in r and not r.get("exit"))

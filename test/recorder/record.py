@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/python3 -B
 """Records real clients (boto3 and the AWS CLI, at their default settings) while nodes fail. judge.py checks the record.
 
     record.py OUT SEED SECONDS [OPTIONS] [-- FLAGS OF mayfly up]
@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import glob
 import hashlib
+import http.client
 import io
 import json
 import multiprocessing
@@ -31,6 +32,7 @@ from concurrent.futures import ThreadPoolExecutor
 import boto3
 import botocore.config
 import botocore.exceptions as bx
+from plain import Plain
 
 MIB = 1 << 20
 now = time.monotonic
@@ -43,6 +45,7 @@ WIDE += [(kind, "own", "fleeting") for kind in ("create", "remove", "exists", "e
     (kind, "own", "open") for kind in ("part", "parts")
 ]
 LINGERERS = 57, 58, 59
+THRONG = 100  # the number of the first light client
 # The headers by which an agent says that it has answered in a way of its own, and the flag of `mayfly up` that turns each way on.
 MARKS = {"X-Mayfly-Not-Yet-Durable": "--early-parts", "X-Mayfly-Cache": "--agent-cache"}
 local = threading.local()
@@ -473,6 +476,77 @@ class Client:
             time.sleep(self.rng.random() * (1.5 if cli else 0.04))
 
 
+class LightClient:
+    """One of the many clients of --rate. Its records are like a Client's, but it only puts, gets, heads and deletes, and sends each request once."""
+
+    def __init__(self, info, args, number, way, url, emit):
+        self.args = args
+        self.number = number
+        self.way = way
+        self.emit = emit
+        self.rng = random.Random(f"{args.seed}/{number}")
+        self.plain = Plain(url, (info["access_key"], info["secret_key"]), info.get("ca"))
+        self.kept = []
+
+    def one(self, kind, b, k):
+        r, data, headers = dict(kind=kind, bucket=b, key=k, client=self.number, way=self.way), None, {}
+        if kind == "put":
+            least, most = self.rng.choices([(16, 4200), (4200, 70_000), (70_000, 1_500_000)], [50, 47, 3])[0]
+            r["content"] = self.rng.randrange(40 * MIB), self.rng.randint(least, most)
+            data = body(r["content"])
+            r["etags"], headers["x-amz-meta-content"] = [hashlib.md5(data).hexdigest()], str(r["content"][0])
+        name, r["t0"] = kind.title() + "Object", now()
+        try:
+            reply = self.plain.send(kind.upper(), f"/{b}/{k}", data, headers)
+        except (OSError, http.client.HTTPException) as e:
+            r["error"] = "EndpointConnectionError" if isinstance(e, ConnectionRefusedError) else type(e).__name__
+            r["attempts"] = [[name, r["t0"], now(), 0, r["error"], self.way]]
+        else:
+            r["attempts"] = [[name, r["t0"], now(), reply.status, None, self.way]]
+            r["ids"] = [[name, reply.status, reply.getheader("x-amz-request-id"), r["t0"], now()]]
+            self.take(reply, r)
+        r["t1"] = now()
+        self.emit(r)
+        return r
+
+    def take(self, reply, r):
+        got, gap, last = [], 0, now()
+        length = reply.getheader("Content-Length")
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            while chunk := reply.read(256 << 10):
+                got.append(chunk)
+                gap, last = max(gap, now() - last), now()
+        data = b"".join(got)
+        short = r["kind"] != "head" and len(data) < int(length or 0)
+        if short:
+            self.plain.connection.close()
+        if reply.status >= 300:
+            code = re.search(rb"<Code>(\w+)", data)
+            r["error"] = r["attempts"][0][4] = code[1].decode() if code else str(reply.status)
+        elif r["kind"] != "delete":
+            r["etag"] = reply.getheader("ETag").strip('"')
+            if r["kind"] == "head":
+                r.update(size=int(length), label=reply.getheader("x-amz-meta-content"))
+            if r["kind"] == "get":
+                r.update(span=None, length=int(length), got=len(data), crc=zlib.crc32(data), label=reply.getheader("x-amz-meta-content"))
+                r.update(gap=max(gap, now() - last), **{"broken": "IncompleteRead"} if short else {})
+
+    def run(self, stop, _):
+        """Each client owes ten requests a second. Few of the keys are busy, and every third PUT is of a key that is written once."""
+        due = now() + self.rng.random()
+        while not stop.is_set():
+            time.sleep(max(0, due - now()))
+            due = max(due, now() - 1) + self.rng.uniform(0, 0.2)
+            kind = self.rng.choices(["put", "delete", "get", "head"], [16, 2, 62, 20])[0]
+            key = f"many/{int(self.args.rate * self.rng.random() ** 2)}"
+            if kind == "put" and self.rng.random() < 1 / 3:
+                self.kept.append(key := f"kept/light-{self.number}-{len(self.kept)}")
+            elif kind != "put" and self.kept and self.rng.random() < 0.2:
+                key = self.rng.choice(self.kept)
+            if not 0 < self.one(kind, "own", key)["attempts"][0][3] < 500:
+                time.sleep(0.3)
+
+
 def worker(info, args, plan, stop, name):
     def lead(host, port, *more):  # "localhost" stands for a DNS name of all gateways
         if host == "localhost":
@@ -487,7 +561,10 @@ def worker(info, args, plan, stop, name):
             with lock:
                 out.write(json.dumps(r) + "\n")
 
-        threads = [threading.Thread(target=Client(info, args, n, way, url, emit).run, args=(stop, cli)) for n, way, url, cli in plan]
+        threads = [
+            threading.Thread(target=(Client if n < THRONG else LightClient)(info, args, n, way, url, emit).run, args=(stop, cli))
+            for n, way, url, cli in plan
+        ]
         for t in threads:
             t.start()
         for t in threads:
@@ -607,18 +684,22 @@ def watch_machine(seconds):
 
 
 def read_kept(info, args, ways, emit):
-    """Reads each key that was written once."""
-    kept = sorted(
-        {
-            (r["bucket"], r["key"])
-            for f in glob.glob(args.out + "/w*.jsonl")
-            for r in map(json.loads, open(f))
-            if r["key"].startswith("kept/")
-        }
-    )
-    readers = [Client(info, args, 63, way, url, emit) for way, url in (ways[i % len(ways)] for i in range(10))]
-    with ThreadPoolExecutor(10) as pool:
-        list(pool.map(lambda i: [readers[i].one("get", b, k, plain=True) for b, k in kept[i::10]], range(10)))
+    """Reads each key that was written once, and each key of the light clients."""
+    records = (json.loads(line) for f in glob.glob(args.out + "/w*.jsonl") for line in open(f))
+    kept = sorted({(r["client"] >= THRONG, r["bucket"], r["key"]) for r in records if r["key"].startswith(("kept/", "many/"))})
+
+    def read(kind, keys, threads):
+        def share(i):
+            way, url = ways[i % len(ways)]
+            reader = kind(info, args, 63, way, url, emit)
+            for b, k in keys[i::threads]:
+                reader.one("get", b, k, **{"plain": True} if kind is Client else {})
+
+        with ThreadPoolExecutor(threads) as pool:
+            list(pool.map(share, range(threads)))
+
+    read(Client, [(b, k) for light, b, k in kept if not light], 10)
+    read(LightClient, [(b, k) for light, b, k in kept if light], 1 + args.rate // 20)
 
 
 def main():
@@ -631,6 +712,7 @@ def main():
     parser.add_argument("--skip", default="^$")
     parser.add_argument("--only", default="")
     parser.add_argument("--clients", type=int, default=28)
+    parser.add_argument("--rate", type=int, default=0)
     parser.add_argument("--objects", type=int, default=0)
     parser.add_argument("--hold", type=float)
     parser.add_argument("--versitygw", action="store_true")
@@ -653,7 +735,7 @@ def main():
     os.makedirs(args.out)
     rng = random.Random(args.seed)
     faults = []
-    notes = dict(argv=sys.argv[1:], buckets=args.buckets, began=time.time(), zero=now(), machine=[])
+    notes = dict(argv=sys.argv[1:], rate=args.rate, buckets=args.buckets, began=time.time(), zero=now(), machine=[])
 
     def start(program):
         return subprocess.Popen(
@@ -754,6 +836,8 @@ def main():
         ]
         plan += [(n, *way, False) for n, way in zip(LINGERERS, (ways[0], ways[2], ways[4])) if args.wide]
         workers = [multiprocessing.Process(target=worker, args=(info, args, plan[i::6], stop, f"w{i}")) for i in range(6)]
+        light = [(THRONG + n, *ways[n % len(ways)], False) for n in range(args.rate // 10)]
+        workers += [multiprocessing.Process(target=worker, args=(info, args, light[i::4], stop, f"w{6 + i}")) for i in range(4) if light]
         for w in workers:
             w.start()
         threading.Thread(target=watch_machine, args=(notes["machine"],), daemon=True).start()
