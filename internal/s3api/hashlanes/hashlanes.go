@@ -35,13 +35,15 @@ const (
 	worthGathering, mostPassing = 8, 48
 )
 
-// Algorithm is a hash that has lanes.
+// Algorithm is a kind of hash.
 type Algorithm int
 
-// Their streams must be fresh from md5.New and sha256.New.
+// Streams of the first two must be fresh from md5.New and sha256.New. Others have no lanes.
 const (
 	MD5 Algorithm = iota
 	SHA256
+	Other
+	Algorithms // is how many there are
 )
 
 // Pool hashes streams of one algorithm, on goroutines that exist only while there is work. The zero value is

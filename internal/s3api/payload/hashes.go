@@ -32,15 +32,16 @@ func NewPlaces(bytes int64) Headroom { return make(Headroom, bytes/((ownBlocks+1
 // Lanes is where the bodies of one server are hashed together.
 type Lanes struct {
 	cores *turns.Line
-	pools [2]hashlanes.Pool // by algorithm
+	pools [hashlanes.Algorithms]hashlanes.Pool
 }
 
 // NewLanes returns lanes whose hashing takes turns in cores, which may be nil.
 func NewLanes(cores *turns.Line) *Lanes {
-	return &Lanes{cores, [...]hashlanes.Pool{
-		hashlanes.MD5:    {Algorithm: hashlanes.MD5, Cores: cores},
-		hashlanes.SHA256: {Algorithm: hashlanes.SHA256, Cores: cores},
-	}}
+	l := &Lanes{cores: cores}
+	for algorithm := range hashlanes.Algorithms {
+		l.pools[algorithm] = hashlanes.Pool{Algorithm: algorithm, Cores: cores}
+	}
+	return l
 }
 
 type block struct {
@@ -56,13 +57,12 @@ var blockPool = sync.Pool{New: func() any { return new(block) }}
 // receiving, coding and every other hash. The price is one copy of the bytes.
 // An upload that is waiting for its turn holds one block at most.
 type hashes struct {
-	all         []hash.Hash
-	algorithms  map[hash.Hash]hashlanes.Algorithm // of those that can be computed in lanes
-	lanes       *Lanes
-	user        fair.User
-	inLanes     []*hashlanes.Stream
+	all   [hashlanes.Algorithms]hash.Hash // nil for those that are not wanted
+	lanes *Lanes                          // if nil, the body is hashed in line
+	user  fair.User
+
+	streams     []*hashlanes.Stream
 	unhashed    chan struct{} // bounds the blocks that are queued for any hash
-	queues      []chan *block // for the hashes that are not in lanes
 	own, shared Headroom      // own is made for the first full block, and shared may be nil
 	// places, if set, bounds the bodies that have blocks. One that finds no place is hashed in line.
 	places         Headroom
@@ -72,20 +72,19 @@ type hashes struct {
 	filled         int
 }
 
-func (h *hashes) add(one hash.Hash) hash.Hash {
-	h.all = append(h.all, one)
-	return one
-}
-
-func (h *hashes) addInLanes(one hash.Hash, algorithm hashlanes.Algorithm) hash.Hash {
-	if h.algorithms == nil {
-		h.algorithms = map[hash.Hash]hashlanes.Algorithm{}
+// want returns the body's hash of an algorithm, so that none is computed twice.
+func (h *hashes) want(algorithm hashlanes.Algorithm, fresh func() hash.Hash) hash.Hash {
+	if h.all[algorithm] == nil {
+		h.all[algorithm] = fresh()
 	}
-	h.algorithms[one] = algorithm
-	return h.add(one)
+	return h.all[algorithm]
 }
 
 func (h *hashes) write(p []byte) {
+	if h.lanes == nil {
+		h.hashNow(p)
+		return
+	}
 	if h.places != nil && !h.placed && !h.inLine {
 		h.takePlace()
 	}
@@ -118,7 +117,9 @@ func (h *hashes) takePlace() {
 
 func (h *hashes) hashNow(p []byte) {
 	for _, one := range h.all {
-		one.Write(p)
+		if one != nil {
+			one.Write(p)
+		}
 	}
 }
 
@@ -130,12 +131,9 @@ func (h *hashes) handOver() {
 	h.current = nil
 	h.unhashed <- struct{}{}
 	b.room = h.takeRoom()
-	b.users.Store(int32(len(h.all)))
+	b.users.Store(int32(len(h.streams)))
 	h.running.Add(1)
-	for _, queue := range h.queues {
-		queue <- b
-	}
-	for _, stream := range h.inLanes {
+	for _, stream := range h.streams {
 		stream.Add(&b.bytes, func() { h.release(b) })
 	}
 }
@@ -169,32 +167,15 @@ func (h *hashes) takeRoom() Headroom {
 func (h *hashes) start() {
 	h.own = make(Headroom, ownBlocks)
 	h.unhashed = make(chan struct{}, maxQueued)
-	var cores *turns.Line
-	if h.lanes != nil {
-		cores = h.lanes.cores
-	}
-	for _, one := range h.all {
-		if algorithm, known := h.algorithms[one]; known && h.lanes != nil {
-			h.inLanes = append(h.inLanes, h.lanes.pools[algorithm].NewStream(one, h.user))
-			continue
+	for algorithm, one := range h.all {
+		if one != nil {
+			h.streams = append(h.streams, h.lanes.pools[algorithm].NewStream(one, h.user))
 		}
-		queue := make(chan *block, maxQueued)
-		h.queues = append(h.queues, queue)
-		h.running.Go(func() {
-			for b := range queue {
-				cores.DoFor(h.user, turns.Coding, blockSize, func() { one.Write(b.bytes[:]) })
-				h.release(b)
-			}
-		})
 	}
 }
 
 // finish returns once every hash has seen every byte. It may be called again.
 func (h *hashes) finish() {
-	for _, queue := range h.queues {
-		close(queue)
-	}
-	h.queues = nil
 	h.running.Wait()
 	if h.current != nil {
 		h.hashNow(h.current.bytes[:h.filled])

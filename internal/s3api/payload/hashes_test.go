@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"mayfly/internal/s3api/hashlanes"
 )
 
 // heldHash takes nothing until it is let go.
@@ -27,8 +29,8 @@ func TestBodiesRunAheadOfTheirHashesOnlyAsFarAsTheyCanBorrow(t *testing.T) {
 		var received atomic.Int64
 		for range bodies {
 			go func() {
-				h, want := hashes{shared: room}, md5.New()
-				got := h.add(heldHash{md5.New(), letGo})
+				h, want := hashes{shared: room, lanes: NewLanes(nil)}, md5.New()
+				got := h.want(hashlanes.Other, func() hash.Hash { return heldHash{md5.New(), letGo} })
 				for i := range blocks {
 					block := bytes.Repeat([]byte{byte(i)}, blockSize)
 					h.write(block)

@@ -50,21 +50,26 @@ func (p Promise) Open(r io.Reader) *Body {
 		b.chunks = newChunkReader(r, p.signatures, p.trailer)
 		b.in = b.chunks
 	}
-	b.md5 = b.hashes.addInLanes(md5.New(), hashlanes.MD5)
+	b.md5 = b.hashes.want(hashlanes.MD5, md5.New)
 	if p.sha256 != nil {
-		b.sha256 = b.hashes.addInLanes(sha256.New(), hashlanes.SHA256)
+		b.sha256 = b.hashes.want(hashlanes.SHA256, sha256.New)
 	}
-	b.checksum = p.Algorithm.New()
-	if p.Algorithm.IsCRC() {
-		b.crc = b.checksum
-	} else if b.checksum != nil {
-		b.hashes.add(b.checksum)
+	switch {
+	case p.Algorithm.IsCRC():
+		b.crc = p.Algorithm.New()
+		b.checksum = b.crc
+	case p.Algorithm == "MD5":
+		b.checksum = b.md5
+	case p.Algorithm == "SHA256":
+		b.checksum = b.hashes.want(hashlanes.SHA256, sha256.New)
+	case p.Algorithm != "":
+		b.checksum = b.hashes.want(hashlanes.Other, p.Algorithm.New)
 	}
 	return b
 }
 
-// Share lets the body borrow from room, and has its MD5 and SHA-256 computed together with those of the
-// other bodies in lanes, in its user's turn. Call it before the first Read.
+// Share lets the body borrow from room, and has it hashed together with the other bodies in lanes, in its user's turn.
+// Call it before the first Read. Any other body is hashed as it is read.
 func (b *Body) Share(room Headroom, lanes *Lanes, user fair.User) {
 	b.hashes.user = user
 	b.hashes.shared = room

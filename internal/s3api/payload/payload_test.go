@@ -38,6 +38,7 @@ func receive(body io.Reader, size int, contentSHA256 string, headers ...string) 
 	}
 	b := promise.Open(body)
 	defer b.Close()
+	b.Share(nil, payload.NewLanes(nil), fair.User{})
 	got := make([]byte, size)
 	if _, err := io.ReadFull(b, got); err != nil {
 		return nil, payload.Digest{}, err
@@ -66,11 +67,13 @@ func TestBodiesThatAreHashedTogetherGetTheirOwnDigests(t *testing.T) {
 		bodies.Go(func() {
 			r := &http.Request{ContentLength: int64(len(data)), Header: http.Header{"Content-Length": {strconv.Itoa(len(data))}}}
 			promise, _ := payload.Parse(r, fmt.Sprintf("%x", sha256.Sum256(data)), nil)
+			promise.Algorithm = []payload.Algorithm{"MD5", "SHA256", "SHA1", "XXHASH3", payload.CRC32}[i%5]
+			want := payload.Digest{ETag: fmt.Sprintf("%x", md5.Sum(data)), Checksum: checksum(promise.Algorithm, data)}
 			b := promise.Open(bytes.NewReader(data))
 			defer b.Close()
 			b.Share(room, lanes, fair.User{})
 			io.Copy(io.Discard, b)
-			if digest, err := b.Verify(); err != nil || digest.ETag != fmt.Sprintf("%x", md5.Sum(data)) {
+			if digest, err := b.Verify(); err != nil || digest != want {
 				t.Errorf("%d bytes: %v, %v", len(data), digest, err)
 			}
 		})
