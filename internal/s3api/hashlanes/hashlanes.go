@@ -117,7 +117,7 @@ func (p *Pool) hasCoreForEach() bool {
 
 // isCrowded reports whether bodies wait for the cores rather than for their hashes, so that only the cost counts.
 func (p *Pool) isCrowded() bool {
-	return p.Cores != nil && (p.active >= max(worthGathering, p.Cores.Capacity()) || p.Cores.Waiting(turns.Coding) >= worthGathering)
+	return p.Cores != nil && (p.active >= max(worthGathering, 2*p.Cores.Capacity()) || p.Cores.Waiting(turns.Coding) >= worthGathering)
 }
 
 // hire starts a worker if one is missing.

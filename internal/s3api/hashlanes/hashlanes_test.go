@@ -193,7 +193,7 @@ func TestAFewStreamsGetCoresOfTheirOwnOnlyWhileThoseAreIdle(t *testing.T) {
 
 func TestSlowLanesAreOnlyForACrowd(t *testing.T) {
 	brisk, widest := SHA256.lanes()
-	for _, c := range []struct{ cores, active, want int }{{32, 10, brisk}, {4, 7, brisk}, {4, 10, widest}, {32, 32, widest}} {
+	for _, c := range []struct{ cores, active, want int }{{32, 10, brisk}, {4, 7, brisk}, {4, 10, widest}, {32, 64, widest}} {
 		pool := Pool{Algorithm: SHA256, Cores: &turns.Line{Width: c.cores}, active: c.active}
 		if _, streams := pool.plan(); streams != c.want {
 			t.Errorf("of %d streams on %d cores, a worker takes %d, want %d", c.active, c.cores, streams, c.want)
