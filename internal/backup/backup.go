@@ -185,14 +185,17 @@ func (r *run) copyState(ctx context.Context) (*draft, error) {
 type draft struct {
 	manifest checkpoint.Manifest
 	tables   *tables.Scratch
-	snapshot *catalog.Snapshot
+	shelves
 	// untidy are the pieces in which the target has segments that the draft does not name.
 	untidy []piece
 	// lostRecords is by how many the last inventory fell short of the log's count.
 	lostRecords int64
 }
 
-func (d *draft) close() { _ = d.tables.Close() } // which only frees memory
+func (d *draft) close() {
+	d.shelves.close()
+	_ = d.tables.Close() // which only frees memory
+}
 
 func (r *run) copyCatalog(ctx context.Context) (*draft, error) {
 	view, err := rebuild.OpenView(ctx, r.Source)

@@ -310,6 +310,51 @@ func TestALargeStoreIsBackedUpInPieces(t *testing.T) {
 	})
 }
 
+func TestARepeatInPiecesNeitherReadsNorListsAgainWhatHasNotChanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := newSite(t), backingtest.New()
+		for i := range 6 {
+			s.put(fmt.Sprint(i))
+			time.Sleep(9 * time.Minute)
+		}
+		s.backUp(to)
+		fresh := s.put("new").Blobs[0].SegmentKeys()[0]
+		var mu sync.Mutex
+		listings := 0
+		to.SetHook(func(c backingtest.Call) backingtest.Fault {
+			mu.Lock()
+			defer mu.Unlock()
+			if _, isSegment := stripe.ParseSegmentKey(c.Key); isSegment && c.Key != fresh {
+				t.Errorf("it sends %+v", c)
+			}
+			if c.Op == "list" && c.Key == "00/" {
+				listings++
+			}
+			return backingtest.None
+		})
+		r := &run{Config: s.config(undatedSegments{to}), blobsAtOnce: 1}
+		r.Recheck = None
+		r.HasSum = func(context.Context, string, uint32) bool { return false }
+		must(t, r.begin(t.Context()))
+		d, err := r.copyState(t.Context())
+		must(t, err)
+		defer d.close()
+		if len(d.pieces) < 3 || listings != len(d.pieces)+1 || r.Progress.Copied.Load() != 1 {
+			t.Errorf("%d pieces took %d listings, and %d copies", len(d.pieces), listings, r.Progress.Copied.Load())
+		}
+
+		for _, p := range d.pieces {
+			var got, want []stripe.Blob
+			_, err := d.visit(t.Context(), p, func(b stripe.Blob) error { got = append(got, b); return nil })
+			must(t, err)
+			_, err = d.snapshot.LiveBlobsIn(t.Context(), p, func(b stripe.Blob) error { want = append(want, b); return nil })
+			if err != nil || !slices.Equal(got, want) {
+				t.Errorf("the file of %v has %v, and the catalog %v (%v)", p, got, want, err)
+			}
+		}
+	})
+}
+
 func TestAFirstBackupOpensOnlyOnceItIsWhole(t *testing.T) {
 	atEachStep(t, func(t *testing.T, pause func(Config) func() error) {
 		s, to := newSite(t, "a", "b"), backingtest.New()

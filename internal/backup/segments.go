@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,7 @@ const (
 	parallelCopies = 512
 	// bytesAtOnce bounds the memory of copies that pass through this machine.
 	bytesAtOnce      = 1 << 30
-	parallelListings = 16
+	parallelListings = 64
 	deletesAtOnce    = 10_000
 	copiesPerLook    = 1000
 )
@@ -48,13 +49,15 @@ type wanted struct {
 	listed, sound big.Int
 	// vouched is when the last backup was finished, if that names the blob.
 	vouched time.Time
+	// sent says that this run has tried to copy or mend a segment.
+	sent atomic.Bool
 }
 
 func bitOf(index int, segment stripe.Segment) int { return index*stripe.MaxData + segment.Number }
 
 func (d *draft) inventory(ctx context.Context, p piece) (inventory, error) {
 	all := inventory{}
-	records, err := d.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
+	records, err := d.visit(ctx, p, func(b stripe.Blob) error {
 		all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}] = &wanted{blob: b}
 		return nil
 	})
@@ -75,37 +78,68 @@ func (r *run) checkRecords(d *draft) error {
 	return nil
 }
 
-// vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
-// run that did not finish, and that may have ended between a copy and its check.
-func (r *run) vouch(ctx context.Context, all inventory, p piece) error {
+// voucher is the last finished backup, as far as it can be read. It is of no use once its draft is nil.
+type voucher struct {
+	*draft
+	finished time.Time
+}
+
+func (r *run) openVoucher(ctx context.Context, pieces []piece) (*voucher, error) {
 	if !r.last.Exists() || r.Recheck == All {
-		return nil
+		return &voucher{}, nil
 	}
 	manifest, _, err := backing.First(ctx, r.target, r.last.Key())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	last, err := openDraft(ctx, r.target, r.last)
-	if err == nil {
-		defer last.close()
-		_, err = last.snapshot.LiveBlobsIn(ctx, p, func(b stripe.Blob) error {
-			if w := all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}]; w != nil {
-				w.vouched = manifest.Modified
-			}
-			return nil
-		})
+	if err != nil {
+		return &voucher{}, r.unlessDamage(err)
 	}
-	if isUnusable(err) {
-		r.damaged.Store(true)
-		return nil // a damaged backup vouches for less
+	last.pieces = pieces
+	return &voucher{last, manifest.Modified}, nil
+}
+
+// vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
+// run that did not finish, and that may have ended between a copy and its check.
+func (v *voucher) vouch(ctx context.Context, all inventory, p piece) error {
+	if v.draft == nil {
+		return nil
+	}
+	_, err := v.visit(ctx, p, func(b stripe.Blob) error {
+		if w := all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}]; w != nil {
+			w.vouched = v.finished
+		}
+		return nil
+	})
+	if err != nil {
+		v.close()
 	}
 	return err
 }
 
-// find lists the target, and notes which segments it has. It reports whether there are others too.
+func (v *voucher) close() {
+	if v.draft != nil {
+		v.draft.close()
+		v.draft = nil
+	}
+}
+
+// unlessDamage notes damage to the last backup, which then only vouches for less, and returns any other error.
+func (r *run) unlessDamage(err error) error {
+	if isUnusable(err) {
+		r.damaged.Store(true)
+		return nil
+	}
+	return err
+}
+
+// find lists some minutes of the target, and notes which segments it has. It reports whether there are others too.
 func (all inventory) find(ctx context.Context, t target, p piece, isDue turn) (surplus bool, err error) {
 	for _, w := range all {
-		w.listed.SetInt64(0)
+		if p.Hold(w.blob.Content) {
+			w.listed.SetInt64(0)
+		}
 	}
 	err = gc.WalkSegments(ctx, t, p, parallelListings, func(a catalog.Attempt, e backing.Entry) error {
 		w := all[a]
@@ -161,19 +195,25 @@ func (all inventory) lackingBytes() (size int64) {
 }
 
 // copySegments returns nil once the target has listed every segment of a draft, and each is known to be sound.
-func (r *run) copySegments(ctx context.Context, d *draft) error {
-	pieces, err := gc.Pieces(ctx, d.snapshot, r.blobsAtOnce)
+func (r *run) copySegments(ctx context.Context, d *draft) (err error) {
+	if d.pieces == nil {
+		if d.pieces, err = gc.Pieces(ctx, d.snapshot, r.blobsAtOnce); err != nil {
+			return err
+		}
+	}
+	last, err := r.openVoucher(ctx, d.pieces)
 	if err != nil {
 		return err
 	}
+	defer last.close()
 	missing := map[string]bool{}
-	for _, p := range pieces {
+	for _, p := range d.pieces {
 		all, err := d.inventory(ctx, p)
 		if err == nil {
 			err = r.checkRecords(d)
 		}
 		if err == nil {
-			err = r.vouch(ctx, all, p)
+			err = r.unlessDamage(last.vouch(ctx, all, p))
 		}
 		if err != nil {
 			return err
@@ -220,7 +260,26 @@ func (r *run) copyPiece(ctx context.Context, all inventory, p piece) (surplus bo
 			return false, err
 		}
 	}
-	return all.find(ctx, r.target, p, isDue)
+	sent := all.minutesSent()
+	if sent.From >= sent.To {
+		return surplus, nil
+	}
+	if len(all) <= r.fewSegments { // a listing of all minutes takes fewer requests
+		sent = p
+	}
+	more, err := all.find(ctx, r.target, sent, isDue)
+	return surplus || more, err
+}
+
+// minutesSent are those that must be listed again, to show that the copies have arrived.
+func (all inventory) minutesSent() stripe.Minutes {
+	sent := stripe.Minutes{From: stripe.AllMinutes().To}
+	for _, w := range all {
+		if minute := w.blob.Content.Minute(); w.sent.Load() {
+			sent = stripe.Minutes{From: min(sent.From, minute), To: max(sent.To, minute+1)}
+		}
+	}
+	return sent
 }
 
 func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
@@ -272,6 +331,7 @@ func (r *run) supply(ctx context.Context, l lack) error {
 			return err
 		}
 	}
+	l.of.sent.Store(true)
 	err := send(ctx, l.stripe, l.Segment)
 	if err == nil {
 		r.Progress.Copied.Add(1)

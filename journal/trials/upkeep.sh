@@ -47,8 +47,10 @@ backup repeat
 fill "$key" "$store/data" 0 0
 backup 1000-new
 
-# The collector is timed from its first delete, since a release first waits for the next pass.
+# A backup's hold lets the garbage pile up. The collector is timed from its first delete, since it first waits for its next pass.
+s3 "$bare_key" -T "$work/body" "$bare/mayfly/holds/0-TRIAL"
 empty "$key" "$store/data" 0 "$thousands"
+s3 "$bare_key" -X DELETE "$bare/mayfly/holds/0-TRIAL"
 until [ "$(freed)" -gt 0 ]; do sleep 0.1; done
 began=$(now) before=$(freed)
 until [ "$(freed)" -gt $((thousands * 1000)) ]; do sleep 0.1; done
