@@ -1,5 +1,5 @@
 #!/bin/bash
-# Times `mayfly mount` beside curl, staging, rclone, s3fs and a local disk. journal/mount.md has the results.
+# Times `mayfly mount` beside curl, FUSE's ceiling, staging, rclone, s3fs and a local disk. journal/mount.md has the results.
 # Usage: lab/bench/mount.sh CLUSTER_DIR SCRATCH [ROW...], from the repository's root, beside a running
 #     mayfly up --dir CLUSTER_DIR --agents 1 --gateway-cache 0 --min-instances 28
 # The rows are dd, cached, long, regions, task and sort. It needs root, and Debian's s3fs, rclone, samtools and jq.
@@ -12,7 +12,8 @@ PATH=$PWD/bin:$(.ci/current-clients test/clients/testdata/current/commands.txt):
 gateway=$(setting '.s3[0]') agent=$(setting '.agents[0]') lab=$(setting .lab)
 AWS_ACCESS_KEY_ID=$(setting .access_key) AWS_SECRET_ACCESS_KEY=$(setting .secret_key)
 export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY AWS_DEFAULT_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true AWS_CONFIG_FILE=$scratch/aws
-mkdir -p "$scratch"/{own,shared,cached,rclone,s3fs,local}
+mkdir -p "$scratch"/{own,shared,cached,rclone,s3fs,ceiling,local}
+[ -e "$scratch/fuseceiling" ] || go build -o "$scratch/fuseceiling" ./lab/bench/fuseceiling
 cd "$scratch"
 printf '[default]\ns3 =\n  preferred_transfer_client = crt\n' >aws
 bucket=bench-$RANDOM-$RANDOM
@@ -42,8 +43,9 @@ if [ ! -e local/in.bam ]; then
 		samtools sort -@4 -o local/in.bam
 	samtools index local/in.bam
 fi
+[ -e local/long ] || head -c 1G /dev/urandom >local/long
 
-trap 'for m in own shared cached rclone s3fs; do umount -l $m || true; done; wait; rm -rf cache rclone-cache' EXIT
+trap 'for m in own shared cached rclone s3fs ceiling; do umount -l $m || true; done; wait; rm -rf cache rclone-cache' EXIT
 signed -X PUT "$agent/$bucket"
 mayfly mount "s3://$bucket" own --endpoint "$gateway" --log-level warn &
 mayfly mount "s3://$bucket" shared --endpoint "$agent" --log-level warn &
@@ -51,14 +53,15 @@ mayfly mount "s3://$bucket" cached --endpoint "$gateway" --log-level warn --cach
 env -u AWS_CA_BUNDLE rclone mount -q --config '' --s3-provider Other --s3-env-auth --s3-endpoint "$agent" --vfs-cache-mode writes --vfs-write-back 100ms \
 	--cache-dir rclone-cache ":s3:$bucket" rclone &
 AWSACCESSKEYID=$AWS_ACCESS_KEY_ID AWSSECRETACCESSKEY=$AWS_SECRET_ACCESS_KEY s3fs -f "$bucket" "$PWD/s3fs" -o "url=$agent,use_path_request_style" >/dev/null &
-for m in own shared cached rclone s3fs; do timeout 20 sh -c "until mountpoint -q $m; do sleep 0.1; done"; done
+./fuseceiling ceiling local/in.bam local/long &
+for m in own shared cached rclone s3fs ceiling; do timeout 20 sh -c "until mountpoint -q $m; do sleep 0.1; done"; done
 timed write.own cp local/in.bam local/in.bam.bai own/
 sleep 5 # until instances have it
 
 read_all() { dd if="$1/in.bam" of=/dev/null bs=1M status=none; }
 row_dd() {
 	timed dd.curl signed -o /dev/null "$agent/$bucket/in.bam"
-	for m in own shared; do
+	for m in ceiling own shared; do
 		forget $m/in.bam
 		timed dd.$m read_all $m
 		cmp $m/in.bam local/in.bam
@@ -76,16 +79,15 @@ row_cached() {
 
 # row_long is dd and cached for a file of 1 GiB, in which the start counts for less.
 row_long() {
-	head -c 1G /dev/urandom >local/long
 	cp local/long own/ && sleep 5
 	timed long.curl signed -o /dev/null "$agent/$bucket/long"
 	forget own/long
 	cmp cached/long local/long && forget cached/long
-	for m in own shared cached; do
+	for m in ceiling own shared cached; do
 		timed long.$m dd if=$m/long of=/dev/null bs=1M status=none
 		cmp $m/long local/long
 	done
-	rm own/long local/long
+	rm own/long
 }
 
 regions() { for i in $(seq 30); do samtools view -c "$1/in.bam" "c:$((i * 3200000))-$((i * 3200000 + 1000))"; done >"$1.regions"; }
