@@ -26,6 +26,7 @@ const (
 	readsScenario = "reads"
 	readsAbout    = "single reads of many shapes, cold, from instances and through a link, beside the same reads of the bare bucket"
 
+	ownBucket = "bench"
 	// A row reads each of its objects once. It has one for each readTime of --duration, and mostRead bytes of them at most.
 	readsDuration = 3 * time.Second
 	readTime      = 60 * time.Millisecond
@@ -40,6 +41,8 @@ type readState struct {
 	linked bool
 	// before is what is done to them first. Anything but "" also has the gateways look the keys up.
 	before residency.Action
+	// copyTo, if set, is the bucket into which they are copied, in place of a read. On the bare bucket a copy stays in its bucket.
+	copyTo string
 }
 
 // readKind is a size of object, and a way to read it.
@@ -67,10 +70,18 @@ func readRows() (rows []readRow) {
 		{"100.x1", 100 * mb, load.CLIPart, one}, {"100.x10", 100 * mb, load.CLIPart, ten}, {"100.cli", 100 * mb, load.CLIPart, cli}, {"100.crt", 100 * mb, load.CLIPart, crt},
 	}
 	for _, state := range []readState{
-		{"cold", false, residency.Evict}, {"warm", false, residency.Warm},
-		{"link", true, ""}, {"fixed", true, ""}, {"linkcold", true, residency.Evict}, {"linkwarm", true, residency.Warm},
+		{name: "cold", before: residency.Evict}, {name: "warm", before: residency.Warm}, {name: "link", linked: true}, {name: "fixed", linked: true},
+		{name: "linkcold", linked: true, before: residency.Evict}, {name: "linkwarm", linked: true, before: residency.Warm},
 	} {
 		for _, kind := range kinds {
+			rows = append(rows, readRow{state, kind})
+		}
+	}
+	for _, state := range []readState{{name: "publish", copyTo: linkedBucket}, {name: "move", copyTo: ownBucket}} {
+		for _, kind := range []readKind{
+			{name: "20k", size: 20_000}, {name: "6", size: 6 * mb}, {name: "350", size: 350 * mb, part: load.CLIPart},
+			{name: unnamed, size: 350 * mb, part: load.CLIPart}, {name: "2000", size: 2 * gb, part: load.CLIPart},
+		} {
 			rows = append(rows, readRow{state, kind})
 		}
 	}
@@ -100,7 +111,7 @@ func (c *Command) runReads(ctx context.Context, out, progress io.Writer) (err er
 }
 
 func (c *Command) playReadRow(ctx context.Context, site *site, row readRow, out io.Writer) (err error) {
-	bucket := site.bucket
+	bucket := ownBucket
 	if row.linked {
 		bucket = linkedBucket
 	}
@@ -140,7 +151,17 @@ func (c *Command) playReadRow(ctx context.Context, site *site, row readRow, out 
 	}
 	settled := time.Now().Add(linkedSettles)
 	clients := max(1, c.Workload.Clients)
-	theirs, err := timeEach(objects, clients, row.reader(ctx, bare))
+	readBare, readOwn := row.reader(ctx, bare), row.reader(ctx, own)
+	if row.copyTo != "" {
+		var to *target.S3
+		if to, err = target.OpenS3(ctx, service, row.copyTo); err != nil {
+			return err
+		}
+		defer to.Close()
+		readBare, readOwn = row.copier(ctx, bare), row.copier(ctx, to)
+		defer func() { err = errors.Join(err, checkCopies(ctx, objects, bare), checkCopies(ctx, objects, to)) }()
+	}
+	theirs, err := timeEach(objects, clients, readBare)
 	if err != nil {
 		return err
 	}
@@ -152,7 +173,7 @@ func (c *Command) playReadRow(ctx context.Context, site *site, row readRow, out 
 		}
 	}
 	before := site.stats(ctx)
-	ours, err := timeEach(objects, clients, row.reader(ctx, own))
+	ours, err := timeEach(objects, clients, readOwn)
 	sleep.For(ctx, trailingRequests)
 	after := site.stats(ctx)
 	if err != nil || before == nil || after == nil {
@@ -177,6 +198,27 @@ func (r readRow) reader(ctx context.Context, store load.Store) func(load.Object)
 		_, err = reader.Read(ctx, endpoint, o, r.shape)
 		return err
 	}
+}
+
+const (
+	copySuffix = ".copy"
+	unnamed    = "unnamed" // the kind of copy whose parts do not name their source's ETag
+)
+
+func (r readRow) copier(ctx context.Context, to *target.S3) func(load.Object) error {
+	return func(o load.Object) error {
+		return to.Copy(ctx, 0, o.Key+copySuffix, ownBucket+"/"+o.Key, o.Size, r.readKind.name != unnamed)
+	}
+}
+
+// checkCopies reads the objects' copies, and deletes them.
+func checkCopies(ctx context.Context, objects []load.Object, in *target.S3) error {
+	_, err := timeEach(objects, 8, func(o load.Object) error {
+		o.Key += copySuffix
+		_, err := load.NewReader(in).Read(ctx, 0, o, load.Shape{Streams: 20, RangeSize: load.CLIPart})
+		return errors.Join(err, in.Delete(ctx, 0, o.Key))
+	})
+	return err
 }
 
 // timeEach calls do for each object, so many at a time.

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
 	"time"
 
@@ -135,23 +136,57 @@ func markRefusal(err error) error {
 }
 
 func (s *S3) putParts(ctx context.Context, client *s3.Client, key *string, body *io.SectionReader, partSize int64, atOnce int) error {
+	return s.upload(ctx, client, key, body.Size(), partSize, atOnce, func(ctx context.Context, id *string, number *int32, offset, length int64) (*string, error) {
+		part, err := client.UploadPart(ctx, &s3.UploadPartInput{Bucket: s.bucket, Key: key, UploadId: id, PartNumber: number, Body: io.NewSectionReader(body, offset, length)})
+		if err != nil {
+			return nil, err
+		}
+		return part.ETag, nil
+	})
+}
+
+// Copy copies an object of that size into the bucket, as the AWS CLI does. source is BUCKET/KEY. With named, each part names its ETag, as recent clients do.
+func (s *S3) Copy(ctx context.Context, endpoint int, key, source string, size int64, named bool) error {
+	client := s.clients[endpoint]
+	if size < load.CLIPart {
+		_, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: s.bucket, Key: &key, CopySource: &source})
+		return err
+	}
+	fromBucket, fromKey, _ := strings.Cut(source, "/")
+	found, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &fromBucket, Key: &fromKey})
+	if err != nil {
+		return err
+	}
+	if !named {
+		found.ETag = nil
+	}
+	return s.upload(ctx, client, &key, size, load.CLIPart, load.CLIPartsAtOnce, func(ctx context.Context, id *string, number *int32, offset, length int64) (*string, error) {
+		part, err := client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+			Bucket: s.bucket, Key: &key, UploadId: id, PartNumber: number, CopySource: &source, CopySourceIfMatch: found.ETag,
+			CopySourceRange: new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)),
+		})
+		if err != nil {
+			return nil, err
+		}
+		return part.CopyPartResult.ETag, nil
+	})
+}
+
+type partSender func(ctx context.Context, uploadID *string, number *int32, offset, length int64) (etag *string, _ error)
+
+func (s *S3) upload(ctx context.Context, client *s3.Client, key *string, size, partSize int64, atOnce int, send partSender) error {
 	upload, err := client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: s.bucket, Key: key})
 	if err != nil {
 		return err
 	}
-	parts := make([]types.CompletedPart, (body.Size()-1)/partSize+1)
+	parts := make([]types.CompletedPart, (size-1)/partSize+1)
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(atOnce)
 	for i := range parts {
-		senders.Go(func() error {
-			number, offset := aws.Int32(int32(i+1)), int64(i)*partSize
-			part, err := client.UploadPart(sending, &s3.UploadPartInput{
-				Bucket: s.bucket, Key: key, UploadId: upload.UploadId, PartNumber: number,
-				Body: io.NewSectionReader(body, offset, min(partSize, body.Size()-offset)),
-			})
-			if err == nil {
-				parts[i] = types.CompletedPart{PartNumber: number, ETag: part.ETag}
-			}
+		senders.Go(func() (err error) {
+			offset := int64(i) * partSize
+			parts[i].PartNumber = aws.Int32(int32(i + 1))
+			parts[i].ETag, err = send(sending, upload.UploadId, parts[i].PartNumber, offset, min(partSize, size-offset))
 			return err
 		})
 	}
