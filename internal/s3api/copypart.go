@@ -128,7 +128,7 @@ var errPartsNotShared = apierr.NotImplemented("sharing these parts, which can st
 func (c *ownHandler) hashRange(u object.Upload, part object.Part, source *store.Reading) (object.Digest, error) {
 	intent := store.IntentOf(source.Version.Size, part.Size, false) // without its slack, a burst of parts would be hedged to the bucket
 	intent.Unsent = true
-	stream, err := c.openForWrite(source, spanOf(part), intent)
+	stream, err := c.openForWrite(c.ctx, source, spanOf(part), intent)
 	if err != nil {
 		return object.Digest{}, err
 	}
@@ -178,7 +178,7 @@ func (c *ownHandler) storeBorrowedParts(id string) error {
 		if err := c.source().checkKMS(loan.Version, spanOf(part)); err != nil {
 			return store.Body{}, nil, err
 		}
-		stream, err := c.openForWrite(loan, spanOf(part), store.Intent{Stored: true})
+		stream, err := c.openForWrite(c.ctx, loan, spanOf(part), store.Intent{Stored: true})
 		if err != nil {
 			return store.Body{}, nil, err
 		}

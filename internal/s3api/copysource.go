@@ -142,12 +142,12 @@ func (c *call) openSource(reading *store.Reading, wanted span) (store.Stream, er
 	if err := c.copiesFrom.checkKMS(reading.Version, wanted); err != nil {
 		return nil, err
 	}
-	return c.openForWrite(reading, wanted, store.Intent{Stored: true})
+	return c.openForWrite(c.ctx, reading, wanted, store.Intent{Stored: true})
 }
 
 // openForWrite gives up sooner than a read. That outwaits a silent bucket, but a write must be refused within 10 s.
-func (c *call) openForWrite(reading *store.Reading, wanted span, intent store.Intent) (store.Stream, error) {
-	ctx, giveUp := context.WithCancel(c.ctx) // the stream goes on using it, until the request ends
+func (c *call) openForWrite(ctx context.Context, reading *store.Reading, wanted span, intent store.Intent) (store.Stream, error) {
+	ctx, giveUp := context.WithCancel(ctx) // the stream goes on using it, until the request ends
 	defer time.AfterFunc(c.stallLimit/4, giveUp).Stop()
 	return reading.Open(ctx, wanted.offset, wanted.length, intent)
 }

@@ -5,6 +5,7 @@ package s3api
 import (
 	"cmp"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -113,10 +114,21 @@ func (c *linkedHandler) copyPart(number int) error {
 	if c.isOwnKey(source) {
 		part.OwnKey = source.Version.ETag
 	}
-	if err := notes.BeforePart(c.ctx, part, c.keyState); err != nil {
-		return err
+	// The note is committed while the bytes are on their way, and the bucket gets the last of them only after it.
+	noted := sync.OnceValue(func() error { return notes.BeforePart(c.ctx, part, c.keyState) })
+	if part.OwnKey != "" && noted() != nil { // it may look at the key, and refuse the part
+		return noted()
 	}
+	go noted()
+	defer noted()
 	client, stored := notes.Follow(c.ctx, part, c.client())
+	follow := client.BeforePart
+	client.BeforePart = func(try linked.PartTry) error {
+		if err := noted(); err != nil {
+			return err
+		}
+		return follow(try)
+	}
 	err = c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
 		return time.Now(), stored(answer) // no condition goes by a part's date
 	})
@@ -133,10 +145,29 @@ func (c *linkedHandler) copyBytes(source *store.Reading, wanted span, algorithm 
 	stored func(answer http.Header) (time.Time, error)) error {
 
 	c.passed.Header.Del("Content-Md5") // it is that of the copy's own, empty body
-	stream, err := c.openSource(source, wanted)
-	if err != nil {
-		return err
+	if c.isWorthChecking(source, wanted) {
+		checked, err := c.openChecked(source, wanted)
+		if err != nil {
+			return err
+		}
+		if err := c.copyStream(checked, wanted, algorithm, client, stored); !checked.differs {
+			return err
+		}
+		c.config.Logger.Error("a copy is sent again from the bucket alone", "request", c.served.RequestID, "error", errMemoryDiffers)
 	}
+	var stream io.ReadCloser = &lateSource{open: func() (store.Stream, error) { return c.openSource(source, wanted) }}
+	if !c.copiesFrom.isInStore() || wanted.length == 0 { // a linked source may turn out replaced, and the copy then begins again
+		var err error
+		if stream, err = c.openSource(source, wanted); err != nil {
+			return err
+		}
+	}
+	return c.copyStream(stream, wanted, algorithm, client, stored)
+}
+
+func (c *linkedHandler) copyStream(stream io.ReadCloser, wanted span, algorithm payload.Algorithm, client linked.Client,
+	stored func(answer http.Header) (time.Time, error)) error {
+
 	closeStream := sync.OnceFunc(func() { stream.Close() })
 	defer closeStream()
 	client.Since = time.Now() // the wait for the source is not one for the bucket
