@@ -119,7 +119,7 @@ func TestOnlyAColdReadThatIsInNoHurrySavesRequests(t *testing.T) {
 	}{
 		"three segments": {full, false, 10, 3},
 		"one segment":    {large, false, 10, 2},
-		"linked":         {full, true, 4, 2},
+		"linked":         {full, true, 12, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r, m := newColdRig(t, c.shape, full.StripeSize(), c.linked, 0)

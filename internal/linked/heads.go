@@ -47,6 +47,16 @@ func (b *Bucket) LookAfresh(ctx context.Context, key string) (*Object, error) {
 	}
 }
 
+// LookSoon has a key looked up in the background, unless that is under way.
+func (b *Bucket) LookSoon(key string) {
+	b.heads.mu.Lock()
+	underWay := len(b.heads.byKey[key]) > 0
+	b.heads.mu.Unlock()
+	if !underWay {
+		b.heads.join(key, func() (*Object, error) { return b.sendHead(context.Background(), key) })
+	}
+}
+
 func (b *Bucket) sendHead(ctx context.Context, key string) (*Object, error) {
 	answer, err := b.Ask(ctx, Request{Method: http.MethodHead, Key: key, Header: http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}})
 	if statusOf(err) == http.StatusNotFound {

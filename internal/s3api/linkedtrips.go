@@ -13,7 +13,6 @@ package s3api
 // See journal/cold-reads.md.
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -133,7 +132,7 @@ func (c *linkedHandler) prepareForTheNext(passed, lasting *linked.Object, part s
 		defer reading.Close()
 		reading.Expect(c.ctx, part.offset, part.length, store.Intent{})
 	case lasting == nil && part.length > shortBesideDisk && c.link.Sighted(passed) == nil:
-		go c.link.LookAfresh(context.Background(), c.key)
+		c.link.LookSoon(c.key)
 	}
 }
 

@@ -3,7 +3,8 @@ package reading
 // This file has a download in ranges read each cold stripe once.
 //
 // The bucket holds a stripe by columns, so any part of it takes a request for each column, just as all of it does.
-// Ten ranges of one stripe would take four times the requests of one stream, and none could be thrifty (cold.go).
+// Ten ranges of one stripe would take four times the requests of one stream, and none could be thrifty (cold.go). And the first
+// few ranges start the stripe's refill, which would take the other pieces and fetch them in no hurry. That holds for a link too.
 //
 // So when memory lacks a stripe of which a download wants a part, that fetch takes over the rest: the pieces of other
 // fetches that have not begun, and those that nobody has asked for yet. See journal/cold-reads.md.
@@ -30,7 +31,7 @@ func (c *pieceRequest) isPartOfStripe(j *job) bool {
 	s := c.spans[0].Stripe
 	isCut := slices.ContainsFunc(j.pieces, func(p *piece) bool { return p.span != widen(p.span) })
 	isSpecial := c.private || c.inTurn || c.guest || c.writer != "" || c.only != 0
-	return !isCut && !isSpecial && !s.ID.Linked() && (c.wantsRest || sizeOf(j.pieces) < int64(s.Size))
+	return !isCut && !isSpecial && (c.wantsRest || sizeOf(j.pieces) < int64(s.Size))
 }
 
 // isOpen reports whether a job can join another. One with a piece that has left the table cannot, since that piece may have a successor.

@@ -9,7 +9,11 @@ package reading
 import (
 	"context"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/stripe"
 )
@@ -26,10 +30,16 @@ type Linked interface {
 // two stalled bodies, and still refuses a read within 10 s.
 const linkedStall = 5 * time.Second
 
-// linkedProgress is the furthest row of a piece that has come, and when it first did.
+// linkedProgress has the rows that have come in any try, and when the last new one did.
 type linkedProgress struct {
-	row  int
-	when time.Time
+	rows [stripe.MaxRows]atomic.Bool
+	when atomic.Pointer[time.Time]
+}
+
+func (p *linkedProgress) note(row int) {
+	if !p.rows[row].Swap(true) {
+		p.when.Store(new(time.Now()))
+	}
 }
 
 // startLinked starts on those of the pieces [from, end) that are not being read yet. A thrifty fetch reads two with one request.
@@ -48,72 +58,93 @@ func (f *fetcher) startLinked(from, end int) {
 	}
 }
 
-// readLinked reads the pieces [next, end), which are adjacent.
-func (f *fetcher) readLinked(next, end int, why Miss) {
+// readLinked reads the pieces [from, end), which are adjacent.
+func (f *fetcher) readLinked(from, end int, why Miss) {
 	var err error
-	reached := linkedProgress{row: -1, when: time.Now()}
-	for try, again := 0, true; again && try < bucketTries && time.Since(reached.when) < linkedStall; try++ {
-		next, again, err = f.streamLinked(next, end, why, &reached)
+	var reached linkedProgress
+	reached.when.Store(new(time.Now()))
+	for try, again := 0, true; again && try < bucketTries && time.Since(*reached.when.Load()) < linkedStall; try++ {
+		again, err = f.streamLinked(from, end, why, &reached)
 	}
 	if err == nil {
 		return
 	}
 	f.update(func() {
 		f.err = err
-		clear(f.readingLinked[next:end])
+		clear(f.readingLinked[from:end])
 		for column := range int(f.stripe.Data) {
-			f.race.BucketFailed(column, next, end)
+			f.race.BucketFailed(column, from, end)
 		}
 	})
 }
 
-// streamLinked makes one request. It returns the first piece that it did not deliver, and whether another request is worth making.
-func (f *fetcher) streamLinked(next, end int, why Miss, reached *linkedProgress) (_ int, again bool, err error) {
+// streamLinked makes one try. It reports whether another is worth making.
+func (f *fetcher) streamLinked(from, end int, why Miss, reached *linkedProgress) (again bool, err error) {
 	wanted := wantedOf(f.stripe, f.only)
-	bytes := extentOf(stripe.Span{Stripe: f.stripe, From: f.wanted[next].span.From, To: f.wanted[end-1].span.To}, wanted)
-	answer, err := f.cfg.Linked.ReadStripe(f.ctx, f.stripe, bytes.from, bytes.to)
-	if err != nil {
-		return next, false, err // it has been retried already
-	}
-	defer answer.Close()
-	body := f.watch(answer)
-	for ; next < end; next++ {
-		i, span := next, f.wanted[next].span
-		columns := f.shared.NewColumns(span, int(f.stripe.Data))
-		if err := f.dealLinked(body, bytes, span, columns, reached); err != nil {
-			f.shared.Buffers.Put(columns...)
-			return next, f.ctx.Err() == nil, err
+	all := stripe.Span{Stripe: f.stripe, From: f.wanted[from].span.From, To: f.wanted[end-1].span.To}
+	runs := []stripe.Span{all}
+	if !f.thrifty && !f.inTurn { // one connection would take 29 ms over a piece
+		count := (all.Size()-1)/quickRun + 1
+		rows := (all.To-all.From-1)/count + 1
+		runs = nil
+		for row := all.From; row < all.To; row += rows {
+			runs = append(runs, stripe.Span{Stripe: f.stripe, From: row, To: min(row+rows, all.To)})
 		}
-		f.fromBucket[why].Add(int64(min(bytes.to, span.Start()+span.Size()) - max(bytes.from, span.Start())))
-		f.update(func() {
-			f.readingLinked[i] = false
-			for column, b := range columns {
-				f.keep(i, column, b, wanted.Has(column) && f.race.Delivered(time.Now(), i, column))
+	}
+	var columns stripe.Grid
+	for _, p := range f.wanted[from:end] {
+		columns = append(columns, f.shared.NewColumns(p.span, int(f.stripe.Data)))
+	}
+	var refused atomic.Bool
+	reading, ctx := errgroup.WithContext(f.ctx)
+	for _, run := range runs {
+		reading.Go(func() error {
+			bytes := extentOf(run, wanted)
+			answer, err := f.cfg.Linked.ReadStripe(ctx, f.stripe, bytes.from, bytes.to)
+			if err != nil {
+				refused.CompareAndSwap(false, ctx.Err() == nil) // it has been retried already
+				return err
 			}
+			defer answer.Close()
+			return f.dealLinked(f.watch(answer), bytes, run, f.wanted[from:end], columns, why, reached)
 		})
 	}
-	return end, false, nil
+	if err := reading.Wait(); err != nil {
+		f.shared.Free(columns)
+		return !refused.Load() && f.ctx.Err() == nil, err
+	}
+	f.update(func() {
+		for i := from; i < end; i++ {
+			f.readingLinked[i] = false
+			for column, b := range columns[i-from] {
+				f.keep(i, column, b, wanted.Has(column) && f.race.Delivered(time.Now(), i, column))
+			}
+		}
+	})
+	return false, nil
 }
 
-// dealLinked deals a span out of a body that holds some bytes of its stripe. Cells outside those bytes hold anything.
-func (f *fetcher) dealLinked(body io.Reader, bytes extent, span stripe.Span, columns [][]byte, reached *linkedProgress) error {
-	data := f.shared.Buffers.Get(span.Stripe.RowSize())
+// dealLinked deals a run of rows into the columns of their pieces, out of a body that holds some bytes of the stripe.
+// Cells outside those bytes hold anything.
+func (f *fetcher) dealLinked(body io.Reader, bytes extent, run stripe.Span, pieces []*piece, columns stripe.Grid, why Miss, reached *linkedProgress) error {
+	data := f.shared.Buffers.Get(f.stripe.RowSize())
 	defer f.shared.Buffers.Put(data)
-	cells := make([][]byte, len(columns))
-	for n := span.From; n < span.To; n++ {
-		row := stripe.Span{Stripe: span.Stripe, From: n, To: n + 1}
+	cells := make([][]byte, f.stripe.Data)
+	for n := run.From; n < run.To; n++ {
+		row := stripe.Span{Stripe: f.stripe, From: n, To: n + 1}
 		size := max(0, row.Size())
 		inRow := func(offset int) int { return min(max(0, offset-row.Start()), size) }
-		if _, err := io.ReadFull(body, data[inRow(bytes.from):inRow(bytes.to)]); err != nil {
+		got, err := io.ReadFull(body, data[inRow(bytes.from):inRow(bytes.to)])
+		if err != nil {
 			return err
 		}
-		for column := range columns {
-			cells[column] = columns[column][(n-span.From)*span.Stripe.CellSize():]
+		f.fromBucket[why].Add(int64(got))
+		i := slices.IndexFunc(pieces, func(p *piece) bool { return n < p.span.To })
+		for column := range cells {
+			cells[column] = columns[i][column][(n-pieces[i].span.From)*f.stripe.CellSize():]
 		}
 		f.cfg.Key.Deal(row, data[:size], cells)
-		if n > reached.row {
-			*reached = linkedProgress{n, time.Now()}
-		}
+		reached.note(n)
 	}
 	return nil
 }
