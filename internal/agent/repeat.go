@@ -30,8 +30,8 @@ const (
 	keptAtOnce = 8 << 20
 	mostTries  = 4
 	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.
-	// If no gateway can write, the client then has its 503 within 10 s.
-	repeatWithin = 9500 * time.Millisecond
+	// If no gateway can write, the client then has its 503 within 10 s. On full cores its way here and back takes most of the rest.
+	repeatWithin = 9 * time.Second
 	// mostBuckets is more than one machine has uploads under way.
 	mostBuckets = 1024
 )
