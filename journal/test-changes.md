@@ -2387,3 +2387,9 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | the planted bug "leave an earlier leader's promises" | Its line has changed with the call that it takes out | a tester who wrote none of it: the same bug |
 | the planted bug "a copy onto itself that takes a staged write for an earlier one" | Its edit no longer compiled. It makes the same mistake in the new line, and is caught | a tester who wrote none of it: the same bug, since the upload still takes the head's stamp for its key's. Its test failed with it, and passed without |
 | the recorder's shared upload, under `--wide` (7519adb7, e3a39768) | With `--early-parts`, only gateways replace, list and complete its part. It once went through agents too, and [that run failed](runs/promises-at-61f89ed2.md#runs-that-failed-for-other-reasons) | a tester who wrote none of it, by reading: right, and the same without that flag. The judge is unchanged, and the guide had forbidden the old workload before the failure. **With the flag it covers less**: no part is replaced or listed through an agent. Only `mayfly check --early-parts` does that |
+
+## Errors in the body of a long answer
+
+| test | change | checked |
+| --- | --- | --- |
+| the checker's `RuleLogged` | A linked Complete at a paused gateway got 200, and `NoSuchKey` in its body. The access log had 404, which is true, and the rule wanted 200. It now demands 404 or 412 for such an error, as it already demanded 503, and no longer accepts 200 | |

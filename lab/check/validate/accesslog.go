@@ -29,8 +29,13 @@ func (v *Verdict) checkAccessLog(h *history.History) {
 			continue
 		}
 		answered := op.Status
-		if refusedInBody {
+		switch { // the log has the status of an error that came in the body of a 200
+		case refusedInBody:
 			answered = http.StatusServiceUnavailable
+		case keptAlive(op) && op.Outcome == history.Absent:
+			answered = http.StatusNotFound
+		case keptAlive(op) && op.Code == "PreconditionFailed":
+			answered = http.StatusPreconditionFailed
 		}
 		status, found := h.Logged[op.RequestID]
 		// Nothing says which gateway an agent's answer came from.
