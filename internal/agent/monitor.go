@@ -36,6 +36,7 @@ type monitor struct {
 	current     atomic.Pointer[route.View]
 	awaited     chan struct{} // has room for one signal
 	patience    patience.Patience
+	hedged      atomic.Int64 // searches that have asked a second gateway beside their first
 
 	mu      sync.Mutex
 	table   route.Table

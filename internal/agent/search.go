@@ -18,6 +18,7 @@ type attempt func(ctx context.Context, address string) (*answer, error)
 type search struct {
 	monitor *monitor
 	plan    route.Search
+	hedged  bool // it counts among monitor.hedged
 	// elapsed is as it was at the moment looked. See now.
 	elapsed time.Duration
 	looked  time.Time
@@ -50,6 +51,11 @@ func (s *search) now() time.Duration {
 
 // start runs one attempt. If the search has ended by the time that it does, its answer is dropped.
 func (s *search) start(address string, try attempt) {
+	if !s.hedged && len(s.plan.Running()) > 0 {
+		s.hedged = true
+		s.monitor.hedged.Add(1)
+		context.AfterFunc(s.ctx, func() { s.monitor.hedged.Add(-1) })
+	}
 	s.plan.Started(address, s.now())
 	go func() {
 		o := outcome{address: address}
@@ -72,6 +78,7 @@ func (s *search) run(try attempt) (*answer, error) {
 	var failure error
 	s.monitor.await(s.plan.Running()...) // a source that has fallen quiet
 	for s.ctx.Err() == nil {
+		s.plan.Sparing = !s.hedged && s.monitor.hedged.Load() >= route.MostHedged
 		address, giveUp := s.plan.Next(s.monitor.view(), s.now())
 		if giveUp {
 			return s.giveUp(refused, failure)

@@ -23,6 +23,10 @@ const (
 	mostRefusals = 2
 )
 
+// MostHedged is how many of an agent's searches may wait for more than one gateway. If one gateway is at fault, the
+// second answers at once, so hundreds pass in a second. If all are late, hardly any work is done twice. See journal/places.md.
+const MostHedged = 32
+
 // Search finds a gateway that answers one request which is safe to repeat.
 //
 // Each gateway is untried, running, failed or refused. The search starts with the
@@ -40,6 +44,9 @@ type Search struct {
 	// Begun says that the client has been promised a body, so that it is too late for a 503. To give
 	// up would break the download, and so gateways that refuse are asked again and again.
 	Begun bool
+	// Sparing says that MostHedged searches wait for a second gateway already. This one then asks a second only once its
+	// first has faltered for a second.
+	Sparing bool
 
 	tries    map[string]try
 	refusals int
@@ -103,6 +110,8 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 	next, found := s.candidate(view, now)
 	ready := found && next.Health == Ready
 	switch {
+	case s.Sparing && under.anySteady:
+		return "", false
 	case ready && !under.anyReady && under.count < mostRunning, ready && under.count == 1 && under.age >= HedgeReadyAfter:
 		return next.Address, false
 	case !under.anyHope && (s.refusals > 0 && !found || now-s.heard >= unreachableLimit):
@@ -115,10 +124,11 @@ func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
 
 // underWay sums up the tries that are running.
 type underWay struct {
-	count    int
-	age      time.Duration // of the oldest
-	anyReady bool
-	anyHope  bool // not all their gateways are lost
+	count     int
+	age       time.Duration // of the oldest
+	anyReady  bool
+	anySteady bool // not all their gateways are faltering
+	anyHope   bool // not all their gateways are lost
 }
 
 func (s *Search) underWay(view View, now time.Duration) (u underWay) {
@@ -130,6 +140,7 @@ func (s *Search) underWay(view View, now time.Duration) (u underWay) {
 		u.count++
 		u.age = max(u.age, now-t.at)
 		u.anyReady = u.anyReady || g.Health == Ready
+		u.anySteady = u.anySteady || !g.faltering
 		u.anyHope = u.anyHope || !g.lost
 	}
 	return u

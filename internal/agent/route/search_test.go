@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -58,5 +59,21 @@ func TestASecondGatewayIsAskedInTimeForALinkedReadThatWaitsOutASecond(t *testing
 	search.Started(first, 0)
 	if second, _ := search.Next(view, 3*time.Second-linkedRead); second == "" {
 		t.Error("the read will stall for over 3 s")
+	}
+}
+
+func TestWhenManySearchesAreHedgedAnotherLeavesOnlyAGatewayThatFalters(t *testing.T) {
+	view, search := tableOf("a", "b").View(), Search{Sparing: true}
+	first, _ := search.Next(view, 0)
+	search.Started(first, 0)
+	late := &view[slices.IndexFunc(view, func(g Gateway) bool { return g.Address == first })]
+	for _, late.Health = range []Health{Ready, Unready, Silent} {
+		if second, giveUp := search.Next(view, 5*time.Second); second != "" || giveUp {
+			t.Errorf("beside a gateway that is %v, it asks %q, and gives up: %v", late.Health, second, giveUp)
+		}
+	}
+	late.faltering = true
+	if second, _ := search.Next(view, time.Second); second == "" {
+		t.Error("it waits for a gateway that has been silent for a second")
 	}
 }
