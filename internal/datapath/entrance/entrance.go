@@ -28,6 +28,10 @@ import (
 const (
 	// These two are for each core's worth of time that the process gets.
 	mostReady, leastPlaces = 12, 24
+	// A user who has the gateway and its cores alone gets so many times those, since full cores get the most done. Others
+	// count for userMemory after their last request.
+	aloneFactor = 8
+	userMemory  = 10 * time.Second
 	// The places change by one of these factors in each period. So they settle where one look in five finds a crowd.
 	period     = 10 * time.Millisecond
 	fall, rise = 0.9, 1.03
@@ -61,6 +65,7 @@ type Entrance struct {
 type user struct {
 	judge   overload.Judge
 	inside  int
+	seen    time.Time
 	entered int     // since the last Look
 	rate    float64 // at which its requests have lately entered, in a second
 }
@@ -121,7 +126,7 @@ func (e *Entrance) Look(elapsed, used time.Duration) {
 			u.rate += smoothing * (float64(u.entered)/elapsed.Seconds() - u.rate)
 			u.entered = 0
 			e.refuseFirstRush(fair.User{Name: name})
-			if !inLine && u.inside == 0 && u.rate < 1 && !u.judge.IsShedding() {
+			if !inLine && time.Since(u.seen) > userMemory {
 				delete(e.users, name)
 			}
 		}
@@ -154,6 +159,7 @@ func (e *Entrance) knock(who fair.User, w *waiter) {
 		e.users[who.Name] = &user{}
 	}
 	w.user = e.users[who.Name]
+	w.user.seen = w.since
 	ahead := e.line.LenOf(who)
 	switch {
 	case ahead == 0 && w.user.inside == 0:
@@ -191,8 +197,16 @@ func (e *Entrance) refuseFirstRush(who fair.User) {
 	}
 }
 
-func (e *Entrance) isLenient() bool {
-	return e.used < float64(e.cores())/2 && e.begun < mostInside*e.cores()
+func (e *Entrance) hasItsCores() bool { return e.used >= float64(e.cores())/2 }
+
+func (e *Entrance) isLenient() bool { return !e.hasItsCores() && e.begun < mostInside*e.cores() }
+
+// isRoomy is false while requests are refused, because refusals take half of the cores, and those inside would be slow.
+func (e *Entrance) isRoomy() bool {
+	for _, u := range e.users {
+		return len(e.users) == 1 && e.hasItsCores() && !u.judge.IsShedding()
+	}
+	return true
 }
 
 func (e *Entrance) hasOverdue() bool {
@@ -212,6 +226,9 @@ func (e *Entrance) adjust() {
 	}
 	e.adjusted = time.Now()
 	cores, ready := max(1, e.used), e.ready()
+	if e.isRoomy() {
+		cores *= aloneFactor
+	}
 	if float64(min(ready, e.lastReady)) > mostReady*cores {
 		e.places = max(leastPlaces*cores, fall*min(e.places, float64(e.inside)))
 	} else {

@@ -91,6 +91,7 @@ func TestNoRequestPassesItsUsersLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clients, cost = 150, 5 * time.Millisecond
 		g := newGateway(t, cost, 1)
+		g.request(t.Context(), "quiet", 1)
 		g.flood(t, clients, 1)
 		time.Sleep(3 * time.Second)
 		for range 3 {
@@ -143,6 +144,7 @@ func TestOnAStarvedMachineNobodyWaitsLongForAPlace(t *testing.T) {
 func TestRequestsThatWaitForSomethingElseHoldNobodyUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGateway(t, time.Millisecond, 1)
+		g.request(t.Context(), "quiet", 1)
 		for range 1000 {
 			g.Enter(fair.WithUser(t.Context(), fair.User{Name: "ada"}), true, false) // and its client stalls
 		}

@@ -6,7 +6,8 @@ import "time"
 const credit = 600 * time.Millisecond
 
 // A transfer below smallTransfer enters whenever it has credit. To refuse it would not shorten the waits inside.
-const smallTransfer = 1 << 20
+// Such transfers also have smallCredit to themselves, since agents' blocks pass no door, and can use up the credit for seconds.
+const smallTransfer, smallCredit = 1 << 20, credit / 10
 
 // A line that is longer than floodLine, and that newcomers still join after floodFor, is no burst. To wait for the
 // Judge would let in transfers that take over the promised 3 s.
@@ -33,8 +34,8 @@ type Door struct {
 	line   []waiter
 	queued int64 // bytes
 	// entering is about the bytes let in over the last 0.4 s. On full cores it can take them that long to count as under way.
-	entering int64
-	flooded  time.Duration // for which newcomers have joined a line longer than floodLine
+	entering, enteringSmall int64
+	flooded                 time.Duration // for which newcomers have joined a line longer than floodLine
 }
 
 type waiter struct {
@@ -52,7 +53,8 @@ func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 	w := waiter{bytes: bytes, begun: begun || d.judge.IsShedding(), answer: answer}
 	isNext := len(d.line) == 0 && d.hasCredit(l)
 	switch {
-	case isNext && bytes < smallTransfer:
+	case bytes < smallTransfer && (isNext || l.timeFor(d.enteringSmall) < smallCredit):
+		d.enteringSmall += bytes
 		d.letIn(w)
 	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
 		answer <- false
@@ -94,6 +96,7 @@ func (d *Door) Look(l Load, wait time.Duration) {
 		d.judge.shedding, d.flooded = calmAfter, 0
 	}
 	d.entering -= d.entering / 8
+	d.enteringSmall -= d.enteringSmall / 8
 	line := d.line
 	d.line, d.queued = nil, 0
 	for _, w := range line {

@@ -85,7 +85,7 @@ func TestABurstWaitsAtTheDoorAndIsNotRefused(t *testing.T) {
 func TestATransferThatHasBegunWaitsWhereANewOneIsRefused(t *testing.T) {
 	var g doorway
 	g.offer(4, time.Minute, false)
-	if p := g.offer(4, 500*time.Millisecond, true); p.slowestRefusal > 0 || len(g.door.Knock(g.load(), 1, true)) > 0 || <-g.door.Knock(g.load(), 1, false) {
+	if p := g.offer(4, 500*time.Millisecond, true); p.slowestRefusal > 0 || len(g.door.Knock(g.load(), smallTransfer, true)) > 0 || <-g.door.Knock(g.load(), smallTransfer, false) {
 		t.Errorf("later parts gave %+v", p)
 	}
 }
@@ -122,8 +122,11 @@ func TestAFewWritesAreNotRefusedForALinkThatReadsFill(t *testing.T) {
 	for range 10 * time.Second / Period {
 		d.Look(few, 2*time.Second)
 	}
-	if !<-d.Knock(few, 3e5, false) || <-d.Knock(many, 3e5, false) {
-		t.Error("a small write must be refused if, and only if, it has no credit")
+	passed := 0
+	for ; <-d.Knock(many, 3e5, false) && passed < 1000; passed++ {
+	}
+	if passed != 20 || !<-d.Knock(few, 3e5, false) {
+		t.Errorf("%d small writes entered, where 20 take smallCredit; beyond that they must be refused only if they have no credit", passed)
 	}
 }
 
