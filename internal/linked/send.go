@@ -114,8 +114,9 @@ func (b *Bucket) Ask(ctx context.Context, r Request) (*http.Response, error) {
 	if !r.mayBeShortRead() {
 		return ask(ctx, r)
 	}
+	r.Header, r.Query = r.Header.Clone(), nil // the later twin outlasts this call
 	return twin.Ask(ctx, &b.twins, func(ctx context.Context) (*http.Response, error) { return ask(ctx, r) },
-		func(answer *http.Response) io.ReadCloser { return answer.Body })
+		func(answer **http.Response) *io.ReadCloser { return &(*answer).Body })
 }
 
 // mayBeShortRead reports whether a client waits for the start of the answer, and perhaps for little more.

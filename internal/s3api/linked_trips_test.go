@@ -110,3 +110,23 @@ func TestTheDataPathOvertakesAnOpenRangeOnlyOfTheVersionThatIsBeingSent(t *testi
 		t.Errorf("the data path was asked %d times", opened.Load())
 	}
 }
+
+// A range that does not apply is asked for again without it, while the first request's twin may still be on its way.
+func TestReadsThatAreSentTwiceGetTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	rig := newLinkRig(t, func(c *linked.Config) { c.Twins = 16 })
+	rig.direct.do("PUT /refs/k", "bytes").is("200")
+	var requests atomic.Int64
+	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		fails := r.Header.Get("Range") != "" && requests.Add(1) == 1
+		if fails {
+			refuse(w, http.StatusInternalServerError, "InternalError")
+		}
+		return fails
+	})
+	rig.do("GET /refs/k", "", "Range: bytes=9-10").is("416 InvalidRange")
+	rig.do("GET /refs/k", "", "Range: bytes=1-2").is("206").holds("yt")
+	rig.do("GET /refs/k", "").holds("bytes")
+	rig.do("HEAD /refs/k", "").has("ETag: " + etagOf("bytes"))
+	rig.do("GET /refs/absent", "").is("404 NoSuchKey")
+}

@@ -47,8 +47,9 @@ func (b *Budget) take() bool {
 	return true
 }
 
-// Ask returns the first outcome of read, which must make its own retries. bodyOf gives the body of a success.
-func Ask[T any](ctx context.Context, b *Budget, read func(context.Context) (T, error), bodyOf func(T) io.ReadCloser) (T, error) {
+// Ask returns the first outcome of read, which must make its own retries. The other call of read may still run
+// after Ask has returned, so it must share nothing that the caller will change. bodyOf says where a success has its body.
+func Ask[T any](ctx context.Context, b *Budget, read func(context.Context) (T, error), bodyOf func(*T) *io.ReadCloser) (T, error) {
 	if !b.take() {
 		return read(ctx)
 	}
@@ -77,11 +78,16 @@ func Ask[T any](ctx context.Context, b *Budget, read func(context.Context) (T, e
 				other := copies[1-i]
 				other.detach() // it may outlast the caller
 				time.AfterFunc(time.Until(limit), func() { other.end(nil) })
+				if err == nil {
+					*bodyOf(&value) = detachingBody{*bodyOf(&value), own.detach}
+				} else {
+					own.detach()
+				}
 				first <- outcome{value, err}
 				return
 			}
 			if err == nil {
-				body := bodyOf(value)
+				body := *bodyOf(&value)
 				_, _ = io.CopyN(io.Discard, body, Short+1) // if it fails or is longer, the connection is closed
 				body.Close()
 			}
@@ -92,4 +98,15 @@ func Ask[T any](ctx context.Context, b *Budget, read func(context.Context) (T, e
 	}
 	o := <-first
 	return o.value, o.err
+}
+
+// detachingBody leaves nothing registered with the caller's context, which may last long.
+type detachingBody struct {
+	io.ReadCloser
+	detach func() bool
+}
+
+func (b detachingBody) Close() error {
+	b.detach()
+	return b.ReadCloser.Close()
 }

@@ -24,9 +24,13 @@ type bucket struct {
 	asked, drained, cutOffs atomic.Int64
 }
 
+type answer struct {
+	body io.ReadCloser
+	ctx  context.Context
+}
+
 type body struct {
 	io.Reader
-	ctx    context.Context
 	bucket *bucket
 }
 
@@ -37,14 +41,14 @@ func (b body) Close() error {
 	return nil
 }
 
-func (b *bucket) ask(ctx context.Context) (body, error) {
-	return twin.Ask(ctx, &b.Budget, func(ctx context.Context) (body, error) {
+func (b *bucket) ask(ctx context.Context) (answer, error) {
+	return twin.Ask(ctx, &b.Budget, func(ctx context.Context) (answer, error) {
 		if !sleep.For(ctx, b.waits[int(b.asked.Add(1)-1)%len(b.waits)]) {
 			b.cutOffs.Add(1)
-			return body{}, context.Cause(ctx)
+			return answer{}, context.Cause(ctx)
 		}
-		return body{strings.NewReader("bytes"), ctx, b}, nil
-	}, func(b body) io.ReadCloser { return b })
+		return answer{body{strings.NewReader("bytes"), b}, ctx}, nil
+	}, func(a *answer) *io.ReadCloser { return &a.body })
 }
 
 func TestTheSoonerAnswerCountsAndTheLaterKeepsItsConnection(t *testing.T) {

@@ -178,7 +178,7 @@ func (f *fetcher) getRange(segment stripe.Segment, offset, length int, why Miss)
 	if why != Absent || f.thrifty || f.inTurn || length > twin.Short || sizeOf(f.wanted) > mostTwinned {
 		return get(f.ctx)
 	}
-	return twin.Ask(f.ctx, &f.twins, get, func(body io.ReadCloser) io.ReadCloser { return body })
+	return twin.Ask(f.ctx, &f.twins, get, func(body *io.ReadCloser) *io.ReadCloser { return body })
 }
 
 // readRun is readBucket for the columns [first, end) of one segment and all of the stripe's pieces, in one request.
