@@ -2393,3 +2393,9 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | test | change | checked |
 | --- | --- | --- |
 | the checker's `RuleLogged` | A linked Complete at a paused gateway got 200, and `NoSuchKey` in its body. The access log had 404, which is true, and the rule wanted 200. It now demands 404 or 412 for such an error, as it already demanded 503, and no longer accepts 200 | |
+
+## A planted bug that racers hid
+
+| test | change | checked |
+| --- | --- | --- |
+| the checker's `--chores` | "A part copied from the start of its source" escaped once on starved cores, where only three copies outran the racers. Each gateway has one more client, which copies a range of a key of its own. Nothing was taken out | |

@@ -26,6 +26,7 @@ func (t *Traffic) startChores(ctx context.Context) {
 		for _, chore := range []func(*client) history.Op{
 			func(c *client) history.Op { return c.deleteSome(ctx) },
 			func(c *client) history.Op { return c.copyInParts(ctx, uploads) },
+			func(c *client) history.Op { return c.copyARange(ctx) },
 			func(c *client) history.Op { return c.watchUploads(ctx, uploads) },
 			func(c *client) history.Op { return c.raceExpiry(ctx, expiring) },
 			func(c *client) history.Op {

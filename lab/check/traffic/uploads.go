@@ -96,6 +96,27 @@ func (c *client) beginWatched(ctx context.Context, key string, version history.V
 	})
 }
 
+// copyARange copies a part from the middle of an object that nobody replaces. Under load, racers overtake most of copyInParts' sources.
+func (c *client) copyARange(ctx context.Context) history.Op {
+	defer sleep(c.running, 2*time.Second)
+	from := c.put(ctx, history.Op{Key: fmt.Sprint("ranged/", c.id)}, justStriped)
+	if from.Outcome != history.Done {
+		return from
+	}
+	last := c.beginWatched(ctx, from.Key+"-copy", from.Version)
+	if last.Outcome != history.Done {
+		return last
+	}
+	_, id, _ := strings.Cut(last.Upload, history.UploadMark)
+	defer c.abort(ctx, history.Op{Key: last.Key, Upload: last.Upload}, &id)
+	body := section(from.Version.Content, 1, justStriped/2)
+	part := types.Part{PartNumber: new(int32(1)), ETag: new(fmt.Sprintf(`"%x"`, digest(body))), Size: new(body.Size())}
+	return c.copyPart(ctx, history.Op{
+		Key: last.Key, Upload: last.Upload, Source: from.Key, IfMatch: from.Version.Content,
+		Range: span{1, body.Size()}.header(), Bytes: body.Size(), Parts: versionOf([]types.Part{part}),
+	}, id, part)
+}
+
 // copyParts stops at the first part that is not done, so the lists that an upload can have are
 // all known. Half the time it first copies other bytes to a part, which the right ones must replace.
 func (c *client) copyParts(ctx context.Context, op history.Op, id string) (chosen []types.CompletedPart, last history.Op) {
