@@ -49,6 +49,32 @@ func TestAGatewayTakesWhatAnotherHasWrittenToItsCache(t *testing.T) {
 	}
 }
 
+func TestANewHomeTakesWhatTheFormerOneHasInHandAndNothingElse(t *testing.T) {
+	for _, cache := range []int64{2 * sharedSize, 0} {
+		o := usual()
+		o.cache = cache
+		r := newRig(t, o, sharedSize)
+		former := r.directory.home.Load()
+		r.options.cache = 0
+		next := r.addGateway()
+		r.directory.home.Store(&next.address)
+		r.directory.formerHome.Store(former)
+		other := r.through(next)
+		if cache > 0 {
+			readUntilShared(other)
+		} else {
+			r.settle()
+			other.must(other.readAll())
+			if taken := other.Stats().PeerBytes; taken != 0 {
+				t.Errorf("it took %d bytes from a gateway that had none", taken)
+			}
+		}
+		if fetched := r.Stats().MemoryBytes; fetched != 0 {
+			t.Errorf("the former home fetched %d bytes", fetched)
+		}
+	}
+}
+
 func TestNoPeerCanFailOrSpoilARead(t *testing.T) {
 	type request struct{ Spans []stripe.Span }
 	promiseAll := func(r *request, to rpc.Sender) (promised int) {

@@ -35,6 +35,7 @@ type directory struct {
 	refilling  map[stripe.ID]bool
 	reports    map[fleet.Trouble][]uint8
 	home       atomic.Pointer[string] // of every stripe, if set
+	formerHome atomic.Pointer[string]
 	unplaced   atomic.Int64
 	lookups    atomic.Int64
 	lacking    sync.Map // the stripes that recovery would load
@@ -62,6 +63,8 @@ func (d *directory) Locate(_ context.Context, s stripe.Stripe, use fleet.Use) (f
 
 func (d *directory) Home(stripe.ID) (string, bool) { return "", true }
 
+func (d *directory) FormerHomes(stripe.ID) []string { return nil }
+
 func (d *directory) OtherHomes(stripe.ID) []string { return d.otherHomes }
 
 func (d *directory) Guard(ctx context.Context, _ string, call func(context.Context) error) error {
@@ -86,6 +89,13 @@ func (d directoryAt) Home(stripe.ID) (string, bool) {
 		return *home, false
 	}
 	return "", true
+}
+
+func (d directoryAt) FormerHomes(id stripe.ID) []string {
+	if _, here := d.Home(id); here && d.formerHome.Load() != nil {
+		return []string{*d.formerHome.Load()}
+	}
+	return nil
 }
 
 func (d *directory) Place(ctx context.Context, s stripe.Stripe, _ fleet.Reason) (targets []fleet.Target, _ error) {

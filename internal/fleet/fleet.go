@@ -20,6 +20,8 @@ import (
 type Directory interface {
 	// Home returns the peer address of the gateway at which a stripe's readers meet. It does not block.
 	Home(id stripe.ID) (address string, here bool)
+	// FormerHomes returns the peer addresses of the gateways that were the stripe's home a moment ago, if this one is now. It does not block.
+	FormerHomes(id stripe.ID) (addresses []string)
 	// OtherHomes returns those of its homes in the other zones. It does not block.
 	OtherHomes(id stripe.ID) (addresses []string)
 	// Locate returns a stripe's holders, those whose puts are still under way

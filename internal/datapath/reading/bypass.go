@@ -41,6 +41,9 @@ func mayBeOfSmallFile(s stripe.Stripe) bool {
 
 // declines reports whether to decline a peer's request, and with which answer.
 func (r *Reader) declines(request *piecesRequest) (_ peerAnswer, declined bool) {
+	if request.InHandOnly {
+		return declinedUnfetched, !r.pieces.hasInHand(request)
+	}
 	if !request.MayDecline || r.shared.Outbound.Backlog() < fullLink {
 		return 0, false
 	}

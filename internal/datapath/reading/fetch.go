@@ -62,6 +62,9 @@ func (r *Reader) fetch(ctx context.Context, j *job, d demand) {
 			r.shared.Inbound.Wait(ctx, d.due, more)
 		}
 	}
+	if left = r.fetchFromFormerHomes(ctx, left, d); len(left) == 0 {
+		return
+	}
 	d.due = j.dueAtHolders(d.due)
 	if !r.cfg.Hub.Affords(link.Reading) && !r.lineFor(s).isSilent() { // if the bucket fails, the second try asks the instances after all
 		d.spares = len(location.Holders) >= int(s.Data)

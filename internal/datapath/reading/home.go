@@ -11,13 +11,17 @@ package reading
 //  3. If the other gateway is silent, full or slow, the first does the work itself. So it
 //     does if the other's link is full, and the pieces are not urgent: see bypass.go.
 //
-// A gateway that is asked never asks a third. Two that disagree about a home can still wait
+//  4. Homes move whenever a gateway comes or goes, and young stripes stay behind. So a new home first asks the
+//     former one, which sends only what it has in hand.
+//
+// Apart from that, a gateway that is asked never asks a third. Two that disagree about a home can still wait
 // for each other's fetches, until pieceTimeout. See journal/young-generation.md.
 
 import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"mayfly/internal/base/fair"
@@ -52,6 +56,8 @@ type piecesRequest struct {
 	User            fair.User
 	// MayDecline says that the asking gateway can bypass this one.
 	MayDecline bool
+	// InHandOnly says that the asking gateway is the new home, so this one must neither fetch the pieces nor wait for them.
+	InHandOnly bool
 }
 
 // peerAnswer says what follows it.
@@ -136,7 +142,7 @@ func patienceFor(slack time.Duration) time.Duration { return pieceTimeout + max(
 func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*piece, d demand) (left []*piece, answer peerAnswer) {
 	origin := pieces[0].origin
 	origin.timeline.Enter(trace.Peer, time.Now())
-	request := &piecesRequest{Only: d.only, Slack: time.Until(d.due), Peek: d.peek, WantsRest: d.wantsRest, User: fair.UserOf(ctx), MayDecline: d.mayBypass}
+	request := &piecesRequest{Only: d.only, Slack: time.Until(d.due), Peek: d.peek, WantsRest: d.wantsRest, User: fair.UserOf(ctx), MayDecline: d.mayBypass, InHandOnly: d.inHandOnly}
 	for _, p := range pieces {
 		request.Spans = append(request.Spans, p.span)
 	}
@@ -170,6 +176,31 @@ func (r *Reader) fetchFromPeer(ctx context.Context, address string, pieces []*pi
 		r.cfg.Logger.Debug("another gateway did not send its pieces", "peer", address, "error", err)
 	}
 	return left, answer
+}
+
+// fetchFromFormerHomes finishes the pieces that a former home still has, and returns the rest. It asks even
+// if the stripe has holders, because the directory also names those whose chunks are still on their way.
+func (r *Reader) fetchFromFormerHomes(ctx context.Context, left []*piece, d demand) []*piece {
+	if d.private || d.inTurn { // those are bound for the bucket
+		return left
+	}
+	d.inHandOnly, d.mayBypass = true, false
+	for _, former := range r.cfg.Directory.FormerHomes(left[0].span.Stripe.ID) {
+		if left, _ = r.fetchFromPeer(ctx, former, left, d); len(left) == 0 {
+			break
+		}
+	}
+	return left
+}
+
+// hasInHand reports whether all that a peer asks for has arrived here.
+func (pt *pieceTable) hasInHand(request *piecesRequest) bool {
+	pt.mu.Lock()
+	defer pt.mu.Unlock()
+	return !slices.ContainsFunc(request.Spans, func(span stripe.Span) bool {
+		p := pt.find(span, request.Only)
+		return p == nil || !p.arrived()
+	})
 }
 
 // receivePiece reads a piece's wanted columns, and finishes it if they are right.

@@ -163,6 +163,8 @@ type demand struct {
 	forPeer bool
 	// mayBypass means that they need not come from a peer whose link is full. See bypass.go.
 	mayBypass bool
+	// inHandOnly means that a peer should send them only if it has them already.
+	inHandOnly bool
 	// writer, if set, is the peer address of a gateway that has them.
 	writer string
 	// private means that its pieces come from the bucket alone, and are shared with nobody. See Intent.Stored.

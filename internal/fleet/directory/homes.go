@@ -6,7 +6,9 @@ package directory
 import (
 	"context"
 	"slices"
+	"time"
 
+	"mayfly/internal/cluster/membership"
 	"mayfly/internal/fleet/ownership"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
@@ -16,6 +18,58 @@ import (
 func (k *Keeper) Home(id stripe.ID) (address string, here bool) {
 	home := k.Sharings()[k.zone].HomeOf(id.Position())
 	return home.Address, home.Name == k.name || home.Name == ""
+}
+
+// youngAtFormerHome is for how long a former home may have stripes that instances lack.
+const youngAtFormerHome = 2 * time.Second
+
+// pastSharings are those that this zone had lately, the newest first.
+type pastSharings struct {
+	roster []ownership.Gateway // of the present one
+	ended  []endedSharing
+}
+
+type endedSharing struct {
+	ownership.Sharing
+	at time.Time
+}
+
+// endedBy adds the sharing that a new roster ends, as the gateway named self sees it.
+func (p pastSharings) endedBy(roster []ownership.Gateway, self string, shards int) *pastSharings {
+	if slices.Equal(p.roster, roster) {
+		return &p
+	}
+	isSelf := func(g ownership.Gateway) bool { return g.Name == self }
+	before := p.roster
+	if !slices.ContainsFunc(before, isSelf) { // a newcomer may never have seen the roster that it has joined
+		before = slices.DeleteFunc(slices.Clone(roster), isSelf)
+	}
+	recent := slices.DeleteFunc(slices.Clone(p.ended), endedSharing.isOld)
+	return &pastSharings{roster, slices.Insert(recent, 0, endedSharing{ownership.Share(shards, before), time.Now()})}
+}
+
+func (s endedSharing) isOld() bool { return time.Since(s.at) > youngAtFormerHome }
+
+func (p pastSharings) homesOf(position stripe.Position) (homes []ownership.Gateway) {
+	for _, s := range p.ended {
+		if home := s.HomeOf(position); !s.isOld() && !slices.Contains(homes, home) {
+			homes = append(homes, home)
+		}
+	}
+	return homes
+}
+
+// FormerHomes implements fleet.Directory. It leaves out a gateway that is slow or gone, since the bucket may answer sooner.
+func (k *Keeper) FormerHomes(id stripe.ID) (addresses []string) {
+	for _, former := range k.past.Load().homesOf(id.Position()) {
+		isSound := func(m membership.Gateway) bool {
+			return m.Peer == former.Address && !m.Slow && !k.detector.refuses(m.Peer)
+		}
+		if _, here := k.Home(id); here && former.Name != k.name && slices.ContainsFunc(k.cfg.Roster.Members(), isSound) {
+			addresses = append(addresses, former.Address)
+		}
+	}
+	return addresses
 }
 
 // OtherHomes implements fleet.Directory.
@@ -82,7 +136,11 @@ func (k *Keeper) share() {
 	f := k.cfg.Fleet
 	sharings := make([]ownership.Sharing, f.ZoneCount())
 	for zone := range sharings {
-		sharings[zone] = ownership.Share(f.ShardsInZone(), k.roster(zone))
+		roster := k.roster(zone)
+		sharings[zone] = ownership.Share(f.ShardsInZone(), roster)
+		if zone == k.zone {
+			k.past.Store(k.past.Load().endedBy(roster, k.name, f.ShardsInZone()))
+		}
 	}
 	k.sharings.Store(&sharings)
 }

@@ -81,6 +81,7 @@ type Keeper struct {
 	nudge        chan struct{}
 	reshare      chan struct{}
 	sharings     atomic.Pointer[[]ownership.Sharing]
+	past         atomic.Pointer[pastSharings]
 	offers       chan offer
 	restores     chan struct{} // a semaphore
 
@@ -111,6 +112,7 @@ func New(cfg Config) *Keeper {
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.detector = newFailureDetector(k)
 	k.calls = newCalls(k)
+	k.past.Store(&pastSharings{})
 	k.share()
 	return k
 }
