@@ -40,3 +40,19 @@ upload's id. It is simpler to let the gateway draw that number until the first s
 The first version drew for every write. A client that sends all to one gateway would then have filled only that gateway's shards, so only agents' writes are drawn.
 
 What homes gain in a read's wait or in the bill was not measured by itself: [the young generation](young-generation.md) was built on them at once.
+
+## Young stripes stay behind when a home moves
+
+That a home which moves costs only a trip to the instances stopped being true with the young generation. At [the whole peak](where-the-time-goes.md), three gateways were passed by for being slow, and 100 blocks waited 70 to 170 ms for the bucket.
+All but one were of files under 1.2 s old, within a second of a departure. Their new home had no bytes, and the directory named either no holders or ones whose chunks were still on their way.
+Most had moved between two sound gateways: one departure moved up to 12 of 40 shards.
+
+| option | |
+| --- | --- |
+| Move fewer homes, by splitting only the leaver's ranges | It would not help when a gateway joins or drains, and every instance of a split shard would need more sockets. Not built |
+| The former home hands over all its young stripes | They cross a link once more, whether or not anybody reads them. Not built |
+| **For 2 s the new home asks the former one, which sends only what it has in hand** | An old stripe pays one round trip. The former home never fetches or waits for such a request, so two cannot wait for each other |
+
+A former home that is slow or dead is not asked, so its own young stripes still come from the bucket. The directory is asked first, because a job joins its neighbours only after that, and during a shard's handover it can take 50 ms.
+
+In one pair of small runs, in which one gateway of eight drained, the bucket sent 57 MB before and none after. That was `mayfly-lab peak --old 0 --storm 0 --share 0.05 --gateways 8 --gbit 6.25 --machines 8 --warmup 1s --duration 4s --fault gateway-drain --seed 5`, slowed 16 times on two cores.
