@@ -32,6 +32,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -91,8 +92,9 @@ type Agent struct {
 	uploader      *uploader.Uploader
 	begun         begunUploads
 	timings       timings
-	held          sync.Map   // of *download, by id. See hold.go.
-	cores         turns.Line // in which large writes to clients take turns
+	held          sync.Map     // of *download, by id. See hold.go.
+	holds         atomic.Int64 // their number
+	cores         turns.Line   // in which large writes to clients take turns
 	renewals      *semaphore.Weighted
 	connections   int // the most that clients may have
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could

@@ -25,17 +25,24 @@ var errNotHeld = fmt.Errorf("the agent holds no such bytes: %w", object.ErrChang
 
 func asksToHold(r *http.Request) bool { return r.Header.Get(protocol.HoldHeader) != "" }
 
-// hold sends the head of a planned answer, and returns when the client hangs up or the agent stops.
+// hold sends the head of a planned answer, and returns when the client hangs up or the agent stops. If the agent holds too many,
+// the head has no id, and the mount then names the version in each request.
 func (d *download) hold(w http.ResponseWriter, found *answer) error {
 	d.leaveTable()
+	copyHeaders(w, found.Response)
+	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
+	defer d.holds.Add(-1)
+	if d.holds.Add(1) > int64(d.connections/2) { // open files must leave connections for their own reads, and for other tasks
+		w.WriteHeader(found.StatusCode)
+		_ = http.NewResponseController(w).Flush()
+		return errNotHeld
+	}
 	id := rand.Text()
 	d.held.Store(id, d)
 	defer d.held.Delete(id)
 	d.crowd.requests.Add(-1) // an open file that nobody reads is no reason to stop reading ahead
 	defer d.crowd.requests.Add(1)
 
-	copyHeaders(w, found.Response)
-	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.Header().Set(protocol.HeldHeader, id)
 	w.WriteHeader(found.StatusCode)
 	_ = http.NewResponseController(w).Flush() // a dead connection ends the context

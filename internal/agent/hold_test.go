@@ -17,6 +17,22 @@ func (s *site) hold(line string, headers ...string) *http.Response {
 	return response
 }
 
+func TestOpenFilesLeaveConnectionsForOtherTasks(t *testing.T) {
+	s := newSite(t, options{gateways: 1, memory: 128 << 20})
+	data := s.putLong("/bkt/k", protocol.LeastPlanned)
+	for held := 0; ; held++ {
+		answer := s.hold("GET /bkt/k")
+		defer answer.Body.Close()
+		if answer.StatusCode != http.StatusOK || answer.ContentLength != protocol.LeastPlanned || held > 400 {
+			t.Fatalf("after %d holds comes %s, of %d bytes", held, answer.Status, answer.ContentLength)
+		}
+		if answer.Header.Get(protocol.HeldHeader) == "" {
+			break
+		}
+	}
+	s.expect(s.open("GET /bkt/k"), 200, data)
+}
+
 func TestAHeldVersionOutlivesItsKeyAndItsGatewayUntilItsClientHangsUp(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	const size = 20<<20 + 5

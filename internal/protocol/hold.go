@@ -8,7 +8,7 @@ const (
 	// answer to a readiness probe, it says that an agent is there.
 	HoldHeader = HeaderPrefix + "Hold"
 	// HeldHeader, in the answer to such a GET, has the id under which the version is held until the connection
-	// closes. An answer without it has its usual body. A request with it and a Range gets those bytes, or else 410.
+	// closes. An answer without it has its usual body if that is under LeastPlanned. A request with it and a Range gets those bytes, or else 410.
 	HeldHeader = HeaderPrefix + "Held"
 	// AwaitedHeader, on a part, says that a close is waiting for it to be durable. It is then not answered early, since
 	// gateways store such parts more cheaply and more slowly.

@@ -62,6 +62,21 @@ def crowd(tasks, size, shared=False):
         timed("all", lambda: list(pool.map(task, range(tasks))))
 
 
+def held(files):
+    """A merge, which has all its inputs open and reads a little of each in turn."""
+    data, paths = os.urandom(2 << 20), [f"{root}/held{i}" for i in range(files)]
+    with concurrent.futures.ThreadPoolExecutor(30) as pool:
+        list(pool.map(lambda path: write(path, data), paths))
+    opened = [timed("open", os.open, path, os.O_RDONLY) for path in paths]
+    for f in opened:
+        os.posix_fadvise(f, 0, 0, os.POSIX_FADV_DONTNEED)
+    for at in range(0, len(data), 1 << 19):
+        for f in opened:
+            assert timed("read", os.read, f, 1 << 19) == data[at:at + (1 << 19)]
+    for f in opened:
+        os.close(f)
+
+
 def many(files):
     folder = f"{root}/many"
     os.mkdir(folder)

@@ -18,8 +18,8 @@ import (
 
 // Open is one version of a key, which stays readable until Close. It is safe for concurrent use.
 //
-// A short object is in memory. The agent holds a longer one (agent/hold.go). If it declines, as for a linked object that
-// has only just been written, each range is asked for by the version's ETag.
+// A short object is in memory. The agent holds a longer one (agent/hold.go). If it declines, as when it holds too
+// many, or for a linked object that has only just been written, each range is asked for by the version's ETag.
 type Open struct {
 	Version
 	whole  []byte
@@ -45,7 +45,7 @@ func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
 	open := &Open{Version: h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified))}
 	if id := headerOf(o.ResultMetadata, protocol.HeldHeader); id != "" {
 		open.hold = o.Body
-		open.ranges = ahead.New(ctx, open.Size, func(ctx context.Context, from, to int64) (io.ReadCloser, error) { return b.ReadHeld(ctx, id, from, to) })
+		open.ranges = ahead.New(ctx, open.Size, b.heldSource(id))
 		return open, nil
 	}
 	defer o.Body.Close()
@@ -54,14 +54,21 @@ func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
 		_, err := io.ReadFull(o.Body, open.whole)
 		return open, err
 	}
-	open.ranges = ahead.New(ctx, open.Size, func(ctx context.Context, from, to int64) (io.ReadCloser, error) {
+	open.ranges = ahead.New(ctx, open.Size, b.ranges.counting(func(ctx context.Context, from, to int64) (io.ReadCloser, error) {
 		o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key, IfMatch: &open.ETag, Range: new(rangeOf(from, to))})
 		if err != nil {
 			return nil, err
 		}
 		return o.Body, nil
-	})
+	}))
 	return open, nil
+}
+
+func (b *Bucket) heldSource(id string) ahead.Source {
+	if b.ReadHeld != nil {
+		return func(ctx context.Context, from, to int64) (io.ReadCloser, error) { return b.ReadHeld(ctx, id, from, to) }
+	}
+	return b.ranges.counting(func(ctx context.Context, from, to int64) (io.ReadCloser, error) { return b.askHeld(ctx, id, from, to) })
 }
 
 func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.ReadCloser, error) {

@@ -45,19 +45,19 @@ type HeldReader func(ctx context.Context, id string, from, to int64) (io.ReadClo
 
 // Bucket is one bucket, as seen through an agent. It is safe for concurrent use.
 type Bucket struct {
-	// ReadHeld asks the agent over HTTP. Replace it if the agent is in this process.
+	// ReadHeld is nil unless the agent is in this process. It is then not asked over HTTP.
 	ReadHeld HeldReader
 
 	name     string
 	endpoint string
 	http     *http.Client
 	client   *s3.Client
+	ranges   *openRanges
 }
 
 // New returns the bucket of that name at the agent that config has as its endpoint.
 func New(config aws.Config, name string) *Bucket {
-	b := &Bucket{name: name, endpoint: *config.BaseEndpoint}
-	b.ReadHeld = b.askHeld
+	b := &Bucket{name: name, endpoint: *config.BaseEndpoint, ranges: newOpenRanges()}
 	b.http = &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: mostIdle, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: answerLimit, WriteBufferSize: 64 << 10,
 	}}
