@@ -68,6 +68,7 @@ Read these in order, and the rest when you need them.
 | [segments-of-a-part](segments-of-a-part.md) | Is a part one object in the bucket or two, and when does its PUT begin? |
 | [where-a-part-waits](where-a-part-waits.md) | Where does the time of a PUT or a part go, and what is the floor of this design? |
 | [write-path-cores](write-path-cores.md) | Where does a write spend its processor time under TLS, and how low can that go? |
+| [real-uploads](real-uploads.md) | Why were the AWS CLI and boto3 slower than their model, and why do their parts now arrive in order? |
 | [read-path-cores](read-path-cores.md) | Where does a read spend its processor time, and can a byte be sealed only once? |
 | [small-calls-first](small-calls-first.md) | How does a lookup get past downloads and uploads that fill the cores? |
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |

@@ -42,6 +42,7 @@ import (
 	"mayfly/internal/agent/diskcache"
 	"mayfly/internal/agent/spill"
 	"mayfly/internal/agent/uploader"
+	"mayfly/internal/base/stagger"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/base/version"
 	"mayfly/internal/cluster/network"
@@ -89,6 +90,7 @@ type Agent struct {
 	bucketBackoff backoff
 	buckets       bucketKinds
 	parts         partsUnderWay
+	arrivals      stagger.Lines
 	uploader      *uploader.Uploader
 	begun         begunUploads
 	timings       timings

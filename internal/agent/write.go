@@ -15,8 +15,10 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/agent/uploader"
+	"mayfly/internal/base/stagger"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 )
 
@@ -38,6 +40,10 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := a.beginWrite(w, r, request)
 	defer u.finish()
+	if _, isOwn := object.UploadContent(r.URL.Query().Get("uploadId")); isOwn { // a linked part arrives at the bucket's pace
+		u.place = a.arrivals.Enter(r)
+		defer u.place.Leave()
+	}
 	a.deliver(u)
 	if u.brokenAnswer != nil {
 		panic(u.brokenAnswer)
@@ -250,6 +256,8 @@ type upload struct {
 	control *http.ResponseController
 	request request // for gateways
 
+	place *stagger.Part // among its upload's parts, if it is one
+
 	continued bool    // the client has been sent 100 Continue
 	lag       string  // of the client, before this write
 	clientLag *string // for the client's next write
@@ -382,6 +390,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	if err == io.EOF {
 		u.ended = true
 		u.arrived.Store(new(time.Now()))
+		u.place.Arrived()
 	} else {
 		u.clientErr = err
 	}

@@ -101,6 +101,14 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 	body, release := c.upload(promise, u.Attributes, from)
 	defer release()
 	body.Continues = u.Continues
+	if !body.Spread { // an agent has put its parts in order
+		place, finish := c.arrivals.Enter(c.r), body.Finish
+		defer place.Leave()
+		body.Finish = func() (object.Digest, error) {
+			place.Arrived()
+			return finish()
+		}
+	}
 	if c.header(protocol.EarlyHeader) != "" {
 		c.previewPart(u, &body)
 	}

@@ -40,6 +40,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/base/clock"
+	"mayfly/internal/base/stagger"
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/ledger"
@@ -174,6 +175,7 @@ type Server struct {
 
 	hashing        payload.Headroom
 	hashPlaces     payload.Headroom
+	arrivals       stagger.Lines
 	hashLanes      *payload.Lanes
 	downloads      atomic.Int64 // GETs under way
 	expensiveBatch sync.Mutex   // only one at a time is served
