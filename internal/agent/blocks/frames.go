@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/relay"
 )
 
@@ -33,7 +34,7 @@ func mapFrames(size int64) (frames, error) {
 		return f, fmt.Errorf("map %d bytes for blocks: %w", size, err)
 	}
 	keepOutOfDumps(memory)
-	useHugePages(memory)
+	buffer.UseHugePages(memory)
 	for i := range f.total {
 		f.cold = append(f.cold, memory[i*frameSize:(i+1)*frameSize:(i+1)*frameSize])
 	}

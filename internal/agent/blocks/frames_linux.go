@@ -5,9 +5,6 @@ import "golang.org/x/sys/unix"
 // keepOutOfDumps leaves users' bytes out of a core dump. It also lets `mayfly check` tell the table from the agent's other memory.
 func keepOutOfDumps(memory []byte) { _ = unix.Madvise(memory, unix.MADV_DONTDUMP) }
 
-// useHugePages spares most page faults, and misses of the TLB in every copy. A kernel without them refuses, which is harmless.
-func useHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
-
 // populate makes frames resident, and changes none of their bytes.
 func populate(frames [][]byte) {
 	for _, frame := range frames {

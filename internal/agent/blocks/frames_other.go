@@ -5,5 +5,3 @@ package blocks
 func keepOutOfDumps([]byte) {}
 
 func populate([][]byte) {}
-
-func useHugePages([]byte) {}

@@ -6,9 +6,13 @@ import (
 	"sync"
 	"syscall"
 
+	"mayfly/internal/base/buffer"
 	"mayfly/internal/fleet/wire"
 	"mayfly/internal/stripe"
 )
+
+// smallPages is how much of the mapping has no huge pages, so that an instance with a few small chunks stays small.
+const smallPages = 4 << 20
 
 // memory holds chunks in one fixed mapping outside the Go heap, so that no
 // pattern of puts, and no lag of the collector, can pass the instance's size.
@@ -40,6 +44,7 @@ func newMemory(capacity int64) (*memory, error) {
 	if err != nil {
 		return nil, err
 	}
+	buffer.UseHugePages(arena[min(len(arena), smallPages):])
 	return &memory{arena: arena, taken: make([]uint64, blocks/64+1), free: blocks, chunks: map[stripe.ChunkID]*entry{}}, nil
 }
 
