@@ -187,6 +187,7 @@ func (b *Bucket) readRange(ctx context.Context, o origin, r Request, first, leng
 	bytes := fmt.Sprintf("%d-%d", first, first+length-1)
 	r.Method = http.MethodGet
 	r.Key = o.Key
+	r.ofVersion = true
 	r.Header = http.Header{"Range": {"bytes=" + bytes}}
 	if o.ETag != "" {
 		r.Header.Set("If-Match", o.ETag)

@@ -69,8 +69,10 @@ type Request struct {
 	LikelyAbsent bool
 
 	expires bool // its signature is good for signatureLife only
-	spare   bool // its answer may never be read
-	unpaid  bool // it does not offer to pay, even if the bucket is known to ask for that
+	// ofVersion marks a read of a version that has been looked up. Any other may stand for a lookup, and must fail as soon.
+	ofVersion bool
+	spare     bool // its answer may never be read
+	unpaid    bool // it does not offer to pay, even if the bucket is known to ask for that
 	// forChange marks a change, and the reads that it needs. If the bucket has stopped accepting the
 	// link's credentials, these fail after two tries, since other changes are waiting for the key's lock.
 	forChange bool

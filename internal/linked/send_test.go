@@ -70,6 +70,27 @@ func TestAChangeWaitsForASlowBucketButNotForASilentOne(t *testing.T) {
 	}
 }
 
+// An agent asks two gateways in turn, and must tell its client within 10 s.
+func TestARangeThatIsPassedOnIsRefusedAsSoonAsALookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gone atomic.Bool
+		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+			defer conn.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && gone.Load() {
+				time.Sleep(time.Minute)
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+		}), nil)
+		gone.Store(true)
+		start := time.Now()
+		_, err := b.ask(t.Context(), Request{Method: http.MethodGet, Key: "k", Header: http.Header{"Range": {"bytes=0-0"}}})
+		if !errors.Is(err, object.ErrUnavailable) || time.Since(start) > 4700*time.Millisecond {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+		time.Sleep(time.Hour) // for the bucket to finish
+	})
+}
+
 func TestAListingThatIsSlowToBeginIsWaitedForWhileItsBucketAnswers(t *testing.T) {
 	const never = time.Hour
 	for name, c := range map[string]struct {

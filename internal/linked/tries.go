@@ -71,7 +71,7 @@ func (t *tries) worthAnother(o outcome, waited time.Duration) bool {
 // next starts a try. It returns once that has failed or is overdue, or any try has been answered.
 func (t *tries) next(ctx context.Context) outcome {
 	stall := laterStall
-	if t.request.Header.Get("Range") != "" {
+	if t.request.ofVersion {
 		stall = readStall
 	} else if len(t.started) == 0 {
 		stall = firstStall

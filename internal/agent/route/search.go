@@ -103,7 +103,8 @@ func (s *Search) Running() (addresses []string) {
 
 // Next returns a gateway to ask now, if any, or says to give up.
 func (s *Search) Next(view View, now time.Duration) (ask string, giveUp bool) {
-	if now >= searchLimit || now >= refusedLimit && s.refusals >= mostRefusals {
+	triedEnough := s.refusals >= mostRefusals || s.refusals > 0 && len(s.tries) > mostRefusals // one may have died before it could refuse
+	if now >= searchLimit || now >= refusedLimit && triedEnough {
 		return "", true
 	}
 	under := s.underWay(view, now)

@@ -30,6 +30,19 @@ func TestTwoRefusalsReachTheClientWithinTenSecondsThoughAThirdGatewayIsStillTryi
 	t.Error("the search goes on after 10 s")
 }
 
+func TestARefusalReachesTheClientWithinTenSecondsThoughAGatewayHasDiedBeforeItsOwn(t *testing.T) {
+	view := tableOf("a", "b", "c").View()
+	var search Search
+	search.Started("a", 0)
+	search.Failed("a", 4*time.Second)
+	search.Started("b", 4*time.Second)
+	search.Refused("b", 8500*time.Millisecond)
+	search.Started("c", 8500*time.Millisecond)
+	if _, giveUp := search.Next(view, 9600*time.Millisecond); !giveUp {
+		t.Error("the search goes on")
+	}
+}
+
 func TestADownloadThatHasBegunOutwaitsBusyGatewaysButNotAbsentOnes(t *testing.T) {
 	for name, c := range map[string]struct {
 		outcome func(*Search, string, time.Duration)
