@@ -16,8 +16,8 @@ import (
 	"mayfly/internal/metadata/gc"
 	"mayfly/internal/metadata/identity"
 	"mayfly/internal/metadata/member"
-	"mayfly/internal/metadata/migration"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/migration"
 )
 
 // rehearseMigration leaves an old store to its own release if this one could not open it whole. It waits out an outage.

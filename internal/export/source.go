@@ -16,8 +16,8 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/identity"
-	"mayfly/internal/metadata/migration"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/migration"
 	"mayfly/internal/object"
 )
 

@@ -81,6 +81,11 @@ func TestAGatewayDoesNotImportTheAgentsPackages(t *testing.T) {
 	refuse(t, []string{"mayfly/internal/gateway"}, "mayfly/internal/agent")
 }
 
+// Only the commands that open a bucket, and the export, call it.
+func TestNothingThatServesAStoreKnowsItsMigration(t *testing.T) {
+	refuse(t, []string{"mayfly/internal/metadata/...", "mayfly/internal/store", "mayfly/internal/gateway", "mayfly/internal/backup"}, "mayfly/internal/migration")
+}
+
 func TestTheProductDoesNotImportTheLab(t *testing.T) {
 	refuse(t, []string{"mayfly/cmd/...", "mayfly/internal/..."}, "mayfly/lab")
 }

@@ -104,14 +104,24 @@ func (c *Coder) Layout(first byte) {
 	}
 }
 
-func (c *Coder) fail() {
+// Mark takes a byte if it comes next in what c reads, and reports whether it does.
+func (c *Coder) Mark(mark byte) bool {
+	found := c.reading && len(c.buf) > 0 && c.buf[0] == mark
+	if found {
+		c.buf = c.buf[1:]
+	}
+	return found
+}
+
+// Fail makes the record malformed.
+func (c *Coder) Fail() {
 	c.buf = nil
 	c.failed = true
 }
 
 func (c *Coder) take(n uint64) []byte {
 	if n > uint64(len(c.buf)) {
-		c.fail()
+		c.Fail()
 		return nil
 	}
 	taken := c.buf[:n:n]
@@ -127,7 +137,7 @@ func (c *Coder) Value(v uint64) uint64 {
 	}
 	v, n := binary.Uvarint(c.buf)
 	if n <= 0 {
-		c.fail()
+		c.Fail()
 		return 0
 	}
 	c.buf = c.buf[n:]
@@ -139,7 +149,7 @@ func (c *Coder) Count(n, limit int) int {
 	if v := c.Value(uint64(n)); !c.reading || v <= uint64(limit) {
 		return int(v)
 	}
-	c.fail()
+	c.Fail()
 	return 0
 }
 
@@ -248,7 +258,7 @@ func (c *Coder) Text(p *string) {
 	case v>>2 < uint64(len(words)):
 		*p = words[v>>2]
 	default:
-		c.fail()
+		c.Fail()
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"mayfly/internal/backing"
 )
 
-// startSuffix names the epoch. Earlier releases neither write nor read a key that has it.
+// startSuffix names the epoch. The starts of earlier releases lack it.
 const startSuffix = ".%d"
 
 // Start says that a rebuild has found a number to be the log's first free one. It is never deleted.
@@ -22,7 +22,7 @@ type Start struct {
 	Noted time.Time
 }
 
-// Write stores the start under two keys, of which earlier releases know the one that has only the number.
+// Write stores the start under two keys. The one that has only the number is the one that truncation goes by.
 func (s Start) Write(ctx context.Context, bucket backing.Bucket) error {
 	var requests errgroup.Group
 	for _, suffix := range []string{"", s.suffix()} {

@@ -127,18 +127,6 @@ func (rs Restores) readUse(ctx context.Context, r identity.Restore) (u use, used
 	return u, true, nil
 }
 
-// rebuiltSince goes by the bucket's dates, which are all that shows an earlier release's use of a restore.
-// If a copy of the bucket has changed them, the operator may have to record the restore again.
-func (rs Restores) rebuiltSince(ctx context.Context, r identity.Restore) (_ use, used bool, _ error) {
-	recorded, _, err := backing.Find(ctx, rs.Bucket, r.Key())
-	if err != nil {
-		return use{}, false, err
-	}
-	starts, err := history.ListStarts(ctx, rs.Bucket)
-	used = slices.ContainsFunc(starts, func(s history.Start) bool { return s.Noted.After(recorded.Modified) })
-	return use{Time: recorded.Modified.Add(time.Second).UnixMilli()}, used, err // dates are cut to the second
-}
-
 // DropCalledOff deletes the records of salvages that will never be published, because a catalog of the old history has
 // applied their claims (history/claims.go). That it serves shows nothing, since an idle one reads no log.
 func (rs Restores) DropCalledOff(ctx context.Context, serving catalog.Head) error {

@@ -81,8 +81,8 @@ type PutPart struct {
 
 func (o PutPart) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	codePart(c, &o.Part)
 	if c.third {
 		number(c, &o.Part.SourceStamp)
@@ -126,8 +126,8 @@ type Complete struct {
 
 func (o Complete) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.hash(&o.ID)
-	c.text(&o.Version.Key)
+	c.Hash(&o.ID)
+	c.Text(&o.Version.Key)
 	codeWritten(c, &o.Version)
 	codeCondition(c, &o.If)
 	return o
@@ -183,8 +183,8 @@ type Abort struct {
 
 func (o Abort) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	return o
 }
 
@@ -226,9 +226,9 @@ func (o ExpireUpload) apply(s *state) error {
 type DropUpload struct{ Bucket, Key, ID string }
 
 func (o DropUpload) code(c *coder) Op {
-	c.text(&o.Bucket)
-	c.text(&o.Key)
-	c.hash(&o.ID)
+	c.Text(&o.Bucket)
+	c.Text(&o.Key)
+	c.Hash(&o.ID)
 	return o
 }
 

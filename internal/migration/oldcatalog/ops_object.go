@@ -26,7 +26,7 @@ type Put struct {
 
 func (o Put) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Version.Key)
+	c.Text(&o.Version.Key)
 	codeWritten(c, &o.Version)
 	codeCondition(c, &o.If)
 	number(c, &o.Began)
@@ -57,15 +57,15 @@ type Copy struct {
 
 func (o Copy) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
+	c.Text(&o.Key)
 	codeCondition(c, &o.If)
 	codeRef(c, &o.Source.From)
-	c.text(&o.Source.FromKey)
+	c.Text(&o.Source.FromKey)
 	codeCondition(c, &o.Source.FromIf)
 	codeAttributes(c, &o.Source.Attributes)
-	c.flag(&o.Source.ReplaceMetadata)
-	c.flag(&o.Source.ReplaceTags)
-	c.time(&o.Time)
+	c.Flag(&o.Source.ReplaceMetadata)
+	c.Flag(&o.Source.ReplaceTags)
+	c.Time(&o.Time)
 	return o
 }
 
@@ -142,7 +142,7 @@ type SetObject struct {
 
 func (o SetObject) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
+	c.Text(&o.Key)
 	codeSettings(c, &o.Settings)
 	codeCondition(c, &o.If)
 	return o
@@ -179,7 +179,7 @@ type Delete struct {
 
 func (o Delete) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
+	c.Text(&o.Key)
 	codeCondition(c, &o.If)
 	number(c, &o.BucketStamp)
 	return o

@@ -2,7 +2,7 @@
 //
 // It is a frozen copy of their judge. Clients were told what each request did, so a replay must reach the
 // very state that the log's writer had. Nothing here may follow a change in package catalog, except
-// convert.go, which turns that state into today's records.
+// convert.go, which turns that state into today's records. Only the coding of single fields is shared, since no format has changed that.
 //
 // The first byte of an old entry or record is the lowest format that has all its fields. Builds between
 // formats 6 and 7 wrote such logs too, with a 7 there.

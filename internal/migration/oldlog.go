@@ -18,8 +18,8 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/metadata/migration/oldcatalog"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/migration/oldcatalog"
 )
 
 // This file reads a bucket as the rebuild of format 6 did, and refuses what that refused.

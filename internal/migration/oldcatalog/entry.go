@@ -88,25 +88,25 @@ func codeEntry(c *coder, e *Entry) {
 		c.otherFormat(other, new(bool))
 	}
 	number(c, &e.Number)
-	c.fixed(e.Previous[:])
+	c.Fixed(e.Previous[:])
 	list(c, &e.Commands, codeCommand)
 }
 
 func codeCommand(c *coder, command *Command) {
 	number(c, &command.ID.Seen)
-	c.fixed(command.ID.Nonce[:])
-	c.copiedRange = c.mark(copiedRangeMark)
-	if c.mark(datedAfterFollows) {
+	c.Fixed(command.ID.Nonce[:])
+	c.copiedRange = c.Mark(copiedRangeMark)
+	if c.Mark(datedAfterFollows) {
 		number(c, &command.DatedAfter)
 	}
-	set(c, &command.NotesACL, c.mark(notesACLMark))
-	codeOptionalForecast(c, &command.Forecast)
-	codeOptionalFence(c, &command.Fence)
+	set(c, &command.NotesACL, c.Mark(notesACLMark))
+	command.Forecast = readOptionalForecast(c)
+	command.Fence = readOptionalFence(c)
 	c.third = command.hasOrigin()
 	kinds := opKinds()
-	kind := kinds[c.count(0, len(kinds)-1)]
+	kind := kinds[c.Count(0, len(kinds)-1)]
 	if kind == nil {
-		c.fail()
+		c.Fail()
 		return
 	}
 	command.Op = kind.code(c)
@@ -118,23 +118,16 @@ const (
 	fenceWithOriginFollows = 126
 )
 
-// codeOptionalFence adds nothing to a command that has no fence, whose bytes are those of format 1.
-func codeOptionalFence(c *coder, fence **Fence) {
-	if c.reading && len(c.buf) > 0 {
-		switch c.buf[0] {
-		case fenceFollows:
-			*fence = new(Fence)
-		case fenceWithOriginFollows:
-			*fence = &Fence{Origin: new(Origin)}
-		}
-	}
+// readOptionalFence takes nothing from a command that has no fence, whose bytes are those of format 1.
+func readOptionalFence(c *coder) (fence *Fence) {
 	switch {
-	case *fence == nil:
-		return
-	case (*fence).Origin == nil:
-		c.value(fenceFollows)
+	case c.Mark(fenceFollows):
+		fence = new(Fence)
+	case c.Mark(fenceWithOriginFollows):
+		fence = &Fence{Origin: new(Origin)}
 	default:
-		c.value(fenceWithOriginFollows)
+		return nil
 	}
-	codeFence(c, *fence)
+	codeFence(c, fence)
+	return fence
 }

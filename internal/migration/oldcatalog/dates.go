@@ -42,10 +42,10 @@ func deletedName(bucket, key string) [8]byte {
 func codeDeletions(c *coder, d *deletions) {
 	named := len(d.recent) > 0
 	c.otherFormat(seventhFormat, &named)
-	c.time(&d.latest)
+	c.Time(&d.latest)
 	if named {
 		list(c, &d.recent, func(c *coder, d *deletion) {
-			c.fixed(d.name[:])
+			c.Fixed(d.name[:])
 			number(c, &d.entry)
 		})
 	}
@@ -129,8 +129,8 @@ type Redate struct {
 
 func (o Redate) code(c *coder) Op {
 	codeRef(c, &o.Bucket)
-	c.text(&o.Key)
-	c.time(&o.Modified)
+	c.Text(&o.Key)
+	c.Time(&o.Modified)
 	return o
 }
 

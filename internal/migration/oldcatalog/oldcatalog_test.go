@@ -91,9 +91,11 @@ func TestEveryKindOfCommandIsReadAsItsWriterMeantIt(t *testing.T) {
 		must(t, err)
 		for _, command := range entriesIn(t, text)[0].Commands {
 			kinds[reflect.TypeOf(command.Op)] = true
-			again := coder{buf: []byte{format}, third: command.hasOrigin()}
-			command.Op.code(&again)
-			fmt.Fprintf(sum, "%v %v %v %x\n", command.ID, command.NotesACL, command.DatedAfter, again.buf)
+			again := encode(command.Op, func(c *coder, op *Op) {
+				c.third = command.hasOrigin()
+				(*op).code(c)
+			})
+			fmt.Fprintf(sum, "%v %v %v %x\n", command.ID, command.NotesACL, command.DatedAfter, again)
 		}
 	}
 	for _, kind := range opKinds() {
@@ -131,7 +133,7 @@ func TestCommandsOfFormatTwoKeepTheirRules(t *testing.T) {
 func TestAVersionOfFormatFourLosesTheTimeAtItsEnd(t *testing.T) {
 	v := object.Version{Key: "k", Size: 3, Modified: time.UnixMilli(1_800_000_000_000).UTC(), Inline: []byte("old")}
 	record := versionRecord("b", v)
-	record.Value = append(record.Value, encode(v.Modified.Add(time.Minute), (*coder).time)[1:]...)
+	record.Value = append(record.Value, encode(v.Modified.Add(time.Minute), (*coder).Time)[1:]...)
 	record.Value[0] = 4
 	s := open(t)
 	if got, want := s.convert(record), catalog.VersionRecord("b", v); s.err != nil || !reflect.DeepEqual(got, want) {

@@ -30,7 +30,7 @@ func codeOrigin(c *coder, o *Origin) {
 	number(c, &o.Attempt)
 	number(c, &o.Signer)
 	number(c, &o.Signed)
-	c.flag(&o.Guest)
+	c.Flag(&o.Guest)
 }
 
 // place is where a table keeps the rank of a name: an attempt's number, or a date.
@@ -52,9 +52,9 @@ type ranked struct {
 }
 
 func codeSlot(c *coder, slot *[]ranked) {
-	c.onlyFormat(thirdFormat)
+	c.Layout(thirdFormat)
 	list(c, slot, func(c *coder, r *ranked) {
-		c.fixed(r.name[:])
+		c.Fixed(r.name[:])
 		number(c, &r.rank)
 	})
 }

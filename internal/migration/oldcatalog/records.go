@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -18,76 +19,76 @@ func versionRecord(bucket string, v object.Version) pair {
 }
 
 func codeRef(c *coder, r *object.BucketRef) {
-	c.text(&r.Name)
+	c.Text(&r.Name)
 	number(c, &r.Incarnation)
 }
 
 func codeBucket(c *coder, b *object.Bucket) {
 	codeUpToSettings(c, b)
-	c.text(&b.ACL)
-	c.table(&b.Tags)
+	c.Text(&b.ACL)
+	c.Table(&b.Tags)
 	codeRules(c, &b.Lifecycle)
 }
 
 func codeUpToSettings(c *coder, b *object.Bucket) {
 	codeRef(c, &b.BucketRef)
 	number(c, &b.Stamp)
-	c.text(&b.Owner)
-	c.time(&b.Created)
+	c.Text(&b.Owner)
+	c.Time(&b.Created)
 }
 
 // skimBucket leaves out the settings. Every command reads its bucket, whose rules can be half a megabyte.
 func skimBucket(c *coder, b *object.Bucket) {
 	codeUpToSettings(c, b)
-	c.buf = nil
+	c.SkipRest()
 }
 
 func codeRules(c *coder, rules *[]object.Rule) {
 	list(c, rules, func(c *coder, r *object.Rule) {
-		c.text(&r.ID)
-		c.flag(&r.Disabled)
-		c.text(&r.Prefix)
-		c.table(&r.Tags)
+		c.Text(&r.ID)
+		c.Flag(&r.Disabled)
+		c.Text(&r.Prefix)
+		c.Table(&r.Tags)
 		number(c, &r.AtLeast)
 		number(c, &r.SmallerThan)
 		number(c, &r.ExpireAfterDays)
-		c.time(&r.ExpireOn)
+		c.Time(&r.ExpireOn)
 		number(c, &r.AbortAfterDays)
-		c.text(&r.Source)
+		c.Text(&r.Source)
 	})
 }
 
 func codeSettings(c *coder, s *object.Settings) {
-	optional(c, &s.ACL, (*coder).text)
-	optional(c, &s.Tags, (*coder).table)
+	optional(c, &s.ACL, (*coder).Text)
+	optional(c, &s.Tags, (*coder).Table)
 	optional(c, &s.Lifecycle, codeRules)
 }
 
 func codeCondition(c *coder, k *object.Condition) {
-	list(c, &k.Match, (*coder).countedHash)
-	list(c, &k.NoneMatch, (*coder).countedHash)
-	c.time(&k.ModifiedSince)
-	c.time(&k.UnmodifiedSince)
-	c.time(&k.ModifiedAt)
+	list(c, &k.Match, (*coder).CountedHash)
+	list(c, &k.NoneMatch, (*coder).CountedHash)
+	c.Time(&k.ModifiedSince)
+	c.Time(&k.UnmodifiedSince)
+	c.Time(&k.ModifiedAt)
 	optional(c, &k.Size, number)
 	number(c, &k.Stamp)
 }
 
 func codeAttributes(c *coder, a *object.Attributes) {
-	c.table(&a.Headers)
-	c.table(&a.Metadata)
-	c.table(&a.Tags)
-	c.text(&a.ACL)
+	c.Table(&a.Headers)
+	c.Table(&a.Metadata)
+	c.Table(&a.Tags)
+	c.Text(&a.ACL)
 }
 
 func codeChecksum(c *coder, s *object.Checksum) {
-	c.text(&s.Algorithm)
-	c.text(&s.Type)
-	c.countedHash(&s.Value)
+	c.Text(&s.Algorithm)
+	c.Text(&s.Type)
+	c.CountedHash(&s.Value)
 }
 
 func codeDigest(c *coder, d *object.Digest) {
-	c.countedHash(&d.ETag)
+	c.CountedHash(&d.ETag)
 	codeChecksum(c, &d.Checksum)
 }
 
@@ -98,7 +99,7 @@ func codeVersion(c *coder, v *object.Version) {
 	c.otherFormat(seventhFormat, &v.First)
 	codeWritten(c, v)
 	if endsInTime {
-		c.time(new(time.Time))
+		c.Time(new(time.Time))
 	}
 }
 
@@ -108,38 +109,38 @@ func codeWritten(c *coder, v *object.Version) {
 }
 
 func codeUpToAttributes(c *coder, v *object.Version) {
-	c.fixed(v.Content[:]) // first, for contentOf
+	c.Fixed(v.Content[:]) // first, for contentOf
 	number(c, &v.Stamp)
 	number(c, &v.Size)
-	c.time(&v.Modified)
+	c.Time(&v.Modified)
 	codeDigest(c, &v.Digest)
 }
 
 func codeUpToParts(c *coder, v *object.Version) {
 	codeUpToAttributes(c, v)
 	codeAttributes(c, &v.Attributes)
-	c.bytes(&v.Inline)
+	c.Bytes(&v.Inline)
 	codeBlobs(c, v.Content, &v.Blobs)
 }
 
 func codeBlobs(c *coder, content stripe.ContentID, p *[]stripe.Blob) {
-	if n := c.count(len(*p), maxParts); c.reading && n > 0 {
+	if n := c.Count(len(*p), maxParts); c.Reading() && n > 0 {
 		*p = slices.Repeat([]stripe.Blob{{Content: content}}, n)
 	}
 	for i := range *p {
 		b := &(*p)[i]
 		var id [8]byte
 		binary.BigEndian.PutUint64(id[:], b.Attempt)
-		c.fixed(id[1:6])
+		c.Fixed(id[1:6])
 		set(c, &b.Attempt, binary.BigEndian.Uint64(id[:]))
 	}
-	column(c, *p, // the attempt's other three bytes, which stripe.NewPart makes regular
+	codec.Column(c.Coder, *p, // the attempt's other three bytes, which stripe.NewPart makes regular
 		func(i int, b *stripe.Blob) uint64 { return b.Attempt>>56<<16 | uint64(uint16(b.Attempt)-uint16(i)) },
 		func(i int, b *stripe.Blob, v uint64) { b.Attempt |= v>>16<<56 | uint64(uint16(v)+uint16(i)) })
-	column(c, *p,
+	codec.Column(c.Coder, *p,
 		func(_ int, b *stripe.Blob) uint64 { return uint64(b.Size) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Size = int64(v) })
-	column(c, *p,
+	codec.Column(c.Coder, *p,
 		func(_ int, b *stripe.Blob) uint64 { return rowsAndKey(b.Shape)<<8 | uint64(b.Shape.Data) },
 		func(_ int, b *stripe.Blob, v uint64) { b.Shape = shapeOf(uint8(v), v>>8) })
 }
@@ -152,11 +153,11 @@ func shapeOf(data uint8, rowsAndKey uint64) stripe.Shape {
 }
 
 func codeBlob(c *coder, b *stripe.Blob) {
-	c.fixed(b.Content[:])
+	c.Fixed(b.Content[:])
 	number(c, &b.Attempt)
 	number(c, &b.Size)
 	number(c, &b.Shape.Data)
-	set(c, &b.Shape, shapeOf(b.Shape.Data, c.value(rowsAndKey(b.Shape))))
+	set(c, &b.Shape, shapeOf(b.Shape.Data, c.Value(rowsAndKey(b.Shape))))
 }
 
 // likeBlobs, in place of a count, says that the parts are numbered from 1 and have the blobs' sizes.
@@ -168,19 +169,19 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 	if n > 0 && (*p)[n-1].Number == n && slices.EqualFunc(*p, blobs, func(p object.Part, b stripe.Blob) bool { return p.Size == b.Size }) {
 		n = likeBlobs
 	}
-	n = c.count(n, likeBlobs)
+	n = c.Count(n, likeBlobs)
 	switch {
 	case n == 0:
 		return
 	case n < likeBlobs:
 		set(c, p, make([]object.Part, n))
-		column(c, *p,
+		codec.Column(c.Coder, *p,
 			func(i int, part *object.Part) uint64 { return uint64(part.Number - i) },
 			func(i int, part *object.Part, v uint64) { part.Number = int(v) + i })
-		column(c, *p,
+		codec.Column(c.Coder, *p,
 			func(_ int, part *object.Part) uint64 { return uint64(part.Size) },
 			func(_ int, part *object.Part, v uint64) { part.Size = int64(v) })
-	case c.reading:
+	case c.Reading():
 		*p = make([]object.Part, len(blobs))
 		for i, b := range blobs {
 			(*p)[i].Number = i + 1
@@ -188,10 +189,10 @@ func codeCompletedParts(c *coder, algorithm string, blobs []stripe.Blob, p *[]ob
 		}
 	}
 	summed := slices.ContainsFunc(*p, func(part object.Part) bool { return part.Checksum.Value != "" })
-	c.flag(&summed)
+	c.Flag(&summed)
 	if summed {
 		for i := range *p {
-			c.hash(&(*p)[i].Checksum.Value)
+			c.Hash(&(*p)[i].Checksum.Value)
 			set(c, &(*p)[i].Checksum.Algorithm, algorithm)
 		}
 	}
@@ -207,10 +208,10 @@ func codeUploadRecord(c *coder, u *object.Upload) {
 }
 
 func codeUpload(c *coder, u *object.Upload) {
-	c.text(&u.Key)
-	c.hash(&u.ID)
-	c.text(&u.Initiator)
-	c.time(&u.Initiated)
+	c.Text(&u.Key)
+	c.Hash(&u.ID)
+	c.Text(&u.Initiator)
+	c.Time(&u.Initiated)
 	codeAttributes(c, &u.Attributes)
 	codeChecksum(c, &u.Checksum)
 }
@@ -222,7 +223,7 @@ func codePartRecord(c *coder, p *object.Part) {
 	c.otherFormat(seventhFormat, &copied)
 	if copied {
 		codePart(c, p)
-		c.flag(&p.Unconfirmed)
+		c.Flag(&p.Unconfirmed)
 		number(c, &p.SourceStamp)
 		codeCopiedRange(c, &p.Copied)
 		return
@@ -239,16 +240,16 @@ func codePartRecord(c *coder, p *object.Part) {
 func codeCopiedRange(c *coder, r *object.CopiedRange) {
 	number(c, &r.Key)
 	number(c, &r.Version)
-	c.flag(&r.FromStart)
-	c.flag(&r.MayCut)
+	c.Flag(&r.FromStart)
+	c.Flag(&r.MayCut)
 }
 
 func codePart(c *coder, p *object.Part) {
 	number(c, &p.Number)
 	number(c, &p.Size)
-	c.time(&p.Modified)
+	c.Time(&p.Modified)
 	codeDigest(c, &p.Digest)
-	c.bytes(&p.Inline)
+	c.Bytes(&p.Inline)
 	codeBlob(c, &p.Blob)
 }
 
@@ -258,6 +259,6 @@ func codeRelease(c *coder, r *Release) {
 	if len(r.Blobs) > 0 {
 		content = r.Blobs[0].Content
 	}
-	c.fixed(content[:])
+	c.Fixed(content[:])
 	codeBlobs(c, content, &r.Blobs)
 }

@@ -34,7 +34,7 @@ type Attempt struct {
 }
 
 func codeAttempt(c *coder, a *Attempt) {
-	c.fixed(a.Content[:])
+	c.Fixed(a.Content[:])
 	number(c, &a.Attempt)
 }
 

@@ -12,7 +12,7 @@ import (
 // LinkName reserves a name for a linked bucket, unless a bucket has it.
 type LinkName struct{ Name string }
 
-func (o LinkName) code(c *coder) Op { c.text(&o.Name); return o }
+func (o LinkName) code(c *coder) Op { c.Text(&o.Name); return o }
 
 func (o LinkName) apply(s *state) error {
 	if s.get(bucketKey(o.Name)) != nil {
@@ -29,7 +29,7 @@ type UnlinkName struct {
 }
 
 func (o UnlinkName) code(c *coder) Op {
-	c.text(&o.Name)
+	c.Text(&o.Name)
 	number(c, &o.Stamp)
 	return o
 }
@@ -47,7 +47,7 @@ func (o UnlinkName) apply(s *state) error {
 // nothing here. What counts is its fence, by which the log refuses a request that was given up.
 type ChangeLinked struct{ Name string }
 
-func (o ChangeLinked) code(c *coder) Op { c.text(&o.Name); return o }
+func (o ChangeLinked) code(c *coder) Op { c.Text(&o.Name); return o }
 
 func (ChangeLinked) apply(*state) error { return nil }
 
@@ -57,8 +57,8 @@ func (ChangeLinked) apply(*state) error { return nil }
 type SetLinkedSource struct{ Upload, ETag string }
 
 func (o SetLinkedSource) code(c *coder) Op {
-	c.text(&o.Upload)
-	c.text(&o.ETag)
+	c.Text(&o.Upload)
+	c.Text(&o.ETag)
 	return o
 }
 
@@ -80,9 +80,9 @@ func (o SetLinkedSource) apply(s *state) error {
 type ReplaceNote struct{ Name, Old, New string }
 
 func (o ReplaceNote) code(c *coder) Op {
-	c.text(&o.Name)
-	c.text(&o.Old)
-	c.text(&o.New)
+	c.Text(&o.Name)
+	c.Text(&o.Old)
+	c.Text(&o.New)
 	return o
 }
 
@@ -108,13 +108,13 @@ func sourceKey(upload string) string {
 }
 
 func codeSource(c *coder, etag *string) {
-	c.onlyFormat(thirdFormat)
-	c.text(etag)
+	c.Layout(thirdFormat)
+	c.Text(etag)
 }
 
 func linkKey(name string) string { return linkKeys + name }
 
 func codeLinkStamp(c *coder, stamp *uint64) {
-	c.onlyFormat(thirdFormat)
+	c.Layout(thirdFormat)
 	number(c, stamp)
 }

@@ -42,7 +42,7 @@ type ConfirmPart struct {
 }
 
 func (o ConfirmPart) code(c *coder) Op {
-	c.fixed(o.Content[:])
+	c.Fixed(o.Content[:])
 	number(c, &o.Number)
 	number(c, &o.Attempt)
 	return o

@@ -11,8 +11,8 @@ import (
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog/history"
-	"mayfly/internal/metadata/migration/oldcatalog"
 	"mayfly/internal/metadata/recovery/rebuild"
+	"mayfly/internal/migration/oldcatalog"
 )
 
 // The epoch record cannot tell whether a store has been migrated, since it is raised first. So the history itself is asked.

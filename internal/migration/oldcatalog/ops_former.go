@@ -61,15 +61,13 @@ type Forecast struct {
 // forecastFollows stands before a command's fence, and no kind may be given its number.
 const forecastFollows = 125
 
-func codeOptionalForecast(c *coder, f **Forecast) {
-	if c.reading && len(c.buf) > 0 && c.buf[0] == forecastFollows {
-		*f = new(Forecast)
+func readOptionalForecast(c *coder) *Forecast {
+	if !c.Mark(forecastFollows) {
+		return nil
 	}
-	if *f == nil {
-		return
-	}
-	c.value(forecastFollows)
-	number(c, &(*f).Entry)
-	number(c, &(*f).Refusal)
-	number(c, &(*f).Copy)
+	f := new(Forecast)
+	number(c, &f.Entry)
+	number(c, &f.Refusal)
+	number(c, &f.Copy)
+	return f
 }
