@@ -9,8 +9,10 @@ import (
 )
 
 func TestALeadersFirstEntryHasTheLevelOfItsBuild(t *testing.T) {
-	c, head := readyCatalog(t, memkv.New())
-	judge, err := c.TakeOver(t.Context(), head, catalog.Term{})
+	c, _ := readyCatalog(t, memkv.New())
+	snapshot, err := c.Snapshot(t.Context())
+	must(t, err)
+	judge, err := snapshot.TakeOver(t.Context(), catalog.Term{})
 	must(t, err)
 	if e, _, err := judge.Decide(t.Context(), nil); err != nil || e.Totals.Level != catalog.Level {
 		t.Errorf("the judge has made %+v: %v", e, err)

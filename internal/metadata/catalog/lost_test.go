@@ -59,8 +59,10 @@ func (kv lostAt) Scan(ctx context.Context, q catalog.Query) ([]catalog.Pair, boo
 
 func TestANewLeaderDoesWithoutNothingButTheMissingKeys(t *testing.T) {
 	for key, what := range map[string]string{"#": "voids", "$": "promises", "i": "intents", "h": "missing keys"} {
-		c, head := readyCatalog(t, lostAt{memkv.New(), key})
-		_, err := c.TakeOver(t.Context(), head, catalog.Term{})
+		c, _ := readyCatalog(t, lostAt{memkv.New(), key})
+		snapshot, err := c.Snapshot(t.Context())
+		must(t, err)
+		_, err = snapshot.TakeOver(t.Context(), catalog.Term{})
 		if mayGoOn := key == "h"; mayGoOn && err != nil || !mayGoOn && !errors.Is(err, catalog.ErrUnreadable) {
 			t.Errorf("a leader that cannot read the %s gets %v", what, err)
 		}

@@ -53,19 +53,18 @@ type Term struct {
 }
 
 // TakeOver returns the Judge of a new leader, whose first entry ends the catalog's intents.
-// Its verdicts must be published at the head from, or at one to which its own entries and verdicts have led.
-func (c *Catalog) TakeOver(ctx context.Context, from Head, term Term) (*Judge, error) {
-	j := c.NewJudge(from)
+// Its verdicts must be published at the snapshot's head, or at one to which its own entries and verdicts have led.
+func (s *Snapshot) TakeOver(ctx context.Context, term Term) (*Judge, error) {
+	j := s.catalog.NewJudge(s.Head)
+	j.view.revision = s.revision
 	j.level = Level
 	j.intents.oneTrip = term.OneTrip
 	return j, j.inherit(ctx)
 }
 
-// inherit reads what a new judge must know of the intents and promises. Every commit waits meanwhile, so it makes few calls.
+// inherit reads what a new judge must know of the intents and promises, at its view's revision.
+// Every commit waits meanwhile, so it makes few calls.
 func (j *Judge) inherit(ctx context.Context) error {
-	if _, err := j.view.get(ctx, nil); err != nil {
-		return err
-	}
 	s := newState(ctx, j.view)
 	s.prescanNeighbours(under(missingKeys), under(intentKeys))
 	for _, p := range s.all(intentKeys) {
@@ -153,6 +152,9 @@ func (e *Entry) Ends(intent CommandID) bool {
 // The entry settles those that decide marks as Resolved or Doubtful, and cancels the others. It may not have room for all.
 func (c *Catalog) EndIntents(ctx context.Context, at Head, decide func([]*Intent) error) (Entry, []byte, error) {
 	j := c.NewJudge(at)
+	if _, err := j.view.get(ctx, nil); err != nil {
+		return Entry{}, nil, err
+	}
 	if err := j.inherit(ctx); err != nil || len(j.intents.all) == 0 {
 		return Entry{}, nil, err
 	}

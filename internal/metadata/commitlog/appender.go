@@ -313,9 +313,14 @@ func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, 
 			return nil, err
 		}
 	}
+	if snapshot.Head != head {
+		if snapshot, err = a.catalog.Snapshot(ctx); err != nil || snapshot.Head != head {
+			return nil, cmp.Or(err, catalog.ErrConflict)
+		}
+	}
 	a.head = head
 	a.claims.open = nil
-	judge, err := a.catalog.TakeOver(ctx, head, catalog.Term{OneTrip: a.direct && a.claims.notes != nil})
+	judge, err := snapshot.TakeOver(ctx, catalog.Term{OneTrip: a.direct && a.claims.notes != nil})
 	if err != nil {
 		return nil, err
 	}
