@@ -40,6 +40,7 @@ func (w *Write) createByPromise(ctx context.Context, b object.BucketRef, u objec
 	if err != nil {
 		return "", err
 	}
+	w.noteRead(b, found.Entry)
 	u.Stamp = object.StampOf(found.Version)
 	c := &commit{Write: w}
 	if _, err := c.draft(ctx, []catalog.Op{op}, 0); err != nil {

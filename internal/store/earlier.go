@@ -56,7 +56,7 @@ func (s *Store) checkParts(ctx context.Context, b object.BucketRef, key, id stri
 	if err != nil || len(gone) == 0 {
 		return err
 	}
-	_, now, err := s.partsAndLoan(ctx, b, key, id)
+	_, now, _, err := s.partsAndLoan(ctx, b, key, id)
 	for _, p := range now {
 		if slices.ContainsFunc(p.Loan, func(b stripe.Blob) bool { return slices.Contains(gone, b) }) {
 			return fmt.Errorf("%w: the bucket has lost bytes of the source", object.ErrUnavailable)

@@ -34,7 +34,7 @@ type BodyOfBorrowed func(u object.Upload, part object.Part, source *Reading) (_ 
 // no client's write. It may be interrupted, or run on several gateways at once. If parts are borrowed meanwhile, the loan remains.
 func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, open BodyOfBorrowed) error {
 	found := s.inUse.lookingUp()
-	u, records, err := s.partsAndLoan(ctx, b, key, id)
+	u, records, _, err := s.partsAndLoan(ctx, b, key, id)
 	loan, parts := object.SplitLoan(records)
 	if err != nil || loan == nil {
 		found()

@@ -35,13 +35,14 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 	content, _ := object.UploadContent(id)
 	var refused []object.Part
 	for range maxRereads {
-		u, records, err := w.store.partsAndLoan(ctx, b, key, id)
+		u, records, position, err := w.store.partsAndLoan(ctx, b, key, id)
 		if errors.Is(err, object.ErrNoSuchUpload) {
 			return w.completed(ctx, b, key, content, chosen)
 		}
 		if err != nil {
 			return object.Version{}, err
 		}
+		w.noteRead(b, position)
 		loan, uploaded := object.SplitLoan(records)
 		parts, err := pick(uploaded, chosen)
 		if err != nil {

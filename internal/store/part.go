@@ -72,11 +72,11 @@ func (s *Store) Parts(ctx context.Context, b object.BucketRef, key, id string, a
 	return u, parts[:min(limit, len(parts))], len(parts) > limit, err
 }
 
-func (s *Store) partsAndLoan(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, []object.Part, error) {
+func (s *Store) partsAndLoan(ctx context.Context, b object.BucketRef, key, id string) (_ object.Upload, _ []object.Part, position uint64, _ error) {
 	u, snapshot, err := s.findUpload(ctx, b, key, id)
 	if err != nil {
-		return u, nil, err
+		return u, nil, 0, err
 	}
 	parts, err := snapshot.PartsAndLoan(ctx, u)
-	return u, parts, err
+	return u, parts, snapshot.Head.Number, err
 }

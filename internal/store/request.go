@@ -27,7 +27,7 @@ type Write struct {
 	// If the request repeats a write, these are its earlier ids and, if one has taken effect, its result. See repeat.go.
 	repeats []catalog.CommandID
 	earlier *catalog.Result
-	// bucketRead is set by ReadBucket or ReadUpload, until a commit has used it.
+	// bucketRead is set by noteRead, until a commit has used it.
 	bucketRead atomic.Pointer[bucketRead]
 
 	mu     sync.Mutex
@@ -64,7 +64,7 @@ const partPositionAge = 200 * time.Millisecond
 func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, error) {
 	b, position, err := w.store.catalog.BucketAt(ctx, name)
 	if err == nil {
-		w.bucketRead.Store(&bucketRead{b.BucketRef, position, time.Now()})
+		w.noteRead(b.BucketRef, position)
 	}
 	return b, err
 }
@@ -73,9 +73,14 @@ func (w *Write) ReadBucket(ctx context.Context, name string) (object.Bucket, err
 func (w *Write) ReadUpload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, error) {
 	u, snapshot, err := w.store.findUpload(ctx, b, key, id)
 	if err == nil {
-		w.bucketRead.Store(&bucketRead{b, snapshot.Head.Number, time.Now()})
+		w.noteRead(b, snapshot.Head.Number)
 	}
 	return u, err
+}
+
+// noteRead takes the log's position from a read that the request has just made, so that its commit needs none of its own.
+func (w *Write) noteRead(b object.BucketRef, position uint64) {
+	w.bucketRead.Store(&bucketRead{b, position, time.Now()})
 }
 
 // commandsFor returns a command without an id for each op. It also returns the log's position: the number of the last
