@@ -46,6 +46,9 @@ const (
 	maxRequestBytes = 2 << 20
 	// maxCallBytes leaves room for the commands of one commit, such as a thousand deletes.
 	maxCallBytes = 64 << 20
+	// callWorkers serve calls, and keep the deep stacks that a new goroutine would have to grow for each. A commit
+	// occupies one until its entry is stored. Further calls get goroutines of their own.
+	callWorkers = 256
 	// maxLearners leaves room for requests that outlived their sender.
 	maxLearners = 16
 
@@ -172,6 +175,9 @@ func newServer(cfg config.ServerConfig, epoch uint64) (*server, error) {
 	etcd.Start()
 	options := []grpc.ServerOption{
 		grpc.WaitForHandlers(true), grpc.MaxRecvMsgSize(maxCallBytes), grpc.ConnectionTimeout(handshakeLimit),
+		// With windows that may grow, gRPC follows nearly every small request with a ping, which wakes both ends once more.
+		grpc.StaticStreamWindowSize(maxRequestBytes), grpc.StaticConnWindowSize(4 * maxRequestBytes),
+		grpc.NumStreamWorkers(callWorkers),
 	}
 	s := &server{
 		etcd:    etcd,

@@ -57,7 +57,7 @@ func (f form) verify(target, headers, signature string) (Request, error) {
 
 func (f form) sign(text string) string {
 	if f.v4 {
-		return hex.EncodeToString(hmacSHA256(newChain("secret", "us-east-1", "s3", v4Fields{day: "20130524"}).key, text))
+		return hex.EncodeToString(hmacSHA256((&Verifier{Region: "us-east-1"}).newChain("secret", v4Fields{day: "20130524"}).key, text))
 	}
 	mac := hmac.New(sha1.New, []byte("secret"))
 	mac.Write([]byte(text))

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/versity/versitygw/s3err"
 )
 
@@ -165,7 +166,7 @@ func (v *Verifier) checkV4(r Request, c v4Fields) (Identity, error) {
 	if missing := unsignedHeaders(r.Header, names); len(missing) > 0 {
 		return Identity{}, s3err.GetHeadersNotSignedErr(missing)
 	}
-	chain := newChain(secret, v.Region, v.service(), c)
+	chain := v.newChain(secret, c)
 	query := canonicalQuery(r.Query)
 	var canonical, toSign string
 	// Clients differ on whether a tab in a header counts as a space, and on whether
@@ -270,13 +271,24 @@ type Chain struct {
 	previous string
 }
 
-func newChain(secret, region, service string, c v4Fields) *Chain {
-	scope := []string{c.day, region, service, "aws4_request"}
-	key := []byte("AWS4" + secret)
-	for _, step := range scope {
-		key = hmacSHA256(key, step)
+func (v *Verifier) newChain(secret string, c v4Fields) *Chain {
+	scope := strings.Join([]string{c.day, v.Region, v.service(), "aws4_request"}, "/")
+	return &Chain{key: signingKey(secret, scope), scope: c.at.Format(stampLayout) + "\n" + scope, previous: c.signature}
+}
+
+// signingKeys spares most requests four of their five HMACs. It is keyed by the secret itself, so it grants nothing.
+var signingKeys, _ = lru.New[[2]string, []byte](4096) // fails only for a size of 0
+
+func signingKey(secret, scope string) []byte {
+	key, known := signingKeys.Get([2]string{secret, scope})
+	if !known {
+		key = []byte("AWS4" + secret)
+		for step := range strings.SplitSeq(scope, "/") {
+			key = hmacSHA256(key, step)
+		}
+		signingKeys.Add([2]string{secret, scope}, key)
 	}
-	return &Chain{key: key, scope: c.at.Format(stampLayout) + "\n" + strings.Join(scope, "/"), previous: c.signature}
+	return key
 }
 
 // Chunk checks the signature of the next chunk, whose SHA-256 is sum.

@@ -34,6 +34,9 @@ const (
 	// LateAfter is when a short search counts as slow.
 	LateAfter = time.Second
 
+	// joinWithin is less than a trip to S3 takes.
+	joinWithin = 10 * time.Millisecond
+
 	longSearchTimeout  = time.Minute
 	shortSearchTimeout = 18 * time.Second // three requests in a row, each as long as a commit may take
 	rescanInterval     = 10 * time.Second
@@ -65,9 +68,10 @@ type Checker struct {
 	latest  *shortSearch // the short search that has begun last
 }
 
-// shortSearch is one call of searchShort.
+// shortSearch is one search by reads.
 type shortSearch struct {
 	first, last uint64
+	began       time.Time
 	done        chan struct{}
 	err         error // valid once done is closed
 }
@@ -165,19 +169,34 @@ func (c *Checker) CheckNew(ctx context.Context, last uint64) error {
 // searchShort reads the entries. It goes on if its caller gives up. Past a checkpoint it takes
 // three requests in a row, so at a slow bucket every write would otherwise give up at the same place.
 func (c *Checker) searchShort(ctx context.Context, first, last uint64) error {
-	_, err := detach(ctx, new(singleflight.Group), "", shortSearchTimeout, func(ctx context.Context) (any, error) {
-		this := &shortSearch{first: first, last: last, done: make(chan struct{})}
+	this := c.joinShort(ctx, first, last)
+	select {
+	case <-this.done:
+		return this.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// joinShort begins a short search, unless one for the same entries has only just begun. Its reads would be shared anyway.
+func (c *Checker) joinShort(ctx context.Context, first, last uint64) *shortSearch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := c.latest
+	if before != nil && before.first <= first && before.last == last && !before.ended() && time.Since(before.began) < joinWithin {
+		return before
+	}
+	this := &shortSearch{first: first, last: last, began: time.Now(), done: make(chan struct{})}
+	c.latest = this
+	go func() {
 		defer close(this.done)
-		c.mu.Lock()
-		before := c.latest
-		c.latest = this
-		c.mu.Unlock()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shortSearchTimeout)
+		defer cancel()
 		this.err = c.search(ctx, first, last, func(ctx context.Context, first, last uint64) (uint64, error) {
 			return c.lastUnreadAfter(ctx, before, first, last)
 		})
-		return nil, this.err
-	})
-	return err
+	}()
+	return this
 }
 
 // lastUnreadAfter is lastUnread, but does not read again the entries that the search before is still reading. Any read
