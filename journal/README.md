@@ -96,6 +96,7 @@ Read these in order, and the rest when you need them.
 | [create-without-a-trip](create-without-a-trip.md) | How is a CreateMultipartUpload answered before its entry is stored? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
+| [small-requests](small-requests.md) | Where do the milliseconds and the processor time of a small request go, and what is their floor? |
 | [request-fees](request-fees.md) | Which requests make the bucket's bill, and which can go? |
 | [write-stalls](write-stalls.md) | Why did writes stall for a second with no fault? |
 | [abandoned-writes](abandoned-writes.md) | How is a write that its client gave up kept from undoing a later one? |

@@ -2399,3 +2399,5 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 | test | change | checked |
 | --- | --- | --- |
 | the checker's `--chores` | "A part copied from the start of its source" escaped once on starved cores, where only three copies outran the racers. Each gateway has one more client, which copies a range of a key of its own. Nothing was taken out | |
+| `TestABusyLogMakesFiftyEntriesASecond` | It offers 200 urgent commands a second and not 1,000, since [a crowd now gets more entries on purpose](small-requests.md). The peak has about 130. Its limits are the same, and `TestACrowdGetsAHundredEntriesASecond` bounds the crowd. It injects no fault | |
+| the runtime of `make simulate` | `TestASeedGivesOneTrace` failed for seed 1 of the uploads, after a change of the log's pace. Go starts a timer at a process's first read of true randomness, which a sealed upload id caused within the first run only. That read is now made before. The test, its seeds and every later run are unchanged | |

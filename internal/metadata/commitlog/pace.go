@@ -3,7 +3,8 @@ package commitlog
 // When the appender sends its next entry.
 //
 // An entry costs two PUTs and a few GETs, however many commands it holds. So entries have a budget, and a busy
-// log makes commands wait a little for each other. A log that stays within the budget holds nobody up.
+// log makes commands wait a little for each other. A log that stays within the budget holds nobody up. Nor does a crowd
+// wait, since its members then pay far less for their entry than they would for PUTs of their own.
 
 import "time"
 
@@ -15,7 +16,10 @@ const (
 	// budget by budgetBurst.
 	budgetGap   = 20 * time.Millisecond
 	budgetBurst = 4 * budgetGap
+	// crowd is how many urgent commands are worth an entry beyond the budget.
+	crowd = 8
 	// patientGap is longer than budgetGap, so that commands which can wait leave some of the budget to those which cannot.
+	// They need not while half of the burst is left.
 	patientGap = 25 * time.Millisecond
 	// patientBytes is the size from which a write's segments take longer than that gap and its entry together.
 	patientBytes = 7 << 20
@@ -30,7 +34,7 @@ const (
 	noNeed  need = iota
 	patient      // no client would be answered any sooner for it
 	urgent
-	overfull // they fill an entry, so waiting would save nothing
+	crowded // they are a crowd, or fill an entry, so waiting would save next to nothing
 )
 
 // pace does no I/O and reads no clock.
@@ -52,12 +56,12 @@ func (p *pace) wait(now time.Time, n need, busy bool) time.Duration {
 		return max(least, throttledGap-since)
 	case !busy:
 		return 0
-	case n == overfull:
+	case n == crowded:
 		return least
 	case n == urgent:
 		return max(least, p.spent.Sub(now)-budgetBurst)
 	}
-	return max(least, patientGap-since)
+	return max(least, min(patientGap-since, p.spent.Sub(now)-budgetBurst/2))
 }
 
 // note charges the budget for an entry that is sent now. The debt is capped, so that an urgent entry never waits longer

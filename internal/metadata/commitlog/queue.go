@@ -83,16 +83,21 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 func (q *queue) need(batchedBefore int) need {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	most := noNeed
+	most, singles := noNeed, 0
 	room := q.roomForBatches(batchedBefore)
-	for i := 0; i < len(q.requests) && most < urgent; i++ {
-		if r := &q.requests[i]; (room > 0 || !r.lane.batch) && !q.losers.holdBack(r.Command) {
-			most = r.need
+	for i := 0; i < len(q.requests) && singles < crowd; i++ {
+		r := &q.requests[i]
+		if r.lane.batch && (room <= 0 || most == urgent) || q.losers.holdBack(r.Command) {
+			continue
+		}
+		most = max(most, r.need)
+		if r.need == urgent && !r.lane.batch {
+			singles++
 		}
 	}
 	full := len(q.requests) >= history.MaxCommands || q.size >= maxBatchBytes
-	if most != noNeed && full && (room == history.MaxCommands || len(q.requests)-batchedIn(q.requests) >= history.MaxCommands) {
-		return overfull
+	if singles == crowd || most != noNeed && full && (room == history.MaxCommands || len(q.requests)-batchedIn(q.requests) >= history.MaxCommands) {
+		return crowded
 	}
 	return most
 }

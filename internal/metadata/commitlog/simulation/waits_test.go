@@ -79,17 +79,28 @@ func TestACommitWaitsForOneTripToTheBucketOrForTwoIfItIsWitnessed(t *testing.T) 
 	}
 }
 
-// The bill at the peak rests on this.
-func TestABusyLogMakesFiftyEntriesASecond(t *testing.T) {
-	t.Parallel()
-	var entries uint64
-	load(t, settings{Way: direct}, 1000, 4, 0, func(w *world) {
+func entriesInThreeSeconds(t *testing.T, perSecond int) (entries uint64) {
+	load(t, settings{Way: direct}, perSecond, 4, 0, func(w *world) {
 		time.Sleep(3 * time.Second)
 		kv, _ := w.catalogNow()
 		head, _ := catalog.New(kv).Head(w.ctx)
 		entries = head.Number
 	})
-	if entries < 140 || entries > 155 {
+	return entries
+}
+
+// The bill at the peak rests on this. About 130 of the peak's commands a second are urgent.
+func TestABusyLogMakesFiftyEntriesASecond(t *testing.T) {
+	t.Parallel()
+	if entries := entriesInThreeSeconds(t, 200); entries < 140 || entries > 155 {
+		t.Errorf("it made %d in 3 s", entries)
+	}
+}
+
+// The lives of receipts and fences, which are counted in entries, rest on the upper limit.
+func TestACrowdGetsAHundredEntriesASecond(t *testing.T) {
+	t.Parallel()
+	if entries := entriesInThreeSeconds(t, 2000); entries < 280 || entries > 300 {
 		t.Errorf("it made %d in 3 s", entries)
 	}
 }

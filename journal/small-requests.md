@@ -1,0 +1,5 @@
+Stands
+
+# Where a small request's time goes
+
+The figures follow.
