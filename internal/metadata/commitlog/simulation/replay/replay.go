@@ -27,6 +27,8 @@ func Run(t *testing.T, test func(*testing.T)) {
 		runtime.GOMAXPROCS(1)
 		debug.SetGCPercent(-1) // the collector would interrupt goroutines too
 		defer runtime.GC()
+		// The process's first read of true randomness, as for a nonce of GCM, starts a timer. That must not fall into a run.
+		cryptorand.Read(make([]byte, 1))
 		cryptorand.Reader = rand.NewChaCha8([32]byte{})
 	}
 	synctest.Test(t, test)
