@@ -18,3 +18,8 @@ While it is up, it also answers what a paused gateway and a paused leader cost a
 
 A killed zone's ports refuse at once, and a cut one's are silent. What does the silence of ten gateways, 1,667 instances and the leader cost the other zones at the whole peak? One machine has only two gateways in a zone.
 The run has caches and early parts, so its first half also gives their bill in three zones.
+
+## The fourth loan: four times the load
+
+What breaks when gateways get four times their share, and does their throughput grow with their number? One machine's own cores fill first, so it cannot say.
+Two stores run side by side, with three gateways under half of the peak and six under all of it.
