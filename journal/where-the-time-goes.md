@@ -67,3 +67,30 @@ and 17 % in the rest of the kernel. Its largest function is MD5, with 12 %. An a
 | Medium reads | **More work, and waiting for others** who have more | 7 of the 12 slowest waited mostly for their own link. The other 5 waited for a relay: of 7 machines on one file of 503 MB, half had finished after 0.4 s and the last after 0.6 |
 | Large reads | **More work** | Their own link takes three fifths of the time |
 | Uploads | **Waiting for the bucket**, once for each ten parts and once more for Complete | A part takes 127 ms, of which its link needs 3. Only [early parts](early-parts.md) let this client have more than ten under way |
+
+## In real time, at f7dd1c64
+
+Slow motion makes one thread 16 times as quick. Without it, 32 cores hold a twenty-fourth of the peak: one gateway of 8 cores and 25 Gbit/s, 20 agents, and 208 instances. At a twelfth, the lab's other cores were full for 85 % of the time, and small reads took 560 ms at the median, so that run measured the lab.
+**Even this one is not clean.** The hypervisor withheld 14 % of the cores, and the lab's were full for 5 % of the time, which all five of the slowest small reads met. All of a file's blocks also cross one link here, so larger reads are not comparable with the above.
+
+    make peak SLOW=1 PEAK='--reads 0 --no-bucket --slowest 4 --warmup 2s --duration 45s --share 0.0417 --gateways 1 --seed 771'
+
+| ms | 10 to 64 MB: typical | slowest | machines | to 512 MB: typical | slowest | machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| **a read**, of so many | 425 | | | 119 | | |
+| lookup and plan | **16** | 103 | 31, 38, 42 | | | |
+| waking instances | 13 | 21 | 13, 21, 22 | 44 | 11 | 25, 34, 46 |
+| transfer from them | 3 | 81 | 5, 18, 23 | 33 | 1 | 14, 30, 44 |
+| a turn at the gateway's link or memory | 2 | 9 | 3, 5, 5 | 76 | 23 | 54, 109, 149 |
+| from its socket to the agent | **26** | **171** | 28, 51, 61 | **106** | 130 | 87, 163, 276 |
+| spilled to the bucket | 0 | 84 | 11, 26, 28 | **111** | 175 | 85, 189, 266 |
+| a relay from another agent | **24** | 72 | 28, 43, 65 | 81 | **947** | 195, 337, 603 |
+| from the agent to the client | 5 | 54 | 7, 16, 19 | | | |
+| the last byte | 90 | 601 | 135, 168, 178 | 457 | 1,329 | 528, 685, 994 |
+| the limit, as above | 28 | 39 | | 57 | 140 | |
+| **an upload**: Create, parts, Complete | 40, 195, 115 | 337, 669, 281 | 411, 709, 913 | 21, 503, 152 | 166, 3,390, 266 | 658, 1,635, 1,874 |
+
+The gateway computed on 1.2 cores and was in the kernel on 2.4, and its threads were ready with no core for 1.6 more. Its link was 39 % full outwards, and dropped 2,963 packets. All instances took 0.4 and 1.9 cores, and the leader 0.3 and 0.2.
+With TLS and 8 % withheld, the same seed had small p50s of 71 to 91 and p99s of 407 to 550, and the gateway took 3.2 core-seconds a GB against 2.8.
+
+So the steps that slow motion hides are the ones that need a core at once: the plan, the socket and the relay take 66 ms here, and 14 above. How much of that is this host is not known.
