@@ -20,6 +20,9 @@ import (
 // On full cores a round can be that late too.
 const stoppedAfter = 400 * time.Millisecond
 
+// fewWrites take about a second over a stripe each, at overload.LeastRate.
+const fewWrites = 8
+
 // Traffic is a gateway's reads, or its writes.
 type Traffic interface {
 	// AddWaits adds the transfers that wait for memory.
@@ -81,7 +84,8 @@ func (s *Shedder) isFull() bool { return s.fullness > 0.75 }
 
 // loadOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
 func (s *Shedder) loadOf(user string, d *direction) overload.Load {
-	return overload.Load{Full: s.isFull(), Filling: d.Stands() && s.fullness > 0.4, UnderWay: d.UnderWay(user), Rate: d.Rate()}
+	few := d == &s.writes && s.shared.Writes.Load() < fewWrites
+	return overload.Load{Few: few, Full: s.isFull(), Filling: d.Stands() && s.fullness > 0.4, UnderWay: d.UnderWay(user), Rate: d.Rate()}
 }
 
 // Sheds waits until the gateway has credit for a read or a write of the context's user, and reports whether that should
@@ -117,7 +121,7 @@ func (s *Shedder) knock(user string, bytes int64, write, begun bool) <-chan bool
 func (s *Shedder) Spills(user string, large bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if load := s.users[user]; load != nil && load.writes.IsBehind() && s.isFull() { // writes have nowhere else to go
+	if load := s.users[user]; load != nil && load.writes.IsBehind(s.isFull()) { // writes have nowhere else to go
 		return true
 	}
 	return s.spilling.Spills(s.reads.UnderWay(user), s.prompt(user), s.bestRate(), large)

@@ -18,7 +18,10 @@ type Load struct {
 	// Full says that the gateway's cores or link have had a line nearly all the time lately.
 	Full bool
 	// Filling says that they have had one for a quarter of a second. That is enough to keep transfers waiting, but not to refuse any.
-	Filling  bool
+	Filling bool
+	// Few says that only a handful of transfers are under way. If those fill the gateway, they are long ones, and a
+	// newcomer would wait for their end. So one may join them about every half second.
+	Few      bool
 	UnderWay int64   // the user's bytes
 	Rate     float64 // of all users' transfers of that kind, in bytes a second
 }
@@ -56,6 +59,8 @@ func (d *Door) Knock(l Load, bytes int64, begun bool) <-chan bool {
 	case bytes < smallTransfer && (isNext || l.timeFor(d.enteringSmall) < smallCredit):
 		d.enteringSmall += bytes
 		d.letIn(w)
+	case len(d.line) == 0 && d.joinsFew(l, bytes):
+		d.letIn(w)
 	case d.judge.Refuses(begun), d.judge.RefusesBehind(l.timeFor(d.queued), begun):
 		answer <- false
 	case isNext:
@@ -71,6 +76,8 @@ func (d *Door) letIn(w waiter) {
 	d.entering += w.bytes
 	w.answer <- true
 }
+
+func (d *Door) joinsFew(l Load, bytes int64) bool { return l.Few && d.entering <= bytes/4 }
 
 // hasCredit goes on counting while the Judge sheds, since transfers that were let in together end together, and
 // leave the gateway idle for a moment.
@@ -102,7 +109,7 @@ func (d *Door) Look(l Load, wait time.Duration) {
 	for _, w := range line {
 		w.waited += Period
 		switch {
-		case len(d.line) == 0 && d.hasCredit(l):
+		case len(d.line) == 0 && (d.hasCredit(l) || d.joinsFew(l, w.bytes)):
 			l.UnderWay += w.bytes
 			d.letIn(w)
 		case d.judge.RefusesBehind(l.timeFor(d.queued), w.begun), d.judge.RefusesAfter(w.waited, w.begun):
@@ -120,7 +127,10 @@ func (d *Door) Look(l Load, wait time.Duration) {
 }
 
 // IsBehind reports whether transfers wait at the door, or so long inside that new ones will soon be refused.
-func (d *Door) IsBehind() bool { return len(d.line) > 0 || d.judge.wait > targetWait }
+// While they are being refused, it also holds in the moments between two waves of them.
+func (d *Door) IsBehind(full bool) bool {
+	return d.judge.IsShedding() || full && (len(d.line) > 0 || d.judge.wait > targetWait)
+}
 
 // IsIdle reports whether the door is as good as its zero value.
 func (d *Door) IsIdle() bool { return len(d.line) == 0 && d.judge == Judge{} }

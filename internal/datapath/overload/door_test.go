@@ -151,3 +151,17 @@ func TestWhoeverJoinsTheLineOfASheddingGatewayIsNotRefusedWhenItsRateDips(t *tes
 		t.Errorf("number %d of %d in line was refused late", i, len(g.waiting))
 	}
 }
+
+func TestAWriteJoinsAFewLongOnesThatFillTheGateway(t *testing.T) {
+	var d Door
+	long := Load{Full: true, Few: true, UnderWay: 2e8, Rate: 1e8}
+	for range 10 * time.Second / Period {
+		d.Look(long, 2*time.Second)
+	}
+	if !<-d.Knock(long, 8e6, false) || <-d.Knock(long, 8e6, false) {
+		t.Error("the first newcomer must enter, and one right behind it must not")
+	}
+	if d.Look(Load{Rate: 1e8}, 0); !d.IsBehind(false) {
+		t.Error("a moment's calm lets reads take the gateway from writes that are being refused")
+	}
+}

@@ -43,6 +43,7 @@ func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
 			}
 			return sent
 		}
+		reader.shared.Writes.Add(55)
 		flood, few := send(fair.User{Name: "flood", Weight: 1}, 50), send(fair.User{Name: "few", Weight: 3}, 5)
 		time.Sleep(10 * time.Second)
 		if flood, few := flood.Load(), few.Load(); flood < 245 || few < 745 {
@@ -78,6 +79,7 @@ func TestALinkThatUploadsFillRefusesReadsOnlyOnceTheyHaveABacklog(t *testing.T) 
 		go shedder.WatchLoad(t.Context())
 		user := fair.User{Name: "ada"}
 		for range 70 {
+			reader.shared.Writes.Add(1)
 			go func() {
 				for t.Context().Err() == nil {
 					reader.shared.Outbound.Wait(fair.WithUser(t.Context(), user), time.Now().Add(limits.PartSlack), 1)
