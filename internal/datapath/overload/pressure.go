@@ -17,22 +17,31 @@ type Pressure struct {
 	// Memory is the longest time over which the rate is a mean.
 	Memory time.Duration
 
-	looks   int           // in a row that have found a line
-	left    time.Duration // for which it counts as standing
+	looks int           // in a row that have found a line
+	left  time.Duration // for which it counts as standing
+	meter
+}
+
+// meter keeps a mean rate.
+type meter struct {
 	moved   int64
 	rate    float64
 	covered time.Duration // the time that rate is the mean of
 }
 
+// note takes the bytes that have been carried since the start. With afresh, it forgets the earlier rate.
+func (m *meter) note(moved int64, elapsed, memory time.Duration, afresh bool) {
+	if afresh {
+		m.covered = 0
+	}
+	m.rate = (m.rate*m.covered.Seconds() + float64(moved-m.moved)) / (m.covered + elapsed).Seconds()
+	m.moved, m.covered = moved, min(m.covered+elapsed, memory)
+}
+
 // Note takes one look. moved is how many bytes have been carried since the start.
 func (p *Pressure) Note(inLine bool, moved int64, elapsed time.Duration) {
 	// The time before a line formed says nothing of what the gateway can carry.
-	if p.looks == 0 && p.left == 0 {
-		p.covered = 0
-	}
-	p.rate = (p.rate*p.covered.Seconds() + float64(moved-p.moved)) / (p.covered + elapsed).Seconds()
-	p.covered = min(p.covered+elapsed, p.Memory)
-	p.moved = moved
+	p.note(moved, elapsed, p.Memory, p.looks == 0 && p.left == 0)
 	p.looks++
 	if !inLine {
 		p.looks = 0

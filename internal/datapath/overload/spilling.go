@@ -18,9 +18,7 @@ const (
 type Spilling struct {
 	lateness time.Duration // at the last look
 	looks    int           // in a row that have found reads late
-	moved    int64
-	rate     float64       // since the first of those
-	covered  time.Duration // the time that rate is the mean of
+	meter                  // since the first of those
 
 	capacity float64       // the rate of the last standingLooks or more
 	left     time.Duration // for which that counts
@@ -29,12 +27,8 @@ type Spilling struct {
 // Note takes one look. lateness is the longest that a read has waited for the cores, or is overdue at the link. moved is how many
 // bytes have been carried since the start.
 func (s *Spilling) Note(lateness time.Duration, moved int64, elapsed time.Duration) {
-	if s.looks <= 1 { // the first late look may have ended an idle period, so the second starts afresh
-		s.covered = 0
-	}
-	s.rate = (s.rate*s.covered.Seconds() + float64(moved-s.moved)) / (s.covered + elapsed).Seconds()
-	s.covered = min(s.covered+elapsed, capacityMemory)
-	s.moved, s.lateness = moved, lateness
+	s.note(moved, elapsed, capacityMemory, s.looks <= 1) // the first late look may have ended an idle period
+	s.lateness = lateness
 	s.left = max(0, s.left-elapsed)
 	s.looks++
 	if lateness <= 0 {
