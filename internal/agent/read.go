@@ -7,12 +7,21 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"mayfly/internal/agent/route"
+	"mayfly/internal/base/owntime"
 	"mayfly/internal/protocol"
 )
 
-var errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")
+// startLimit bounds a read's search for a gateway, a try at the bucket and the search for its first block together.
+// Clients are promised an answer within 30 s.
+const startLimit = 28 * time.Second
+
+var (
+	errGoneAtOnce = errors.New("the linked object was replaced before its client had been answered")
+	errNoStart    = errors.New("no gateway sent the first bytes in time")
+)
 
 // delivery is how the body of a GET is asked for.
 type delivery int
@@ -77,10 +86,12 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 	if skims(r) {
 		how = inOnePiece
 	}
-	err := a.readOnce(w, r, request, how)
+	inTime, stop := owntime.WithTimeout(context.Background(), startLimit)
+	defer stop()
+	err := a.readOnce(w, r, request, how, inTime)
 	if err == errGoneAtOnce {
 		// Without a plan the gateway sends the body itself, and it can pass on a version that has just arrived.
-		err = a.readOnce(w, r, request, atOnce)
+		err = a.readOnce(w, r, request, atOnce, inTime)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
@@ -88,8 +99,8 @@ func (a *Agent) read(w http.ResponseWriter, r *http.Request, request request) {
 }
 
 // readOnce makes one try at a read. After errGoneAtOnce the client has been sent nothing. Any other error means that
-// the body broke off after it had begun.
-func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery) error {
+// the body broke off after it had begun. Once inTime has ended, the read is refused unless its body has begun.
+func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request, how delivery, inTime context.Context) error {
 	first, _, _ := parseRange(r.Header.Get("Range"))
 	block := uint64(first / protocol.UsualBlock)
 	if r.Method == http.MethodGet && how == inBlocks && (!a.crowd.crowded() || a.cache != nil || asksToHold(r)) {
@@ -115,7 +126,7 @@ func (a *Agent) readOnce(w http.ResponseWriter, r *http.Request, request request
 		a.unavailable(w, r, errLapsed)
 		return nil
 	case found.StatusCode/100 == 2 && found.Header.Get(protocol.TicketHeader) != "":
-		return a.download(w, r, found, key)
+		return a.download(w, r, found, key, inTime)
 	}
 	return passOn(w, r, found)
 }
@@ -151,7 +162,7 @@ func (a *Agent) askingForTicket(r request) request {
 }
 
 // download serves an object's bytes. Its errors are those of readOnce.
-func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key) error {
+func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, key route.Key, inTime context.Context) error {
 	if size := ticketMemory(found); size > smallTicket {
 		release, fits := a.crowd.holdTicket(size)
 		defer release()
@@ -182,7 +193,10 @@ func (a *Agent) download(w http.ResponseWriter, r *http.Request, found *answer, 
 		d.noteRange(r.Host, found.Header.Get("Content-Range"))
 	}
 	if err == nil {
-		err = d.awaitStart()
+		stop := context.AfterFunc(inTime, cancel)
+		if err = d.awaitStart(); !stop() {
+			err = errNoStart
+		}
 	}
 	if errors.Is(err, errGone) {
 		return errGoneAtOnce

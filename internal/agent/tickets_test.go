@@ -17,7 +17,7 @@ func TestADownloadKeepsNoTicketForWhichThereIsNoRoom(t *testing.T) {
 	a := &Agent{crowd: crowd{memory: allowances{tickets: smallTicket, spare: smallTicket}}}
 	found := &answer{Response: &http.Response{Header: http.Header{protocol.TicketHeader: {strings.Repeat("x", 3*smallTicket)}}}}
 	reply := httptest.NewRecorder()
-	err := a.download(reply, httptest.NewRequest(http.MethodGet, "/bkt/k", nil), found, route.AnyKey())
+	err := a.download(reply, httptest.NewRequest(http.MethodGet, "/bkt/k", nil), found, route.AnyKey(), t.Context())
 	if err != nil || !strings.Contains(reply.Body.String(), "SlowDown") || a.crowd.tickets.Load() != 0 {
 		t.Errorf("got %v, and the client got %q", err, reply.Body)
 	}
