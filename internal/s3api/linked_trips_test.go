@@ -92,11 +92,11 @@ func TestEveryReadOfAnAbsentLinkedKeyMakesOneTrip(t *testing.T) {
 	}
 }
 
-// It has the process to itself, since it handles 30 MB several times.
+// It has the process to itself, since it handles 34 MB several times.
 func TestTheDataPathOvertakesAnOpenRangeOnlyOfTheVersionThatIsBeingSent(t *testing.T) {
-	const lead = 3 + 14<<20
+	const lead = 3 + 24<<20
 	rig := newLinkRig(t, withoutScratchDisk)
-	old, replacement := strings.Repeat("0123456789", 3_000_000), strings.Repeat("abcdefghij", 3_000_000)
+	old, replacement := strings.Repeat("0123456789", 3_400_000), strings.Repeat("abcdefghij", 3_400_000)
 	rig.direct.do("PUT /refs/k", old).is("200")
 	rig.do("HEAD /refs/k", "").is("200")
 	var opened atomic.Int64

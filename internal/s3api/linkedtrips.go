@@ -34,9 +34,9 @@ const (
 	firstRanges = 12
 	// mostGuessed bytes are fetched on a guess.
 	mostGuessed = 32 << 20
-	// A client that has taken readsOn is reading on, since the sockets on its way hold less. The bucket's GET sends it
-	// headStart more, which takes about as long as the data path needs to begin.
-	readsOn, headStart = 6 << 20, 8 << 20
+	// A client that has taken readsOn is reading on, since the sockets on its way, an agent's included, hold less.
+	// The bucket's GET sends it headStart more, which takes about as long as the data path needs to begin.
+	readsOn, headStart = 16 << 20, 8 << 20
 )
 
 var errNotShort = errors.New("the object is better read through the data path")
@@ -140,7 +140,7 @@ func (c *linkedHandler) prepareForTheNext(passed, lasting *linked.Object, part s
 // the rest of that version, the rest comes from there. It reports whether it did.
 func (c *linkedHandler) overtake(answer *http.Response, passed *linked.Object, first int64) bool {
 	const lead = readsOn + headStart
-	if answer.ContentLength < 2*lead || passed.Young || passed.MaybeYoung {
+	if answer.ContentLength < lead+headStart || passed.Young || passed.MaybeYoung {
 		return false
 	}
 	breakOff(c.relayBody(io.LimitReader(answer.Body, readsOn)))

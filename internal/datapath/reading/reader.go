@@ -73,7 +73,7 @@ type Reader struct {
 	// one that they may put off.
 	usualWake, usualAnswer, usualUnhurriedAnswer average
 
-	slowStreams                             atomic.Int64
+	slowStreams, coldSkims                  atomic.Int64
 	fromBucket                              [misses]atomic.Int64
 	served, fromMemory, fromPeers, bypassed atomic.Int64
 	decoded, corrupt, late                  atomic.Int64

@@ -13,6 +13,7 @@ package reading
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -26,12 +27,16 @@ const (
 	secondSkim = 2 << 20
 	// firstColdSkim and secondColdSkim are about what one GET of the bare bucket has sent by the time of the following fetch.
 	firstColdSkim, secondColdSkim = 8 << 20, 24 << 20
+	// Fetching firstColdSkim in vain takes about a fifth of a core while it lasts, so only a few streams do that at once.
+	threadsPerColdSkim = 4
 )
 
 // skimming is a stream's state for that.
 type skimming struct {
 	pauseEnds time.Time // set once its first bytes have come
 	readsOn   bool      // the pause is over
+	// skimsCold is set while it fetches firstColdSkim. The directory is not told of that, since most will not be read.
+	skimsCold bool
 }
 
 // skimDistance is the most that the stream may have fetched ahead.
@@ -41,7 +46,7 @@ func (s *Stream) skimDistance() int64 {
 		return secondColdSkim + s.given - s.start
 	case s.readsOn:
 		return secondSkim + s.given - s.start
-	case s.skimsCold():
+	case s.skimsCold:
 		return firstColdSkim
 	case s.pauseEnds.IsZero():
 		return firstSkim
@@ -49,13 +54,26 @@ func (s *Stream) skimDistance() int64 {
 	return 0
 }
 
-// skimsCold reports whether the stream has yet to get the first bytes of a region that memory lacks. At the start of an object
-// there is only a header to read. The directory is not told of what it fetches then, since most of that will not be read.
-func (s *Stream) skimsCold() bool { return s.skim && s.cold && s.start > 0 && s.pauseEnds.IsZero() }
+// beginColdSkim is called when a stream turns out to need the bucket. If it waits for the first bytes of a region, and few
+// others do, it fetches further. At the start of an object there is only a header to read. Call end once those bytes have come.
+func (s *Stream) beginColdSkim() (end func()) {
+	if !s.skim || s.start == 0 || !s.pauseEnds.IsZero() {
+		return func() {}
+	}
+	s.skimsCold = s.reader.coldSkims.Add(1) <= int64(max(1, runtime.GOMAXPROCS(0)/threadsPerColdSkim))
+	if !s.skimsCold {
+		s.reader.coldSkims.Add(-1)
+		return func() {}
+	}
+	return func() {
+		s.skimsCold = false
+		s.reader.coldSkims.Add(-1)
+	}
+}
 
 // lastToFetch is the offset at which the read-ahead must stop for now.
 func (s *Stream) lastToFetch() int64 {
-	if s.skimsCold() {
+	if s.skimsCold {
 		return min(s.end, s.start+firstColdSkim)
 	}
 	return s.end
@@ -67,7 +85,7 @@ func (s *Stream) noteFirstBytes(began time.Time) {
 		return
 	}
 	pause := min(max(leastSkimPause, 2*time.Since(began)), mostSkimPause)
-	if s.skimsCold() { // the sockets do not take all that it has fetched, unless the client reads on
+	if s.skimsCold { // the sockets do not take all that it has fetched, unless the client reads on
 		pause = 0
 	}
 	s.pauseEnds = time.Now().Add(pause)

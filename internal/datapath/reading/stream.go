@@ -201,6 +201,7 @@ func (s *Stream) awaitHead() error {
 	err := s.topUp(ctx, s.readAheadSize(), true)
 	if err == nil && s.turnsCold() {
 		s.cold = true
+		defer s.beginColdSkim()()
 		// Memory may have run short meanwhile, and then this gives up the read-ahead and waits in line.
 		err = s.topUp(ctx, s.readAheadSize(), true)
 	}
@@ -290,7 +291,7 @@ func (s *Stream) topUp(ctx context.Context, distance int64, wait bool) error {
 		slack := s.slack()
 		d := demand{
 			wait: wait && len(s.ahead) == 0, due: time.Now().Add(slack), mayBypass: slack >= bypassSlack,
-			divisible: true, firstRow: span.From, private: s.private, only: only, peek: s.skimsCold(),
+			divisible: true, firstRow: span.From, private: s.private, only: only, peek: s.skimsCold,
 			wantsRest: s.entire && (s.start > at || s.end < at+int64(st.Size)),
 		}
 		if rows == stripe.PieceRows && s.takesWholePieces() {
