@@ -44,10 +44,10 @@ func NewLanes(cores *turns.Line) *Lanes {
 	return l
 }
 
+// block has no pointer, or the garbage collector would scan all of it.
 type block struct {
 	bytes [blockSize]byte
 	users atomic.Int32
-	room  Headroom // which counts it while it is queued
 }
 
 var blockPool = sync.Pool{New: func() any { return new(block) }}
@@ -130,19 +130,19 @@ func (h *hashes) handOver() {
 	b := h.current
 	h.current = nil
 	h.unhashed <- struct{}{}
-	b.room = h.takeRoom()
+	room := h.takeRoom()
 	b.users.Store(int32(len(h.streams)))
 	h.running.Add(1)
 	for _, stream := range h.streams {
-		stream.Add(&b.bytes, func() { h.release(b) })
+		stream.Add(&b.bytes, func() { h.release(b, room) })
 	}
 }
 
-// release ends one hash's use of a block.
-func (h *hashes) release(b *block) {
+// release ends one hash's use of a block, which that room counts.
+func (h *hashes) release(b *block, room Headroom) {
 	left := b.users.Add(-1)
 	if left == 0 {
-		<-b.room
+		<-room
 		<-h.unhashed
 		blockPool.Put(b)
 		h.running.Done()
