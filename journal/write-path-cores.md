@@ -3,7 +3,7 @@ Stands
 # What a written byte costs under TLS
 
 **The result: a gateway fell from 7.8 to about 5.4 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from about 3 to 1.7, which is nearly the half that was wanted.
-The agent's 1.5 did not move. This continues [write-cost](write-cost.md), which measured plain links and no checksums. [The second pass](#the-second-pass) has the latest changes and profile.
+The agent's 1.5 did not move. This continues [write-cost](write-cost.md), which measured plain links and no checksums. [The third pass](#the-third-pass) has the latest changes and profile.
 
 ## The method
 
@@ -159,3 +159,48 @@ In the gateway, three calls to the catalog take a fifth, placing its three chunk
 - **MD5's constants from a table**, in place of a broadcast from a register, and blocks that begin in different sets of the cache, gained nothing on Intel. The table stays because both kernels share it.
 - **Holding blocks back until lanes are full** was not built. A part's entry waits for its MD5, and under load the lanes fill by themselves.
 - **Hashing from the columns** would save one copy, which is under 3 %. A stripe's memory could then be neither evicted nor handed on until its hashes were done.
+
+## The third pass
+
+This pass was to take each step through all its passes on one worker. **A trial showed that there is nothing to gain from that**, so it took out single costs instead.
+The Intel machine is a Sapphire Rapids, of which the cluster had four shared cores. Runs there differ by about 0.3, and each row was read off a profile.
+
+| core-seconds a GB in the gateway | Intel: f7dd1c64 | Intel: now | Zen 3: now | the limit on Intel, and how it was counted |
+| --- | --- | --- | --- | --- |
+| the kernel, for 1 GB received and 2.4 sent | 1.54 | 1.50, 1.56 | 1.49 | 0.9: a bare loopback hop takes 0.54 for both ends |
+| AES: decrypting, tags, and sealing 1.4 GB | 1.09 | 1.07, 1.14 | 0.76 | 0.69: the standard library's, on bytes in the cache |
+| SHA-256 | 0.99 | 0.61, 0.66 | 0.33 | 0.35: full lanes |
+| MD5 | 0.36 | 0.23, 0.26 | 0.30 | 0.17: full lanes |
+| copies in user space | 0.94 | 0.69, 0.71 | 0.32 | 0.25: one into memory, and the two of `crypto/tls` |
+| CRCs and parity | 0.30 | 0.29, 0.28 | 0.27 | 0.23 |
+| page faults | 0.08 | 0.06, 0.08 | 0.24 | 0 |
+| Go code | 1.51 | 1.37, 1.37 | 0.90 | 0 |
+| in all | 6.81, 7.04 | **5.82, 6.06** | 4.62 | **2.6** |
+
+For each MB the gateway makes 26 reads and writes, is switched out 20 times, and meets 17 to 75 page faults while its heap grows. Its bytes are copied five times in user space, and were copied six times.
+Of the Go code, the scheduler has 0.13, the turns 0.13 and growing stacks 0.06. No other function has over 0.025.
+
+| change | what it gains by itself |
+| --- | --- |
+| **A crowd's SHA-256s take sixteen lanes on Intel**, and lanes gather until they are full | 0.35 of SHA-256, and 0.11 of MD5. Intel's pairs move 1,050 MB/s and a lone stream 1,020. A wide lane is slow, so pairs stay until they would take every core |
+| **A segment's buffers go to the socket as they are** | 0.25 on plain HTTP, and 256 KiB of memory for each request that the bucket paces. Under TLS one copy of three goes, which was not timed |
+| **An instance's chunks are in huge pages** | Instances take 1.07 and not 1.54 on the Zen 3, in single runs. First use of a GB takes 0.12 s and not 0.55 there, and 0.38 to 0.65 and not 0.75 on the Intel |
+| A checksum that is an MD5 or a SHA-256 is no longer computed a second time | One hash, for the clients that send such checksums. It was not timed |
+
+### What lost
+
+- **No turn between receiving a step and dealing it**, so that it stays in one core's cache. Copies were 0.45 of the kernel's time, and 0.47 with the turn. The dear copies are those into memory that no cache holds, and they stay.
+- **Prefetching** a column before it is sealed, in steps of 1 to 4 KiB: 0.30 to 0.48, against 0.33 to 0.44. Before it is dealt into: 0.36 against 0.37 to 0.40. Stores that bypass the cache: 0.32 to 0.36.
+- **Huge pages for the gateway's heap** ([the patch](trials/gateway-heap-in-huge-pages.patch)) took it from 4.62 to 4.36, by its page faults, which end once the heap has grown. But the kernel then fills holes that Go counts as given back, and the memory limit rests on that count.
+- **Not built, by the profile's arithmetic:** hashing from the columns (0.15), lending `crypto/tls` the received bytes by reflection (0.11), lending sealed chunks by `vmsplice` (0.15), and parity of sealed columns (0.15). Together they are a tenth.
+
+### What stands in the way
+
+**The goal of 2.3 is below the limit on the Intel machine.** On the Zen 3, the kernel, the ciphers, the hashes, the CRCs and the parity take 3.15 with no copy and no Go code at all.
+The agent takes 1.41 there: 0.78 in the kernel, 0.30 for AES-GCM, 0.13 for two copies and 0.18 for Go code. The first two alone are more than its goal of 1.0.
+Both need a cipher with VAES and a record layer that does not copy, which [were ruled out](#what-lost), or a network card that does the kernel's work.
+
+### A full link
+
+At four times a gateway's load, two fifths of its link carry new stripes to instances, ahead of the segments that clients wait for. [A trial](trials/no-placing-on-a-full-link.patch) leaves a stripe to recovery while the link has 200 ms of work waiting.
+With two writers on 1 Gbit/s, an upload of 64 MiB took 2.25 s and not 2.7, in one run each. It is not in the product, because an ordinary burst of large reads makes such a backlog too, and what that costs fresh reads was not measured.
