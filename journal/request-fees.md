@@ -50,3 +50,15 @@ An entry that is full does not wait, so the budget caps no throughput.
 | no hedges of entries | $0.09 | [170 ms at p99](log-hedge.md) when one request in a hundred is slow |
 
 These are arithmetic. Any real further saving is in the segments, and comes straight out of the uploads, which have nothing to spare.
+
+## Why $29 and $15 are out of reach
+
+One upload of 715 MB in 86 parts made 263 PUTs, of which 90 were the log's, and 426 GETs and HEADs. So its segments took 173 PUTs where they need 172: nothing is sent twice, and hedges cost under 1 %.
+
+| goal | what must go | what that costs, by arithmetic |
+| --- | --- | --- |
+| $29 | $3 of the 25.8 for segments, so every fourth part has one segment | 9 ms on a part's mean of 125, which takes large uploads from about 0.88 to 0.94 (goal 0.9). Any upload with such a part in its last round waits 37 ms longer |
+| | or all the Complete's HEADs, and a third of the log | a Complete could be acknowledged with a segment lost |
+| $15, with early parts | one segment for every part gives $17.6, so parts would have to share segments | [the goal for their time](early-parts.md#which-parts-get-one-large-segment) |
+
+The fee and the time are one dial, and both goals cannot be met with columns that lie end to end. A segment that is dealt by rows could leave while it arrives, but that gains only for [senders that take over 50 ms](real-uploads.md) for a part.

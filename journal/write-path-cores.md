@@ -167,7 +167,7 @@ The Intel machine is a Sapphire Rapids, of which the cluster had four shared cor
 
 | core-seconds a GB in the gateway | Intel: f7dd1c64 | Intel: now | Zen 3: now | the limit on Intel, and how it was counted |
 | --- | --- | --- | --- | --- |
-| the kernel, for 1 GB received and 2.4 sent | 1.54 | 1.50, 1.56 | 1.49 | 0.9: a bare loopback hop takes 0.54 for both ends |
+| the kernel, for 1 GB received and 2.4 sent | 1.54 | 1.50, 1.56 | 1.49 | 1.1: a bare loopback hop takes 0.54, and its sender has seven tenths of that |
 | AES: decrypting, tags, and sealing 1.4 GB | 1.09 | 1.07, 1.14 | 0.76 | 0.69: the standard library's, on bytes in the cache |
 | SHA-256 | 0.99 | 0.61, 0.66 | 0.33 | 0.35: full lanes |
 | MD5 | 0.36 | 0.23, 0.26 | 0.30 | 0.17: full lanes |
@@ -175,9 +175,9 @@ The Intel machine is a Sapphire Rapids, of which the cluster had four shared cor
 | CRCs and parity | 0.30 | 0.29, 0.28 | 0.27 | 0.23 |
 | page faults | 0.08 | 0.06, 0.08 | 0.24 | 0 |
 | Go code | 1.51 | 1.37, 1.37 | 0.90 | 0 |
-| in all | 6.81, 7.04 | **5.82, 6.06** | 4.62 | **2.6** |
+| in all | 6.81, 7.04 | **5.82, 6.06** | 4.62 | **2.8** |
 
-For each MB the gateway makes 26 reads and writes, is switched out 20 times, and meets 17 to 75 page faults while its heap grows. Its bytes are copied five times in user space, and were copied six times.
+For each MB the gateway makes 26 reads and writes, is switched out 20 times, and meets 17 to 75 page faults while its heap grows. Its bytes are copied four times in user space, and were copied five times.
 Of the Go code, the scheduler has 0.13, the turns 0.13 and growing stacks 0.06. No other function has over 0.025.
 
 | change | what it gains by itself |
