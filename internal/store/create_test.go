@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -112,4 +113,57 @@ func TestAFirstPartDoesNotWaitForTheEntryOfItsCreate(t *testing.T) {
 		}
 		f.rest()
 	})
+}
+
+func TestAnIdleLeaderPromisesForAnHourAfterACreate(t *testing.T) {
+	run(t, func(f fixture) {
+		f.upload()
+		f.slowBucket(backingtest.None, backingtest.None)
+		for _, idle := range []time.Duration{time.Second, 1300 * time.Millisecond, 7 * time.Second, 59 * time.Minute} {
+			time.Sleep(idle)
+			if got, want := tripsOf(func() { f.upload() }), f.either(0, 2); got != want {
+				f.t.Errorf("after %v a Create takes %d trips, want %d", idle, got, want)
+			}
+		}
+		time.Sleep(61 * time.Minute)
+		f.rest()
+		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+			if c.Op == "put" {
+				f.t.Errorf("an idle store writes %s", c.Key)
+			}
+			return backingtest.None
+		})
+		time.Sleep(time.Minute)
+		f.Backing.SetHook(nil)
+	})
+}
+
+func TestAnIdleLeaderPromisesNothingAfterAnOutagesFirstSecond(t *testing.T) {
+	for name, fails := range map[string]func(backingtest.Call) bool{
+		"all requests": func(backingtest.Call) bool { return true },
+		"writes":       func(c backingtest.Call) bool { return c.Op == "put" || c.Op == "create" },
+		"entries":      func(c backingtest.Call) bool { return c.Op == "create" },
+	} {
+		run(t, func(f fixture) {
+			f.upload()
+			time.Sleep(time.Minute)
+			f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+				if fails(c) {
+					return backingtest.Fail
+				}
+				return backingtest.None
+			})
+			if name == "entries" { // which only an entry can show
+				f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "first"})
+			}
+			time.Sleep(time.Second)
+			for range 3 {
+				if _, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: "k"}); !errors.Is(err, object.ErrUnavailable) {
+					f.t.Errorf("while %s fail, a Create gets %v", name, err)
+				}
+			}
+			f.Backing.SetHook(nil)
+			time.Sleep(time.Minute) // for the reads that nobody waits for
+		})
+	}
 }

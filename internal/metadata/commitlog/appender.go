@@ -58,7 +58,12 @@ type appender struct {
 	gaps      continuity.Checker
 	inherited atomic.Uint64             // the last entry that another appender may have applied
 	lastOwn   uint64                    // the last that a streak of this one has applied
-	vouched   atomic.Pointer[time.Time] // when the last commit arrived that it has vouched for
+	vouched   atomic.Pointer[time.Time] // when the last commit arrived that it has vouched for, or its last probe began
+
+	// These are for keepPromising.
+	creates    chan struct{}
+	lastCreate atomic.Pointer[time.Time]
+	draining   atomic.Bool
 
 	pace       pace
 	hasFetched bool
@@ -76,9 +81,10 @@ type incarnation struct {
 func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, history.MaxDepth),
-		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		gaps:   continuity.Checker{Bucket: bucket, ReadsBoth: true},
-		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
+		logger:  cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		gaps:    continuity.Checker{Bucket: bucket, ReadsBoth: true},
+		creates: make(chan struct{}, 1),
+		queue:   queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }
 
@@ -161,6 +167,7 @@ func (a *appender) run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { a.marker.run(ctx) })
+	background.Go(func() { a.keepPromising(ctx) })
 	// The last leader may have left entries that it never applied. They are
 	// applied now, while the gateways are still learning of the election.
 	a.drain(ctx, true)
@@ -234,6 +241,8 @@ func (a *appender) isFollowed(ctx context.Context, head catalog.Head) bool {
 // drain returns once the log is applied to its end, even if nobody waits any more.
 // If catchUp is set, it first looks for entries that the catalog lacks.
 func (a *appender) drain(ctx context.Context, catchUp bool) {
+	a.draining.Store(true)
+	defer a.draining.Store(false)
 	backoff := firstBackoff
 	depth := a.depth
 	for ; ctx.Err() == nil; catchUp = true {

@@ -8,14 +8,18 @@ import (
 	"slices"
 	"time"
 
+	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 )
 
 const (
-	// promiseWithin is how long after a commit that it has vouched for a leader takes the bucket for reachable.
+	// promiseWithin is how long after a commit that it has vouched for, or a probe, a leader takes the bucket for reachable.
 	promiseWithin = time.Second
+	// For probeFor after a Create, an idle leader sends a probe every probeEvery. That costs 3 cents an hour.
+	probeFor   = time.Hour
+	probeEvery = promiseWithin * 3 / 4
 	// promiseKeptIn is when a gateway looks whether a promised command has been logged.
 	promiseKeptIn = 300 * time.Millisecond
 	// promiseKeptFor outlasts a rebuild of the catalog.
@@ -80,10 +84,48 @@ func (l *Log) AwaitPromise(ctx context.Context, p catalog.Promise) error {
 
 // promise is the appender's half.
 func (a *appender) promise(ctx context.Context, commands []catalog.Command) (catalog.Outcome, error) {
+	a.lastCreate.Store(new(time.Now()))
+	signal(a.creates)
 	if vouched := a.vouched.Load(); len(commands) != 1 || vouched == nil || time.Since(*vouched) >= promiseWithin {
 		return catalog.Outcome{}, nil
 	}
 	return a.awaitVerdict(ctx, &resolver{promised: &commands[0]})
+}
+
+// keepPromising lets an idle leader promise too. Otherwise each upload of a task that has the store to itself would wait
+// for its Create. It sends nothing before the first Create, or long after the last.
+func (a *appender) keepPromising(ctx context.Context) {
+	for {
+		select {
+		case <-a.creates:
+		case <-ctx.Done():
+			return
+		}
+		for pause := probeEvery; time.Since(*a.lastCreate.Load()) < probeFor && sleep.For(ctx, pause); {
+			began := time.Now()
+			vouched := a.vouched.Load()
+			pause = probeEvery
+			switch {
+			case vouched == nil:
+			case began.Sub(*vouched) < probeEvery:
+				pause -= began.Sub(*vouched)
+			case a.probe(ctx):
+				a.vouched.CompareAndSwap(vouched, &began)
+				pause -= time.Since(began)
+			}
+		}
+	}
+}
+
+// probe reports whether the bucket takes a write. Its guard sees to it that it also answers reads, and is the store's.
+// A log that is at work must show that by its commits, since it may be stuck.
+func (a *appender) probe(ctx context.Context) bool {
+	if _, whole := a.gaps.Verified(); !whole || a.draining.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, promiseWithin)
+	defer cancel()
+	return backing.ProbeWrite(ctx, a.bucket) == nil
 }
 
 // queuePromised queues commands that raft holds, unless they are queued already. No caller waits for them.
