@@ -26,8 +26,20 @@ A listing could have waited for the promised entries. But then it would fail in 
 
 ## The first second
 
-A leader promises only within a second of a client's commit that it has vouched for, counted from that commit's arrival. So it also has found no gap in the log. The first Create in an idle store takes its trip.
-A heartbeat would spare it that, for about $26 a month.
+A leader promises only within a second of a client's commit that it has vouched for, counted from that commit's arrival. So it also has found no gap in the log.
+
+That made every Create of a task that has the store to itself take its trip: 75 ms, or a quarter of an upload of 32 MB. So for an hour after a Create, an idle leader renews its evidence every 0.75 s.
+
+| the evidence | verdict |
+| --- | --- |
+| an empty entry, always | $26 a month, and receipts would age in an idle store |
+| a read | It would pass a bucket that refuses all writes |
+| a write, and the search for gaps | Built first. It read the last entry twice each time, which may be 400 KiB |
+| a write, and a HEAD of the last entry | Built next, and needless beside the guard. I also blamed it for the thin margin of `TestUploadSeeds`, but 0.76 parts succeed for each that fails with it and without, where the limit is 0.75 |
+| **a write, beside which the guard reads the store's id** | chosen: 3 cents for the hour. A Create stores no data, and the commit of its first part searches for gaps |
+
+A log that has an entry under way gets no probe, or one that is stuck would go on promising. If the bucket refuses only entries, the first second therefore counts from the first of those.
+Eight Creates by boto3, 2.3 s apart, took 82 ms and then 8 to 15. The first after an hour, or after an election, still takes its trip.
 
 ## The model and the simulation
 

@@ -26,3 +26,8 @@ counts once before it serves, and takes the blobs that a copy still names out of
 upgrade of a store that never reached level 1, where a rebuild otherwise serves before it has downloaded its tables.
 
 **What is given up.** There is no way back to b4d63ebe, and this build cannot save a write that only the running members of 505ead59 hold. The upgrade's step sends such a store through b4d63ebe first.
+
+**Where the code for older data is.** The migration of formats 1 to 6 is `internal/migration`, which nothing that serves a store may import. That is a move of 3,100 lines, and no saving. Its judge stays a frozen copy, since a replay must reach the very state
+that clients were told of. Only its coding of fields, which no format has changed, is now the catalog's, and that saved 240 lines.
+What format 7 needs stays beside the records that it reads: `catalog/nameless.go`, `catalog/recount.go`, `rebuild/nameless.go`, and a `former.go` in each of `identity` and `lineage`, about 730 lines in all.
+Moving those would make the judge's state and the records' keys public, and add lines. I found no further call or branch that only lets an older program run: those that are left refuse one, or read what it has stored.

@@ -29,9 +29,14 @@ A stress test deletes 30,000 keys in eight streams of batches, beside 10 PUTs of
 | before | 84 ms | 1,349; 2,348 ms | 4,979 |
 | after | 82 ms | 131; 206 ms | 6,205 |
 
-With cores to spare, the limit holds deletes to about 800 for each trip to the bucket, for as long as others write. That was not measured.
+With cores to spare, the limit holds deletes to about 800 for each trip to the bucket, for as long as others write. These are 50,000 keys in eight streams beside 20 PUTs a second, on 32 idle cores, once for each of two later builds:
+
+| | calm PUT: median; slowest | beside the deletes | deletes a second |
+| --- | --- | --- | --- |
+| before [a crowd got more entries](small-requests.md) | 80; 87 ms | 90; 137 ms | 8,407 |
+| after | 78; 91 ms | 91; 113 ms | 8,716 |
 
 ## One batch by itself
 
 At first every batch yielded for 2 s after any single write. So a lone DeleteObjects of 1,000 keys just after a PUT took five entries, and gained nobody anything.
-An outside reproduction, which needs one large entry, could no longer set its case up. A batch that finds no other on its way or in the queue now goes whole. The figures above were not taken again.
+An outside reproduction, which needs one large entry, could no longer set its case up. A batch that finds no other on its way or in the queue now goes whole. The second table is from after that.

@@ -37,7 +37,7 @@ A commit's median wait in ms and the entries a second, **modelled**: arrivals ar
 
 The last two rows were modelled with a least gap of 5 ms, which gains 0.4 ms at most. It stays at 10, so that receipts last as long as before.
 So at the whole peak a commit takes 3.5 ms longer, and an upload in parts 7. A task makes twelve commits, and its median went from 1,127 to 1,229 ms, in separate runs. The first had a shortcut worth 36 ms that has been taken back, and in the second the hypervisor withheld 5 %.
-An entry that is full does not wait, so the budget caps no throughput.
+An entry that is full does not wait, so the budget caps no throughput. [Nor does one that a crowd waits for](small-requests.md#what-was-changed).
 
 ## Not done
 
