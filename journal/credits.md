@@ -16,7 +16,7 @@ The judge is as before, and sees the door's wait too. Once it sheds, the line is
 A user's reads all [spill](spilled-reads.md) while that user's writes are behind, since writes have nowhere else to go.
 
 This took the place of the judge's second trigger, the backlog, with its three constants and `RefusesWithBacklog`, and of the shedder's own meter of rates. One meter, `Pressure`, serves the doors and spilling.
-The entrance stays: it paces small requests by the scheduler's queue, which no count of bytes shows.
+The entrance stays: it bounds small requests by the scheduler's queue, which no count of bytes shows. [Later figures, and three changes to the door](places.md#a-flood-of-writes), replace those for a full core below.
 
 | option, not built | why not |
 | --- | --- |

@@ -86,7 +86,7 @@ but with a rate that follows the length of Go's own queue.
 
 Reads are seven to eleven times quicker, and **still miss the goal**. In the second row the quiet user's own 150 requests a second were over half of the line's least rate.
 At first, newcomers used the allowance and passed their user's line, which then took three times as long in a test. The table is from before that was mended.
-The constants were reasoned, and changed once. A limit on requests under way was not built, because slow clients would hold its places.
+The constants were reasoned, and changed once. A limit on requests under way was not built then, because slow clients would hold its places. [One whose places lapse](places.md) has since replaced the rate and the allowances.
 
 An agent's link is not shared by user, since an agent serves one machine.
 

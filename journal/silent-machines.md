@@ -55,6 +55,17 @@ The logs do not say whether an early campaign or raft's own timeout began it. No
 
 The peak's network cannot cut a node off, so that was not measured there.
 
+**With lookups that ask a second member,** by the same rule, when the one in use is overdue. This is the first load again, with faults of 3 s, at 5e41a173. It had four hyperthreads of a full machine, with nothing withheld, and ran three times. Nothing failed.
+
+| | the slowest read, ms | the slowest write |
+| --- | --- | --- |
+| a gateway is paused | 373; **415**; 245 | 872; 536; 689 |
+| the leader is paused | **413**; 270; 344 | 782; 686; **1,073** |
+| a follower is paused | 108; 134; 168 | 291; 355; 789 |
+
+So the goals of 400 and 1,000 hold at the median, and three of the eighteen cells miss them by under a tenth. The hedge has no part in the first two rows, and the first is quicker than above only because its cores were less busy.
+There is no run of the third row without it, on these cores. In a test it turns a wait of 700 ms into 120.
+
 ## What went wrong
 
 Ticks took any probe that was under way for a late one. Once probes also began between ticks, a gateway that was well counted as silent for a few milliseconds now and then. A crowd's log showed it.
@@ -63,6 +74,6 @@ Two answers of "out of touch" could also come 80 ms apart, where the rule meant 
 
 ## What is left
 
-- A gateway leaves a silent **follower** that it uses for lookups only after 600 to 750 ms. Leaving sooner would break off calls in flight, so that wants a hedge.
-- Gateways judge each other by a rule of their own (`fleet/directory/lag.go`), which is much like this one.
+- A gateway leaves a silent **follower** only after 600 to 750 ms, since that breaks off calls in flight. A lookup asks a second member before that, but a listing waits.
+- Gateways judge each other by a rule of their own (`fleet/directory/lag.go`), which is much like this one. It has a least limit of 75 ms and half the factor, so to use this one would add at least 45 ms to each read that meets a paused gateway.
 - A pause of the leader of over 0.2 s on a calm machine now costs an election, and so about 0.3 s more for the writes under way.

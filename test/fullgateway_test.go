@@ -85,7 +85,7 @@ func TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce(t *t
 			t.Log(outcome)
 			switch {
 			case min(len(served), len(refused)) >= 50 && slowestServed <= 3*time.Second && slowestRefused <= time.Second:
-			case flood.size >= mb:
+			case flood.size >= mb && !flood.writes:
 				knownissue.Allow(t, "bugs/full-cores-stall-requests.md", outcome)
 			default:
 				t.Fail()

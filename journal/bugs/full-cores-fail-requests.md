@@ -43,6 +43,8 @@ In one run each, "a fault" then only stalled, and in "a crowd" one read got Slow
 
 [Two more causes are mended](../full-cores-traced.md): the lab's object server fell silent for seconds, and spilled reads gave up behind slow clients. One write has failed in five runs of "a fault" since.
 
+With [places at the entrance](../places.md), no request has failed in "a fault" or "a storm". "A crowd" failed two in each of two runs.
+
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 
 **Test.** `TestNoRequestStallsOrFailsOnFullCores` in `test` is expected to fail. It [runs only when asked](full-cores-stall-requests.md).

@@ -5,7 +5,7 @@
 // every request is slow and then fails. So a Judge has two states:
 //
 //  1. Calm. Everything is admitted. That ends once work has waited over a second, for three seconds.
-//     A wait of over half a second counts in part, and a shorter one counts back.
+//     A wait of over half a second counts in part, and a shorter one counts back. A Door ends it sooner if its line keeps growing.
 //  2. Shedding. A new transfer is refused whenever work waits over half a second. That is enough
 //     to keep the gateway busy, and what is admitted stays quick. It ends once such waits have become rare.
 //
