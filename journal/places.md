@@ -65,6 +65,17 @@ That replaced the users' allowances, the two regimes with their resting and leas
 - **A process that gets under half of its cores refuses nobody,** until thousands are inside, and nobody waits over 1.7 s for a place. Its clients are not the cause, and a slow machine must fail no request.
 - **A lone user gets eight times the places, until it is being refused.** Without that, the requests that had piled up in an outage got SlowDown, because bulk work kept the places few. With it all the time, a flood of small writes took 5.4 s.
 
+One user's 300 clients of 64 kB flood a gateway on one core, beside a quiet user. These are two runs of each build, in turn, busy.
+
+| | the flood, in a second | refused, % | the quiet user's HEAD: median and p99, ms | its GET of 1 MB: p99 |
+| --- | --- | --- | --- | --- |
+| GETs, at a rate | 818; 937 | 0 | 4, 39; 4, 36 | 115; 122 |
+| with places | 1,242; 1,376 | 0 | 8, 58; 8, 44 | 134; 123 |
+| PUTs, at a rate | 186; 159 | 65; 80 | 6, 62; 6, 91 | 112; 165 |
+| with places | 345; 388 | 0 | **24, 162; 25, 134** | 279; 156 |
+
+**So places have a price.** The core gets half as much again done, or twice as much, and the quiet user's lookups take about twice as long at the p99 among writes.
+
 ### A flood of writes
 
 Four times the gateway's best rate of PUTs of 10 MB arrives through an agent for 12 s, alone.
