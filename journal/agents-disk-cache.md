@@ -55,7 +55,20 @@ object is replaced as well, that download breaks.
 | and a window of 16 MiB | 0.18 to 0.23 | 0.78 |
 | huge pages and Reno, past the table, in one goroutine | 0.28 to 0.34 | 0.62 |
 
-[The variants](trials/repeated-read-variants.patch) were two runs of six reads each. The narrow window was left out, since it leaves a real disk only two reads at a time.
+[The variants](trials/repeated-read-variants.patch) were two runs of six reads each. A window of 16 MiB leaves a real disk only two reads at a time, so bytes on the disk now get 32 MiB. That [helps a mount's first bytes](mount.md#what-each-change-gained) most.
+
+[A second trial](trials/socket-ceiling/main.go) added larger buffers, and senders that keep the check. It ran on 32 cores that did nothing else, where the rival took 355 ms, so the goal was 118. These are the least and the median of five reads, in ms.
+
+| sender | as it is | a send buffer of 4 MiB | Reno | curl's own core, in its last read |
+| --- | --- | --- | --- | --- |
+| one buffer again and again | 152, 217 | 127, 152 | 105, 166 | 110 to 173 |
+| `sendfile`, with no check | 167, 196 | 222, 266 | 134, 207 | 192 or more |
+| maps the file, checks ahead, and then `sendfile` | 173, 199 | 210, 218 | 162, 205 | 161 to 179 |
+| reads and checks ahead, and writes | 200, 235 | 158, 203 | 155, 183 | 106 to 128 |
+| the agent, once | 211 | | | |
+
+**The limit is the client's own core**, which copies each byte out of its socket. With `sendfile` that copy finds the pages cold, and takes longer than the whole goal, so lending pages gains nothing and `splice` lends the same ones.
+No sender's median is under 0.43 of the rival's time, and none that reads a file is under 0.52. Only more streams, or a mount's pages in the kernel, get past that.
 
 **Nor does a third come off the agent's processor time for a read from gateways.** Huge pages took 2 to 4 % off a warm agent and about 10 % off its first read, which is within the noise of these runs.
 

@@ -35,34 +35,61 @@ Writes still cross a loopback socket to the agent, whose repeats rest on asking 
 | A repeated write gets 412. Did its first try land? | Each write stores a random id in its metadata, and a HEAD tells | One entry of metadata |
 | An upload's metadata is fixed at its start. What is a long file's time? | That start. A time or mode that a program sets later is a second request, which moves no bytes | The time can be earlier than the last write |
 | Renaming a folder | EXDEV. Moving keys one by one would show half a folder under the name that programs use to say that it is whole | A bare `rename` fails. Snakemake uses `shutil.move`, and Nextflow's tasks `mv`, which both copy. Nextflow's own mode `move` uses Java's `Files.move`, which fails for a folder |
-| How does a sync keep the file's other parts? | At the first write, the upload [borrows all published parts](appends.md) with one request for each 256, and lists them to check their sizes and learn their ETags | The last part is sent again, since only a last part may be under 5 MiB. Remembering ETags would save the listing, but would not serve a file that is opened anew |
+| How does a sync keep the file's other parts? | At the first write, the upload [borrows all published parts](appends.md) with one request for each 256, and lists them to check their sizes and learn their ETags | [A short last part](#continuing-a-file) needed an extension. Remembering ETags would save the listing, but would not serve a file that is opened anew |
 
-Parts lie at fixed offsets, so [the books of a file](../internal/mount/draft/draft.go) are one state for each part and a list of inherited ranges, and a model plays 80,000 steps on them in under a second.
+[The books of a file](../internal/mount/draft/draft.go) are a range and a state for each part, and a list of inherited ranges, and a model plays 80,000 steps on them in under a second.
+
+## Continuing a file
+
+Parts first lay at fixed offsets, so each sync sent the last part again: a quarter more bytes for htslib's syncs. A file that another client had cut otherwise was stored anew.
+
+| option | verdict |
+| --- | --- |
+| End a part at a sync only if it has S3's 5 MiB | It works in any bucket, but still sends up to 5 MiB again |
+| Merge a short last part with the one before it, by a copy | No new feature, but the gateway hashes the merged part, which grows with each small sync |
+| A PUT that appends | One request and two trips, where a sync takes three. It needs a new command in the log, and cannot send bytes early. Not built |
+| **A Complete may ask for parts of 1 MiB, and the mount goes on from the version's own parts** | Chosen. It learns them by one GetObjectAttributes. A linked bucket does not offer it, and keeps the fixed offsets |
+
+A last part of under 1 MiB is still sent again. The store would otherwise store the file anew once its blobs average less, which costs each append the same MiB.
+So is a file of up to 8 MiB: replacing it takes two trips (162 ms for 20 kB), and continuing it four (85 ms to borrow, and 285 to sync). The gain is in bytes alone, and the sort's time did not move.
+
+The guide said that an encrypted file is stored anew at each sync. That was wrong. The mount asks for no encryption, so the bucket's default applies, and a file is stored anew only once if its first writer had asked.
+Three appends of 2 MiB to such a file of 30 MiB stored 33.6, 2.1 and 2.1 MB. A linked bucket is S3 itself, which has no other way than to copy each part. Those bytes do not cross the mount's link.
 
 ## Measurements
 
-`lab/bench/mount.sh` on a quiet machine of 32 cores, with a BAM of 334 MB, a file of 1 GiB, 28 instances and no gateway cache. *Own* has the agent in the mount's process, and *shared* uses a separate one. Every output was compared.
-There are three runs of the build in the next table's last row, and two of the sort without that change. The figures for rclone, s3fs and region queries are from an earlier build.
+[The results](../docs/results.md#the-mount) have the figures against the goals. These are the same runs of `lab/bench/mount.sh`, in turn with `f7dd1c64`, in ms. The host was noisy: the runs waited for their cores for 1, 213 and 44 s before, and for 131, 33 and 14 s after.
 
-| | own | shared | beside | goal | |
-| --- | --- | --- | --- | --- | --- |
-| `dd`, not cached: the BAM, ms | 341 to 386 | 364 to 410 | curl 177 to 186; FUSE's ceiling 224 to 278 | 80 % of the slower | **missed**: 62 to 72 % |
-| 1 GiB | 1,040 to 1,384 | 1,077 to 1,377 | curl 426 to 649; the ceiling 720 to 896 | | **missed**: 65 to 69 % |
-| from the agent's disk: the BAM | 260 to 288 | | that ceiling | 80 % | met in two runs of three: 78, 86 and 101 % |
-| 1 GiB | 816 to 1,207 | | | | likewise: 87, 88 and 74 % |
-| from the kernel's pages | 51 to 60 | | a local file 33 to 36 | half | met: 62 % |
-| a task that reads, seeks, writes and renames, s | 1.22 to 1.27 | 1.21 to 1.26 | staged 2.33 to 2.38; rclone 5.2 to 6.8; s3fs 3.6 to 5.9 | half of each | **missed** for staging, at 0.51 to 0.54; met for the mounts |
-| 30 region queries | 26 MB, 1.7 to 2.0 s | | rclone 3.2 to 3.4 GB, 2.3 to 2.4 s | 100 MB | met |
-| `samtools sort -n -@4` onto it, s | 12.3 and 12.7 | | local 6.2 and 6.1; through a pipe onto the mount 6.3 and 6.5 | 1.3 times | **missed**: 2.0 times, and 1.04 through the pipe |
+| | before | its ceiling | after | its ceiling |
+| --- | --- | --- | --- | --- |
+| `dd`, not cached: the BAM | 424, 1,227, 531 | 239, 699, 280 | 401, 450, 414 | 257, 282, 289 |
+| 1 GiB | 1,172, 3,726, 1,289 | 718, 2,119, 818 | 1,058, 1,145, 1,190 | 787, 832, 829 |
+| through a separate agent | 1,270, 3,509, 1,321 | | 1,042, 1,164, 1,111 | |
+| from the agent's disk: the BAM | 312, 748, 457 | | 335, 326, 310 | |
+| 1 GiB | 912, 2,670, 1,029 | | 898, 932, 855 | |
+| the sort; beside it, onto a local disk | 13,082 | 7,589 | 19,061, 14,146, 13,746 | 11,264, 8,216, 7,951 |
 
-Three later runs of `a4adf2f3` had a slower machine of that kind, and the first of them waited for its cores. Uncached, `dd` of the BAM reached 51, 61 and 65 % of the ceiling, and from the disk 65, 83 and 90 %.
-The task took 0.43, 0.52 and 0.48 of staging's time, and one sort 12.9 s, or 1.7 times the local one. So the task and the cached `dd` lie at their goals, and not safely within them.
+### Where a sort's time goes
 
-**The sort is bound by its syncs.** htslib's threaded writer calls `fdatasync` 21 times for this output, and compresses nothing meanwhile. The goal leaves 90 ms for each beyond the local disk's.
-Each takes about 290: 110 to store the last part, 90 for the Complete's look for its segments, and 80 for its entry. Even without the look it needs two trips to the bucket in a row, which would give 1.6 times. Ignoring the call would meet the goal and break the third tenet.
+htslib's threaded writer calls `fdatasync` 21 times for this output, and compresses nothing meanwhile. The sort takes 5.8 s longer than the local 8.0, which is 276 ms for each sync. So all of the loss is waiting for the bucket.
+A sync takes 285 ms, and the slowest 306: 110 to store the last part, 90 for the Complete's look for its segments, and 80 for its entry.
 
-**An uncached `dd` pays two waits that FUSE's ceiling has not.** Its first range takes about 27 ms, and the range for all the rest 30 to 50 more, since a file's first read does not show whether its header or all of it is wanted. curl pays about 75 ms at its start too.
-The ceiling is the reader's own thread, which allocates and clears the pages. Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass it, and was not built: such a call waits for the lock of a page that the mount itself must fill, so a killed mount might never end.
+| if a sync took | ms, measured for | the sort, over the local one, by arithmetic |
+| --- | --- | --- |
+| three trips, as now | 285 | 1.73 |
+| two, as does any write that replaces a version | 162, an overwrite of 20 kB | 1.40 |
+| one, as does a write to a new key | 110, the last part alone | 1.27 |
+
+**So 1.3 is out of reach.** It needs a sync in one trip, and an overwrite in one trip [can lose an acknowledged write](bugs/one-trip-trusts-the-bucket.md). Ignoring the call would meet the goal and break the third tenet. Through a pipe, which htslib does not sync, the sort took 1.04 times.
+
+### Where a read's time goes
+
+The ceiling is `lab/bench/fuseceiling`, which answers from its memory. It is bound by the reader's own thread, which allocates each page, and by the kernel's two requests of 128 KiB at a time.
+For 1 GiB it takes 816 ms on average, a read from the agent's disk 80 more, and an uncached one 315 more.
+
+Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass the ceiling, and was not built: such a call waits for the lock of a page that the mount itself must fill, so a killed mount might never end.
+
+### What each change gained
 
 | change | with it | without |
 | --- | --- | --- |
@@ -72,11 +99,39 @@ The ceiling is the reader's own thread, which allocates and clears the pages. Pu
 | syncs keep the published parts: the sort, over a local disk's | 2.0 to 2.1 | 3.8 |
 | a continued file's parts are not answered early, and so get two segments: a sync after 16 MB, on four shared cores, ms | 290 | 340, with a slightly quicker writer |
 | a long range is buffered ahead of the kernel, together with huge pages in the table and Reno on the agent's sockets: 1 GiB uncached; through a separate agent; from the disk, medians in ms | 1,063; 1,086; 836 | 1,184; 1,318; 907 |
+| the kernel copies straight from those buffers: 1 GiB uncached; from the disk, three reads each | 1,107, 1,060, 1,012; 864, 814, 946 | 1,271, 1,241, 1,162; 1,040, 936, 969 |
+| a window of 32 MiB for bytes on the disk: the first 32 MiB of a read, on three cores | 54 to 74 | 103 to 129 |
+| *not kept:* a run from the start asks at once for 32 MiB more: the BAM; 1 GiB | 423, 400, 431; 1,043, 1,020, 1,014 | 484, 424, 412; 1,107, 1,060, 1,012 |
 
-On four cores the buffers alone gained nothing. Reno was not kept, since it had [gained nothing by itself](agents-disk-cache.md#measured).
+The last row gains about 3 %, and would make each reader of a header fetch nine times as much. On four cores the buffers alone gained nothing. Reno was not kept, since it had [gained nothing by itself](agents-disk-cache.md#measured).
+
+## At its limits
+
+[The trial](trials/mount-limits.py) checks every byte. These are single runs on three cores of a busy machine, which the cluster shared, so the rates of bytes are low.
+
+| case | outcome | what bounds it |
+| --- | --- | --- |
+| single calls, median ms | `stat` 3, a small read 5, a create 90, an overwrite or `chmod` 162, a rename 89, `unlink` 83, `mkdir` 89 | One trip to the bucket, or two. With less load a `stat` took 2.0, and a HEAD at a gateway 1.5 |
+| 300 tasks, each with its own folder, read 3 MB, write it, rename it and read it back | 3.6 s for all, on 32 cores beside two other cases | |
+| the same in one folder, with 20 kB | 47 s | Linux locks a folder throughout a rename, `unlink` or `mkdir`, so each waits for the last one's trip |
+| 100,000 files in one folder | 500 threads create them in 796 s. `ls` takes 3.5 s, `ls -l` 428 s, and `rm` 83 ms a file | A create's lookup holds the same lock. `ls -l` sends a HEAD for each file in turn. The machine's load was up to 260 |
+| a tree of 33 files | `tar x` 4.6 s, `git commit` 20, `git clone` with `fsck` 31, `mv` of the clone 45, `rm -r` of both 30 | A trip for each call |
+| a file of 8 GiB | written in 39 s and read in 10. A sync of 16 MiB more takes 296 ms, and 50 edits 2.9 s, also through `mmap` | Each sync looks for all the file's segments, here with about 1,000 HEADs |
+| a file of 20 GiB | written in 108 s and read in 24, with 0.9 GB of memory. A sync takes 523 ms, and 50 edits 5 s | The same, so a sync grows with the file. A first try filled the scratch disk, and its write got ENOSPC |
+| 2,000 writes of 4 KiB at random into 512 MiB | 0.2 s, and 4.5 s to close | Every part is fetched and sent |
+| `mmap` of a file that is not cached | a random page takes 25 ms, and the slowest 1 % 87 | Waking instances |
+| 1,500 files of 2 MiB open at once | fine with the mount's own agent. **Through a separate one, the 1,274th open got EIO, and that agent served nobody** | [Fixed](bugs/open-files-shut-an-agent.md) |
+
+Answering `unlink` or a rename early would lift the folder's limit, and fetching attributes ahead that of `ls -l`. Both would show a name as it no longer is, against the tenets, so neither was built.
+
+**A folder's rename stays EXDEV.** `mv` copies and deletes, and the trees were equal afterwards. Snakemake's `shadow` and `directory()` work, as `test/mount` shows. Nextflow's `publishDir` with `move` fails for a folder:
+its `FileHelper.movePath` calls Java's move, which does not copy a folder's contents. That is by reading its source, since no registry here has Nextflow.
+
+**A key that may only read now fails at `open`.** S3 has no call that tells a right. A Create would need an Abort and two entries of the log, so the mount sends a part to an upload that does not exist, and remembers a yes for the folder for a minute.
 
 ## Failures and wrong guesses
 
+- **go-fuse calls a result's `Done` before it sends the bytes**, unless the result has `Slices`. Lent buffers would have been used again too soon. Reading the library showed it before it was committed.
 - **A new run of reads could be joined by another read first**, and taken past its start. The test of concurrent reads failed in about one run of five under the race detector, and CI found it. The mount had hidden it by repeating the read.
 - **The kernel ignores a short write of a mapping's pages.** Reading the code showed that a full scratch disk could have had a mixture published. Such a file is now never published again.
 - **The first rename sent its source as `BUCKET/KEY`**, as a copy does. RenameObject reads that as a key. The tester found it by reading both sides.
@@ -92,4 +147,4 @@ On four cores the buffers alone gained nothing. Reno was not kept, since it had 
 - The kernel reads ahead by only 128 KiB, and raising that needs root. It was not tried.
 - Only root has mounted it. This machine's `/dev/fuse` is root's alone, so for the user `nobody` the mount reaches `fusermount3` and reports its refusal.
 - Neither Nextflow nor Kubernetes has run on it. The trial of the recipes imitates them with a shell, Java and mount namespaces.
-- An encrypted or linked file is still stored anew at each sync.
+- `copy_file_range` could make `mv` of a folder move no bytes.

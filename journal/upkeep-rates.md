@@ -41,6 +41,29 @@ The run of 200,000 also replayed about 7,000 entries of a log that had just been
 
 A share alone would let a backup finish with most of its segments under a KMS key that has just been disabled. So any damage that a run finds makes it read everything.
 
+### What a repeat costs
+
+A repeat of 100,000 objects took 14.5 s, where the first run took 31.3 and a backup of an empty store 4.9. These are its steps for 40,000 objects, in seconds on three cores:
+
+| step | | it grows with |
+| --- | --- | --- |
+| making sure of the store and the target, and publishing | 4.1 | nothing |
+| replaying the log since its checkpoint | 1.7 | recent changes |
+| scanning the new catalog, and the last one | 1.5 | the store, **times its pieces** |
+| listing the target | 1.1 | the store, by a thousandth of a request each |
+| reading this run's share | 0.6 | the store, by a 32nd |
+| listing the target again | 1.2 | the store |
+
+At this size the fixed steps are most of it. The third row would have been most of it at 300 million objects, which are 75 pieces. For 1.5 million records in 76 pieces, in a bucket in memory, a scan for each piece took 80 s.
+By proportion that is 4.5 hours for each of the two catalogs. So [one scan now sorts the blobs into temporary files](../internal/backup/shelves.go), which took 9.7 s and 35 bytes for each, or half an hour by proportion.
+
+The second listing shows that the copies have arrived. It now covers only the minutes in which something was copied, and a run that copies nothing has none.
+
+| not built | why |
+| --- | --- |
+| comparing only the tables that differ between the two checkpoints | It would cost only the changes. But a record in a shared table can be hidden in one catalog and not in the other, and a slip would leave bytes out |
+| listing only this run's share of the target | A segment that has been deleted there would stay lost for up to 32 runs, to save a 30th of the share's requests |
+
 ## The collector
 
 | change | segments a second |
@@ -55,4 +78,7 @@ The page was then cut to 40,000, since a release may name thousands of blobs. Wi
 One census for any number of pages would be safe too, but would have changed the order of steps on which the collector's safety rests, for no more than a third.
 
 **In turn with b4d63ebe**, on a quiet machine with up to 3 % withheld, 80,000 deleted objects were freed at 3,450, 3,780 and 3,790 a second, against 1,580, 1,560 and 1,520. That includes a pause of 5 s between passes.
-Once under way the rate was about 4,000, so **the goal of 6,000 is missed**, and the arithmetic above was too hopeful. Whether the lab's bucket is the limit has not been measured by itself.
+Once under way the rate was about 4,000, so the goal of 6,000 was missed, and the arithmetic above was too hopeful.
+
+**The lab's bucket was that limit.** Its one writer decoded each small body that it deleted, and so deleted 5,800 keys a second with no store in front of it, on three cores. Without that it deletes 11,900 on 32. That is no gain of the product, whose collector is unchanged.
+A page of 40,000 spends 1.1 s on its census and 0.8 s on the catalog and the log, beside its deletes. A run that began while clients were still deleting, and so paused between passes, freed 5,160 a second.

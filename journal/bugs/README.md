@@ -22,6 +22,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
 - [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
+- [A mount's open files shut every task out of its agent](open-files-shut-an-agent.md)
+- [Objects under the bucket's default KMS key were kept on agents' disks](default-kms-key-on-agents-disks.md)
 - [A read that failed looked like the end of a mounted file](a-failed-read-ended-a-mounted-file.md)
 - [A backup that had been overtaken copied spoilt segments over the finished one's](overtaken-backup-spoils-the-next.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
