@@ -74,6 +74,7 @@ Read these in order, and the rest when you need them.
 | [slow-clients](slow-clients.md) | How do 1,000 slow clients leave room for the others? |
 | [bucket-client](bucket-client.md) | When may a request be repeated, and when is a slow bucket dead? |
 | [cold-reads](cold-reads.md) | How many bytes, requests and copies does a read of cold data need? |
+| [one-trip-for-cold-reads](one-trip-for-cold-reads.md) | Which cold reads were slower than the bare bucket's, and what is left? |
 | [small-reads](small-reads.md) | How many instances must a read of a few kilobytes wake? |
 | [starts-in-gateways](starts-in-gateways.md) | Which bytes should a gateway's cache keep longest? |
 | [lateness-adds-no-work](lateness-adds-no-work.md) | How do hedges and relays behave when every node is late? |
@@ -121,7 +122,7 @@ Read these in order, and the rest when you need them.
 | [slow-clocks](slow-clocks.md) | How is a client whose clock is behind told from a write that was held up? |
 | [cutting-a-file-by-a-copy](cutting-a-file-by-a-copy.md) | Why does s3fs need an option to make a large file shorter? |
 | [copies-in-parts](copies-in-parts.md) | How does a copy in parts, or a rename, store no bytes? |
-| [publishing-to-a-link](publishing-to-a-link.md) | Why does a copy to a linked bucket take twice that bucket's time? |
+| [publishing-to-a-link](publishing-to-a-link.md) | Why does a copy to a linked bucket take longer than one within that bucket? |
 | [appends](appends.md) | How does an append store only its new bytes? |
 | [leaders-queue](leaders-queue.md) | What keeps a bulk delete from stalling other writes? |
 | [expiry-in-hours](expiry-in-hours.md) | How can a rule count hours, when S3 has only days? |

@@ -101,8 +101,7 @@ A link's HEAD came before its GET, so a short cold read took twice the bucket's 
 
 The second run of each pair shared its cores with a whole test suite.
 
-**Still slower than the bucket** are the reads that get a plan. Their blocks go through other gateways, and a guess at the first one would move the bytes twice. The homes would have to be told to fetch and hold them.
-A seek of 64 kB into an own object is too, at the median: it waits for the slowest of five GETs, 80 ms against 57. Its p90 is 86 against 77.
+[Later work](one-trip-for-cold-reads.md) widened both rules, and closed most of the gaps that are bold here.
 
 **Cost.** A linked object of up to 2 MiB enters memory at its second read. The first read of a long one wastes a GET and its connection.
 Passing on every short read would be as quick, but would leave a crowd to the bucket's rate limit, and a warmed object unused.
@@ -116,7 +115,22 @@ Each of these was switched off in turn, under the tests of slow, late and stalli
 | shorter turns in a long line; giving up a run's other columns after a stall | fail |
 | the lateness that is taken off a turn; growth under throttling; a begun download's head start; a long line for memory as a sign of a slow bucket; more turns beside stuck ones; the limit on a turn's time; a held-up stream's slow ramp | pass |
 
-None of the second row was deleted. Passing shows only that these tests lack their cases, and there was no time to play each on real processes.
+Passing showed only that those tests lacked their cases. So each rule of the second row was then [switched off under a load that was made for it](trials/rationing-rules-switched-off.patch), on a fake clock.
+
+| rule | load | with it | without it |
+| --- | --- | --- | --- |
+| the lateness that is taken off a turn | 40 readers; 2.5 s late, and 2 MB/s | 109 s, 105 MB | 319 s, 224 MB |
+| growth under throttling | 160 readers; 20 GETs a second | 45 s, and 42 reads fail | 322 s, and none fails |
+| a begun download's head start | 800 readers after five that have begun; 300 kB/s | none of the five breaks | four break |
+| a long line for memory as a sign | 40 readers a second; 12 and 20 MB/s | the longest wait is 14.9 and 8.8 s | 14.6 and 9.0 s |
+| more turns beside stuck ones | one sound read beside 76 of stalled segments | it waits 0.1 s | 6.1 s |
+| the limit on a turn's time | 40 readers; 8 MB/s falls to 200 kB/s | none fails | 35 fail |
+| a held-up stream's slow ramp | two long readers; 12 MB/s | 11 s, 128 MB | 16 s, 176 MB |
+
+All stay. The fourth showed no gain, but it is one condition, and it is there for reads from instances, which that load lacked.
+
+The second is a trade. [Giving a few cells at a time when whole rows take too long](trials/few-cells-under-a-rate-limit.patch) failed no read at 20 or 30 GETs a second, where today 33 and 3 fail.
+But at 45 it took 72 s where today takes 23, since each GET then carries 16 kB. Under steady arrivals such a line might never drain, so a few SlowDowns seemed the smaller harm.
 
 ## A full fleet waits for a second read
 

@@ -13,7 +13,7 @@ A wake-up takes 13 ms at the median, and 50 at the 99th percentile. The first te
 | option | verdict |
 | --- | --- |
 | Wake only the holders of the wanted columns, and fall back on the bucket | A lost holder would then fail a read while the bucket is away, though parity could serve it. |
-| The same, and wake the others if one is lost or late | Chosen, for one or two columns. The others are woken halfway to the time at which the bucket joins, so after 50 ms. |
+| The same, and wake the others if one is lost or late | Chosen, for one or two columns. The others are woken after 29 ms. The figures below are of 50 ms, unless they say otherwise. |
 | That for any short range | By arithmetic, the last of five holders wakes after 25 ms at the median. So a range of 64 kB still wakes all 14, and ends with its own columns or any ten. |
 
 The race (`datapath/hedge`) has one rule for all of this: a piece is whole once it has the wanted columns, or any ten.
@@ -38,8 +38,16 @@ These are from `mayfly up` with an agent, no gateway cache and the profile `aws`
 | b4d63ebe, on busier cores | 14.4 | 25.5 | 31.3 | 34.7 |
 | now | 1.7 | 20.9 | 34.9 | 56.3 |
 
-**Three calls and the old tail cannot both be had.** A cell has one holder, and the only other way to it is ten. Three calls on average let one read in seven wake the others.
-The best time for that is after 25 ms, and those wake 17 ms later, which is beyond the p90. By arithmetic it would take 8 ms off the p99. Setting `fewWanted` to 0 brings back the old tail, at 14 calls.
+**Three calls and the old tail cannot both be had.** A cell has one holder, and the only other way to it is ten. These are 40,000 draws of the platform's wake-ups, for each time at which the others are woken.
+A real read takes about 7 ms more.
+
+| the others are woken after, ms | 0 | 10 | 20 | 25 | 30 | 50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| calls | 14 | 10.5 | 4.6 | 3.3 | 2.4 | 1.4 |
+| p99 of the wake-ups, ms | 25 | 33 | 40 | 44 | 47 | 52 |
+
+Asking the bucket at once as well takes 1 to 3 ms off those. So the time is now 29 ms, which is the earliest that keeps within three calls. SMALL
+Setting `fewWanted` to 0 brings back the old tail, at 14 calls.
 
 ## A query of samtools
 

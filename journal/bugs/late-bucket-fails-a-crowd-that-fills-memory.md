@@ -31,6 +31,9 @@ Keeping the fetch only at a bucket that is known to be late mended that, but fai
 
 **What is left.** A few reads still fail where some GETs reach the stall limit of 4 s. So does one whose GET is refused about nine times in a row.
 
+Shorter rounds do not end it. In twelve runs each, the longest wait was 12 to 21 s with three turns to a round, and 13 to 24 s with two. With one, two runs failed 7 and 164 reads.
+That bucket lets one GET in forty reach the stall limit, and each such GET adds 4 s to a wait. So any deadline is passed now and then.
+
 **What a user can do.** Leave the SDK's retries on.
 
 **Tests.** In `internal/datapath`, `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsLateAndThrottles` fails without the fix. `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` is allowed to fail.
