@@ -11,6 +11,9 @@ It would also triple the rate at which [reads begin to fail](reads-beyond-a-very
 
 Turns could also start together and then rest, which leaves the bucket to uploads and keeps the length of a round. But uploads also queue on full cores or a full link. So a loss of instances at the peak would slow cold reads about sevenfold. That was not built either.
 
+[A trial](../trials/reads-yield-to-a-backlog.patch) gives reads one connection, and a cell at a time, while uploads queue. The test's writers then get 66 % in three runs, where they get nothing, since the reads' first 2 s are lost to them.
+That still misses the promise. And at 55 ms a request, a gateway's held-up reads would together get 300 kB/s for as long as uploads queue, also if they share no limit with them. It was not taken.
+
 **Test.** `TestWritersGetMostOfASlowBucketBesideColdReads` in `internal/datapath`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on.
