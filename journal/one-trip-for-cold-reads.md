@@ -14,7 +14,31 @@ The limit is that wait and the transfer, for the requests that Mayfly now makes.
 
 The times are p50/p99 in ms, through an agent, with no cache, on 32 quiet cores. Each is the median of three runs of 10 to 25 reads, so a p99 is a run's slowest read. *Before* is f7dd1c64.
 
-TABLE
+| read | the bucket | before | now | the limit | what it waited for before |
+| --- | --- | --- | --- | --- | --- |
+| own: a seek of 64 kB | 58/82 | 81/91 | 68/84 | 62 | the slowest of five GETs |
+| own: 4 MB of a region | 106/125 | 303/388 | 93/98 | 80 | three trips in a row, and a pause of 50 ms |
+| own: htslib's query\* | 234/284 | 234/260 | 202/239 | 179 | three trips, two of them of ten GETs |
+| own: 10 MB in ten ranges | 90/94 | 95/101 | 98/107 | 88 | the slowest of ten GETs |
+| own: 100 MB in ten ranges\* | 190/193 | 149/158 | 150/155 | 126 | GETs of 4 MiB |
+| a link's first read: a seek\* | 64/82 | 61/85 | 51/82 | 45 | one GET |
+| 4 MB of a region | 104/126 | 480/632 | 102/126 | 89 | a HEAD, a spare GET beside the first fetch, the pause, and further fetches |
+| htslib's query | 237/284 | 562/638† | 250/305 | 184 | a HEAD before each GET, and a fetch of a short rest in whole |
+| 10 MB in ten ranges | 90/94 | 95/100 | 96/101 | 88 | the slowest of ten GETs |
+| 10 MB as the CLI\* | 210/239 | 230/274 | 159/198 | 133 | a HEAD for each range, and then its bytes |
+| 10 MB as the Common Runtime | 224/264 | 240/291 | 242/274 | 225 | the same |
+| 30 MB in ten ranges | 113/116 | 184/212 | 119/133 | 110 | the same |
+| 100 MB in ten ranges\* | 191/198 | 232/252 | 197/200 | 188 | the same |
+| 100 MB as the CLI\* | 347/378 | 331/374 | 260/294 | | the same |
+| 12 kB under an immutable prefix\* | 63/82 | 123/158 | 64/85 | 53 | a HEAD, and then a GET |
+| a link's second cold read: 10 MB in ten ranges | 90/102 | 115/143 | 98/107 | 87 | one connection for a piece, or the refill |
+| 30 MB in ten ranges | 113/118 | 172/198 | 104/139 | 89 | a HEAD, and then pieces |
+
+\* These were timed before the last two changes, the three GETs for a piece and the bounds on guessing. † On three cores, and with a client that did not name htslib.
+One of the three earlier runs was cut off before the row of 12 kB. Two of the later runs waited for their host's cores for about 5 % of the time.
+
+With twelve clients at once on twelve cores, a query of an own object takes 226/355 where the bucket takes 233/294, and a link's region 104/126 where it takes 104/128.
+**A region of an own object then takes 118 to 230 ms, and the bucket 100**, since only a few streams fetch 8 MiB at once.
 
 **The machines wait, and it is for the bucket.** A trace of ten ranges of 1 MB on a link, on three cores, had 2.5 ms for asking the other gateways, 31 to 77 for the answers, 11 for each body, and about 6 in the agent and the client.
 The last range was always the one whose answer began last. A lookup of an own key takes about 1 ms, and so does the directory.

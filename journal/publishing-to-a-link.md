@@ -4,7 +4,7 @@ Stands
 
 ## The problem
 
-A pipeline publishes its results by copying them from its work bucket to a linked one. The goal is 1.3 times a copy within that bucket. **It is missed for all but the largest files.**
+A pipeline publishes its results by copying them from its work bucket to a linked one. The goal is 1.3 times a copy within that bucket. **It is missed.**
 
 ## Where the time goes
 
@@ -44,7 +44,7 @@ These are medians in ms of three runs of `mayfly bench reads --rows publish,move
 | 6 MB | 122 | 336 | 266 | 2.2 | a HEAD before the PUT, and one after it |
 | 350 MB in parts | 868 | 1,645 | 1,371 | 1.6 | a look before the Create, two entries at the Complete, and about 40 ms a part |
 | the same, if the parts do not name their source's ETag | 870 | 2,544 | 1,838 | 2.1 | an entry after each part, besides |
-PUBLISH
+| 2 GB in parts | 3,844 | | 5,388 | 1.4 | the same, and the time of a part |
 
 **Cost.** Each byte is read from instances too, and hashed twice more. On three full cores the change gained nothing: 2,989 ms where it had been 2,817. An object that is over 30 minutes old is read from the bucket alone, as before.
 

@@ -46,7 +46,7 @@ A real read takes about 7 ms more.
 | calls | 14 | 10.5 | 4.6 | 3.3 | 2.4 | 1.4 |
 | p99 of the wake-ups, ms | 25 | 33 | 40 | 44 | 47 | 52 |
 
-Asking the bucket at once as well takes 1 to 3 ms off those. So the time is now 29 ms, which is the earliest that keeps within three calls. SMALL
+Asking the bucket at once as well takes 1 to 3 ms off those. So the time is now 29 ms, which is the earliest that keeps within three calls. Three runs of 120 reads on quiet cores had 2.1 to 2.8 calls, a median of 19 to 21 ms, and a p99 of 42, 47 and 52.
 Setting `fewWanted` to 0 brings back the old tail, at 14 calls.
 
 ## A query of samtools
