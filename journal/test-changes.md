@@ -2392,15 +2392,15 @@ All of these belong to [the decision](majority-of-witnesses.md) that the store's
 
 | test | change | checked |
 | --- | --- | --- |
-| the checker's `RuleLogged` | A linked Complete at a paused gateway got 200, and `NoSuchKey` in its body. The access log had 404, which is true, and the rule wanted 200. It now demands 404 or 412 for such an error, as it already demanded 503, and no longer accepts 200 | |
+| the checker's `RuleLogged` | A linked Complete at a paused gateway got 200, and `NoSuchKey` in its body. The access log had 404, which is true, and the rule wanted 200. It now demands 404 or 412 for such an error, as it already demanded 503, and no longer accepts 200 | a developer who wrote none of it: as strict or stricter |
 
 ## A planted bug that racers hid
 
 | test | change | checked |
 | --- | --- | --- |
-| the checker's `--chores` | "A part copied from the start of its source" escaped once on starved cores, where only three copies outran the racers. Each gateway has one more client, which copies a range of a key of its own. Nothing was taken out | |
-| `TestABusyLogMakesFiftyEntriesASecond` | It offers 200 urgent commands a second and not 1,000, since [a crowd now gets more entries on purpose](small-requests.md). The peak has about 130. Its limits are the same, and `TestACrowdGetsAHundredEntriesASecond` bounds the crowd. It injects no fault | |
-| the runtime of `make simulate` | `TestASeedGivesOneTrace` failed for seed 1 of the uploads, after a change of the log's pace. Go starts a timer at a process's first read of true randomness, which a sealed upload id caused within the first run only. That read is now made before. The test, its seeds and every later run are unchanged | |
+| the checker's `--chores` | "A part copied from the start of its source" escaped once on starved cores, where only three copies outran the racers. Each gateway has one more client, which copies a range of a key of its own. Nothing was taken out | a developer who wrote none of it: stricter |
+| `TestABusyLogMakesFiftyEntriesASecond` | It offers 200 urgent commands a second and not 1,000, since [a crowd now gets more entries on purpose](small-requests.md). The peak has about 130. Its limits are the same, and `TestACrowdGetsAHundredEntriesASecond` bounds the crowd. It injects no fault | a tester who wrote none of it: right for the new pace. Between 200 and 2,000 commands a second no test now bounds the fee |
+| the runtime of `make simulate` | `TestASeedGivesOneTrace` failed for seed 1 of the uploads, after a change of the log's pace. Go starts a timer at a process's first read of true randomness, which a sealed upload id caused within the first run only. That read is now made before. The test, its seeds and every later run are unchanged | a tester who wrote none of it: as strict |
 
 ## The entrance has places
 
@@ -2408,8 +2408,14 @@ None of these injects a fault. They model a full gateway, and follow [its new ru
 
 | test | change | checked |
 | --- | --- | --- |
-| `TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce` | Large writes are no longer excused. Its limits are the same | |
-| the tests of `datapath/entrance` | The model's clients start within a second, and are refused as real ones are. The quiet user's limits are the same. A flood of writes may keep 30 inside, where it was 750. The test of a lone user went with the rate that it tested | |
-| `TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins` | An admitted write now holds its place for 7 ms of a core. Its limits are the same | |
-| the tests of `overload.Door` | A flood's first transfers may wait 2.4 s, where it was 4.5. Twenty small writes now pass a door that has no credit, and the next is refused as before. A later part has 1 MiB, and not 1 byte, so that it is not small | |
-| two tests of a full link in `datapath/reading` | Their uploads now count as writes under way, since a gateway with fewer than eight lets one more in. Their demands are the same | |
+| `TestAGatewayWithFullCoresKeepsWhatItAdmitsQuickAndRefusesTheRestAtOnce` | Large writes are no longer excused. Its limits are the same | a tester who wrote none of it: stricter |
+| the tests of `datapath/entrance` | The model's clients start within a second, and are refused as real ones are. The quiet user's limits are the same. A flood of writes may keep 30 inside, where it was 750. The test of a lone user went with the rate that it tested | a tester who wrote none of it: as strict for a quiet user, and stricter for writes. The flood now takes a second to arrive, which is kinder |
+| `TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins` | An admitted write now holds its place for 7 ms of a core. Its limits are the same | a tester who wrote none of it: as strict |
+| the tests of `overload.Door` | A flood's first transfers may wait 2.4 s, where it was 4.5. Twenty small writes now pass a door that has no credit, and the next is refused as before. A later part has 1 MiB, and not 1 byte, so that it is not small | a tester who wrote none of it: stricter for the wait, and right for the new rule of small writes |
+| two tests of a full link in `datapath/reading` | Their uploads now count as writes under way, since a gateway with fewer than eight lets one more in. Their demands are the same | a tester who wrote none of it: as strict |
+
+## The recorder's judge, and a new upload
+
+| test | change | checked |
+| --- | --- | --- |
+| P28 in `judge.py` | It reported two Creates that succeeded 0.04 and 0.24 s into an outage of the bucket. [The manual allows that](../docs/limits.md#a-new-upload-on-s3), and the checker has had the same exception since. It is for an own bucket, and for the first second only | |
