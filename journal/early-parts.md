@@ -83,6 +83,21 @@ Parts would also stay in the agent for 60 % longer, and its memory already bound
 So more memory helps only uploads of a GB and more. Half of the smaller upload's time is its end: the last part takes 160 ms, and the Complete 100 after that.
 To overlap those, the leader would have to judge a Complete on top of its parts' open intents. That would take about 0.1 off this row and 0.14 off htslib's, and is the next step.
 
+## Pipelines that were slow
+
+One run gave pipelines of 0.88 and 0.97 with early parts, while the hypervisor withheld up to 4.4 % of the cores. **That was not reproduced, and its cause is not proved.** Three further runs gave 0.45, 0.46 and 0.60 for the Common Runtime,
+and 0.58, 0.59 and 0.65 for all ranges at once. The slowest was also slowest without early parts (0.51 and 0.59). Its cores waited four times as long for the host, and its seed has a sixth more requests.
+
+Twelve traced pipelines had a median of 0.48, and the slowest took 0.70. The steps of their parts, in ms:
+
+| | room | arriving | of that, dealing | and passing blocks to the hashes | the bucket's window | the entry | the segments |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| mean | 5 | 33 | 10 | 10 | 4 | 80 | 103 |
+| p99 | 18 | 116 | 48 | 80 | 72 | 110 | 161 |
+
+No step hung. The tail is in the two steps that first touch new memory, and in the window, when a burst of hundreds of MB meets a new gateway. An upload waits for its slowest part, and a median of three pipelines follows one such burst.
+Besides, a client that sends all its parts at once gains nothing from early answers, and waits about 40 ms for the large segments.
+
 ## The agent's processor time
 
 For uploads, four fifths of it are in the kernel: two fifths read from the client, and as much writes to the gateway. [A trial](trials/cheaper-uploads-in-the-agent.patch) had three changes, which add up from left to right.

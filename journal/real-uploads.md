@@ -2,7 +2,7 @@ Stands
 
 # Uploads by real clients
 
-**The result: boto3 uploads 430 MB in about 0.9 of the bare bucket's time, where it took 1.1 to 1.3.** The benchmark's model of the same client had always shown 0.9.
+**The result: boto3 and the AWS CLI take about 0.9 of the bare bucket's time for a large upload, where they took 1.1 to 1.3.** The benchmark's model of the same client had always shown 0.9.
 
 ## The problem
 
@@ -54,5 +54,15 @@ Three uploads each, in one cluster, with turns of 30 ms:
 | three | 0.93, 0.93, 0.88 | 0.93, 0.92, 0.93 | 34 | 0.95, 1.18, 1.12 | 0.97, 0.94, 0.90, 0.91 |
 | **two** | 0.91, 0.85, 0.99 | 0.83, 0.91, 0.91 | 31 | 1.11, 1.03, 1.02 | |
 
-The CLI's parts outlasted those turns, so a turn is now 40 ms. A Python client whose single connections are slow gains nothing, and its first round of ten ends up to 160 ms later.
+The CLI's parts outlasted those turns. In a later run it took 1.05 to 1.10 with no order, **0.88 to 0.94 with turns of 40 ms**, and 0.87 to 0.90 with 80.
+A turn is 40 ms, because a longer one would bound a client whose single connections carry about 100 MB/s. A Python client whose single connections are slow gains nothing, and its first round of ten ends up to 160 ms later.
 On four full cores the order changes nothing (1.26 and 1.23), since the parts then wait for the cores.
+
+## What is left
+
+[The results](../docs/results.md#real-clients) have today's figures.
+
+- **Clients that send everything in one or two rounds take 1.0 to 1.2.** Their parts arrive in 40 to 50 ms, and the entry and the Complete follow in 90 each, where the bare bucket has 148 and 55.
+  boto3 with 32 threads is among them. The order does not help it, and straight to a gateway it went from 1.03 and 0.97 to 1.08 to 1.13.
+- **A burst of over 96 MiB for one gateway waits a round** for the window of [admission control](admission-control.md). With 64 parts at once, that added 12 ms to the mean part, and an eighth of the parts did not open their segments early.
+- **On four cores for the client and the whole lab, large uploads took 1.1 to 1.5** at f7dd1c64. Mayfly's roles then need about as much processor time as the client and the bucket together.

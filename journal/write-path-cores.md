@@ -2,7 +2,7 @@ Stands
 
 # What a written byte costs under TLS
 
-**The result: a gateway fell from 7.8 to about 5.4 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from about 3 to 1.7, which is nearly the half that was wanted.
+**The result: a gateway fell from 7.8 to about 4.5 core-seconds a GB, and the goal of 2.3 is missed.** Instances fell from about 3 to 1.1.
 The agent's 1.5 did not move. This continues [write-cost](write-cost.md), which measured plain links and no checksums. [The third pass](#the-third-pass) has the latest changes and profile.
 
 ## The method
@@ -177,13 +177,15 @@ The Intel machine is a Sapphire Rapids, of which the cluster had four shared cor
 | Go code | 1.51 | 1.37, 1.37 | 0.90 | 0 |
 | in all | 6.81, 7.04 | **5.82, 6.06** | 4.62 | **2.8** |
 
+**On the Zen 3 the gateway gained nothing.** In turn, f7dd1c64 took 4.34 and 4.43, and this build 4.37 and 4.73. It has no wide lanes, and its copies are cheap. Its instances took 2.66 and 1.46 before, and 1.10 and 1.09 after.
+
 For each MB the gateway makes 26 reads and writes, is switched out 20 times, and meets 17 to 75 page faults while its heap grows. Its bytes are copied four times in user space, and were copied five times.
 Of the Go code, the scheduler has 0.13, the turns 0.13 and growing stacks 0.06. No other function has over 0.025.
 
 | change | what it gains by itself |
 | --- | --- |
 | **A crowd's SHA-256s take sixteen lanes on Intel**, and lanes gather until they are full | 0.35 of SHA-256, and 0.11 of MD5. Intel's pairs move 1,050 MB/s and a lone stream 1,020. A wide lane is slow, so pairs stay until they would take every core |
-| **A segment's buffers go to the socket as they are** | 0.25 on plain HTTP, and 256 KiB of memory for each request that the bucket paces. Under TLS one copy of three goes, which was not timed |
+| **A segment's buffers go to the socket as they are** | 0.25 on the Intel over plain HTTP, and 256 KiB of memory for each request that the bucket paces. Under TLS one copy of three goes, which was not timed |
 | **An instance's chunks are in huge pages** | Instances take 1.07 and not 1.54 on the Zen 3, in single runs. First use of a GB takes 0.12 s and not 0.55 there, and 0.38 to 0.65 and not 0.75 on the Intel |
 | A checksum that is an MD5 or a SHA-256 is no longer computed a second time | One hash, for the clients that send such checksums. It was not timed |
 
