@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/owntime"
-	"mayfly/internal/cluster/network/nonblock"
 	"mayfly/internal/protocol"
 	"mayfly/internal/stripe"
 )
@@ -63,8 +62,7 @@ type Bucket struct {
 // New returns a Bucket that has no connection yet.
 func New(memory Memory) *Bucket {
 	return &Bucket{memory: memory, room: newRoom(), transport: &http.Transport{
-		// With TCP's own timer, a request that is lost on this machine's full link would cost its read 200 ms.
-		DialContext: nonblock.Dialer((&net.Dialer{Timeout: 2 * patience}).DialContext), TLSHandshakeTimeout: 2 * patience, // a dial outlasts its request
+		DialContext: (&net.Dialer{Timeout: 2 * patience}).DialContext, TLSHandshakeTimeout: 2 * patience, // a dial outlasts its request
 		MaxIdleConns: mostOpen, MaxIdleConnsPerHost: mostOpen, IdleConnTimeout: idleLimit, DisableCompression: true,
 	}}
 }
