@@ -2418,4 +2418,4 @@ None of these injects a fault. They model a full gateway, and follow [its new ru
 
 | test | change | checked |
 | --- | --- | --- |
-| P28 in `judge.py` | It reported two Creates that succeeded 0.04 and 0.24 s into an outage of the bucket. [The manual allows that](../docs/limits.md#a-new-upload-on-s3), and the checker has had the same exception since. It is for an own bucket, and for the first second only | |
+| P28 in `judge.py` | It reported two Creates that succeeded 0.04 and 0.24 s into an outage of the bucket. [The manual allows that](../docs/limits.md#a-new-upload-on-s3), and the checker has had the same exception since. It is for an own bucket, and for the first second only | a developer who wrote none of it: the checker's exception, and no wider |
