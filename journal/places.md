@@ -6,7 +6,7 @@ Stands
 
 `make full-cores` failed, a flood of writes stalled those that were admitted for up to 7 s, and one run at four times a gateway's capacity had failed 17 % of its reads.
 
-The runs below were made in two ways. *Alone* is a machine of 32 hyperthreads that ran three to five of these scenarios at once, with at most 2 % withheld, three times. *Busy* is four cores of a machine whose load average was 50 to 300, once.
+The runs below were made in two ways. *Alone* is a machine of 32 hyperthreads that ran three to five of these scenarios at once, mostly with at most 2 % withheld, three times. *Busy* is four cores of a machine whose load average was 50 to 300, once.
 [The scenarios](trials/full-cores-scenarios.patch) check every byte and version, and none was wrong.
 
 ## Where the time goes
@@ -32,7 +32,17 @@ An agent that is itself the limit answers 503 after 7 s, which is the likely cau
 The typical read is near its limit. It takes two trips to the gateway, each about a HEAD's 9 ms, and the other 100 ms are the bucket's. The gateway's core is 97 % busy, nearly all with writes, and the other cores half.
 Bulk work was already bounded, by [turns](small-calls-first.md), and lookups pass it, so no pool of workers was built. More writes are refused now, because the refusals begin 2 s sooner.
 
-The slowest reads are, by reading, those that did not spill. When all have spilled for a second, the measured capacity lapses, and the next gap between two waves of writes lets in 340 MB. Reads now spill for as long as their user's writes are being refused.
+The slowest reads are, by reading, those that did not spill. A gateway that has no measure of its capacity lets in 340 MB, which is right for 1.5 GB/s a core, and it carries a third of that beside writes.
+The measure lapses when all reads have spilled for a second, so reads now spill for as long as their user's writes are being refused. That leaves the first moment of an overload. These runs are of acf94a60, alone, and no read failed.
+
+| | the reads' p99 | writes that failed, % |
+| --- | --- | --- |
+| twice the capacity, from idle | 378; **419; 430** | 0 |
+| four times, after that | 227; 187; 191 | 34; 0; 0 |
+| the next 8 s at four times | 150; 152; 153 | 24; 28; 24 |
+| four times, from idle | **765; 888; 560** | 13; 17; 23 |
+
+**So the goal of 386 ms holds in a lasting overload, and not in a step from idle.** The next thing to try is to divide that first bound by the kinds of work that are at the cores. The gateway makes 22 to 26 of the 30 writes a second, so some must fail.
 
 ### A whole cluster and 600 clients on three cores
 
@@ -53,7 +63,8 @@ Joining the history with the access logs divides a request's time. Each row is o
 The last ones were last for three reasons. The queue wandered between the gateways, and each step of a request waited for all of it. A write has the most steps. And the checker, which shares the cores, fell up to 2 s behind whenever the gateways took more than their share.
 About a sixth fewer requests are served, since smaller batches cost more.
 
-At 06f92d91 "a fault" passed again, on calmer cores, with a longest stall of 2.5 s. "A storm" passed both of its runs, where f7dd1c64 had failed two writes. Its reads' p99 without a fault went from 4.1 s to 3.4 and 2.4, and their median from 1.3 s to 1.9 and 1.5.
+At 06f92d91 "a fault" passed again, on calmer cores, with a longest stall of 2.5 s. Alone it passed twice, and **failed once**, with 16 stalls of up to 3.7 s, in a run from which the host withheld ten times as much as from the others.
+"A storm" passed both of its runs, where f7dd1c64 had failed two writes. Its reads' p99 without a fault went from 4.1 s to 3.4 and 2.4, and their median from 1.3 s to 1.9 and 1.5.
 Their marks stay, since a machine that is a quarter slower would fail them. The members' logs of five runs were read, and none had an election with no member at fault. So that one is still not traced.
 
 ## The design
@@ -75,6 +86,9 @@ One user's 300 clients of 64 kB flood a gateway on one core, beside a quiet user
 | with places | 345; 388 | 0 | **24, 162; 25, 134** | 279; 156 |
 
 **So places have a price.** The core gets half as much again done, or twice as much, and the quiet user's lookups take about twice as long at the p99 among writes.
+
+In `mayfly bench neighbours --rows flood --duration 4s`, alone, the quiet user met all five goals among large PUTs in three runs, with a HEAD's p99 of 19 to 32 ms. With f7dd1c64 that was 103 to 246.
+Other changes to the write path lie between those builds. Among GETs the HEAD's 40 to 43 ms and the read of 10 MB miss their goals, as they did with f7dd1c64.
 
 ### A flood of writes
 
@@ -111,7 +125,7 @@ Two gateways, four agents and 16 readers of 64 MiB on four busy cores fetched **
 ### Two refusals that helped nobody
 
 - In "a crowd", direct reads of 300 to 700 kB waited 9 s at the door and were refused. Agents' blocks used up the credit, and pass no door. Transfers under 1 MiB now have a tenth of it to themselves.
-- `mayfly check --spills` (seed 782124265) failed on one SlowDown. Two long uploads filled the narrow link, and a third writer was refused at an empty door. With fewer than eight writes under way, one may now join them every half second. The same seed then passed.
+- `mayfly check --spills` (seed 782124265) failed on one SlowDown. Two long uploads filled the narrow link, and a third writer was refused at an empty door. With fewer than eight writes under way, one may now join them every half second. The same seed then passed. **Seed 431400752, in an independent run, still failed** on one such SlowDown, while a gateway was dead.
 
 ## What stands in the way
 
@@ -123,7 +137,7 @@ The flood of 3,000 small writers passed three runs of three alone, and three of 
 | calm in 3 s | 3 to 5 s | The clients' own retries, after pauses of up to 1 and 2 s, keep the load over the capacity for 2 s. The line and the credit then hold 1.35 s of work. |
 | recovery 3 s after an outage | 4 or 5 s, against 5 or 6 | About 2,400 requests are alive when the gateway returns, and they keep its core full for that long. Only serving the newest first could do better, and agents would have to tell each request's age. |
 | "a crowd" | stalls of up to 11 s, and two failures | Its 1,000 clients ask for 6 GB at once, and the three cores move under 1 GB/s. A bystander's 10 MB look like theirs, and have the same user. |
-| 1,500 readers of 10 MB on one core | served within 1.8 to 3.7 s; three of five runs pass, busy | Nine in ten take under 1.9 s, and none waits over 1.4 s at the door. What holds up the last few was not traced. |
+| 1,500 readers of 10 MB on one core | served within 1.8 to 3.7 s; five of eight runs pass | Nine in ten take under 1.9 s, and none waits over 1.4 s at the door. What holds up the last few was not traced. |
 | 8,000 clients of 64 kB on one core | refused within 2.7 to 3.0 s, where the test demands 1 | A refusal costs about 200 µs, a third of it in the collector, so 5,000 a second fill the core. The reads that are served fall from 1,150 a second to between 150 and 450. Accepting those in line, and a slower rise of the rate, gave 2.4 s, and were not kept. |
 
 Large downloads were seen to wait seconds for a link that uploads fill, at the peak's size. Spilling them whenever the link's line is over 0.4 s gained nothing on one gateway, where they spilled already, and was not kept.
