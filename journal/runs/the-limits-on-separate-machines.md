@@ -57,3 +57,7 @@ Requests that an agent had cancelled were counted as failures, and raised the cr
 ## Not run
 
 The crowd of 400 needs more machines than all of the above. The profile `bursts` was left to one machine, because separate schedulers cannot share its limit for a VPC. `peak-machine` has no TLS.
+
+## The last loan
+
+Did the day's changes move the whole peak's table, and did the short timer end the spilled blocks' second mode? Both runs are repeated with their seeds, side by side.
