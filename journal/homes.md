@@ -43,7 +43,7 @@ What homes gain in a read's wait or in the bill was not measured by itself: [the
 
 ## Young stripes stay behind when a home moves
 
-That a home which moves costs only a trip to the instances stopped being true with the young generation. At [the whole peak](where-the-time-goes.md), three gateways were passed by for being slow, and 100 blocks waited 70 to 170 ms for the bucket.
+That a home which moves costs only a trip to the instances stopped being true with the young generation. At [the whole peak](where-the-time-goes.md), three gateways were passed by for being slow, and about 100 blocks waited 70 to 170 ms for the bucket.
 All but one were of files under 1.2 s old, within a second of a departure. Their new home had no bytes, and the directory named either no holders or ones whose chunks were still on their way.
 Most had moved between two sound gateways: one departure moved up to 12 of 40 shards.
 
@@ -56,3 +56,4 @@ Most had moved between two sound gateways: one departure moved up to 12 of 40 sh
 A former home that is slow or dead is not asked, so its own young stripes still come from the bucket. The directory is asked first, because a job joins its neighbours only after that, and during a shard's handover it can take 50 ms.
 
 In one pair of small runs, in which one gateway of eight drained, the bucket sent 57 MB before and none after. That was `mayfly-lab peak --old 0 --storm 0 --share 0.05 --gateways 8 --gbit 6.25 --machines 8 --warmup 1s --duration 4s --fault gateway-drain --seed 5`, slowed 16 times on two cores.
+At the whole peak, four changes of the roster then sent 13 blocks to the bucket, and no counted small read waited for it. The p99s hardly moved, since [starved machines set them](where-the-time-goes.md).

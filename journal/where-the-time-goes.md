@@ -2,6 +2,60 @@ Record
 
 # Where the time goes
 
+## The whole peak, at 3ead8562
+
+**The changes since [the first table](#the-whole-peak-at-f7dd1c64) did not move the waits.** No small read waits for the bucket any more, and instances take a fifth less processor time. Everything else is within what the hosts' noise explains.
+
+The seed, the sizes, the slow motion of 16 and the way of counting are that table's. The hosts were worse: 10 % of the median gateway was withheld, and up to 24 %, and 6 % of the median agent, and up to 34 %. Every byte was checked, and nothing failed.
+
+| ms | 10 to 64 MB: typical | slowest | machines | to 512 MB: typical | slowest | machines | to 2 GB: typical | slowest | machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **a read**: lookup and plan | 3.3 | 8 | 3.4, 4.1, 4.9 | | | | | | |
+| another gateway | 0 | 3 | 0, 0.8, 1.2 | 0 | 0 | 0, 0, 1 | 0 | 0 | 0, 1, 5 |
+| waking instances | **20** | 13 | 14, 16, 17 | 18 | 15 | 16, 21, 24 | 39 | 116 | 49, 76, 110 |
+| transfer from them | 0.6 | 4 | 0.8, 1.1, 1.4 | 7 | 7 | 6, 8, 10 | 22 | 63 | 26, 40, 64 |
+| the bucket | 0 | 0 | 0, 0, 0 | 0 | 0 | 0, 0, 1 | 0 | 0 | 0, 0, 4 |
+| a turn at the gateway's link | 1.8 | 1 | 1.6, 2.2, 2.7 | 3 | 4 | 3, 4, 6 | 15 | 68 | 18, 38, 68 |
+| from its socket to the agent | 8.7 | **55** | 12, 17, 24 | 25 | 116 | 24, 48, 82 | 64 | **374** | 85, 165, 303 |
+| a relay from another agent | 5.6 | **25** | 9, 12, 14 | **39** | **216** | 55, 82, 113 | **173** | 166 | 141, 291, 518 |
+| a turn at the reader's link | 0 | 0 | 0, 0, 0 | 21 | 103 | 26, 38, 47 | **167** | **344** | 164, 286, 621 |
+| the last byte | 40 | 110 | 40, 46, 55 | 113 | 460 | 132, 177, 208 | 482 | 1,132 | 536, 693, 945 |
+| its p50 and p99 | 40 | 94 | | 112 | 399 | | 487 | 1,082 | |
+| the limit | 28 | 39 | | 57 | 260 | | 283 | 730 | |
+| **over the limit** | 1.4 | **2.4** | | 2.0 | 1.5 | | 1.7 | 1.5 | |
+| **an upload**: Create | 5 | 6 | 5, 6, 7 | 6 | 7 | 4, 7, 9 | 4 | 2 | 4, 6, 11 |
+| its parts | **142** | 273 | 152, 165, 181 | **364** | 915 | 399, 532, 713 | **1,513** | 2,867 | 1,498, 2,640, 2,867 |
+| Complete | **89** | 91 | 87, 89, 90 | 92 | 86 | 89, 93, 97 | 95 | 93 | 96, 102, 111 |
+| its p50 and p99 | 235 | 356 | | 463 | 971 | | 1,603 | 2,962 | |
+| the limit | 63 | 100 | | 111 | 239 | | 358 | 668 | |
+| **over the limit** | **3.7** | **3.6** | | **4.2** | **4.1** | | **4.5** | **4.4** | |
+| **8 or more machines on one file**, p50 and p99: half had finished | 46 | 72 | | 119 | 323 | | 401 | 591 | |
+| 90 % had | 52 | 140 | | 176 | 388 | | 558 | 763 | |
+| the last had | 59 | 140 | | 176 | 452 | | 558 | 765 | |
+
+Of the 18 s that were offered, half of the machines had finished after 18.1 s, 90 % after 18.6, and the last after 20.5.
+
+| half of the nodes, 90 %, the most | cores computing | cores in the kernel | link in, % | link out, % | disk busy, % | waiting, and for what |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 gateways, of 8 cores | 2.2, 2.5, 2.6 | 1.6, 1.9, 2.1 | 24, 24, 25 | 46, 47, 48 | 0.1 | A GET spends 45 % on its socket, 39 % on waking, 9 % on the transfer and 7 % in line for the link |
+| 48 agents | 0.4, 0.5, 0.7 | 0.9, 1.1, 1.3 | 16, 22, 22 | 9, 12, 14 | 0 | Blocks spend 48 % on gateways, 32 % on relays and 20 % in line for the link |
+| 5,000 instances, together | 17 | 44 | | | | They are awake for 5 % of the time. Page faults take 31 % of their samples |
+| 3 members | 1.3, 3.2, 3.2 | 1.0, 1.9, 1.9 | 0.1 | 0.1 | 0.6 | A lookup takes 1 ms. Complete waits for the bucket |
+| 12 object servers, a stand-in | 0.5, 0.8, 1.0 | 1.9, 2.8, 2.9 | 15, 20, 20 | 3, 4, 4 | 6, 10, 13 | A PUT takes 88 ms, and a part 130 |
+
+**Why the last were last.** Of the 40 slowest small reads, 27 waited mostly for a gateway's socket and 11 for a relay, and 36 met a starved machine. So did two thirds of all small reads, which makes that weaker evidence than before. The 1,349 that met none have a p99 of 77, and the others of 97.
+Of the 12 slowest medium reads, 8 waited mostly for a relay. Gateways left or returned four times, and 13 blocks then came from the bucket, where three departures had cost about 100 before [a new home asked the former one](homes.md#young-stripes-stay-behind-when-a-home-moves). Two of the four fell in the warm-up, which has fewer reads.
+
+### What stands in the way
+
+| goal | what stands in the way | the measurement |
+| --- | --- | --- |
+| Small reads with a p99 of 55, or twice the limit | Waking instances takes 38 ms at p99 by itself. A block's way from the socket to the agent, and its relay, come on top, and no block is asked for elsewhere while its bytes trickle | Even reads that met no starved machine take 77. The socket takes 14 ms at the median and 51 at p90, where the link needs 3. These tunnels are part of that, by an amount that is not known |
+| Uploads within twice the limit | The client sends ten parts at a time, each waits for the bucket, and then so does Complete. Two trips of 89 ms are already 2.8 times the small limit | A part takes 130 ms. With early parts, a fifth of the peak took 225, 339 and 892 ms for the three sizes, so small files gain nothing: their Complete takes 197 |
+| $70 an hour, or $52 with caches and early parts | Gateways, the rest and the bucket's PUTs cost $45 before any instance runs, even with early parts | $92 here: instances 23, calls 12, PUTs 30, GETs 5, gateways 17, the rest 6. With caches and early parts, a fifth gave $75: 19, 7, 22, 3, 17 and 7 |
+
+That run of a fifth was `make peak PEAK='--reads 0 --no-bucket --duration 10s --seed 781 --cache 7GB --agent-flag=--early-parts'` at 06f92d91, with 13 % withheld. Its small p99s were 214, 112 and 187, and all five of the slowest met the lab's full cores.
+
 ## The whole peak, at f7dd1c64
 
 **Machines mostly wait.** A typical small read waits for instances to wake, and the slowest ones for a gateway whose machine is starved. Medium and large reads are within twice their limit, small reads are at 2.6 times, and uploads at 4 to 5.

@@ -21,11 +21,12 @@ So short a run reads less than it is offered, because readers follow uploads by 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | twice | 24, 2 | f7dd1c64 | 41.3, 11.5 | 0.48 | 80 | 128, 114, 128 | 944, 732, 481 | 3,175, 2,903, 2,949 | 265, 489 |
 | four times | 3, 0.5 | 6f8e5ecf | 7.6, 2.5 | 0.83 | 96 | 271, 336, 307 | 1,796, 1,645, 1,527 | 3,396, 2,584, 2,744 | 652, 1,121 |
+| four times, with 35 % of one gateway withheld | 3, 0.5 | 3ead8562 | 7.4, 2.5 | 0.82 | 98 | 614, 505, 447 | 2,605, 1,435, 1,159 | 4,096, 3,186, 3,120 | 686, 1,356 |
 | four times | 6, 1 | 6f8e5ecf | 13.6, 5.1 | 0.84 | 96 | 231, 329, 288 | 1,720, 1,686, 1,274 | 5,784, 4,236, 4,066 | 657, 977 |
 | [the bare bucket](baseline-results.md#the-whole-peak), at the peak | | | | | | 753, 147, 250 | 5,478, 624, 992 | 20,254, 2,094, 3,336 | |
 
 From three full gateways to six, throughput grew 1.85 times, and writes 2.04 times. Four times the peak on 24 gateways was not run, so the catalog and 20,000 instances have not met it.
-The goal of twice the bucket's p99 is **missed in ten ranges** at four times, by 2.2 to 2.3 times for small reads, 2.6 to 2.7 for medium ones, and 2.02 for large ones in one run.
+The goal of twice the bucket's p99 is **missed in ten ranges** at four times, with 2.2 to 3.4 times for small reads, 2.3 to 2.7 for medium ones, and 1.2 to 2.02 for large ones.
 
 These are the hard cases at four times:
 
@@ -33,7 +34,8 @@ These are the hard cases at four times:
   A gateway that left new stripes out of memory while its link is full could take more writes, or keep more reads. That was not built.
 - **Large reads stand in line for the link for 1 to 3 s**, although only a quarter of their time is spent spilled.
 - **2.3 % of the spilled blocks took 250 to 325 ms**, where the rest took 50 to 150. Those 250 blocks set the small reads' p99, and the agents counted 211 timeouts of TCP.
-  Their connections to the bucket were the only ones without [the short timer](../lost-packets.md), and now have it.
+  Their connections to the bucket were the only ones without [the short timer](../lost-packets.md), and now have it. **That was a wrong guess**: in the repeated run with three gateways, 6.2 % of the spilled blocks took over 225 ms, against 4.0 % before.
+  The slow ones come up to 30 at a time on one agent, so the losses may be of the bucket's answers, whose timer is the bucket's. That was not traced. A second request after 150 ms would not depend on the cause.
 
 ## Faults at the peak
 
@@ -57,7 +59,3 @@ Requests that an agent had cancelled were counted as failures, and raised the cr
 ## Not run
 
 The crowd of 400 needs more machines than all of the above. The profile `bursts` was left to one machine, because separate schedulers cannot share its limit for a VPC. `peak-machine` has no TLS.
-
-## The last loan
-
-Did the day's changes move the whole peak's table, and did the short timer end the spilled blocks' second mode? Both runs are repeated with their seeds, side by side.
