@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -16,6 +17,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	maxQueuedBatch = 16_000    // of maxQueued, so that batches leave room for single writes
 	maxBatchBytes  = 256 << 10 // passed by one command at most
+	// A full queue is swept once one in sweepShare of its requests may have been given up, so that refusals stay cheap.
+	sweepShare = 32
 )
 
 // request is a command and the caller who waits for it.
@@ -45,6 +48,8 @@ func newRequest(caller context.Context, c catalog.Command, in lane, entry *uint6
 // queue holds the requests that are in no entry on its way.
 type queue struct {
 	wake chan struct{}
+	// abandoned counts the requests that callers have given up since the last sweep. Some may have left the queue anyway.
+	abandoned atomic.Int64
 
 	mu       sync.Mutex
 	requests []request
@@ -73,6 +78,7 @@ func (q *queue) submit(ctx context.Context, commands []catalog.Command) (catalog
 		select {
 		case results[i] = <-r.result:
 		case <-ctx.Done():
+			q.abandoned.Add(int64(len(requests) - i))
 			return catalog.Outcome{}, ctx.Err()
 		}
 	}
@@ -106,7 +112,10 @@ func (q *queue) add(requests []request) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	first := &requests[0]
-	if len(q.requests) >= maxQueued || q.size >= maxQueuedBytes || first.lane.batch && len(q.requests) >= maxQueuedBatch {
+	if q.isFull(first.lane) && q.abandoned.Load()*sweepShare >= int64(len(q.requests)) {
+		q.sweep() // nothing else removes them while the log is stuck
+	}
+	if q.isFull(first.lane) {
 		return false
 	}
 	if !first.lane.batch && first.Fence != nil {
@@ -115,6 +124,17 @@ func (q *queue) add(requests []request) bool {
 	q.requests = append(q.requests, requests...)
 	q.size += sizeOf(requests)
 	return true
+}
+
+func (q *queue) isFull(in lane) bool {
+	return len(q.requests) >= maxQueued || q.size >= maxQueuedBytes || in.batch && len(q.requests) >= maxQueuedBatch
+}
+
+// sweep drops the requests that nobody waits for. The caller holds mu.
+func (q *queue) sweep() {
+	q.abandoned.Store(0)
+	q.requests = slices.DeleteFunc(q.requests, func(r request) bool { return !r.isWanted() })
+	q.size = sizeOf(q.requests)
 }
 
 func signal(c chan<- struct{}) {
@@ -128,8 +148,8 @@ func signal(c chan<- struct{}) {
 func (q *queue) putBack(requests []request) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.requests = slices.DeleteFunc(slices.Concat(requests, q.requests), func(r request) bool { return !r.isWanted() })
-	q.size = sizeOf(q.requests)
+	q.requests = slices.Concat(requests, q.requests)
+	q.sweep()
 }
 
 // take removes the oldest requests that are still wanted and need not wait for a loser, up to the limits.

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"context"
 	"maps"
 	"testing"
 	"testing/synctest"
@@ -84,4 +85,22 @@ func TestBatchesCannotFillTheQueue(t *testing.T) {
 	if !offer(t, q, lane{bucket: "a"}, 1) {
 		t.Error("a single write is refused")
 	}
+}
+
+func TestABatchThatWasGivenUpLeavesRoomInAFullQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, batches := &queue{}, lane{batch: true}
+		offer(t, q, batches, maxQueuedBatch-1000)
+		ctx, giveUp := context.WithCancel(t.Context())
+		go q.submit(ctx, commandsIn(q.requests[:1000]))
+		synctest.Wait()
+		if offer(t, q, batches, 1000) {
+			t.Fatal("a full queue takes a batch")
+		}
+		giveUp()
+		synctest.Wait()
+		if added := offer(t, q, batches, 1000); !added || len(q.requests) != maxQueuedBatch {
+			t.Errorf("the next batch is taken: %v; the queue has %d requests", added, len(q.requests))
+		}
+	})
 }
