@@ -22,7 +22,8 @@ import (
 // quietLimit is how long a gateway may send nothing before its health is looked at.
 const quietLimit = 100 * time.Millisecond
 
-// lastSourceGrace is how long the only gateway with a block's bytes may be silent. It leaves time to look for them in memory within 3 s.
+// lastSourceGrace is how long the agent waits for a silent gateway that may be the last to have the bytes of a replaced
+// linked object. It is short enough to leave time to look for them in the instances' memory within 3 s.
 const lastSourceGrace = time.Second
 
 var errGone = fmt.Errorf("no gateway has the rest of a linked object: %w", object.ErrChanged)
@@ -60,9 +61,9 @@ type block struct {
 	// impatient is for a download whose client has been promised nothing yet. Open then gives
 	// up as soon as a few gateways have refused, where it would otherwise keep trying.
 	impatient bool
-	secured   string // its protocol.SecuredHeader, if any
+	secured   string // who keeps a linked object's bytes safe from an overwrite, as in protocol.SecuredHeader
 	mayVanish bool   // its plan has said that it is of a linked object which can be replaced
-	spill     string // the protocol.SpillHeader that it could use, if any
+	spill     string // how it would read from the bucket if its gateway were full, as in protocol.SpillHeader
 
 	next, end int64    // the offsets in the body of the bytes that are still to come
 	source    *answer  // nil when it has to be replaced
@@ -170,7 +171,8 @@ func (b *block) Open() error {
 }
 
 // findSource waits for the present source, if there is one, or for another gateway to answer.
-// extra is added to each request. Unless it fails, either b.source or b.spilled is then set.
+// With insist, it keeps trying after gateways have refused. extra is added to each request. If it returns nil,
+// either b.source or b.spilled is set.
 func (b *block) findSource(insist bool, extra http.Header) error {
 	for {
 		found, err := b.askGateways(insist, extra)
@@ -182,7 +184,7 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 			b.source = found
 			return nil
 		}
-		// After a failure the block offers less, so this ends.
+		// After each failure at the bucket, the block offers a simpler way to read there, or none. So this loop ends.
 		if err := b.followSpill(found, insist); err != nil || b.spilled != nil {
 			return err
 		}
@@ -192,7 +194,7 @@ func (b *block) findSource(insist bool, extra http.Header) error {
 // askGateways returns an answer that has the block's next bytes, or says where they are.
 func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
 	offer := ""
-	if b.source == nil { // a quiet source may be the last with the bytes, and is given up only for bytes
+	if b.source == nil { // a quiet source may be the last with the bytes, so it is never traded for a bucket's address
 		offer = b.spillOffer(b.spill)
 	}
 	offset, length := b.next, b.end-b.next // an attempt that lost may outlast this call
@@ -252,8 +254,9 @@ func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
 
 // race returns a quiet source once it has sent more, or else the first rival that does.
 //
-// Unless the agent itself has secured the download, that source may be the last one with the bytes of a replaced linked
-// object. So while it lasts, a rival wins only by securing all the rest, and its word that they are gone ends nothing.
+// To secure a download is to keep its bytes readable even if its linked object is replaced (outlast.go). Unless the agent
+// has done that itself, the quiet source may be the last gateway that has those bytes. So while that source lasts, a rival
+// wins only by securing all the rest, and a rival's answer that the bytes are gone does not end the download.
 func (b *block) race(plan route.Search, quiet *answer, ask func(ctx context.Context, address, secured string) (*answer, error)) (*answer, error) {
 	secured, demanded := b.secured, b.secured
 	if b.mayVanish && secured == "" {

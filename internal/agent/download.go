@@ -25,7 +25,8 @@ const (
 	// A client that will probably hang up early is given its first skimmed bytes as they arrive, without waiting for a
 	// full buffer.
 	skimmed = 512 << 10
-	// One that has taken readsOn is reading on. If the agent has a disk, it then shares blocks with the machine's other tasks.
+	// Once such a client has taken readsOn bytes, it probably wants the rest. If the agent has a disk cache, the download
+	// then changes to blocks, which it shares with the machine's other tasks.
 	readsOn = protocol.UsualBlock
 )
 
@@ -38,8 +39,8 @@ const (
 	wideWindow = 192 << 20
 	quickRate  = 2 * wideWindow // bytes a second
 
-	// If another download's fetch fails, one that was waiting for it tries by itself, unless it has waited for
-	// retryShared. After that, a search of its own could keep its client waiting for over 30 s.
+	// A download that waits for another download's fetch tries by itself if that fetch fails, unless it has already waited
+	// for retryShared. After that, a search of its own could keep its client waiting for over 30 s.
 	retryShared = 10 * time.Second
 )
 
@@ -57,8 +58,8 @@ var errNarrow = errors.New("the rest of the download should come as one block")
 // table (package blocks), where a download claims the blocks that lie within its window.
 //
 // For example, a file of 200 MB has 24 blocks. The first 12 are claimed at once, and more
-// whenever the client has had a block. If the client turns out slow, all claims are released,
-// and the rest of the body comes straight from one gateway. So does a body that comes
+// whenever the client has had a block. If the client turns out slow, the download narrows: it releases
+// all its claims, and the rest of the body comes straight from one gateway. So does a body that comes
 // without a plan, and a block for which the table has no room. See journal/the-peak.md.
 type download struct {
 	*Agent
@@ -66,8 +67,8 @@ type download struct {
 	path     string
 	slack    time.Duration
 	skims    bool // the client will probably hang up early
-	mayWiden bool // it skims, and is to take blocks if its client reads on
-	guesses  bool // it has no client. See ahead.go.
+	mayWiden bool // the download skims, and changes to blocks if its client keeps reading
+	guesses  bool // it has no client, and fetches what one will probably ask for next (ahead.go)
 
 	lease        *lease
 	disk         onDisk
@@ -82,9 +83,9 @@ type download struct {
 	pieces []*piece      // what has been asked for, and is still to be sent
 	rest   *block        // all that remains, once the download has narrowed
 
-	// See outlast.go.
-	staysWide bool          // no gateway could secure the rest
-	spare     *spare.Keeper // nil unless it needs one
+	// These let the download finish although its linked object is replaced. See outlast.go.
+	staysWide bool          // it must not narrow, since no gateway could keep the rest safe from an overwrite
+	spare     *spare.Keeper // an unread GET of the old version, to finish from; nil unless the download needs one
 }
 
 // piece is a run of the body, within one block. It has either a claim or a block of its own.
@@ -133,7 +134,8 @@ func (d *download) takeOver(found *answer, key route.Key) (err error) {
 	return nil
 }
 
-// takeBody is for an answer without a plan. The body follows that answer, unless the gateway has deferred it.
+// takeBody is for an answer without a plan. The body follows that answer, unless the gateway has deferred it, which
+// means that the agent must fetch it with the ticket.
 func (d *download) takeBody(found *answer, key route.Key, place protocol.Place) (err error) {
 	deferred := found.Header.Get(protocol.DeferredHeader)
 	d.length = found.ContentLength
@@ -184,7 +186,7 @@ func (d *download) openFirst() error {
 	return first.direct.Open()
 }
 
-// takeTicket removes the ticket from an answer's header, or it would be kept beside its successor.
+// takeTicket removes the ticket from an answer's header, which would otherwise keep it in memory after it has been renewed.
 // Deleting it is not enough, since net/http keeps the values of all headers in one array.
 func takeTicket(header http.Header) string {
 	ticket := header.Get(protocol.TicketHeader)
@@ -196,7 +198,7 @@ func takeTicket(header http.Header) string {
 func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) *block {
 	b := &block{Agent: d.Agent, ctx: ctx, lease: d.lease, disk: d.disk.source(), key: key, slack: d.slack, next: from, end: to}
 	b.spill = protocol.InSegments
-	if d.skims { // it would wait for a whole stripe, and waste most of that
+	if d.skims { // reading whole segments, it would wait for a whole stripe and waste most of it
 		b.spill = protocol.InColumns
 	}
 	if d.place.MayVanish {
@@ -375,8 +377,8 @@ func (d *download) send(client net.Conn, p *piece) error {
 }
 
 // give writes to the client. It returns errNarrow if the client is too slow for blocks, or if a crowd
-// needs the memory of its read-ahead. One whose blocks reach the disk keeps to blocks, since it finds them there
-// once the table has dropped them.
+// needs the memory of its read-ahead. A download whose blocks are in the disk cache does not narrow, since it finds them
+// there once the table has dropped them.
 func (d *download) give(client net.Conn, bytes []byte) error {
 	for progress := time.Now(); len(bytes) > 0; {
 		began := time.Now()

@@ -29,7 +29,7 @@ type delivery int
 const (
 	inBlocks delivery = iota
 	inOnePiece
-	// atOnce is inOnePiece, in the very answer to the GET.
+	// atOnce is like inOnePiece, but the gateway may not defer the body to a later request.
 	atOnce
 )
 
@@ -38,7 +38,7 @@ type answer struct {
 	*http.Response
 	address string
 	holder  string // of its ticket, if it has one
-	lapsed  bool   // see request.hasLapsed
+	lapsed  bool   // the request was a repeat, and was refused only because its signature had expired meanwhile
 
 	whole []byte // in memory, and the connection has been given back
 	conn  *conn  // still on the connection
@@ -150,8 +150,8 @@ func askingForPlan(r request) request {
 	return r
 }
 
-// askingForTicket names the holder in a GET. Only a gateway can say who that is, so
-// a new agent does not know until a search has found one.
+// askingForTicket makes a GET ask for a ticket, by naming the ticket's holder, which is this agent's key. The agent
+// learns that name from a gateway, so a new agent does not know it until a search has found one.
 func (a *Agent) askingForTicket(r request) request {
 	if r.method != http.MethodGet {
 		return r
@@ -217,7 +217,7 @@ func ticketMemory(found *answer) int64 {
 	return int64(len(found.Header.Get(protocol.TicketHeader)) + 2*len(found.Header.Get(protocol.PlanHeader)) + 2*len(found.Header.Get(protocol.PositionsHeader)))
 }
 
-// passOn passes on any other answer.
+// passOn gives the client an answer that needs no download, because it is an error or has no ticket.
 func passOn(w http.ResponseWriter, r *http.Request, found *answer) error {
 	defer found.close()
 	copyHeaders(w, found.Response)
@@ -246,8 +246,8 @@ func (a *Agent) askHome(ctx context.Context, plan route.Search, ask func(ctx con
 }
 
 // fetch sends a request. It reads the whole answer into memory, so that the client notices nothing if the gateway then
-// fails. A ticket's bytes are left on the connection, since they can be resumed elsewhere. So is an answer without a
-// length, or a long listing for which there is no room, and those are not protected.
+// fails. A body that has a ticket is left on the connection, since another gateway can resume it. An answer without a
+// length, or one for which memory has no room, is left there too, and breaks off if its gateway fails.
 func (a *Agent) fetch(ctx context.Context, address string, r request, mayTurnAway bool) (*answer, error) {
 	if mayTurnAway {
 		r = r.with(protocol.CrowdHeader, "1")

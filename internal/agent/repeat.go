@@ -30,7 +30,7 @@ const (
 	keptAtOnce = 8 << 20
 	mostTries  = 4
 	// repeatWithin is how long after its last byte a write may still be repeated or wait for a repeat.
-	// If no gateway can write, the client then has its 503 within 10 s. On full cores its way here and back takes most of the rest.
+	// If no gateway can write, the client then has its 503 within 10 s. On full cores, the request and its answer need most of the last second.
 	repeatWithin = 9 * time.Second
 	// mostBuckets is more than one machine has uploads under way.
 	mostBuckets = 1024
@@ -76,8 +76,9 @@ func (b bucketKinds) learn(u *upload, answer *http.Response) {
 	}
 }
 
-// leaves reports whether to take a write from a gateway that may yet finish it. A linked write cannot be repeated, so
-// that would turn a late success into a 503. If the bucket is unknown, that is risked only for a gateway that may be dead.
+// leaves reports whether to take a write away from a gateway that may yet finish it. A write to a linked bucket cannot be
+// repeated, so taking it away would turn a late success into a 503. If the bucket's kind is unknown, the agent runs that
+// risk only for a gateway that may be dead.
 func (b bucketKinds) leaves(u *upload, view route.View, address string) bool {
 	linked, known := b.linked.Peek(hashOfBucket(u.r))
 	return !linked && (view.Leaves(address) || (known || u.ownBucket.Load()) && view.Outpaces(address))

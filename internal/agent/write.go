@@ -25,7 +25,8 @@ import (
 const (
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second
-	// noticeableHold is a wait for early parts that a gateway could take for the client's own delay. Dates are whole seconds.
+	// A request may have to wait for parts that were answered early (early.go). After noticeableHold, the agent tells the
+	// gateway of that wait, which it could otherwise take for the client's own delay. Signatures are dated in whole seconds.
 	noticeableHold = 500 * time.Millisecond
 )
 
@@ -35,12 +36,12 @@ const hostHeader = "X-Amz-Id-2"
 var errAbandoned = errors.New("it has stopped answering, or has lost touch with the catalog")
 
 // write serves a request that may change something. If its gateway fails, the agent sends it to
-// another (repeat.go). Where that is not possible the client gets 503, and the write
-// may still take effect, but not after a later one (waiting.go).
+// another (repeat.go). Where that is not possible the client gets 503. The write
+// may then still take effect, but never after a later write (waiting.go).
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := a.beginWrite(w, r, request)
 	defer u.finish()
-	if _, isOwn := object.UploadContent(r.URL.Query().Get("uploadId")); isOwn { // a linked part arrives at the bucket's pace
+	if _, isOwn := object.UploadContent(r.URL.Query().Get("uploadId")); isOwn { // a linked bucket's parts already arrive at that bucket's pace
 		u.place = a.arrivals.Enter(r)
 		defer u.place.Leave()
 	}
@@ -103,7 +104,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	keepOpen := context.AfterFunc(ctx, c.close)
 	isRepeat := u.tries > 1
 	go a.watchWrite(ctx, c.address, cancel, func(view route.View) bool {
-		if isRepeat { // gateways that are all too busy to answer probes must not pass a write round
+		if isRepeat { // if all gateways are too busy to answer probes, a write must not be moved from one to the next
 			return u.hopeless(a.monitor.lastAcknowledged())
 		}
 		return a.buckets.leaves(u, view, c.address) && !u.unrepeatable.Load() && !u.overdue() && !u.long.Load()
@@ -138,12 +139,12 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	if a.config.EarlyParts {
 		a.begun.learn(u.r, response)
 	}
-	if response.StatusCode/100 == 2 && u.id != earlier { // only a write through the log gets an id
+	if response.StatusCode/100 == 2 && u.id != earlier { // only a write through the log gets a new id, so the log works
 		a.monitor.noteAcknowledged(c.address)
 	}
 	if response.StatusCode == http.StatusServiceUnavailable {
 		a.monitor.await(c.address)
-		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 is followed by one at most.
+		// If the fault is not this gateway's, a repeat only adds to the load. So a 503 leads to one repeat at most.
 		if !isRepeat && response.Header.Get(protocol.ElsewhereHeader) != "" {
 			peekDocument(response)
 			cancel(nil)
@@ -164,8 +165,9 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	return true
 }
 
-// misleads reports whether the refusal of a repeat must be kept from the client. It must if an earlier try, which has
-// that id, may have taken effect. So it must if the signature may have expired since the request came.
+// misleads reports whether the refusal of a repeat must be kept from the client. That is so if an earlier try may have
+// taken effect, which it can only if a gateway gave it an id. It is also so if the signature may have expired since the
+// request reached the agent.
 func misleads(response *http.Response, earlier string) bool {
 	if response.StatusCode/100 == 2 || response.Header.Get(protocol.UnmadeHeader) != "" {
 		return false
@@ -179,7 +181,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	u.passOnHead(response)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		blamed := c.address
-		if u.failed != "" && response.Header.Get(protocol.ElsewhereHeader) == "" { // it only declines the repeat, as of a linked write
+		if u.failed != "" && response.Header.Get(protocol.ElsewhereHeader) == "" { // this gateway only declines the repeat, as it does for a linked bucket
 			blamed = u.failed
 		}
 		u.w.Header().Set(hostHeader, blamed)
@@ -194,7 +196,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 
 // passOnHead gives the client's answer a gateway's headers.
 func (u *upload) passOnHead(response *http.Response) {
-	*u.clientLag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // a write without a date tells nothing
+	*u.clientLag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // an undated write shows nothing of the client's clock
 	u.prepareAnswer()
 	copyHeaders(u.w, response)
 }
@@ -219,7 +221,8 @@ func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
 	return found.conn, nil
 }
 
-// watchWrite gives up on a write whose gateway has failed without closing its connections.
+// watchWrite gives up on a write whose gateway has failed without closing its connections. It also gives up as soon as
+// sooner reports true.
 func (a *Agent) watchWrite(ctx context.Context, address string, abandon context.CancelCauseFunc, sooner func(route.View) bool) {
 	ticker := time.NewTicker(lookAgain)
 	defer ticker.Stop()
@@ -256,15 +259,15 @@ type upload struct {
 	control *http.ResponseController
 	request request // for gateways
 
-	place *stagger.Part // among its upload's parts, if it is one
+	place *stagger.Part // a part's place in the line of its multipart upload; otherwise nil
 
 	continued bool    // the client has been sent 100 Continue
-	lag       string  // of the client, before this write
-	clientLag *string // for the client's next write
+	lag       string  // what gateways had learnt of the client's clock before this write (protocol.LagHeader)
+	clientLag *string // where that is kept for the client's next write
 	// brokenAnswer, if set, is what the handler must panic with, which is net/http's way to break the connection.
 	brokenAnswer error
 
-	// These are for early parts.
+	// These are for parts that are answered before they are durable. See early.go.
 	early   *uploader.Sending // nil unless the write may be answered early
 	outcome *begunAnswer      // nil until it has been; it then takes the place of w
 	held    bool              // the agent has kept the request waiting, so even its first try says for how long
@@ -275,9 +278,9 @@ type upload struct {
 	// These are for repeats.
 	tries        int
 	failed       string // the gateway of the last try
-	id           string // from the last question
+	id           string // the write's id, as a gateway last gave it when it asked whether the client still waits
 	unrepeatable atomic.Bool
-	ownBucket    atomic.Bool // a gateway has said so
+	ownBucket    atomic.Bool // a gateway has said that the bucket is not a linked one
 	began        time.Time
 	arrived      atomic.Pointer[time.Time] // when the body ended
 
