@@ -21,8 +21,8 @@ import (
 	"mayfly/internal/timing"
 )
 
-// This file is the gateway's half of package protocol. Its calls read the
-// catalog only for a guest, and none yields a byte that an authorised GET did not already promise.
+// This file is the gateway's half of package protocol. Its calls read the catalog only for a user whom
+// an ACL has admitted, and none yields a byte that an authorised GET did not already promise.
 
 // resumeOperation is the Operation in which an agent fetches some of a ticket's bytes.
 const resumeOperation = "ResumeRead"
@@ -35,7 +35,7 @@ type AgentConfig struct {
 	Status func() protocol.Status
 	// ReachesBucket must answer from memory too. Agents may answer parts early only while it reports true.
 	ReachesBucket func() bool
-	// Evictions returns those after a number, from memory.
+	// Evictions returns the evictions whose numbers are above after. It must answer from memory.
 	Evictions func(after int64) protocol.Evictions
 	// Timed takes a request that the agent of that name has timed. It must not block.
 	Timed func(agent string, t timing.Request)
@@ -183,8 +183,8 @@ func (c agentCall) checkGrant(t ticket.Ticket) error {
 	return nil
 }
 
-// readTicket returns the ticket in the body, if it has not ended by both clocks. It was dated by the
-// later of the issuer's two, so no gateway's clock can cut its life short. The memory for the body
+// readTicket returns the ticket in the body, unless it has expired by both this machine's clock and the bucket's. Its
+// issuer dated it by the later of those two, so no gateway's clock can cut its life short. The memory for the body
 // is given back at once, because a resumed read lasts for as long as its client likes.
 func (c agentCall) readTicket() (ticket.Ticket, error) {
 	defer c.releaseDocuments()
@@ -285,7 +285,7 @@ func (c agentCall) resumeRead() error {
 		defer c.relays.Sent(asked)
 	}
 	t.Begun = offset > 0
-	t.Skim = t.Skim && offset < protocol.UsualBlock // a client that has come so far reads on
+	t.Skim = t.Skim && offset < protocol.UsualBlock // a client that has come this far will probably not hang up
 	stream, err := c.openForClient(reading, t.Offset+offset, length, t.Intent)
 	if errors.Is(err, object.ErrChanged) {
 		return apierr.New(http.StatusGone, "ObjectChanged", "The object was replaced or deleted while it was being read.")

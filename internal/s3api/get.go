@@ -27,9 +27,9 @@ import (
 	"mayfly/internal/store"
 )
 
-// sendObject is the main job: one catalog read, then bytes from the stream to
-// the socket. A hang-up cancels c.ctx, which stops the stream even while it is
-// waiting for data.
+// sendObject answers a GET: one catalog read, then bytes from the stream to
+// the socket. An agent may get only the headers and a ticket instead (offer.go).
+// A hang-up cancels c.ctx, which stops the stream even while it is waiting for data.
 func (c *call) sendObject(from source) error {
 	c.downloads.Add(1)
 	defer c.downloads.Add(-1)
@@ -55,7 +55,7 @@ func (c *call) sendObject(from source) error {
 		return err
 	}
 	if deferred {
-		c.unobserved = true // its blocks are observed instead
+		c.unobserved = true // the agent's requests for the bytes are measured instead
 		c.set("Content-Length", "0")
 		c.beginObject(v, part)
 		return nil
@@ -113,7 +113,7 @@ func (c *call) sendBody(stream store.Stream, length int64, checkKey func() error
 	panic(http.ErrAbortHandler) // net/http's way to break the connection
 }
 
-// smallBody is what is better sent in one write with its headers.
+// smallBody is the longest body that is sent in one write with its headers.
 const smallBody = 16 << 10
 
 // watchedBody tells the client's failures from the stream's.
@@ -266,11 +266,12 @@ func (c *exchange) setChecksum(sum object.Checksum) {
 	}
 }
 
-// keyCheckEvery is how often a download repeats its check. That seldom asks the bucket, whose consent is remembered.
+// keyCheckEvery is how often a download checks again that its KMS key still works. The check seldom asks the bucket,
+// because the last answer is remembered.
 const keyCheckEvery = 5 * time.Second
 
-// watchKey breaks the connection once check finds a key refused. It does not wait for the client to take more bytes, and
-// never holds those up.
+// watchKey breaks the connection once check finds that a KMS key is refused. It runs beside the body, so it neither waits
+// for the client to take more bytes nor delays them.
 func (c *call) watchKey(check func() error) (stop func()) {
 	var over atomic.Bool
 	stopChecks := sleep.Every(c.ctx, keyCheckEvery, func() bool {

@@ -27,7 +27,7 @@ func (c *call) ticketHolder() string {
 
 // offerTicket adds to the answer of an authorised GET what an agent needs in order to finish
 // it elsewhere. If it reports deferred, the answer has no body, and the agent fetches all of that with the ticket.
-// It may instead send the agent elsewhere at once.
+// If the bytes have too many readers here, it fails with 421, which sends the agent to another gateway.
 func (c *call) offerTicket(from source, reading *store.Reading, part span) (deferred bool, err error) {
 	holder := c.ticketHolder()
 	if holder == "" || part.length <= protocol.SmallBody {

@@ -59,7 +59,7 @@ func (c *ownHandler) putObject() error {
 	return c.reply(http.StatusOK)
 }
 
-// uploadSource returns a body that will be stored, and what was promised of it.
+// uploadSource returns a body that will be stored, and its promise: the size and hashes that the request declares for it.
 func (c *exchange) uploadSource() (payload.Promise, io.Reader, error) {
 	c.ctx = admission.WithSenderClock(c.ctx, &c.body.Clock)
 	p, err := c.promise()
@@ -76,7 +76,7 @@ func (c *exchange) uploadSource() (payload.Promise, io.Reader, error) {
 }
 
 // measure finds the size of a body in HTTP's own chunks by holding it whole,
-// since the store needs a size before the first byte. Only a small one can be.
+// since the store needs a size before the first byte. It refuses a body of over maxUnmeasured.
 func (c *exchange) measure(p payload.Promise) (payload.Promise, io.Reader, error) {
 	received, err := c.receiveWhole(&c.body, maxUnmeasured+1)
 	p.Size = received.Len()
@@ -86,7 +86,7 @@ func (c *exchange) measure(p payload.Promise) (payload.Promise, io.Reader, error
 	return p, received, err
 }
 
-// upload hands bytes to the store, which commits them only if they keep the promise,
+// upload hands bytes to the store, which commits them only if they match the promised size and hashes,
 // and are encrypted as the attributes of their object say.
 func (c *ownHandler) upload(promise payload.Promise, of object.Attributes, from io.Reader) (_ store.Body, release func()) {
 	c.served.BytesStored = promise.Size

@@ -2,8 +2,8 @@ package s3api
 
 // This file sends an agent to the bucket for a ticket's bytes, when the gateway is full. See protocol.Spill.
 //
-// An address grants no more than the ticket does. Its range is signed, it ends within protocol.AddressLife, and the next
-// one takes the ticket again, which is judged again. The ticket's lease keeps the segments from the collector.
+// An address grants no more than the ticket does. Its range is signed, it ends within protocol.AddressLife, and for the next
+// address the agent must present the ticket again, which is then judged again. The ticket's lease keeps the segments from the collector.
 
 import (
 	"context"
@@ -40,8 +40,8 @@ func (c *call) spills(user string, length int64, slack time.Duration) bool {
 	return c.maySpill(length) && c.config.Agents.Spiller.IsFull(user, slack)
 }
 
-// spill answers with the addresses of the first of some bytes, counted as the ticket's Offset is. It reports false if those
-// have none, so that the gateway must send them.
+// spill answers with signed addresses for the start of a range, whose offset is counted as the ticket's Offset is.
+// It reports false if it cannot make any, and the gateway must then send the bytes itself.
 func (c agentCall) spill(t ticket.Ticket, reading *store.Reading, offset, length int64) (spilled bool) {
 	var s protocol.Spill
 	var err error

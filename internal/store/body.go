@@ -16,7 +16,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxAbandoned blobs may wait to be reported to the log. See journal/runs/four-failed-runs.md.
+// maxAbandoned is how many blobs of failed writes may wait to be reported to the log. Any more are left to the
+// collector's sweep. See journal/runs/four-failed-runs.md.
 const maxAbandoned = 8192
 
 // Body is the bytes of a PUT or a part.
@@ -30,13 +31,15 @@ type Body struct {
 	// Encryption, if set, is what the bucket must confirm for each segment. Even a tiny body then gets a
 	// segment, because the log's bytes are written again into checkpoints, and onto the catalog's disks.
 	Encryption object.Encryption
-	// UnderKMS also gives a tiny body a segment, which stays under today's key, and so is refused when that is.
+	// UnderKMS says that the bucket uses a KMS key. A tiny body then gets a segment too. A segment stays under the key
+	// that it was written with, so the body becomes unreadable when that key is refused.
 	UnderKMS bool
-	// SourceStamp is for a part that is copied from its upload's own key. See object.Part.
+	// SourceStamp is set for a part that is copied from its upload's own key. It is the stamp that the Complete must find there.
 	SourceStamp uint64
-	// Copied is for a part too.
+	// Copied says where a copied part came from, if its client did not name the source by ETag.
 	Copied object.CopiedRange
-	// Continues is that of the part's upload, as it was at some moment.
+	// Continues, if set, is the content in which the part is stored, in place of its upload's own. It is
+	// object.Upload.Continues, as the request read it, and may be out of date.
 	Continues stripe.ContentID
 	// Finish checks that Size bytes have been read, that the body ends there, and
 	// that it is what the client meant to send. It is called before the commit.
@@ -44,7 +47,7 @@ type Body struct {
 	// CheckStored, if set, can refuse the bytes once they are in the bucket.
 	CheckStored func(stripe.Blob) error
 
-	repays bool // see catalog.PutPart
+	repays bool // the body is the bytes of a borrowed part, and replaces that part; see catalog.PutPart
 }
 
 // received is a body that has passed its checks. Its last segments may still be on their way to the bucket.
@@ -127,14 +130,14 @@ func (r *received) commit(ctx context.Context, op catalog.Op) (catalog.Result, e
 	if failure := r.storing.wait(); failure != nil {
 		return result, r.giveUp(failure)
 	}
-	// With any other refusal, the log has released the bytes.
+	// If the log has judged the op and refused it, the log has also released the bytes.
 	if err != nil && (!isRefusal(err) || isUnjudged(err)) {
 		r.change.store.abandon(catalog.BlobsOf(r.Part))
 	}
 	return result, err
 }
 
-// giveUp is for a body that is bad, or could not be stored. It returns once nothing reads that any more.
+// giveUp cleans up after a body that is bad, or could not be stored. It returns once nothing reads the body any more.
 func (r *received) giveUp(cause error) error {
 	if r.storing != nil {
 		s, blobs := r.change.store, catalog.BlobsOf(r.Part)
@@ -189,7 +192,7 @@ func (s *Store) checkBody(ctx context.Context, blobs []stripe.Blob) error {
 }
 
 // Abandoned yields the blobs of failed writes, which may have left segments in the bucket. No client was told that they
-// are stored. It is safe to condemn one: if its commit took effect after all, the log ignores that.
+// are stored. It is safe to have the log mark one as garbage: if its commit took effect after all, the log ignores the request.
 func (s *Store) Abandoned() <-chan catalog.Attempt { return s.abandoned }
 
 func (s *Store) abandon(blobs []stripe.Blob) {

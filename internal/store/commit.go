@@ -17,8 +17,8 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// maxOvertaken is how often a write may be overtaken before its client is told to try again.
-// The appender lets a loser go first at its next try, so a second time already takes a delay.
+// maxOvertaken is how often a concurrent write of the same key may overtake a write (catalog/fence.go) before its client
+// is told to try again. The appender lets an overtaken write go first at its next try, so only one that is delayed loses twice.
 const maxOvertaken = 16
 
 var errUnwanted = fmt.Errorf("%w: the client may have given up", object.ErrUnavailable)
@@ -30,10 +30,12 @@ type commit struct {
 	// stored is the blob that the request itself stores, if it does. encryption is what the bucket must confirm for that.
 	stored     stripe.Blob
 	encryption object.Encryption
-	// needs, if set, returns once the log has what a plain commit would be refused without.
+	// needs, if set, is called before a plain commit, and waits until the log has what the op depends on. A part uses it
+	// to wait for its upload's Create, which may have been answered before it was logged.
 	needs func(context.Context) error
 
-	// These are set for the first try. Later ones change only the fence's Wanted, so that salvage sees one version.
+	// These are set for the first try, and later tries renew only the fence's Wanted and Origin. All tries thus log the same
+	// version, and a salvage of a damaged log does not take them for different writes.
 	first catalog.CommandID
 	fence catalog.Fence
 	dated time.Time
@@ -86,7 +88,8 @@ func (c *commit) checkWanted() error {
 	return nil
 }
 
-// plainly commits ops whose bytes, if they name any, are known to be in the bucket. It leaves out those that are nil.
+// plainly commits ops without an intent, so any bytes that they name must be known to be in the bucket. It sends an op
+// again if it is overtaken, and leaves out the ops that are nil.
 func (c *commit) plainly(ctx context.Context, all []catalog.Op) ([]catalog.Result, error) {
 	results := make([]catalog.Result, len(all))
 	for try := range maxOvertaken {
@@ -140,7 +143,7 @@ func isRefusal(err error) bool {
 
 // pending is a write's bytes, while they are being stored or looked for.
 type pending struct {
-	failed context.Context // ends if that fails
+	failed context.Context // ends if storing or finding them fails
 	fail   context.CancelFunc
 	done   chan struct{}
 	err    error // valid once done is closed
@@ -172,8 +175,8 @@ func (p *pending) isOver() bool {
 	}
 }
 
-// beside commits an op whose bytes are not known to be in the bucket yet. It logs an intent meanwhile, and resolves that
-// once they are. If the op gets no intent, or loses it, it is committed plainly.
+// beside commits an op whose bytes are not known to be in the bucket yet. It logs an intent while they are on their way, and
+// resolves the intent once they are stored. If the leader declines or cancels the intent, the op is committed plainly.
 func (c *commit) beside(ctx context.Context, op catalog.Op, bytes *pending) (catalog.Result, error) {
 	staged, err := c.stage(ctx, op, bytes)
 	if !bytes.isOver() && !errors.Is(err, errUnwanted) {
@@ -220,7 +223,8 @@ func (c *commit) resolve(ctx context.Context, staged *commitlog.Staged, confirmS
 	return staged.Resolve(ctx, confirmSegments)
 }
 
-// confirmSegments has the members look in the bucket for the bytes that this request has stored.
+// confirmSegments has the members look in the bucket for the bytes that this request has stored, in case this gateway has
+// written to a copy of the bucket (package witness).
 func (c *commit) confirmSegments(ctx context.Context, op catalog.Op) error {
 	if c.stored.Size == 0 {
 		return nil

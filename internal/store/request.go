@@ -57,7 +57,8 @@ type bucketRead struct {
 // more writes would be overtaken.
 const positionAge = 5 * time.Millisecond
 
-// partPositionAge outlasts a usual part's body. Only another try of the same part can overtake it, and that is rare.
+// partPositionAge is positionAge for a part, and is longer than a usual part's body takes to arrive. An old position does
+// little harm there, since only another try of the same part can overtake a part.
 const partPositionAge = 200 * time.Millisecond
 
 // ReadBucket is Store.Bucket for the request's own bucket. It spares a small write two more reads of the catalog.
@@ -131,11 +132,12 @@ func (w *Write) currentOrigin() catalog.Origin {
 	return w.origin
 }
 
-// clearlyLate is a lag, in seconds, that whole seconds and a slight delay cannot make of a prompt one.
+// clearlyLate is a time between signing and arrival, in seconds, that rounded dates and a slight delay cannot explain.
 const clearlyLate = 2 * catalog.ClearlyLater
 
 // checkDate refuses a request that was held up so long that a write which was signed clearly later got here first.
-// If it is clearlyLate, the next second is enough. Its own never is, since a client may use one date for many calls.
+// If the request is clearlyLate, a write that was signed one second later is enough. A write of the same second never is,
+// since a client may use one date for many calls.
 //
 // Only the first call for a request checks anything. A write with a body calls it before reading the body, so that a
 // slow upload is not refused for writes that happened while it was arriving.

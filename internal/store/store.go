@@ -34,7 +34,7 @@ type Tier interface {
 	// Write reads exactly the blob's size, and returns nil once the bucket holds it.
 	Write(ctx context.Context, blob stripe.Blob, by Writer, body io.Reader) error
 	// Confirm returns nil only if a blob that Write has stored is in the right bucket, and not in a copy of it.
-	// If witnessed is set, the leader looks for it even at S3 itself.
+	// At S3 itself that needs no request, unless witnessed is set: the leader then looks for the blob all the same.
 	Confirm(ctx context.Context, blob stripe.Blob, witnessed bool) error
 	// Open returns a range of the blobs laid end to end.
 	Open(ctx context.Context, blobs []stripe.Blob, offset, length int64, intent Intent) (Stream, error)

@@ -36,7 +36,8 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 	return v, err
 }
 
-// tryPut spares an upload that is bound to fail, and returns the log's position. The commit is judged afresh.
+// tryPut checks the bucket and the condition before the body is read, so that no upload is made in vain. The commit
+// checks both again. It returns the number of the last entry that the log has applied.
 func (w *Write) tryPut(ctx context.Context, b object.BucketRef, key string, c object.Condition) (position uint64, _ error) {
 	if read := w.bucketRead.Load(); read != nil && read.bucket == b && len(c.Match) == 0 && len(c.NoneMatch) == 0 {
 		return read.position, nil
