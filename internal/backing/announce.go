@@ -16,8 +16,8 @@ import (
 //
 //  1. The writer announces the segment. Its size and checksum follow from its stripe alone.
 //  2. It offers the start of the segment, as that grows. The first offer opens the request.
-//  3. With the whole stripe in hand and its turn at the bucket, it calls Put as for any segment. That passes the
-//     retries, the windows and the hedges, and its first try here takes over the open request.
+//  3. With the whole stripe in hand and its turn at the bucket, it calls Put as for any segment. That call passes through
+//     the wrappers that retry, queue and hedge it, and its first try to arrive here takes over the open request.
 //
 // No offer includes a segment's last byte, and the bucket verifies the checksum. So only a Put can make a segment exist.
 // See journal/segments-of-a-part.md.
@@ -64,7 +64,7 @@ func (b *Announcing) Announce(s stripe.Stripe, segment stripe.Segment, required 
 }
 
 // Offer sends the start of the segment, which includes what was offered before. It does not block. The buffers
-// are in use until StopOffering, Withdraw or Put has returned. Offer nothing to a bucket that has not been vetted.
+// are in use until StopOffering, Withdraw or Put has returned. Offer nothing until the bucket has passed the tests of Vetted.
 func (a *Announced) Offer(ctx context.Context, start [][]byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -20,8 +20,8 @@ const (
 	getsPerCore = 32
 	// fewestGets is one request for each data column of a stripe.
 	fewestGets = 10
-	// longWait, for more of a GET's body or for its answer beyond the bucket's lateness, shows a queue there. It is well
-	// under the stall limit, so the queue is gone before any request is taken for hung.
+	// The bucket has a queue if a GET waits for longWait for more of its body, or if its answer is that much later than
+	// Lateness. longWait is well under the stall limit, so the queue is gone before any request is taken for hung.
 	longWait = defaultStall / 3
 
 	// Every gateway may always send fewestPuts, so together those must leave room for the log.
@@ -54,9 +54,9 @@ var errThrottledTooLong = fmt.Errorf("%w, and has for %v", ErrThrottled, throttl
 // that runs out of tries. PUTs and batches of deletes do the same to the commit log.
 //
 // So ranged GETs pass through one window that follows the bucket, and those writes through another.
-// The others wait here, each user's in order of arrival, which costs the bucket nothing. One that is throttled
-// keeps its place, and is sent again. Whatever else is asked of the bucket, such as a checkpoint or
-// a probe, does not wait. See journal/bugs/reads-fail-at-the-rate-limit.md.
+// A window is how many requests may be under way. The rest wait here, each user's in order of arrival, which costs the
+// bucket nothing. A request that is throttled keeps its place, and is sent again. Whatever else is asked of the bucket,
+// such as a checkpoint or a probe, does not wait. See journal/bugs/reads-fail-at-the-rate-limit.md.
 type InTurn struct {
 	Bucket
 	gets, puts *window
@@ -164,7 +164,7 @@ func contentIn(key string) string {
 	return content
 }
 
-// sendInTurn sends a request when the window has room, and again for as long as it is throttled or must make room.
+// sendInTurn sends a request when the window has room, and again whenever it is throttled, or is cancelled to make room for another.
 // If it returns nil, the request still has its turn.
 func sendInTurn(ctx context.Context, w *window, content string, send func(context.Context, *place) error) (*place, error) {
 	arrived := time.Now()

@@ -28,7 +28,7 @@ import (
 
 // See journal/bucket-client.md for retryPeriod.
 const (
-	// With the default stall limit this allows two stalled attempts, so that
+	// With the default stall limit, retryPeriod allows two stalled attempts, so that
 	// an unreachable bucket is reported within 10 s.
 	retryPeriod     = 5 * time.Second
 	longRetryPeriod = time.Minute
@@ -45,7 +45,7 @@ const (
 // opens.
 func WithRetry(b Bucket) Bucket { return retrying{b, retryPeriod, passing} }
 
-// EachWithRetry is WithRetry for each of a bucket's Servers, which can then still be told apart.
+// EachWithRetry wraps each of a bucket's servers in WithRetry by itself, so that Servers can still tell them apart.
 func EachWithRetry(b Bucket) Bucket {
 	var each []Bucket
 	for _, server := range Servers(b) {

@@ -20,7 +20,7 @@ import (
 type batch struct {
 	start  time.Time
 	spread time.Duration
-	slack  time.Duration // of each chunk at the link; see reading/due.go
+	slack  time.Duration // how long each chunk lets other bytes pass at the link; see reading/due.go
 }
 
 // spreadOf returns how long a batch takes to leave. That is as long as it took to gather, so that its chunks

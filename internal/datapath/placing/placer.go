@@ -53,7 +53,7 @@ type Placer struct {
 	coder  stripe.Coder
 	young  youngGeneration
 	unread unreadLoads
-	// restoring bounds the bytes being restored, and refills the stripes that wait to be.
+	// restoring bounds the bytes that are being put back into instances. refills bounds the stripes that wait for that.
 	restoring, refills *semaphore.Weighted
 	// slowRestores bounds the restores that read a bucket which is behind.
 	slowRestores *semaphore.Weighted

@@ -5,7 +5,7 @@ package placing
 // A stripe is young from when it is durable until its chunks have landed. Its pieces are in the piece table
 // of its home meanwhile, where readers find them. Young stripes leave in batches. The pool puts several chunks
 // of one batch on the same instance, so they share an invocation. A stripe that is deleted before its batch
-// leaves takes none.
+// leaves costs no invocation.
 //
 // For example, a gateway is home to 30 new parts a second. When the oldest has waited for BatchAge, all 21
 // are placed together. Their 150 chunks go to about 55 instances, which are woken one after another until
@@ -42,14 +42,14 @@ const (
 	// cacheGrace is added to YoungLife and chunkSlack if the cache is large enough to hold the young stripes. Every
 	// read then goes ahead of their chunks.
 	cacheGrace = limits.MaxSlack
-	// youngBatches fit in the young generation. A batch leaves early once it has that share of the room.
+	// youngBatches is how many batches fit in the young generation's memory. A batch leaves early once it has filled its share.
 	youngBatches = 3
 )
 
 // youngGeneration is the young stripes of one gateway.
 type youngGeneration struct {
 	limit atomic.Int64
-	// uncachedLimit is the lower one for stripes that find no room in the cache.
+	// uncachedLimit is a lower limit, for stripes that find no room in the cache.
 	uncachedLimit atomic.Int64
 	grace         time.Duration
 
@@ -68,7 +68,7 @@ type youngStripe struct {
 	whole  reading.Whole
 	why    fleet.Reason
 	born   time.Time
-	ctx    context.Context // ends after YoungLife
+	ctx    context.Context // ends after YoungLife and the generation's grace
 	cancel context.CancelFunc
 	ended  chan struct{}
 }

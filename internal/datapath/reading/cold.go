@@ -25,17 +25,21 @@ const bucketTries = 6
 const (
 	// A fetch is thrifty if it is due in thriftySlack or later, which no piece of a small download is.
 	thriftySlack = 50 * time.Millisecond
-	// It also is beside crowdOfMisses others, which at a request for each column would be a sixth of a new bucket's limit.
+	// A fetch is also thrifty if over crowdOfMisses fetches need the bucket at once. With a request for each column, those
+	// would take a sixth of a new bucket's rate limit.
 	crowdOfMisses = 8
-	// thriftyRun is the most object bytes that one of its requests reads. It is the range of the usual clients.
+	// thriftyRun is the most object bytes that one request of a thrifty fetch reads. It is the range of the usual clients.
 	thriftyRun = 8 << 20
-	// quickRun is the same for other fetches. It takes 12 ms, and halving it would save less than the slower of two answers loses.
+	// quickRun is the same for other fetches. It takes 12 ms to transfer. Two requests for half each would be no quicker,
+	// since the fetch would wait for the slower answer.
 	quickRun = 1 << 20
-	// mostTwinned is the largest fetch whose requests are sent twice. It allows for the first of a skim.
+	// mostTwinned is the largest fetch whose requests are sent twice. It is a little over firstSkim, the first fetch for a client
+	// that will probably hang up.
 	mostTwinned = firstSkim + 256<<10
 )
 
-// A bucket that sends no fetch anything for silentAfter is not worth asking in place of instances. It is tried again after silentFor.
+// If no fetch has had a byte from the bucket for silentAfter, the bucket is not worth asking in place of instances.
+// It is tried again after silentFor.
 const (
 	silentAfter = time.Second
 	silentFor   = 5 * time.Second
@@ -113,7 +117,8 @@ func (l *bucketLine) isSilent() bool {
 	return !l.heardLately() && (time.Since(time.Unix(0, l.silent.Load())) < silentFor || l.behind())
 }
 
-// endIfBucketIsSilent watches a try that spares the instances, until it ends.
+// endIfBucketIsSilent ends a try that reads the bucket in place of instances, if the bucket sends nothing. The second try
+// then asks the instances.
 func (f *fetcher) endIfBucketIsSilent() {
 	line := f.lineFor(f.stripe)
 	for sleep.For(f.ctx, silentAfter) {
@@ -189,7 +194,7 @@ func (f *fetcher) readRun(first, end int, why Miss) {
 		defer answer.Close()
 	}
 	body := f.watch(answer)
-	waitedInVain := errors.Is(err, backing.ErrStalled) || errors.Is(err, backing.ErrThrottled) // so would more requests
+	waitedInVain := errors.Is(err, backing.ErrStalled) || errors.Is(err, backing.ErrThrottled) // further requests would only wait as long again
 	for column := first; column < end; column++ {
 		next := 0
 		if err == nil {

@@ -68,7 +68,8 @@ func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
 	return total, err
 }
 
-// tellSources is for the reader's goroutine, which owns the trace. It needs s.mu.
+// tellSources tells the request's trace where the bytes came from. Call it on the reader's goroutine, which owns the
+// trace, and with s.mu held.
 func (s *Stream) tellSources() {
 	trace.FromContext(s.ctx).Send(s.sources)
 	s.sources = trace.Sources{}

@@ -120,9 +120,11 @@ func (r *Reader) fetchFromHolders(ctx context.Context, pieces []*piece, holders 
 	}
 }
 
-// tryFirst makes a fetch's first try. It fails with link.ErrNoRoom if the bucket is to take over from the holders.
+// tryFirst makes a fetch's first try. It fails with link.ErrNoRoom if the instances' answers are queueing,
+// and the bucket is to take over from the holders (link.Window).
 func (r *Reader) tryFirst(ctx context.Context, pieces []*piece, holders []fleet.Holder, miss Miss, d demand) (left []*piece, err error) {
-	// A linked bucket may have replaced the object.
+	// The fetch enters the window only if it has enough holders, which is what Lost means here, and if the bucket could take
+	// it over. A linked bucket might not, since it may have replaced the object.
 	if line := r.bucketLine; miss == Lost && !pieces[0].span.Stripe.ID.Linked() && !line.isThrottled() && !line.isSilent() && !line.behind() {
 		var leave func()
 		ctx, leave = r.cfg.Hub.Window.EnterToFetch(ctx, sizeOf(pieces), d.due)
@@ -150,8 +152,8 @@ func (r *Reader) hedgeDelay(usualAnswer time.Duration) time.Duration {
 	return min(max(minHedgeDelay, 5*r.usualWake.get(), 5*usualAnswer), maxHedgeDelay)
 }
 
-// locate returns a stripe's holders, and what to blame if the bucket is needed. No
-// answer is the same as no holders.
+// locate returns a stripe's holders, and the Miss to count if the bucket is needed. With enough holders that is Lost, since
+// only their failure would need the bucket. If the directory does not answer, there are no holders.
 func (r *Reader) locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fleet.Location, Miss) {
 	if ctx.Err() != nil {
 		return fleet.Location{}, Unlocated
@@ -171,7 +173,7 @@ func (r *Reader) locate(ctx context.Context, s stripe.Stripe, use fleet.Use) (fl
 	return location, Lost
 }
 
-// fetcher does the I/O of one try. Its race makes the decisions.
+// fetcher does the I/O of one try at a fetch. Its hedge.Race decides whom to ask for which column.
 type fetcher struct {
 	*Reader
 	ctx         context.Context // ends with the try
@@ -180,9 +182,9 @@ type fetcher struct {
 	wanted      []*piece
 	due         time.Time
 	inTurn      bool
-	only        hedge.Columns // see piece
-	thrifty     bool          // see demand
-	inRuns      bool          // see readRun
+	only        hedge.Columns // if set, the only columns that are wanted
+	thrifty     bool          // fewer, larger requests to the bucket; see cold.go
+	inRuns      bool          // all of the stripe comes from the bucket, so one request can read several columns
 	usualAnswer *average
 	assembling  sync.WaitGroup
 
@@ -195,9 +197,9 @@ type fetcher struct {
 	done     []bool
 	miss     Miss
 	err      error
-	visiting bool // the holders are another home's. See bypass.go
-	heldUp   bool // the try has ended because it needs a bucket that is behind
-	// readingLinked is by piece. See linked.go.
+	visiting bool // this gateway is bypassing the stripe's home, and reads that home's instances (bypass.go)
+	heldUp   bool // the try has ended because it needs an overloaded bucket, and has no turn there (ration.go)
+	// readingLinked says, for each piece, whether it is being read from a linked bucket. See linked.go.
 	readingLinked []bool
 }
 
@@ -309,7 +311,7 @@ func (f *fetcher) perform(a hedge.Action) {
 func (f *fetcher) wake(column int) {
 	began := time.Now()
 	wake := f.cfg.Hub.WakeUnhurried
-	if f.stripe.ID.First() { // a read's first byte waits for it
+	if f.stripe.ID.First() { // a read's first byte waits for this stripe
 		wake = f.cfg.Hub.Wake
 	}
 	if f.visiting {

@@ -17,7 +17,7 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// gathering is a job's part in that. The table's lock guards it.
+// gathering says whether another job may still take over a job's pieces. The table's lock guards it.
 type gathering int
 
 const (

@@ -15,14 +15,14 @@ import (
 	"mayfly/internal/stripe"
 )
 
-// piece is a span's bytes, on their way or verified. All readers that want the
-// same span at the same time share one. Spans name immutable bytes, so sharing
+// piece is the bytes of a span, which is some rows of a stripe. They are on their way, or verified. All readers
+// that want the same span at the same time share one piece. Spans name immutable bytes, so sharing
 // and caching can never be stale.
 type piece struct {
 	span    stripe.Span
 	ready   chan struct{} // closed once columns or err is set
 	columns [][]byte      // data only
-	// only, if set, are the only columns that it is sure to have. See extent.go.
+	// only, if set, lists the only columns that the piece is sure to have, since a short range needs no others (extent.go).
 	only   hedge.Columns
 	err    error
 	origin *origin
@@ -76,7 +76,7 @@ func (p *piece) rows(span stripe.Span, which hedge.Columns) (columns [][]byte) {
 	return columns
 }
 
-// wantedOf returns the data columns that only stands for.
+// wantedOf returns the columns in only, or all data columns if that is empty.
 func wantedOf(s stripe.Stripe, only hedge.Columns) hedge.Columns {
 	return cmp.Or(only, hedge.First(int(s.Data)))
 }
@@ -156,8 +156,8 @@ type job struct {
 // demand says how urgently a reader needs some pieces, and where they may come from.
 type demand struct {
 	wait bool      // it cannot go on without them; otherwise they are read-ahead
-	due  time.Time // see due.go
-	load bool      // see placing/load.go
+	due  time.Time // when the bytes are wanted; every queue serves the earliest first (due.go)
+	load bool      // no client has asked: the stripe was just written in another zone (placing/load.go)
 	peek bool      // the reader is no client, so the directory does not count a use of the stripe
 	// forPeer means that another gateway has asked for them, so this one does not ask their home.
 	forPeer bool
@@ -175,9 +175,10 @@ type demand struct {
 	// wantsRest means that the client will probably ask for the rest of the stripe in other ranges. gathers means that
 	// the job begins with a call of gather. See gather.go.
 	wantsRest, gathers bool
-	// thrifty means that the bucket's requests are better saved than its time. See cold.go.
+	// thrifty means that the fetch makes fewer, larger requests to the bucket, although those take longer. See cold.go.
 	thrifty bool
-	// spares means that instances have the pieces, and that the bucket is asked only to keep within their budget.
+	// spares means that instances have the pieces, and that the bucket is asked only to spare them: their budget is used up,
+	// or their answers are queueing (link.Window).
 	spares bool
 	// divisible means that if it has to wait for memory, it may be given only a few rows, from firstRow on.
 	divisible bool

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// roomWait is how long a read waits for memory before it fails. To spare running reads that, new ones are refused
-	// once their user's oldest request has waited for crowdedWait.
+	// roomWait is how long a read waits for memory before it fails. To save running reads from that, new reads are
+	// refused once their user's oldest request has waited for crowdedWait.
 	roomWait    = 25 * time.Second
 	crowdedWait = 8 * time.Second
 )

@@ -10,6 +10,9 @@
 //  3. A fetch (fetch.go) gets the pieces that the table lacks: from the stripe's home (home.go), from instances,
 //     or from the bucket (cold.go, and ration.go when that is slow).
 //
+// Every fetch has a time at which it is due, and its slack is how long it can be put off until then (due.go). A holder is
+// an instance that has one of a stripe's chunks.
+//
 // Package placing uses the same table, a whole stripe at a time (whole.go).
 package reading
 
@@ -52,7 +55,7 @@ type Config struct {
 	HearsEvictions func() bool
 	// Lateness, if set, says how long the bucket takes to answer a GET, however little it is asked for.
 	Lateness func() time.Duration
-	// Twins is twin.Budget.Pairs for the bucket.
+	// Twins limits the short GETs that are sent to the bucket twice at once, for the quicker answer. It is twin.Budget.Pairs.
 	Twins int64
 }
 
@@ -69,8 +72,8 @@ type Reader struct {
 	linkedMemory portion
 	// directWrites bounds the bytes of pieces that are being written to clients without a copy.
 	directWrites portion
-	// usualWake is how long holders take to wake. The other two are how long they take to answer a fetch that is due, and
-	// one that they may put off.
+	// usualWake is how long holders take to wake. usualAnswer is how long they take to answer a fetch that is due now, and
+	// usualUnhurriedAnswer is the same for a fetch that they may put off.
 	usualWake, usualAnswer, usualUnhurriedAnswer average
 
 	slowStreams, coldSkims                  atomic.Int64
@@ -144,12 +147,12 @@ func (r *Reader) Report(s stripe.Stripe, h fleet.Holder, err error) {
 	}
 }
 
-// average is a moving one, of about the last 64 durations. Of two notes at once, each may miss the other.
+// average is a moving average of about the last 64 durations. Concurrent calls of note may start from the same old value.
 type average struct{ nanoseconds atomic.Int64 }
 
 func (a *average) get() time.Duration { return time.Duration(a.nanoseconds.Load()) }
 
-// note bounds what one paused holder can do to it.
+// note adds a duration. It caps that at maxHedgeDelay, so that one paused holder cannot move the average far.
 func (a *average) note(took time.Duration) {
 	a.nanoseconds.Add(int64(min(took, maxHedgeDelay)-a.get()) / 64)
 }

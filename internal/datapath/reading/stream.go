@@ -58,17 +58,17 @@ type Stream struct {
 	user    fair.User
 	skim    bool
 	class   class
-	counted int64 // in reader.underWay
+	counted int64 // what it adds to its user's account.underWay: its length, up to a stripe
 	// entire, private, begun and unsent are Intent's Entire, Stored, Begun and Unsent.
 	entire, private, begun, unsent bool
 	// requestSlack is the slack of the client's request, of which the stream may be a part.
 	requestSlack time.Duration
-	sendSlack    time.Duration // see Intent
-	awaitsCores  func() bool   // the same
+	sendSlack    time.Duration // further slack for sending, but not for fetching; see Intent
+	awaitsCores  func() bool   // whether a write to the client is waiting for this gateway's cores
 
 	// mu guards the rest against checkClient, which runs on a timer.
 	mu sync.Mutex
-	// Offsets in the object: of the next byte to give, to fetch, and of the end.
+	// Offsets in the object: of the range's start, of the next byte to give, of the next to fetch, and of the range's end.
 	start, given, fetched, end int64
 	ahead                      []part
 	cells                      [][]byte // reused by next
@@ -77,7 +77,7 @@ type Stream struct {
 	cold bool
 	// heldUp is set once the bucket has been too slow for its read-ahead. See ration.go.
 	heldUp bool
-	// How long the reader has taken over what it was given lately.
+	// The bytes that the client was given lately, and how long it took over them.
 	paceBytes, paceSeconds float64
 	closed                 bool
 	began                  time.Time
@@ -86,7 +86,7 @@ type Stream struct {
 
 	watch     *time.Timer
 	readyAt   time.Time     // when the client was last offered bytes from the read-ahead
-	booked    int64         // bytes for which it has had the link since it was last slow
+	booked    int64         // bytes for which the stream has had turns at the link since it was last slow
 	slow      bool          // the client is not keeping up
 	spooled   *spool.Buffer // bytes that count as given, and come before the read-ahead
 	rampStart int64         // a slow or held-up stream fetches little more than it has given since this offset

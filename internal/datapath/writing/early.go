@@ -10,8 +10,9 @@ import (
 
 // This file decides when the start of a stripe's segments leaves before the stripe has arrived. backing/announce.go says how.
 //
-// Those bytes have had no turn at the bucket or at the link. So they leave only while neither has a line, and only for
-// the stripe that a client waits for, which is its last. A slow sender's leave only when the rest is about to come.
+// Those bytes have not waited for a turn at the bucket or at the link. So they leave only while neither has a line, and only
+// for a body's last stripe, which is the one that its client waits for. If the sender is slow, they leave only when the rest
+// of the stripe is about to come.
 
 // See journal/segments-of-a-part.md.
 const (
@@ -20,7 +21,7 @@ const (
 	// A sender's speed is judged once 1/judgedShare of the stripe has come. The rest must then be due within earlyLead.
 	judgedShare = 32
 	earlyLead   = 200 * time.Millisecond
-	// earlyRows are offered at a time.
+	// earlyRows is how many new rows must have arrived before more are sent.
 	earlyRows = 8
 	// freeLink is the longest backlog at which the link counts as having no line.
 	freeLink = 2 * time.Millisecond
@@ -28,9 +29,9 @@ const (
 
 // Early is the way by which segments leave early. With the zero value none does.
 type Early struct {
-	// Bucket lies within Config.Bucket.
+	// Bucket is one of the wrappers inside Config.Bucket, so a later Put through that finds the open request.
 	Bucket *backing.Announcing
-	// Allowed reports whether the bucket has been vetted, and is not at its rate limit.
+	// Allowed reports whether the bucket has passed the tests of backing.Vetted, and is not at its rate limit.
 	Allowed func() bool
 }
 

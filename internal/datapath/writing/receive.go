@@ -20,8 +20,8 @@ import (
 //
 // A slow sender may well stop and never come back. Uploading its early stripes at once would cost several times what
 // receiving them did, and a crowd of such senders would take the cores and the bucket from everybody else. This applies
-// if a write's first stripe is evicted, or any stripe of a write that is no longer than maxSpooled. The size is that of
-// the largest usual stripe. See journal/slow-clients.md.
+// if the gate evicts a write's first stripe to that disk, or any stripe of a write that is no longer than maxSpooled. The size
+// is that of the largest usual stripe. See journal/slow-clients.md.
 const maxSpooled = 40 << 20
 
 // A step is the bytes that are read from a client and dealt at once. The largest fits in a core's own cache. A sender
@@ -89,7 +89,8 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass, early *announceme
 	return data, err
 }
 
-// readBack reads a stripe that is on the scratch disk. Each step waits for the cores, and the client sees nothing of it.
+// readBack reads a stripe that is on the scratch disk. Each step waits for the cores while the client sees no progress, so
+// the time counts against the write's limit on stalls.
 func (w *write) readBack(in *intake, from io.Reader) (err error) {
 	late := w.gate.Stall(w.ctx, func(ctx context.Context) { err = in.readFrom(ctx, from) })
 	return cmp.Or(err, late)
@@ -175,7 +176,8 @@ func (in *intake) onDisk() (*spool.Buffer, error) {
 	return in.spooled, in.err
 }
 
-// step takes in some of the bytes that are left. It does not insist on a full buffer, whose end would often need a read of its own.
+// step takes in some of the bytes that are left. It does not wait for a full buffer, since the last few bytes would often
+// need a read of their own.
 func (in *intake) step(body io.Reader, left int) (int, error) {
 	most := min(left, largestStep)
 	if in.writer.shared.Crowded() {
@@ -215,8 +217,8 @@ func (in *intake) add(bytes []byte) error {
 	return nil
 }
 
-// evict moves what has arrived to the scratch disk, and gives the memory back. If the
-// disk fails, it still does the latter: the slow write is lost, so that others are not.
+// evict moves what has arrived to the scratch disk, and gives the memory back. It gives the memory back
+// even if the disk fails. The slow write then fails, so that other writes do not.
 func (in *intake) evict() {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -17,7 +17,7 @@ const (
 // where an object is spread widely anyway, its columns are fewer or larger.
 type Shapes struct {
 	Full stripe.Shape
-	// WideParts of an upload have all the columns, and later ones half as many.
+	// The first WideParts parts of an upload have all the columns, and later parts half as many.
 	WideParts int
 	// Largest bounds the stripes of a large blob, in bytes.
 	Largest int64
@@ -40,7 +40,7 @@ func (wr *Writer) NewBlob(content stripe.ContentID, size int64) stripe.Blob {
 	return stripe.NewBlob(content, size, wr.PartShape(1, size))
 }
 
-// AtHome draws a new blob's attempt again until its first stripe has its home here.
+// AtHome draws new random attempt ids for a new blob, until this gateway is the home of its first stripe.
 func (wr *Writer) AtHome(blob stripe.Blob) stripe.Blob {
 	const mostDraws = 1000 // a gateway that is draining is the home of nothing
 	for range mostDraws {

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// inSockets is about the most that the sockets between a client and the gateway hold, with an agent
-	// in between. Linux lets the client's take 4 MiB, and the others are bounded by us.
+	// inSockets is about the most bytes that the sockets between a client and the gateway hold, with an agent
+	// in between. Linux lets the client's socket take 4 MiB, and Mayfly bounds the others.
 	// See journal/runs/four-failed-runs.md.
 	inSockets = 7 << 20
 )
@@ -127,8 +127,8 @@ func (w *write) admit(s stripe.Stripe) error {
 	return nil
 }
 
-// enter waits for memory, or for leave to use the scratch disk. A sender that has not been slow must not be the one
-// to find that the disk is broken, so it then waits for memory after all.
+// enter waits until the gate gives a stripe memory, or tells it to arrive on the scratch disk. If that disk is broken, it
+// waits for memory after all, so that a sender that has not been slow does not fail for it.
 func (w *write) enter(size int64) (*admission.Pass, error) {
 	for {
 		pass, err := w.gate.Enter(w.ctx, size)
@@ -142,7 +142,7 @@ func (w *write) enter(size int64) (*admission.Pass, error) {
 	}
 }
 
-// send puts a stripe into the bucket, in the background, and then into memory.
+// send uploads a stripe in the background, and then hands it to Config.Keep, which will put it into instances.
 func (w *write) send(s stripe.Stripe, data stripe.Grid, pass *admission.Pass, announced *announcement) {
 	w.sentAny = true
 	w.sent.Go(func() {
@@ -172,7 +172,8 @@ func (w *write) upload(s stripe.Stripe, data stripe.Grid) error {
 	if err == nil || errors.Is(err, backing.ErrThrottled) || w.ctx.Err() != nil {
 		return err
 	}
-	// A request that hung by itself, was rejected, or was not encrypted as it asked, says nothing about the writes that are waiting.
+	// If the bucket is gone, all waiting writes are refused at once. That does not follow from a request that hung while
+	// others were answered, was rejected, or was not encrypted as it asked.
 	onlyThis := errors.Is(err, backing.ErrRejected) || errors.Is(err, backing.ErrNotEncrypted) || errors.Is(err, backing.ErrPlugged)
 	gone := errors.Is(err, backing.ErrUnreachable) || !errors.Is(err, backing.ErrStalled)
 	err = fmt.Errorf("%w: %v", limits.ErrUnavailable, err)

@@ -1,7 +1,7 @@
 // Package writing takes the body of a PUT or a part from its client to the bucket.
 //
 // It guarantees that Write returns nil only when every byte is durable in the bucket. A body is taken a stripe at a time:
-// package admission gives it memory, receive.go deals it into columns, and write.go uploads its segments.
+// package admission gives it memory, receive.go deals its cells into columns, like cards, and write.go uploads its segments.
 // The start of each segment may leave before the stripe has arrived (early.go).
 // The durable stripe is then handed to Config.Keep, and the write waits for no instance.
 package writing

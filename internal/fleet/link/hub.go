@@ -2,9 +2,10 @@
 // them by invoking them, and calls them over the sockets that they dial.
 //
 // Any gateway may wake any instance. Each function has a reserved concurrency of
-// one, so a second invocation is refused instead of starting a second copy.
+// one, so a second invocation is refused instead of starting a second copy. The platform
+// may start one all the same, or replace an instance, so each copy has its own boot id.
 //
-// It guarantees that a reply is accepted only from the copy that the caller
+// The package guarantees that a reply is accepted only from the copy that the caller
 // named, only if that copy proved itself with a secret from an invocation, and
 // never from a generation that this gateway knows to be superseded.
 package link
@@ -53,7 +54,8 @@ var (
 
 const (
 	helloTimeout = 5 * time.Second
-	// maxUnproven bounds the sockets that have yet to prove themselves. The oldest makes room, or silent strangers would keep instances out.
+	// maxUnproven bounds the sockets that have yet to prove themselves. The oldest is closed to make room, or
+	// strangers that connect and say nothing would keep instances out.
 	maxUnproven = 2048
 )
 
@@ -70,11 +72,12 @@ type Config struct {
 	Secret    []byte // shared by all gateways
 	CA        string // PEM; if set, instances dial with TLS
 	Invoker   Invoker
-	// Resident says that the instances run on hosts. They never sleep and cost nothing, so one is invoked only by a probe, or to make it dial.
+	// Resident says that the instances run on hosts. They never sleep and cost nothing, so one is invoked only to probe it, or
+	// to make it dial.
 	Resident bool
 	// Gateways returns the advertised addresses to which a slot's instance should keep sockets.
 	Gateways func(wire.Slot) []string
-	// ZoneGateways returns those of all the gateways in this one's zone.
+	// ZoneGateways returns the advertised addresses of all gateways in this gateway's zone.
 	ZoneGateways func() []string
 	Budget       Budget
 	// Cores, if set, is the line in which the sockets' reads and writes take turns.
@@ -199,8 +202,8 @@ func (h *Hub) secret(inst wire.Instance) []byte {
 	return mac.Sum(nil)
 }
 
-// learn records that inst has, or had, its slot. It returns the instance's
-// remote, or nil if another copy has the slot at a newer generation.
+// learn records that inst has, or had, its slot. It returns the instance's remote, which is this
+// gateway's record of it, or nil if another copy has the slot at a newer generation.
 func (h *Hub) learn(inst wire.Instance) *remote {
 	h.mu.RLock()
 	r := h.remotes[inst.Slot]

@@ -29,9 +29,9 @@ func (h *Hub) WakeUnhurried(ctx context.Context, inst wire.Instance) (*Session, 
 	return h.wake(ctx, inst, unhurried)
 }
 
-// Visit is WakeUnhurried for a gateway that is no home of the instance's shard. Others may be about to visit
-// for the same crowd, and can reach an instance that is awake only over a socket. So if it has to dial this gateway,
-// it dials all of the zone. Its owner's next probe closes those sockets again.
+// Visit is WakeUnhurried for a gateway that is no home of the instance's shard. Other gateways may be about to read the
+// same stripe, and cannot invoke an instance that is awake, so they need a socket to it. If the instance has to dial this
+// gateway, it therefore dials all gateways of the zone. The next probe by the shard's owner closes those sockets again.
 func (h *Hub) Visit(ctx context.Context, inst wire.Instance) (*Session, error) {
 	return h.wake(ctx, inst, visiting)
 }
@@ -136,7 +136,7 @@ func (s *Session) send(h wire.Header, meta []byte, c *call) {
 }
 
 // reclaim returns once the socket is done with a put's body. A frame cannot be
-// left half sent, so one that is stuck costs the socket.
+// left half sent, so the socket is closed if the frame is stuck.
 func (r *remote) reclaim(put *call) {
 	if put.socket == nil {
 		return

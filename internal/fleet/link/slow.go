@@ -9,8 +9,8 @@ package link
 // Calls on the sockets tell the two apart, since they pass through this gateway's queues but not
 // through the platform. An invocation is slow if its delay, which is its round trip less the time
 // that the function ran, is well beyond what the quickest recent call explains. A process that
-// runs only in short spells can finish a call within one and never an invocation, so a delay during
-// which this process stalled is not held against the platform.
+// gets a core only in short spells can finish a call within one spell, but never an invocation. So a delay
+// during which this process stalled is not held against the platform.
 //
 // The verdict is hard to change either way, so it does not flap. The platform becomes slow when
 // every invocation has been slow for slowAfter, and is quick again when most of them are quick.
@@ -29,7 +29,7 @@ const (
 	// slowDelay is about what a read from the bucket takes.
 	slowDelay = 100 * time.Millisecond
 
-	// callsPerInvocation is how many calls' worth of this gateway's queues an invocation may meet. It may have to dial first.
+	// An invocation may wait in this gateway's queues callsPerInvocation times as long as a call does, since it may have to dial first.
 	callsPerInvocation = 4
 	// slowAfter outlasts a pause of this process, and slowFunctions rules out one bad machine.
 	slowAfter     = time.Second

@@ -2,15 +2,15 @@ package link
 
 // This file bounds the bytes that a gateway has under way to and from instances, when they queue on the way.
 //
-// The problem: all the functions of a zone may share one limit on throughput, which knows no due times. A burst of large reads or of
-// new chunks then slows every answer alike. No fetch falls silent, all end long after the bucket would have, and the instances are billed
-// while they wait.
+// The problem: all the functions of a zone may share one limit on throughput, which does not let urgent bytes go first. A burst
+// of large reads or of new chunks then slows every answer alike. No fetch falls silent, all end long after the bucket would
+// have, and the instances are billed while they wait.
 //
 // So a gateway keeps a window, as TCP does. Chunks wait for room in it, and fetches that find none go to the bucket.
 //
-//  1. The window is open until the bodies of all answers trickle in. An instance that is only busy answers late, but then at its full
-//     speed, and so does every instance if it is this gateway that is late.
-//  2. It is then cut to half. The fetches that are due last leave for the bucket at once.
+//  1. The window is open, which means unlimited, until the bodies of all answers trickle in. An instance that is only busy
+//     answers late, but then at its full speed, and so does every instance if it is this gateway that is late.
+//  2. It is then cut to half of the bytes under way. The fetches that are due last leave for the bucket at once.
 //  3. It grows by the transfers that fill it, and opens after a minute with no queue.
 //  4. If the bucket's bodies trickle in too, the queue is at this gateway's own link. The bucket is no relief then, and the window opens.
 //
@@ -62,7 +62,7 @@ type Window struct {
 type place struct {
 	bytes int64
 	due   time.Time
-	tell  context.CancelCauseFunc // a fetch that it must leave, or a put that it may begin
+	tell  context.CancelCauseFunc // tells a fetch that it must leave, or a put that it may begin
 }
 
 // EnterToFetch returns a context for a fetch from instances, which ends with ErrNoRoom if the bucket is to take it over.
