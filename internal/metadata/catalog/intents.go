@@ -19,8 +19,8 @@ package catalog
 //
 //  1. Any command that meets an unresolved intent cancels it, even one that changes nothing. So a write that
 //     was given up undoes no later one, and an intent's changes still fit when it is resolved. A command that
-//     asks to be staged gives way instead. A write that is cancelled or not staged is committed plainly.
-//  2. A resolution passes the entries that are on their way, so it writes only the intent's own records.
+//     asks to be staged is declined instead. A write that is cancelled or not staged is committed plainly.
+//  2. A resolution takes effect ahead of the entries that are on their way, so it writes only the intent's own records.
 //     Counts, shares and releases wait until it is settled, which comes before any later command is judged.
 //  3. The first verdict in raft decides, whichever leader gave it. An intent is either resolved there or void there, and
 //     no entry that cancels one leaves the leader before raft has it as void (verdicts.go).
@@ -47,21 +47,22 @@ import (
 )
 
 const (
-	// MaxIntents is low enough that one command can cancel all of them, and still fit a page of its own writes in the
-	// entry.
+	// MaxIntents bounds the open intents. It is low enough that one command can cancel all of them, and still fit a page
+	// of its own writes in the entry.
 	MaxIntents = mostWrites - object.MaxPage - 100
 	// maxIntentBytes and maxIntentBlobs bound a rebuild's work. A larger write hardly notices one more trip.
 	maxIntentBytes = 128 << 10
 	maxIntentBlobs = 2000
 	// settleWithin is how long a resolution waits to share an entry with other commands.
 	settleWithin = 100 * time.Millisecond
-	// StaleAfter is when an intent is cancelled, since its writer has probably died. One that is only slow then takes another trip.
+	// StaleAfter is when an intent is cancelled, since its writer has probably died. A writer that is only slow then
+	// commits plainly, which takes another trip.
 	StaleAfter = 4 * time.Second
 )
 
 // Intent is a write that has been judged, and has not taken effect in the log yet.
 type Intent struct {
-	ID, First CommandID // of its command
+	ID, First CommandID // those of its command; see Command.First
 	State     IntentState
 	// Bucket and Key are what it writes, for reports.
 	Bucket, Key string
@@ -78,15 +79,15 @@ type Intent struct {
 
 	// Settling adds these.
 	result                Result
-	objects, bytes, parts int64         // of the head
-	growth                Amount        // of the accounts
+	objects, bytes, parts int64         // changes to the head's totals
+	growth                Amount        // the change to the accounts that quotas limit
 	shares                bool          // one more version names Blobs, as after a copy
 	dropped               []stripe.Blob // one version fewer names these
 	released              []stripe.Blob
 
 	// The rest is not stored, and is set only in the judge that staged it.
 	entry          uint64
-	due            time.Time // when it is worth an entry of its own
+	due            time.Time // when the judge should end it, even if no command needs an entry
 	reads, changes []string
 	holders        []Holder // in whose accounts it needs room
 }
@@ -101,8 +102,8 @@ const (
 	Resolved             // readers have seen the write
 	// Doubtful is never stored. It is a rebuild's verdict on a write that lacks bytes, and may or may not have been acknowledged.
 	Doubtful
-	// Missing is never stored either. It is a rebuild's verdict on a write of one trip that lacks bytes, and whose
-	// claim no note has. See missing.go.
+	// Missing is never stored either. It is a rebuild's verdict on a OneTrip write that lacks bytes, and whose
+	// claim is in no member's notes. See missing.go.
 	Missing
 )
 
@@ -139,15 +140,15 @@ func codeEncryption(c *codec.Coder, e *object.Encryption) {
 	c.Text(&e.KeyID)
 }
 
-// intents are those that a judge's last entry leaves, with an index of what they depend on.
+// intents holds the intents that remain after a judge's last entry, indexed by the records that they read and change.
 type intents struct {
 	all      []*Intent // the oldest first
 	byID     map[CommandID]*Intent
 	readers  map[string]map[*Intent]bool
 	changers map[string]*Intent
 
-	oneTrip bool                 // see Term
-	voids   []void               // see verdicts.go
+	oneTrip bool                 // a new key's claim may go into the members' notes, and need not be logged (rule 6)
+	voids   []void               // cancelled intents whose cancelling entries may still land (verdicts.go)
 	missing map[string]time.Time // see missing.go
 }
 
@@ -230,8 +231,8 @@ func (s *state) stage(h preparedCommand) Result {
 	if err != nil || len(in.Blobs) == 0 || tooLarge || slices.ContainsFunc(in.writes, isShared) {
 		return declined
 	}
-	// Raise the fence's began now, but not its replaced. A plain write must not give way to an intent, which may yet be
-	// cancelled.
+	// Record that this write has begun (recent.began), but not that it has replaced the key (recent.replaced). Otherwise an
+	// older write could be acknowledged and dropped in favour of this intent, which may yet be cancelled. See fence.go.
 	s.noteOrigin(h)
 	s.raise(h.raised, recent{began: h.Fence.Began})
 	s.put(record.Key, record.Value)
@@ -297,8 +298,9 @@ func (s *state) settleIntents() {
 	}
 }
 
-// settleInDoubt puts the intent's key in doubt, as salvage would, and keeps both its old version and the new one as
-// candidates. A part is simply cancelled: a Complete names each part's ETag, so it cannot take the old one for the new.
+// settleInDoubt puts the intent's key in doubt, as a salvage would: reads of the key fail, and both its old version and
+// the new one are kept as candidates for it. A part is simply cancelled: a Complete names each part's ETag, so it cannot
+// take the old one for the new.
 func (s *state) settleInDoubt(in *Intent) {
 	key := versionKey(in.Bucket, in.Key)
 	at := in.versionWrite()
@@ -323,7 +325,7 @@ func (s *state) settleInDoubt(in *Intent) {
 	in.bytes += more.Bytes
 	in.growth = in.growth.plus(more)
 	in.writes[at].Value = codec.Encode(placeholder, codeVersion)
-	in.result = Result{Refusal: object.ErrSuperseded} // or a writer that is still at work could give the bytes a second name
+	in.result = Result{Refusal: object.ErrSuperseded} // or a writer that is still at work could commit the same bytes again
 	s.settle(in)
 }
 

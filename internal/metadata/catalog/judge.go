@@ -39,13 +39,15 @@ type Judge struct {
 	name    string
 	view    *view
 	intents *intents
-	// swept is the entry up to which this judge's own entries have cleared the receipts.
+	// swept is the entry up to which this judge's own entries have cleared the receipts. A receipt is a command's stored
+	// result, which answers a repeat of that command.
 	swept uint64
-	// level is the least that its entries give the store. Only a leader's judge raises it: see level.go.
+	// The judge's entries raise the store's level, which says which builds can read it, to at least this. Only a leader's
+	// judge sets it. See level.go.
 	level uint64
-	// earlierVoids is how many of the void verdicts are not its last entry's.
+	// earlierVoids is how many of intents.voids were there before the judge's last entry. That entry has added the rest.
 	earlierVoids int
-	// promised are the commands that raft held when it took over.
+	// promised are the Creates that had been answered but not logged when this judge took over (promises.go).
 	promised []Command
 }
 
@@ -56,7 +58,7 @@ func (c *Catalog) NewJudge(from Head) *Judge {
 	return &Judge{name: string(name), view: newView(c.kv, from), intents: newIntents()}
 }
 
-// Head returns the head that the catalog will have once all the judge's entries are applied, but for its count of verdicts.
+// Head returns the head that the catalog will have once all the judge's entries are applied. Only its Verdicts may differ.
 func (j *Judge) Head() Head { return j.view.end }
 
 // Rest tells the judge that all its entries have been applied, so that it need not keep them while it is idle.
@@ -186,7 +188,7 @@ func (s *state) judge(h preparedCommand) Result {
 		return *earlier
 	}
 	if concluded := s.conclusion(h.First); concluded != nil {
-		concluded.Entry = s.head.Number + 1 // where the gateway will find this command, and not the first
+		concluded.Entry = s.head.Number + 1 // the gateway will look for this command, so name its entry and not the first try's
 		return *concluded
 	}
 	s.head.Stamp++

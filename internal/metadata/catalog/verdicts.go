@@ -46,7 +46,7 @@ func (t *intents) forgetVoids(applied uint64) {
 	t.voids = slices.DeleteFunc(t.voids, func(v void) bool { return v.entry <= applied })
 }
 
-// Term is what a leader's judge must know of its leader.
+// Term is what a judge must know of the leader that it works for.
 type Term struct {
 	// OneTrip says that the bucket is at S3, and that the leader can have claims noted. See rule 6 of intents.go.
 	OneTrip bool

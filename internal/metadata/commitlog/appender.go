@@ -26,8 +26,8 @@ const (
 	maxBackoff   = 400 * time.Millisecond
 )
 
-// appender has the judge turn queued requests into entries, stores those in the bucket, and applies them to the
-// catalog.
+// appender has the judge (catalog/judge.go) turn queued requests into entries, stores those in the bucket, and applies
+// them to the catalog. To publish a change is to write it to the catalog through raft, where readers see it.
 //
 // It works in streaks. A streak starts from the catalog's head, and assumes that no other appender will take its
 // entries' numbers. So it sends each entry without waiting for the one before, and a commit costs one trip to the
@@ -48,19 +48,21 @@ type appender struct {
 	// head is the catalog's, as the last publication for that judge has left it.
 	head   catalog.Head
 	claims claims
-	// owesEntry makes it send an entry even without commands. See followsAnother and findsLateEntry.
+	// owesEntry makes the appender send an entry even without commands, to decide an earlier entry that may land late.
+	// See followsAnother and findsLateEntry.
 	owesEntry bool
-	// ownsEnd says that an entry of its own has been applied, and nothing has failed since. Any that lands late is then void.
+	// ownsEnd says that an entry of this appender's has been applied, and nothing has failed since. Any entry that lands
+	// late is then void: it does not follow the head's hash, and never counts.
 	ownsEnd bool
 
-	// These are for the direct way: see confirm.go.
+	// These are for the direct way, in which the appender vouches for an entry, so that no gateway reads it back (confirm.go).
 	direct    bool
 	gaps      continuity.Checker
 	inherited atomic.Uint64             // the last entry that another appender may have applied
-	lastOwn   uint64                    // the last that a streak of this one has applied
-	vouched   atomic.Pointer[time.Time] // when the last commit arrived that it has vouched for, or its last probe began
+	lastOwn   uint64                    // the last entry that a streak of this appender has applied
+	vouched   atomic.Pointer[time.Time] // when it last knew the bucket to work: a vouched commit arrived, or a probe began
 
-	// These are for keepPromising.
+	// These are for keepPromising, which probes the bucket so that an idle leader can answer a Create before it is logged.
 	creates    chan struct{}
 	lastCreate atomic.Pointer[time.Time]
 	draining   atomic.Bool
@@ -197,8 +199,9 @@ func (a *appender) dropOutdatedJudge(ctx context.Context) {
 
 // followsAnother reports whether the log still ends with an earlier leader's entry.
 //
-// That leader's next entry, or only its copy, may land at any time. In an idle log it would stay undecided for good, and
-// a reader of the bucket would take the store for stopped (rebuild/undecided.go). An entry of this leader's decides it.
+// Each entry is stored twice. That leader's next entry, or just one of its two objects, may land at any time. In an idle
+// log it would stay undecided for good, and a reader of the bucket would take the store for stopped (rebuild/undecided.go).
+// An entry of this leader's decides it.
 func (a *appender) followsAnother() bool {
 	return a.judge != nil && a.lastOwn == 0 && a.judge.Head().Number != a.judge.Head().Opening.Number
 }
@@ -223,8 +226,9 @@ func (a *appender) findsLateEntry(ctx context.Context, background *sync.WaitGrou
 	return false
 }
 
-// isFollowed reports whether the bucket has an entry that counts after head. A void one needs no verdict, and may be
-// the claim of a salvage, which must not be called off. After an error, the next check looks again.
+// isFollowed reports whether the bucket has an entry that counts after head. A void entry needs no decision.
+// A salvage may also have put it there to claim that number, and an entry of this appender's would call the salvage off.
+// After an error, the next check looks again.
 func (a *appender) isFollowed(ctx context.Context, head catalog.Head) bool {
 	for _, key := range history.EntryKeys(head.Number + 1) {
 		data, err := a.bucket.Get(ctx, key)
@@ -281,10 +285,10 @@ func jitter(limit time.Duration) time.Duration {
 // flight is an entry on its way: it is judged, and then sent to the bucket.
 type flight struct {
 	launched time.Time
-	batched  int                    // its commands that are of batches; see shares.go
-	sealed   chan struct{}          // never closed if the judge fails
+	batched  int                    // how many of its commands are of bulk requests, such as deletes; see shares.go
+	sealed   chan struct{}          // closed once the judge has made the entry, and never if the judge fails
 	entry    catalog.Entry          // valid once sealed is closed
-	voids    *catalog.IntentVerdict // likewise; if it is set, the entry is not sent before cleared is closed
+	voids    *catalog.IntentVerdict // likewise; the intents that it cancels. If set, the entry is not sent before cleared is closed
 	cleared  chan struct{}
 	finished chan struct{} // closed once the entry is stored, or has failed
 	requests []request     // valid once finished is closed, as is err
@@ -339,7 +343,7 @@ func (a *appender) newJudge(ctx context.Context, catchUp bool) (*catalog.Judge, 
 
 // streak returns nil once nothing in the queue is due and all its entries are applied.
 func (a *appender) streak(ctx context.Context, p *pipeline, catchUp bool) (err error) {
-	if a.judge == nil { // a judge that is kept notices by itself if the head has moved
+	if a.judge == nil { // a judge from the last streak notices by itself if the head has moved
 		if a.judge, err = a.newJudge(ctx, catchUp); err != nil {
 			return err
 		}
@@ -446,7 +450,7 @@ func (a *appender) launch(ctx context.Context, p *pipeline, requests []request) 
 		defer close(f.finished)
 		var data []byte
 		if f.entry, data, f.err = a.judge.Decide(ctx, commandsIn(requests)); f.err != nil {
-			if one, found := errors.AsType[catalog.UnjudgedError](f.err); found { // or it would fail the next entry too
+			if one, found := errors.AsType[catalog.UnjudgedError](f.err); found { // answer that command now, or it would fail the next entry too
 				f.requests = settle(requests, map[catalog.CommandID]catalog.Result{one.ID: one.Result})
 			}
 			return
@@ -540,8 +544,8 @@ func (a *appender) abandon(p *pipeline) {
 	a.putBack(requests)
 }
 
-// catchUp applies the entries beyond head, and answers the queued requests that have taken effect. If it misses one,
-// that is logged again, which costs time but changes nothing.
+// catchUp applies the entries beyond head, and answers the queued requests that have taken effect. A request that it
+// misses is logged again, which costs time but changes nothing.
 func (a *appender) catchUp(ctx context.Context, head catalog.Head) (catalog.Head, error) {
 	for more := true; more; {
 		// Every commit waits for this after an election, so the catalog is asked beside the bucket.

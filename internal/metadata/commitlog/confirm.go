@@ -8,12 +8,12 @@ package commitlog
 // searches for a gap meanwhile. Beside it, a majority of the members does both too (package witness), since the
 // gateway may be led to the same copy. If any of these looks fails, the client gets 503.
 //
-// The direct way takes none. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
+// The direct way takes no second trip. If both nodes reach S3 itself, an entry that the leader has stored needs no reading back.
 // The leader searches for a gap among the earlier entries while the new one is on its way, once for all gateways. A gap
 // that opens after that search is no worse than one that opens just after the answer. Whenever the leader cannot vouch
-// for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way. It also does if it
-// misses the last entry that it has heard of, for a staged overwrite, whose claim takes a second trip anyway, and at the
-// bucket's rate limit, since it takes fewer reads.
+// for a commit, as after an election or when it finds a gap, the gateway takes the witnessed way. The gateway also takes
+// that way in three other cases: if its bucket lacks the last entry that it has heard of; for a staged overwrite, whose claim
+// takes a second trip anyway; and at the bucket's rate limit, since the witnessed way needs fewer reads.
 //
 // Only clients' commits wait for any of this. A repair must be able to commit while the leader writes to a copy, since
 // the repair's checkpoint is what puts those entries' effects into the right bucket. See

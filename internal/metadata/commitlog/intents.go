@@ -49,8 +49,9 @@ var errBytesOnTheirWay = errors.New("the catalog has been rebuilt, and the bytes
 // Resolve makes the write take effect, and must be called only once all its bytes are in the bucket. If it returns
 // false and no error, the write may or may not have taken effect, and a plain commit will see to it that it does once.
 //
-// In the witnessed way it first gathers the evidence of confirm.go, and calls askWitness, which must have the members
-// find any bytes that the write has stored. Meanwhile it logs a claim (catalog.Claim) that the bytes were stored.
+// Unless the leader has vouched for the intent's entry, Resolve first confirms that the entry is in the right bucket
+// (confirm.go), and calls askWitness, which must have the members find any bytes that the write has stored. Meanwhile it
+// logs a claim (catalog.Claim) that the bytes were stored.
 func (s *Staged) Resolve(ctx context.Context, askWitness func() error) (resolved bool, _ error) {
 	l := s.log
 	if time.Since(s.heard) > catalog.StaleAfter {
@@ -157,7 +158,8 @@ func (a *appender) intentsDueIn() time.Duration {
 	return time.Hour
 }
 
-// publishVerdicts resolves intents and answers their gateways. It also clears a flight that cancels some, unless that is nil.
+// publishVerdicts resolves intents and answers their gateways. If voiding is not nil, it also publishes that
+// the intents which that flight cancels are void, and then lets the flight be sent.
 func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken []*resolver, voiding *flight) (catalog.Head, error) {
 	var verdicts []catalog.IntentVerdict
 	var claimed []catalog.CommandID
@@ -188,11 +190,11 @@ func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken [
 	return at, err
 }
 
-// NoteClaims returns nil once most members have synced the claims. Those are all that the leader has had noted for the
-// intents that are open at the head, so they replace the claims of any earlier entry.
+// NoteClaims returns nil once most members have synced the claims. A claim says that an intent's bytes were stored.
+// The list has all noted claims whose intents are open at the head, so it replaces the list of any earlier entry.
 type NoteClaims func(ctx context.Context, at catalog.Head, claims []catalog.CommandID) error
 
-// claims are those that the members have been asked to note for one judge, and that no applied entry has outdated.
+// claims lists the claims that the members have been asked to note for one judge, and whose intents no applied entry has ended.
 // Only one publication uses them at a time.
 type claims struct {
 	notes NoteClaims

@@ -4,7 +4,8 @@
 // effect when it is applied to the catalog. The package guarantees that
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
-//     entry that the bucket holds twice is ever applied (see history/entries.go). Only a Create may be promised sooner (see promises.go);
+//     entry that the bucket holds twice is ever applied (see history/entries.go). Only a
+//     CreateMultipartUpload may be answered sooner, once it is sure to be logged (see promises.go);
 //   - a client's commit is acknowledged only once that entry is known to be in the right bucket, with no gap before it (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see history/takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
@@ -78,7 +79,7 @@ type Log struct {
 	witnessed   atomic.Uint64 // an entry up to which the members have found the log whole
 	unwitnessed atomic.Bool   // the members did not find the bytes of the last staged write
 
-	unkept atomic.Int64 // its promised commands that are not known to be logged
+	unkept atomic.Int64 // how many of this gateway's promised Creates are not known to be logged
 
 	// background holds the commits that nobody waits for.
 	background chan func(context.Context)
@@ -198,7 +199,7 @@ func (l *Log) commandsOf(ctx context.Context, fence *catalog.Fence, drafts []cat
 	if err != nil {
 		return nil, err
 	}
-	seen = max(seen, l.cfg.Catalog.Furthest().Number) // which the answers to commits move on too
+	seen = max(seen, l.cfg.Catalog.Furthest().Number) // the answers to commits advance Furthest too, so it may be newer
 	commands := make([]catalog.Command, len(drafts))
 	for i, draft := range drafts {
 		if draft.ID == (catalog.CommandID{}) {

@@ -4,7 +4,7 @@ package commitlog
 //
 // An entry costs two PUTs and a few GETs, however many commands it holds. So entries have a budget, and a busy
 // log makes commands wait a little for each other. A log that stays within the budget holds nobody up. Nor does a crowd
-// wait, since its members then pay far less for their entry than they would for PUTs of their own.
+// of commands wait, since each of them then pays far less for the shared entry than it would for a PUT of its own.
 
 import "time"
 
@@ -19,7 +19,7 @@ const (
 	// crowd is how many urgent commands are worth an entry beyond the budget.
 	crowd = 8
 	// patientGap is longer than budgetGap, so that commands which can wait leave some of the budget to those which cannot.
-	// They need not while half of the burst is left.
+	// Such commands do not wait for it while half of the burst is left.
 	patientGap = 25 * time.Millisecond
 	// patientBytes is the size from which a write's segments take longer than that gap and its entry together.
 	patientBytes = 7 << 20
