@@ -14,11 +14,12 @@ const lookAgain = 50 * time.Millisecond
 // attempt asks one gateway. Once it has returned, the end of its ctx must not harm its answer.
 type attempt func(ctx context.Context, address string) (*answer, error)
 
-// search does the I/O for a route.Search. It is for one goroutine.
+// search asks gateways until one answers. It does the I/O, and its route.Search decides whom to ask, and when. It is for
+// one goroutine.
 type search struct {
 	monitor *monitor
 	plan    route.Search
-	hedged  bool // it counts among monitor.hedged
+	hedged  bool // it has asked a second gateway beside the first, and so counts in monitor.hedged
 	// elapsed is as it was at the moment looked. See now.
 	elapsed time.Duration
 	looked  time.Time

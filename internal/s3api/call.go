@@ -46,7 +46,7 @@ type call struct {
 	copiesFrom copySource         // nil unless the request is a copy
 	bucket     object.Bucket      // set by the handler, once access is settled
 	change     *store.Write       // nil unless the request may change something
-	attempt    clientconn.Attempt // of that change
+	attempt    clientconn.Attempt // which try of that change this is, as far as its client shows
 }
 
 func (s *Server) newCall(e *exchange) *call {
@@ -176,8 +176,8 @@ func (c *call) report() {
 	c.logLine(c.served)
 }
 
-// signedAsAgentCall lets agents reach a gateway whose own name lies under a domain. Whoever passes on
-// a request that was signed for a key cannot make it one.
+// signedAsAgentCall reports whether the signature covers protocol.OwnCallHeader. That lets agents reach a gateway whose
+// own name would be taken for a bucket's. Whoever passes on a request for a key cannot turn it into an agent's call.
 func (c *call) signedAsAgentCall() bool {
 	if !strings.HasPrefix(c.r.URL.Path, protocol.Prefix) || c.query.Has("X-Amz-Signature") || c.query.Has("Signature") {
 		return false

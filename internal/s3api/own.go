@@ -16,7 +16,7 @@ import (
 // named after them: put.go, list.go and so on.
 type ownHandler struct {
 	*call
-	// guestNeeds is set if only the bucket's ACL admitted the caller, and is what that must go on granting.
+	// A guest is a caller whom only the bucket's ACL admits. guestNeeds is the permission that the ACL must go on granting it.
 	guestNeeds acl.Permission
 	// lostSources counts the tries of a copy whose source was replaced before they could commit.
 	lostSources int
@@ -53,8 +53,8 @@ func (c *ownHandler) checkWritable() error {
 // serve settles access and runs the operation.
 //
 // A cached bucket is used only to admit someone who controls it. That rests on
-// the bucket's owner alone, which is fixed for an incarnation, and the store
-// checks the incarnation in the same catalog read as the key. Every refusal, and
+// the bucket's owner alone, which changes only if the bucket is deleted and created again.
+// The store checks for that in the same catalog read as the key. Every refusal, and
 // everything that an ACL decides, comes from a fresh record.
 func (c *ownHandler) serve(r route) error {
 	if r.needs.noBucket {

@@ -54,7 +54,8 @@ func (c *ownSource) resolveFor(key string, p acl.Permission) (*store.Reading, er
 	return reading, err
 }
 
-// mayUseKMS does not go by the version alone. That names a key only if its writer did, and the bucket's default applies to all.
+// mayUseKMS reports whether a version's bytes may be under a KMS key. The version names one only if its writer did, so
+// the backing bucket's default encryption counts too.
 func (c *ownSource) mayUseKMS(v object.Version) bool {
 	return c.kms.InUse() || v.Encryption().UsesKMS()
 }

@@ -22,8 +22,8 @@ var (
 	errNoReply    = errors.New("its agent did not reply")
 )
 
-// askClient reads what is left of the request's body, so only call it once that is no longer needed.
-// An agent is sent the header with the question.
+// askClient returns nil if the client is still waiting. It reads what is left of the request's body, so call it only
+// once that is no longer needed. An agent is sent the header with the question.
 func (c *exchange) askClient(header http.Header) error {
 	if c.header(protocol.AskHeader) != "" {
 		return c.askAgent(header)

@@ -3,7 +3,7 @@ Record
 # A GET and a PUT by their comments
 
 A reader who was new to the code followed both paths at 56a4ef3f, from [their page](../../docs/design/get-and-put.md), and rewrote each comment at which it stopped.
-That was about 200 comments in 47 files. Only comments and two documents changed: each file has the same tokens as before. The reader found no bug, but it ran nothing against the product.
+That was about 220 comments in 55 files. Only comments and two documents changed: each file has the same tokens as before. The reader found no bug, but it ran nothing against the product.
 
 ## What was no longer true
 
@@ -43,8 +43,9 @@ Some names have several meanings, which a comment cannot mend:
 - A *holder* is an instance with a chunk, the agent that may use a ticket, and the owner of a quota's account.
 - A *claim* says that bytes were stored, and is also a download's hold on a block.
 - A *promise* is a body's declared hashes, and a Create that is answered early.
+- A *plain* commit has no intent, and a *plain* write, at the fence, has no condition.
 - A *piece* is some rows of a stripe in a gateway, and a run of a body in an agent.
 - A *link* is a network link, a linked bucket, and the package that talks to instances.
 - A *window* bounds an agent's read-ahead, the requests to the bucket, and the bytes under way to instances.
 
-The reader kept to the main line. It did not read the multipart, copy and linked paths, the agent's search and table, the gateway's cache, `admission`, the instances' sockets, the bucket's guard and signing, or the catalog's ops.
+The reader kept to the main line. It did not read the multipart, copy and linked paths, the agent's table, the gateway's cache, `admission`, the instances' sockets, the bucket's guard and signing, or the catalog's ops on uploads and buckets.

@@ -39,14 +39,14 @@ type remote struct {
 	hub  *Hub
 	slot wire.Slot
 	boot wire.Boot
-	// resident is Config.Resident.
+	// resident says that the instance runs on a host, and never sleeps.
 	resident bool
 
 	mu         sync.Mutex
 	generation wire.Generation // the newest known for the slot
 	socket     *socket         // nil while there is none
 	retired    bool            // another copy has the slot
-	hungUp     bool            // the instance closed the last one
+	hungUp     bool            // the instance closed the last socket
 	period     *wakePeriod     // nil while nobody wants the instance
 	hold       uint32          // the number of the latest hold
 	invoking   bool
@@ -62,7 +62,7 @@ type remote struct {
 type wakePeriod struct {
 	waker
 	users   int
-	visit   bool          // see Hub.Visit
+	visit   bool          // some user is no home of the instance's shard; see Hub.Visit
 	started time.Time     // when it was first confirmed
 	ready   chan struct{} // closed then, or on failure
 	err     error

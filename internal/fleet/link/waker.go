@@ -13,13 +13,13 @@ const (
 	// listening is the wait before invoking an instance for a caller who can spare it.
 	// If another gateway has it awake, it says so by then.
 	listening = time.Millisecond
-	// longestStall is how long it then has to answer. A function that has used up its burst
-	// of bandwidth gets more each 100 ms, and is silent in between. See journal/read-path-cores.md.
+	// longestStall is how long an instance has to answer after quietPing. A function that has used up
+	// its burst of bandwidth gets more each 100 ms, and is silent in between. See journal/read-path-cores.md.
 	longestStall = 100 * time.Millisecond
 	// firstRetry is an owner's first wait for a busy function.
 	firstRetry = 4 * time.Millisecond
-	// refusedRetry is the wait after a refusal. Most mean that another's invocation is
-	// on its way, so it is about as long as that takes. It doubles up to lastRetry.
+	// refusedRetry is the wait after a refusal. Most refusals mean that another gateway's invocation
+	// is on its way, so the wait is about as long as that takes. It doubles up to lastRetry.
 	refusedRetry = 16 * time.Millisecond
 	lastRetry    = 128 * time.Millisecond
 	// silence is how long an instance may leave a hold unconfirmed.
@@ -59,7 +59,7 @@ func newWaker(now time.Time, putOff time.Duration) waker {
 func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Time) {
 	if w.confirmed {
 		if !calling {
-			w.heard = now // quiet is what one expects
+			w.heard = now // with no calls waiting, silence shows nothing
 		}
 		if due := w.heard.Add(quietPing); now.Before(due) {
 			return wait, due
