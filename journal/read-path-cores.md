@@ -126,7 +126,7 @@ Four of the five slowest reads of seed 701 spent 32 to 41 ms between the gateway
 | 0.125 | three, of 4 cores and 12.5 Gbit/s | 45 % | 253, 191, 262 | 1,849, 1,456, 1,745 |
 
 So one machine moves a twelfth of the peak, and at no share with the waits that slow motion shows. The goal of a fifth is **missed**: with the stand-ins and the clients it needs about 60 cores.
-The first row's waits were not traced. All its bursts meet on one link, and slow motion also flatters whatever one thread does.
+[A later entry](reads-in-real-time.md) traces the first row's waits. All its bursts meet on one link, and slow motion also flatters whatever one thread does.
 
 ## A stalled instance
 
@@ -138,4 +138,4 @@ since instances are billed while they wait. The bucket never joined those fetche
 The whole peak's limit is 14 times as large, and a burst the same, so it should suffer less. That was not run.
 In that run 693 invocations found their function busy, against 248 under `aws`. So only the waker's own test shows that a stall causes no second one.
 
-With TLS, that run's small p99s were 1.14 to 1.18 times the plain ones, and its medium ones 1.2 to 3.1 times, with 5 % withheld and another run on the same cores. [The results](../docs/results.md#shorter-runs-of-a-later-build) have the rows.
+With TLS, that run's small p99s were 1.14 to 1.18 times the plain ones, and its medium ones 1.2 to 3.1 times, with 5 % withheld and another run on the same cores. Their small p99s were 88, 73, 85 plain, 100, 86, 99 with TLS, and 113, 124, 101 through a gateway's death.

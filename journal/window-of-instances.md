@@ -41,8 +41,22 @@ Each row is one run. The cells are p99s in ms, for one stream, ten ranges and th
 | `bursts`, **for chunks too** | 115, 112, 112 | 180, 196, 193 | 22.8 | 117 |
 | `aws`, where the first variant never cut it | 86, 79, 84 | 102, 138, 100 | 15.2 | 102 |
 
+Later builds were run on seeds that nothing was tuned to.
+
+| | withheld, % | small | medium | GB for the window | $ an hour |
+| --- | --- | --- | --- | --- | --- |
+| a fifth for 8 s, seed 941, `bursts` | 4.0 | 114, 78, 100 | 304, 281, 303 | 2.5 | 89 |
+| the same under `aws` | 0.9 | 105, 57, 85 | 244, 184, 211 | 0 | 90 |
+| the small run, seed 915, `bursts` | 0 | 96, 93, 93 | 391, 285, 359 | 2.0 | |
+| that at 0.083, seed 913, with TLS, and one of the two gateways dead from half way | 0 | 901, 743, 901 | 1,421, 1,148, 1,377 | 1.3 | |
+
+The last row's one gateway had twice its load, and its slowest reads waited for their plans and its link. No run under `aws` cut a window, even with 32 % of the cores withheld.
+The bucket's figures are of other seeds. A check with faults passed under `bursts` with a limit of 0.005 of the peak's (seed 850047368), but does not count whether a window was cut.
+
 **A wrong guess:** that chunks need no window, since they leave evenly and are two fifths of the limit. One upload of 1 GB exceeded the limit by itself, and a small read that met its batch spent 290 ms in the transfer.
 
 ## What is left
 
 The first burst after a quiet minute builds its queue before the window is cut. Chunks alone cut no open window, because a put's time includes the instance's processor time, and on a starved machine that would send reads to the bucket for nothing.
+
+On AWS the signal is untested. It takes a function to send at more than 50 MB/s, and the bucket too. A bucket whose connections are all slower than that holds the window open.
