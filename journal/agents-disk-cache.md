@@ -68,7 +68,8 @@ object is replaced as well, that download breaks.
 | the agent, once | 211 | | | |
 
 **The limit is the client's own core**, which copies each byte out of its socket. With `sendfile` that copy finds the pages cold, and takes longer than the whole goal, so lending pages gains nothing and `splice` lends the same ones.
-No sender's median is under 0.43 of the rival's time, and none that reads a file is under 0.52. Only more streams, or a mount's pages in the kernel, get past that.
+No sender's median is under 0.43 of the rival's time, and none that reads a file is under 0.52. In turn with `f7dd1c64`, the agent took 190, 197 and 175 ms against 175, 217 and 199, which is that ceiling and no clear gain.
+Only more streams, or a mount's pages in the kernel, get past that.
 
 **Nor does a third come off the agent's processor time for a read from gateways.** Huge pages took 2 to 4 % off a warm agent and about 10 % off its first read, which is within the noise of these runs.
 

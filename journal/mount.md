@@ -87,6 +87,23 @@ A sync takes 285 ms, and the slowest 306: 110 to store the last part, 90 for the
 The ceiling is `lab/bench/fuseceiling`, which answers from its memory. It is bound by the reader's own thread, which allocates each page, and by the kernel's two requests of 128 KiB at a time.
 For 1 GiB it takes 816 ms on average, a read from the agent's disk 80 more, and an uncached one 315 more.
 
+The lab's gateways and instances share the reader's machine, which the ceiling has to itself. So it was timed again while curl read 1 GB/s through an agent. These are the means of four reads on a quiet machine, in ms, by a Python reader.
+
+| | the mount, not cached | the ceiling | the ceiling beside that traffic |
+| --- | --- | --- | --- |
+| the open | 7 | 1 | 1 |
+| until the first MiB | 31 | 3 | 3 |
+| until 32 MiB | 116 | 46 | 50 |
+| until 318 MiB, the BAM's size | 464 | 337 | 377 |
+| until 1 GiB | 1,310 | 990 | 1,211 |
+| each later MiB: the median, and the slowest 1 % | 1.17, 1.96 | 0.92, 1.58 | 1.15, 1.93 |
+| the reader's own core | 1,034 | 926 | 1,030 |
+
+After its first 32 MiB the mount never waits for the store, and is as quick as the ceiling beside the same traffic. **Against that ceiling it reaches 92 % for 1 GiB, and 81 % for the BAM's size.** Against the idle one it misses the goal, and no mount could do much better here, since the busy ceiling is itself at 82 %.
+What remains is the start: two ranges in a row wait for instances, since a file's first read does not show whether its header or all of it is wanted. A run with the store on other machines would settle it, and was not made.
+
+The task misses half of staging's time by up to 0.4 s. Its steps were not timed one by one. Its close and its rename take four trips in a row, about 0.4 s of its 1.5.
+
 Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass the ceiling, and was not built: such a call waits for the lock of a page that the mount itself must fill, so a killed mount might never end.
 
 ### What each change gained

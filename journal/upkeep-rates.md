@@ -58,6 +58,7 @@ At this size the fixed steps are most of it. The third row would have been most 
 By proportion that is 4.5 hours for each of the two catalogs. So [one scan now sorts the blobs into temporary files](../internal/backup/shelves.go), which took 9.7 s and 35 bytes for each, or half an hour by proportion.
 
 The second listing shows that the copies have arrived. It now covers only the minutes in which something was copied, and a run that copies nothing has none.
+With that the repeat of 100,000 took 12.3 s, and 13.4 with 1,000 new objects, in one run each. That is still 39 % of the first run. No backup of several real pieces has been timed.
 
 | not built | why |
 | --- | --- |
@@ -82,3 +83,5 @@ Once under way the rate was about 4,000, so the goal of 6,000 was missed, and th
 
 **The lab's bucket was that limit.** Its one writer decoded each small body that it deleted, and so deleted 5,800 keys a second with no store in front of it, on three cores. Without that it deletes 11,900 on 32. That is no gain of the product, whose collector is unchanged.
 A page of 40,000 spends 1.1 s on its census and 0.8 s on the catalog and the log, beside its deletes. A run that began while clients were still deleting, and so paused between passes, freed 5,160 a second.
+With 100,000 waiting it freed 5,910, in one run in which the bucket by itself deleted 14,800. **So the goal is still missed, by 1.5 %, and no longer because of the bucket alone.**
+A page's census and commits still take turns with its deletes. Preparing the next page during those would hide up to a third of the time, and is the next step.
