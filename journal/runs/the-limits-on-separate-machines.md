@@ -34,7 +34,7 @@ These are the hard cases at four times:
   A gateway that left new stripes out of memory while its link is full could take more writes, or keep more reads. That was not built.
 - **Large reads stand in line for the link for 1 to 3 s**, although only a quarter of their time is spent spilled.
 - **2.3 % of the spilled blocks took 250 to 325 ms**, where the rest took 50 to 150. Those 250 blocks set the small reads' p99, and the agents counted 211 timeouts of TCP.
-  Their connections to the bucket were the only ones without [the short timer](../lost-packets.md), and now have it. **That was a wrong guess**: in the repeated run with three gateways, 6.2 % of the spilled blocks took over 225 ms, against 4.0 % before.
+  Their connections to the bucket were the only ones without [the short timer](../lost-packets.md), so 31125142 gave it to them. **That was a wrong guess, and is reverted**: in the repeated run with three gateways, 6.2 % of the spilled blocks took over 225 ms, against 4.0 % before.
   The slow ones come up to 30 at a time on one agent, so the losses may be of the bucket's answers, whose timer is the bucket's. That was not traced. A second request after 150 ms would not depend on the cause.
 
 ## Faults at the peak
