@@ -55,6 +55,7 @@ Of the 12 slowest medium reads, 8 waited mostly for a relay. Gateways left or re
 | $70 an hour, or $52 with caches and early parts | Gateways, the rest and the bucket's PUTs cost $45 before any instance runs, even with early parts | $92 here: instances 23, calls 12, PUTs 30, GETs 5, gateways 17, the rest 6. With caches and early parts, a fifth gave $75: 19, 7, 22, 3, 17 and 7 |
 
 That run of a fifth was `make peak PEAK='--reads 0 --no-bucket --duration 10s --seed 781 --cache 7GB --agent-flag=--early-parts'` at 06f92d91, with 13 % withheld. Its small p99s were 214, 112 and 187, and all five of the slowest met the lab's full cores.
+On hosts, with `--seed 782 --up-flag=--hosts=14` in place of its last three flags and at 983db32d, waking took 1 ms, and yet small reads of old files had p99s of 147, 114 and 191. That run had 23 % withheld, so [the calm one](../docs/results.md#on-hosts) says more about the product.
 
 ## The whole peak, at f7dd1c64
 
