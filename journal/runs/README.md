@@ -57,6 +57,7 @@ Each of these records what was measured, checked or read at one commit. None des
 | [promises-at-6c6cbab7](promises-at-6c6cbab7.md) | Did they hold after the last two changes, and do the programs of formats 1 to 6 upgrade to format 8? |
 | [reproductions-at-21c38b79](reproductions-at-21c38b79.md) | Do the outside reproductions hold on format 8? |
 | [reproductions-at-61f89ed2](reproductions-at-61f89ed2.md) | And after the last changes of that format's first round? |
+| [the-soak-at-266d472c](the-soak-at-266d472c.md) | Does the whole soak pass on quiet cores? |
 | [writes-at-6c6cbab7](writes-at-6c6cbab7.md) | What did writes and pipelines measure in their first run in turn with b4d63ebe? |
 | [writes-at-a2702ca3](writes-at-a2702ca3.md) | What did writes and pipelines measure before they were timed in turn with b4d63ebe? |
 | [overwrites-and-hot-keys](overwrites-and-hot-keys.md) | Did one trip for new keys slow overwrites or a hot key, and where does the leader spend its time? |

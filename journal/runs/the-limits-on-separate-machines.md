@@ -9,7 +9,7 @@ Waits are in ms, and three figures in a cell are the p99s of one stream, ten ran
 
 ## What one link carries
 
-The first loan, of eight machines, asked how little slow motion they allow. Their traffic goes through tunnels that use their own cores.
+The first trial, on eight machines, asked how little slow motion they allow. Their traffic goes through tunnels that use their own cores.
 When all sent to all, a machine of four cores moved 1.4 to 2.9 Gbit/s each way, and one of eight 3.1 to 3.7. A link of 25 Gbit/s therefore needs a slow motion of 16.
 
 ## More load
