@@ -43,12 +43,12 @@ slow-motion: SLOW = 4
 slow-motion: ## the programs of `make peak`, whose edits of the source must still fit and compile
 	$(MAKE) build SLOW=$(SLOW) BIN=$(BIN)/slow$(SLOW)
 
-# Go runs again only those packages that a change can affect.
+# Go runs again only those packages that a change can affect. They mostly wait, so two cores are enough for each.
 quick: build ## between commits: lint, the packages' tests without the race detector, and the main job
 	+$(SIDE_BY_SIDE) lint quick-unit quick-e2e
 
 quick-unit:
-	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(call ONE_FOR,4) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports ./test/docs
+	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -p $(call ONE_FOR,2) -timeout 15m $(MODELS) $(REAL_CLOCK) ./test/imports ./test/docs
 
 quick-e2e:
 	MAYFLY_TEST_BIN=$(abspath $(BIN)) $(TEST) -count 1 -short ./test -run '^Test(MainJob|AStoreOfFormat.*Opens)$$'

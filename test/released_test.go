@@ -1,13 +1,18 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"mayfly/lab/cluster/labtest"
 )
@@ -39,6 +44,66 @@ func TestAnInterruptedUpgradeFromTheReleaseBeforeLosesNothing(t *testing.T) {
 func TestReplacingTheLastReleaseOneNodeAtATimeLosesNothing(t *testing.T) {
 	t.Parallel()
 	upgradeUnderLoad(t, released(t, lastRelease), (*upgrade).oneAtATime)
+}
+
+// newStore runs this build's members and two of its gateways, and has a bucket.
+func newStore(t *testing.T) *upgrade {
+	u := &upgrade{site: newSite(t), running: map[int]func(){}}
+	u.startBucket("mayfly")
+	u.startAll("mayfly")
+	u.client(9000).makeBucket(t)
+	return u
+}
+
+func TestAnOlderGatewayNamesBothFormatsAndServesNothing(t *testing.T) {
+	t.Parallel()
+	programs := []string{released(t, lastRelease), released(t, releaseBefore)}
+	u := newStore(t)
+	must(t, u.client(9000).put(t.Context(), "key", randomBytes(100)))
+	for _, old := range programs {
+		u.awaitWords(old, "the store has format 8, and this version of Mayfly reads up to format 7", map[int]string{9092: u.gatewayArguments(2)})
+		ready, _ := fetch(u.url(9092) + "/readyz")
+		read := u.client(9002).holds(t.Context(), "key", nil)
+		write := u.client(9002).put(t.Context(), "key", nil)
+		if statuses := []int{ready, httpStatus(read), httpStatus(write)}; !slices.Equal(statuses, []int{503, 503, 503}) {
+			t.Errorf("/readyz, a GET and a PUT at %s got %v", old, statuses)
+		}
+		u.stop(9092)
+	}
+}
+
+// Agents store nothing and a gateway judges each of their requests, so an older one needs no refusal.
+// Its objects are large here, since only those are read by a plan, which has gained fields.
+func TestAnOlderAgentIsServedInBlocksAndOutlastsAGateway(t *testing.T) {
+	t.Parallel()
+	programs := []string{released(t, lastRelease), released(t, releaseBefore)}
+	u := newStore(t)
+	for i, old := range programs {
+		stop := u.start(9010, old, "agent --gateway http://IP:9000 --listen IP:9010 --access-key "+siteKey)
+		agent, data := u.client(9010), randomBytes(60*mb)
+		labtest.Eventually(t, patience, func() error { return agent.put(t.Context(), "first", nil) })
+		putInParts(t, agent, "large", data)
+		var readers sync.WaitGroup
+		for range 3 {
+			readers.Go(func() {
+				if err := agent.holds(t.Context(), "large", data); err != nil {
+					t.Errorf("through %s: %v", old, err)
+				}
+			})
+		}
+		readers.Wait()
+
+		download, err := agent.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("large"), Range: new("bytes=1000-")})
+		must(t, err)
+		u.stop(9090 + i)
+		if got, err := io.ReadAll(download.Body); err != nil || !bytes.Equal(got, data[1000:]) {
+			t.Errorf("after a gateway's death, %s gave %d bytes, which are not those of the range: %v", old, len(got), err)
+		}
+		download.Body.Close()
+		stop()
+		u.gateway(i, "mayfly")
+		u.awaitGateway(i)
+	}
 }
 
 // interrupted loses power at each stage of the upgrade, and tries the old program in between.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -353,29 +354,35 @@ func (u *upgrade) expectRefusal(old string) {
 		refusal = "find the last epoch: invalid character" // it knows no formats, and stops at the guard
 	}
 	before := u.epochKeys()
-	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	must(t, err)
-	defer log.Close()
-	for i := range 3 {
-		member := u.command(old, memberArguments(i))
-		member.Stderr = log
-		must(t, member.Start())
-		u.running[2380+i] = func() {
-			_ = member.Process.Kill() // fails only if it has ended
-			_ = member.Wait()
-		}
-		t.Cleanup(u.running[2380+i])
-	}
-	labtest.Eventually(t, patience, func() error {
-		said, err := os.ReadFile(log.Name())
-		if err == nil && !bytes.Contains(said, []byte(refusal)) {
-			err = fmt.Errorf("the old members do not say %q:\n%.2000s", refusal, said)
-		}
-		return err
-	})
+	u.awaitWords(old, refusal, map[int]string{2380: memberArguments(0), 2381: memberArguments(1), 2382: memberArguments(2)})
 	if after := u.epochKeys(); !slices.Equal(before, after) {
 		t.Errorf("the old members have changed %v to %v", before, after)
 	}
 	u.asTheGuideSays()
 	must(t, u.client(9000).put(t.Context(), "at last", nil))
+}
+
+// awaitWords runs a program with each port's arguments, and returns once one of these nodes has logged the words.
+func (u *upgrade) awaitWords(program, words string, nodes map[int]string) {
+	t := u.t
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	for _, port := range slices.Sorted(maps.Keys(nodes)) {
+		node := u.command(program, nodes[port])
+		node.Stderr = log
+		must(t, node.Start())
+		u.running[port] = func() {
+			_ = node.Process.Kill() // fails only if it has ended
+			_ = node.Wait()
+		}
+		t.Cleanup(u.running[port])
+	}
+	labtest.Eventually(t, patience, func() error {
+		said, err := os.ReadFile(log.Name())
+		if err == nil && !bytes.Contains(said, []byte(words)) {
+			err = fmt.Errorf("the old nodes do not say %q:\n%.2000s", words, said)
+		}
+		return err
+	})
 }

@@ -46,7 +46,7 @@ func (t targetFlags) open(ctx context.Context, f backing.Flags) (backing.Bucket,
 	return bare, nil
 }
 
-// A backup reads so many segments a second. The modest rate leaves the store three quarters of a new bucket's reads.
+// A backup reads so many segments a second, which is less than a new bucket allows. The modest rate leaves the store three quarters of a new bucket's reads.
 const backupRate, modestBackupRate, backupBurst = 5000, 1300, 100
 
 type backupCommand struct {

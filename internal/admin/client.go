@@ -100,6 +100,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte) (io.
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
+		if response.Header.Get("X-Amz-Request-Id") != "" {
+			return nil, fmt.Errorf("--admin-url %s is an S3 endpoint: give a gateway's admin port, which is 9090 by default", shown)
+		}
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
 		return nil, fmt.Errorf("%s answered %s: %s", shown, response.Status, bytes.TrimSpace(reason))
 	}

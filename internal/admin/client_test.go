@@ -36,3 +36,15 @@ func TestNoErrorShowsThePasswordOfAnAdminURL(t *testing.T) {
 		}
 	}
 }
+
+func TestAnS3EndpointIsToldFromAnAdminPort(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("x-amz-request-id", "HFXJW6VGX57QWDEY")
+		http.Error(w, "<Error><Code>InvalidArgument</Code></Error>", http.StatusBadRequest)
+	}))
+	defer server.Close()
+	_, err := Client{AdminURL: server.URL}.Status(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "--admin-url "+server.URL+" is an S3 endpoint") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -32,7 +32,6 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -94,9 +93,9 @@ type Agent struct {
 	uploader      *uploader.Uploader
 	begun         begunUploads
 	timings       timings
-	held          sync.Map     // of *download, by id. See hold.go.
-	holds         atomic.Int64 // their number
-	cores         turns.Line   // in which large writes to clients take turns
+	held          sync.Map            // of *download, by id. See hold.go.
+	holds         *semaphore.Weighted // open files must leave connections for their own reads, and for other tasks
+	cores         turns.Line          // in which large writes to clients take turns
 	renewals      *semaphore.Weighted
 	connections   int // the most that clients may have
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
@@ -148,7 +147,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(), crowd: crowd{memory: memory},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)), begun: newBegunUploads(),
-		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals),
+		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals), holds: semaphore.NewWeighted(int64(memory.connections) / 2),
 		trustedUsers: []int{os.Geteuid(), 0},
 		complaints:   rate.Sometimes{Interval: time.Second},
 	}
@@ -228,8 +227,8 @@ func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	if a.config.EarlyParts && r.URL.Query().Has("uploadId") {
-		a.serveUpload(w, r, request, r.URL.Query().Get("uploadId"))
+	if a.config.EarlyParts && request.part.Upload != "" {
+		a.serveUpload(w, r, request)
 	} else {
 		a.forward(w, r, request)
 	}

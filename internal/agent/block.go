@@ -62,7 +62,6 @@ type block struct {
 	// up as soon as a few gateways have refused, where it would otherwise keep trying.
 	impatient bool
 	secured   string // who keeps a linked object's bytes safe from an overwrite, as in protocol.SecuredHeader
-	mayVanish bool   // its plan has said that it is of a linked object which can be replaced
 	spill     string // how it would read from the bucket if its gateway were full, as in protocol.SpillHeader
 
 	next, end int64    // the offsets in the body of the bytes that are still to come
@@ -258,10 +257,8 @@ func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
 // has done that itself, the quiet source may be the last gateway that has those bytes. So while that source lasts, a rival
 // wins only by securing all the rest, and a rival's answer that the bytes are gone does not end the download.
 func (b *block) race(plan route.Search, quiet *answer, ask func(ctx context.Context, address, secured string) (*answer, error)) (*answer, error) {
-	secured, demanded := b.secured, b.secured
-	if b.mayVanish && secured == "" {
-		demanded = protocol.ByGateway
-	}
+	secured := b.secured
+	demanded := cmp.Or(secured, protocol.ByGateway) // without a plan, only the gateways know whether the bytes can vanish
 	var broken atomic.Bool
 	s := b.newSearch(b.ctx, plan)
 	s.start(quiet.address, func(ctx context.Context, _ string) (*answer, error) {

@@ -202,7 +202,7 @@ func (d *download) newBlock(ctx context.Context, key route.Key, from, to int64) 
 		b.spill = protocol.InColumns
 	}
 	if d.place.MayVanish {
-		b.secured, b.mayVanish = protocol.ByAgent, true
+		b.secured = protocol.ByAgent
 	}
 	return b
 }
@@ -308,11 +308,13 @@ func (d *download) leaveTable() {
 func (d *download) serve(w http.ResponseWriter, status int) error {
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
 	w.WriteHeader(status)
+	if answer, timed := w.(*timedAnswer); timed {
+		defer func() { answer.clientTook.Add(int64(d.waited)) }()
+	}
 	return writeToSocket(w, d.sendBody)
 }
 
 func (d *download) sendBody(client net.Conn) (int64, error) {
-	defer d.tally(d.sent)
 	err := d.sendPieces(client)
 	if errors.Is(err, errNarrow) {
 		d.close()

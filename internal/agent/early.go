@@ -69,13 +69,13 @@ func (b begunUploads) mayLackParts(id string) bool {
 }
 
 // serveUpload serves a request that names a multipart upload, if parts are answered early.
-func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request request, id string) {
+func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request request) {
 	var err error
-	switch number := partNumber(r); {
+	switch id := request.part.Upload; {
 	case r.Method == http.MethodDelete: // the gateways refuse any parts that are left
 		a.forward(w, r, request)
-	case r.Method == http.MethodPut && number > 0:
-		err = a.uploader.Send(r.Context(), uploader.Part{Upload: id, Number: int(number)}, func(ctx context.Context, sending *uploader.Sending) error {
+	case r.Method == http.MethodPut && request.part.Number > 0:
+		err = a.uploader.Send(r.Context(), request.part, func(ctx context.Context, sending *uploader.Sending) error {
 			return a.writePart(w, r.WithContext(ctx), request, sending)
 		})
 	case r.Method == http.MethodGet && a.begun.mayLackParts(id):
@@ -148,6 +148,7 @@ func (u *upload) answerEarly(c *conn, question *http.Response) {
 		u.outcome = &begunAnswer{}
 		u.w = u.outcome
 		u.clientLag = new(string)
+		u.request = u.request.with(protocol.AnsweredHeader, question.Header.Get("X-Amz-Request-Id"))
 	})
 	<-silence.Done()
 }

@@ -151,6 +151,14 @@ func TestAnEarlyPartOutlastsAnOutageOfTheBucket(t *testing.T) {
 	s.complete(data).is(200)
 }
 
+func TestALaterTryOfAnEarlyPartIsLoggedWithTheIDThatItsClientHas(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 2})
+	end := s.holdNextBody(stored)
+	id := s.part(1, random(200_000)).isEarly(true).Header.Get("X-Amz-Request-Id")
+	end(object.ErrUnavailable)
+	s.eventually("the try that succeeded names the first", func() bool { return s.count(id+" OK") == 1 })
+}
+
 func TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly(t *testing.T) {
 	s := newEarlySite(t, options{gateways: 1})
 	data, end := random(200_000), s.holdNextBody(stored)

@@ -15,10 +15,12 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
+	"mayfly/internal/timing"
 )
 
 var errNotHeld = fmt.Errorf("the agent holds no such bytes: %w", object.ErrChanged)
@@ -31,12 +33,12 @@ func (d *download) hold(w http.ResponseWriter, found *answer) error {
 	d.leaveTable()
 	copyHeaders(w, found.Response)
 	w.Header().Set("Content-Length", strconv.FormatInt(d.length, 10))
-	defer d.holds.Add(-1)
-	if d.holds.Add(1) > int64(d.connections/2) { // open files must leave connections for their own reads, and for other tasks
+	if !d.holds.TryAcquire(1) {
 		w.WriteHeader(found.StatusCode)
 		_ = http.NewResponseController(w).Flush()
 		return errNotHeld
 	}
+	defer d.holds.Release(1)
 	id := rand.Text()
 	d.held.Store(id, d)
 	defer d.held.Delete(id)
@@ -77,6 +79,16 @@ func (a *Agent) openHeld(ctx context.Context, id string, from, to int64) (*downl
 	return d, nil
 }
 
+// sendHeld sends a range of a held version, and times it for `mayfly report`, since it is no request of S3's.
+func (d *download) sendHeld(client net.Conn) (int64, error) {
+	from := d.sent
+	end, err := d.sendBody(client)
+	name := strings.TrimPrefix(d.path, "/")
+	t := timing.Request{Kind: timing.Read, Name: name[:min(len(name), timing.MaxName)], Piece: from + 1, ClientTook: d.waited}
+	d.timings.add(t.Ended(d.began, http.StatusOK, end-from, 0))
+	return end - from, err
+}
+
 // ReadHeld returns the bytes [from, to) of a held version to a mount in this process. They are copied from the table
 // straight into the reader's buffer. If no repeat could get them, the error is object.ErrChanged.
 func (a *Agent) ReadHeld(ctx context.Context, id string, from, to int64) (io.ReadCloser, error) {
@@ -91,7 +103,7 @@ func (a *Agent) ReadHeld(ctx context.Context, id string, from, to int64) (io.Rea
 	go func() {
 		defer cancel()
 		defer d.close()
-		_, _ = d.sendBody(ours) // it logs a failure, which the reader sees as an early end
+		_, _ = d.sendHeld(ours) // it logs a failure, which the reader sees as an early end
 	}()
 	return pipedBody{theirs, cancel}, nil
 }
@@ -121,11 +133,7 @@ func (a *Agent) serveHeld(w http.ResponseWriter, r *http.Request, id string) {
 	defer d.close()
 	w.Header().Set("Content-Length", strconv.FormatInt(last+1-first, 10))
 	w.WriteHeader(http.StatusPartialContent)
-	err = writeToSocket(w, func(client net.Conn) (int64, error) {
-		end, err := d.sendBody(client)
-		return end - first, err
-	})
-	if err != nil {
+	if writeToSocket(w, d.sendHeld) != nil {
 		panic(http.ErrAbortHandler) // net/http's way to break the connection, so that the body never looks whole
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/agent/uploader"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/protocol"
 )
@@ -26,6 +27,7 @@ type request struct {
 	chunked              bool   // the streamed body has no length
 	body                 string // of one of the agent's own calls
 
+	part    uploader.Part    // the multipart upload and the part that a client's request names, if it does
 	arrived time.Time        // at the agent
 	toSign  *url.URL         // the target, if each try is to be signed with the agent's key
 	lent    *aws.Credentials // the key with which this try was
@@ -37,7 +39,7 @@ func forwarded(r *http.Request) request {
 	header := maps.Clone(r.Header)
 	maps.DeleteFunc(header, func(name string, _ []string) bool { return strings.HasPrefix(name, protocol.HeaderPrefix) })
 	header[protocol.TimedHeader] = []string{"1"}
-	return request{method: r.Method, target: r.RequestURI, host: r.Host, header: header, chunked: r.ContentLength < 0, arrived: time.Now()}
+	return request{method: r.Method, target: r.RequestURI, host: r.Host, header: header, chunked: r.ContentLength < 0, part: partOf(r), arrived: time.Now()}
 }
 
 // with returns a copy that has one more header.

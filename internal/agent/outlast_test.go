@@ -205,6 +205,22 @@ func TestADownloadKeepsTheLateGatewayThatAloneHasItsReplacedVersion(t *testing.T
 	}
 }
 
+// A client that will probably hang up gets no plan, so its agent is not told that the object can be replaced.
+func TestADownloadWithoutAPlanKeepsTheLateGatewayThatAloneHasItsReplacedVersion(t *testing.T) {
+	const size, lateAt = 60 << 20, 50 << 20
+	s := newSite(t, options{gateways: 2, linked: true, memory: 128 << 20})
+	key := &s.tier.linked
+	data := key.put(size)
+	key.lateAt.Store(lateAt)
+	key.remains.Store(data.cut(lateAt-2<<20, lateAt+2<<20))
+	for range 4 { // so that both gateways have seen the key
+		s.open("HEAD /refs/k").Body.Close()
+	}
+	response := s.open("GET /refs/k", "Range: bytes=7-", "User-Agent: htslib/1.21")
+	key.put(2 << 20)
+	s.expect(response, 206, data.cut(7, size))
+}
+
 func TestAReplacedVersionComesFromMemoryIfItsGatewayFallsSilent(t *testing.T) {
 	s := newSite(t, options{gateways: 2, linked: true, memory: 128 << 20})
 	key := &s.tier.linked

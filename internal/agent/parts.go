@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"mayfly/internal/agent/route"
+	"mayfly/internal/agent/uploader"
 )
 
 // partsUnderWay counts the parts of uploads that each gateway has from this agent. The zero value is ready.
@@ -16,14 +17,13 @@ type partsUnderWay struct {
 }
 
 // keyOfWrite says where a write should go.
-func (p *partsUnderWay) keyOfWrite(r *http.Request) route.Key {
-	part := partNumber(r)
+func (p *partsUnderWay) keyOfWrite(r *http.Request, part int) route.Key {
 	if part == 0 {
 		return keyOf(r, 0)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return keyOf(r, part-1).Beside(maps.Clone(p.byAddress))
+	return keyOf(r, uint64(part-1)).Beside(maps.Clone(p.byAddress))
 }
 
 func (p *partsUnderWay) add(address string, change int) {
@@ -38,8 +38,12 @@ func (p *partsUnderWay) add(address string, change int) {
 	}
 }
 
-// partNumber is 0 for a request that is no part.
-func partNumber(r *http.Request) uint64 {
-	part, _ := strconv.ParseUint(r.URL.Query().Get("partNumber"), 10, 64) // the gateway refuses a bad one
-	return part
+// partOf returns the upload that a request names, and the part's number. That is 0 for a request that names no part.
+func partOf(r *http.Request) uploader.Part {
+	if r.URL.RawQuery == "" {
+		return uploader.Part{}
+	}
+	query := r.URL.Query()
+	number, _ := strconv.ParseUint(query.Get("partNumber"), 10, 31) // the gateway refuses a bad one
+	return uploader.Part{Upload: query.Get("uploadId"), Number: int(number)}
 }

@@ -217,6 +217,9 @@ func (g *gateway) observe(served s3api.Served) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.served[served.Operation+" "+http.StatusText(served.Status)]++
+	if served.AnsweredAs != "" {
+		g.served[served.AnsweredAs+" "+http.StatusText(served.Status)]++
+	}
 	g.spilled += served.BytesSpilled
 	if served.Operation == "ResumeRead" && served.BytesOut > long/4 {
 		g.sentRest.Store(true)

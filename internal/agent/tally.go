@@ -53,13 +53,11 @@ type timedAnswer struct {
 	clientTook atomic.Int64 // nanoseconds
 }
 
-type timedAnswerKey struct{}
-
 // timeRequest returns what to serve the request with, and what to call when it has been answered.
 func (a *Agent) timeRequest(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request, func()) {
 	start, answer := time.Now(), &timedAnswer{ResponseWriter: w}
-	r = r.WithContext(context.WithValue(r.Context(), timedAnswerKey{}, answer))
 	if r.ContentLength != 0 {
+		r = new(*r) // net/http looks at the type of the original's body
 		r.Body = timedBody{r.Body, answer}
 	}
 	return answer, r, func() {
@@ -104,17 +102,6 @@ func (b timedBody) Read(p []byte) (int, error) {
 	b.answer.clientTook.Add(int64(time.Since(began)))
 	b.answer.received.Add(int64(n))
 	return n, err
-}
-
-// tally is called when a download has sent its body, from an offset on. A mount's range of a held file is no request of S3's, and is timed here.
-func (d *download) tally(from int64) {
-	if answer, timed := d.ctx.Value(timedAnswerKey{}).(*timedAnswer); timed {
-		answer.clientTook.Add(int64(d.waited))
-		return
-	}
-	name := strings.TrimPrefix(d.path, "/")
-	t := timing.Request{Kind: timing.Read, Name: name[:min(len(name), timing.MaxName)], Piece: from + 1, ClientTook: d.waited}
-	d.timings.add(t.Ended(d.began, http.StatusOK, d.sent-from, 0))
 }
 
 // postTimings keeps to one gateway while that is well, since one file's requests must be added up together. It posts once more when ctx ends.

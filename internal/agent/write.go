@@ -15,6 +15,7 @@ import (
 
 	"mayfly/internal/agent/route"
 	"mayfly/internal/agent/uploader"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/base/stagger"
 	"mayfly/internal/cluster/network"
 	"mayfly/internal/cluster/network/connlimit"
@@ -25,9 +26,12 @@ import (
 const (
 	// discardLimit is how long the rest of a refused body is read.
 	discardLimit = 30 * time.Second
-	// A request may have to wait for parts that were answered early (early.go). After noticeableHold, the agent tells the
-	// gateway of that wait, which it could otherwise take for the client's own delay. Signatures are dated in whole seconds.
+	// A request may have to wait for a connection, or for parts that were answered early (early.go). After noticeableHold, the agent
+	// tells the gateway of that wait, which it could otherwise take for the client's own delay. Signatures are dated in whole seconds.
 	noticeableHold = 500 * time.Millisecond
+	// While over askFirstAbove requests are under way, a body of leastAskedFor or more is sent only once its gateway asks for it. That
+	// costs a round trip, but a write that waits or is refused then fills no buffers. See journal/writes-wait-in-agents.md.
+	askFirstAbove, leastAskedFor = 32, 1 << 20
 )
 
 // hostHeader is where S3 names the host that had a request. In a write's 503 it says which gateway failed.
@@ -41,8 +45,8 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := a.beginWrite(w, r, request)
 	defer u.finish()
-	if _, isOwn := object.UploadContent(r.URL.Query().Get("uploadId")); isOwn { // a linked bucket's parts already arrive at that bucket's pace
-		u.place = a.arrivals.Enter(r)
+	if _, isOwn := object.UploadContent(request.part.Upload); isOwn { // a linked bucket's parts already arrive at that bucket's pace
+		u.place = a.arrivals.Enter(r, request.part.Upload)
 		defer u.place.Leave()
 	}
 	a.deliver(u)
@@ -55,7 +59,6 @@ func (a *Agent) beginWrite(w http.ResponseWriter, r *http.Request, request reque
 	u := newUpload(w, r)
 	u.kept.table = a.table
 	u.began = request.arrived
-	u.held = time.Since(request.arrived) > noticeableHold && a.buckets.knowsAsOwn(r)
 	u.clientLag = &u.client().lag
 	u.lag = cmp.Or(*u.clientLag, "0")
 	*u.clientLag = protocol.MaybeOnTime // unless a gateway answers
@@ -75,14 +78,18 @@ func (u *upload) finish() {
 // deliver tries one gateway after another, until the write has an answer.
 func (a *Agent) deliver(u *upload) {
 	for {
-		c, err := a.connect(u.r, u.failed)
+		c, err := a.connect(u)
 		if err != nil {
 			a.failWrite(u, u.failed, err)
 			return
 		}
 		request := u.request
-		if u.tries > 0 || u.held { // only now, or the wait for a connection would count as the client's delay
+		// This is judged only now, or the wait for a connection would count as the client's delay.
+		if u.tries > 0 || u.held || time.Since(u.began) > noticeableHold && a.buckets.knowsAsOwn(u.r) {
 			request = request.with(protocol.RepeatHeader, u.repeatHeader())
+		}
+		if a.crowd.requests.Load() > askFirstAbove && u.r.ContentLength >= leastAskedFor {
+			request = request.with("Expect", "100-continue")
 		}
 		answered := a.tryWrite(u, c, a.signer.lend(request))
 		if answered {
@@ -95,7 +102,7 @@ func (a *Agent) deliver(u *upload) {
 // tryWrite sends the request to one gateway. It answers the client, unless the write is to be repeated.
 func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	u.tries++
-	if partNumber(u.r) > 0 {
+	if request.part.Number > 0 {
 		a.parts.add(c.address, 1)
 		defer a.parts.add(c.address, -1)
 	}
@@ -180,6 +187,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	u.arrived.Store(nil) // an answer that has begun has no deadline
 	u.passOnHead(response)
 	if response.StatusCode == http.StatusServiceUnavailable {
+		u.refusedAsFull = true
 		blamed := c.address
 		if u.failed != "" && response.Header.Get(protocol.ElsewhereHeader) == "" { // this gateway only declines the repeat, as it does for a linked bucket
 			blamed = u.failed
@@ -203,12 +211,12 @@ func (u *upload) passOnHead(response *http.Response) {
 
 // connect returns a connection on which nothing of the request has been sent. It avoids the gateway at which the last
 // try failed, if any.
-func (a *Agent) connect(r *http.Request, failed string) (*conn, error) {
-	plan := route.Search{Key: a.parts.keyOfWrite(r)}
-	if failed != "" {
-		plan.Refused(failed, 0)
+func (a *Agent) connect(u *upload) (*conn, error) {
+	plan := route.Search{Key: a.parts.keyOfWrite(u.r, u.request.part.Number)}
+	if u.failed != "" {
+		plan.Refused(u.failed, 0)
 	}
-	found, err := a.newSearch(r.Context(), plan).run(func(ctx context.Context, address string) (*answer, error) {
+	found, err := a.newSearch(u.r.Context(), plan).run(func(ctx context.Context, address string) (*answer, error) {
 		c, err := a.pool.get(ctx, address)
 		if err != nil {
 			return nil, err
@@ -260,6 +268,9 @@ type upload struct {
 	request request // for gateways
 
 	place *stagger.Part // a part's place in the line of its multipart upload; otherwise nil
+
+	// refusedAsFull says that the client has been sent a gateway's 503.
+	refusedAsFull bool
 
 	continued bool    // the client has been sent 100 Continue
 	lag       string  // what gateways had learnt of the client's clock before this write (protocol.LagHeader)
@@ -319,7 +330,7 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 	if err := c.writeRequest(r); err != nil {
 		return nil, err
 	}
-	if strings.EqualFold(u.r.Header.Get("Expect"), "100-continue") {
+	if expectsContinue(r.header) {
 		response, err := u.nextAnswer(c)
 		if err != nil || response.StatusCode != http.StatusContinue {
 			return response, err
@@ -341,8 +352,10 @@ func (u *upload) exchange(c *conn, r request, buffers *buffers) (*http.Response,
 	return response, err
 }
 
+func expectsContinue(h http.Header) bool { return strings.EqualFold(h.Get("Expect"), "100-continue") }
+
 func (u *upload) sendContinue() {
-	if !u.continued {
+	if !u.continued && expectsContinue(u.r.Header) {
 		u.w.WriteHeader(http.StatusContinue)
 	}
 	u.continued = true
@@ -443,6 +456,9 @@ func (u *upload) discardRest() {
 	}
 	_ = u.control.Flush() // a dead connection fails the reads below
 	connlimit.Dismiss(u.r)
+	if u.refusedAsFull {
+		sleep.For(u.r.Context(), protocol.HangUpTime) // a flood's bodies would take the cores, and most clients stop sending if we let them
+	}
 	u.awaitSender()
 	if !u.ended && u.clientErr == nil {
 		_ = u.control.SetReadDeadline(time.Now().Add(discardLimit))

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -225,5 +226,40 @@ func TestARefusedEmptyBodyIsToldToContinueOrItsConnectionCloses(t *testing.T) {
 		if first.StatusCode != http.StatusContinue && !first.Close {
 			t.Errorf("%s: got %d first, on a connection that is kept", r.URL.Path, first.StatusCode)
 		}
+	}
+}
+
+func TestABusyAgentSendsALargeBodyOnlyWhenItIsAskedFor(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	var puts, asked atomic.Int64
+	s.gateways[0].relayed.Store(func(data []byte) {
+		if bytes.HasPrefix(data, []byte("PUT ")) {
+			asked.Add(int64(bytes.Count(data, []byte("Expect: 100-continue"))))
+			puts.Add(1)
+		}
+	})
+	large, err := io.ReadAll(newPattern(1 << 20))
+	must(t, err)
+	s.do("PUT /bkt/k", large).is(200)
+	for i := range int64(40) {
+		var request bytes.Buffer
+		must(t, s.request("PUT /bkt/stalled", []byte("xx")).Write(&request))
+		_, err := s.dial().Write(request.Bytes()[:request.Len()-1])
+		must(t, err)
+		for puts.Load() < i+2 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if asked.Load() > 0 {
+		t.Fatal("a small write, or one through a calm agent, took a round trip more")
+	}
+	for user, status := range map[string]int{"ada": 200, "bob": 403} {
+		c := s.dial()
+		must(t, s.request("PUT /bkt/busy", large, "As: "+user).Write(c))
+		s.answerOn(c).is(status) // and no 100 Continue, for which the client has not asked
+	}
+	s.do("GET /bkt/busy", nil).is(200).holds(large)
+	if asked.Load() < 2 {
+		t.Errorf("the agent asked first for %d of 2 bodies", asked.Load())
 	}
 }

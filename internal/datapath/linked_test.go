@@ -50,3 +50,29 @@ func TestAStreamThatLosesTheBucketFailsAsUnavailable(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// replacedAmidFailures is a linked bucket that has replaced its object. Only the GETs of its start say so, and the others fail later.
+type replacedAmidFailures struct{}
+
+func (replacedAmidFailures) ReadStripe(_ context.Context, _ stripe.Stripe, from, _ int) (io.ReadCloser, error) {
+	if from == 0 {
+		return nil, object.ErrChanged
+	}
+	time.Sleep(50 * time.Millisecond)
+	return nil, object.ErrUnavailable // as when the fetch has ended, and cancelled them
+}
+
+func (replacedAmidFailures) BucketOf(stripe.ContentID) string { return "refs" }
+
+// Only that error has a download turn to the bucket's new version, if it has not begun.
+func TestALaterFailureDoesNotHideThatALinkedObjectWasReplaced(t *testing.T) {
+	t.Parallel()
+	o := usual()
+	o.linked = replacedAmidFailures{}
+	r := newRig(t, o)
+	r.data = make([]byte, o.shape.StripeSize())
+	r.blobs = []stripe.Blob{stripe.LinkedBlob(stripe.NewContentID(), int64(len(r.data)), o.shape)}
+	if err := r.readAll(); !errors.Is(err, object.ErrChanged) {
+		t.Errorf("got %v", err)
+	}
+}

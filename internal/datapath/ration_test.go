@@ -296,8 +296,11 @@ func TestNoLinkedReadFailsWhileItsBucketCanSendEachACellInTime(t *testing.T) {
 	})
 }
 
-func TestNoReadFailsHoweverSlowTheBucketIs(t *testing.T) {
-	knownissue.Expect(t, "bugs/reads-beyond-a-very-slow-bucket.md", readFromEachStripe(t, 10e3, 1000, 0))
+// The bucket needs 66 s to send each reader a cell. See docs/limits.md.
+func TestReadsThatTheBucketCannotServeInTimeGetSlowDownAndNoneHangs(t *testing.T) {
+	if err := readFromEachStripe(t, 10e3, 1000, 0); !errors.Is(err, limits.ErrBusy) {
+		t.Errorf("got %v", err)
+	}
 }
 
 // Many of the ranges overlap, and lie across cells and rows.
@@ -418,6 +421,31 @@ func TestWritersGetMostOfASlowBucketBesideColdReads(t *testing.T) {
 		clients.Wait()
 	})
 	knownissue.Expect(t, "bugs/cold-reads-take-the-writers-bandwidth.md", failure)
+}
+
+func TestAWriteThatCannotCommitAnyMoreTakesNothingOfASlowBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, bucket := newBucketRig(t, 1e6)
+		bucket.bothWays.Store(true)
+		write := func(mayCommit func(context.Context) error) error {
+			return r.Writer.Write(t.Context(), r.Writer.NewBlob(stripe.NewContentID(), coldSize), writing.Options{MayCommit: mayCommit}, bytes.NewReader(r.data))
+		}
+		var others sync.WaitGroup
+		for range 3 {
+			others.Go(func() {
+				if err := write(nil); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		err := write(func(context.Context) error { return object.ErrPreconditionFailed })
+		others.Wait()
+		if !errors.Is(err, object.ErrPreconditionFailed) || !errors.Is(err, writing.ErrNothingSent) || bucket.sent >= 4*coldSize {
+			t.Errorf("got %v, and the bucket took %d bytes", err, bucket.sent)
+		}
+		r.settle()
+	})
 }
 
 // lateBucket answers each GET after a fixed time, however many it is sent.

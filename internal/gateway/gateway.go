@@ -253,7 +253,9 @@ func (g *gateway) buildStore() {
 		Members:   commitlog.RemoteMembers{Client: g.etcd, Vetted: g.bucket.Passed},
 		Witnesses: g.witnesses(), OnRelease: g.tier.Writer.Forget, Logger: g.logger,
 	})
-	g.upkeep = upkeep.New(upkeep.Config{Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Logger: g.logger})
+	g.upkeep = upkeep.New(upkeep.Config{
+		Catalog: g.catalog, Log: g.commits, Bucket: g.bucket, Unguarded: g.unguarded, Leads: g.roster.First, Backlogged: g.tier.Placer.Backlogged, Logger: g.logger,
+	})
 	g.watchdog = g.upkeep.NewWatchdog()
 	g.store = store.New(store.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Clock: g.clock, Secret: g.config.Links.ClusterSecret,

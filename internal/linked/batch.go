@@ -71,7 +71,7 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 	if err != nil {
 		return nil, err
 	}
-	err = inParallel(ctx, len(changes), func(others context.Context, i int) error {
+	err = inParallel(ctx, len(changes), len(changes)/lateShare, func(others context.Context, i int) error {
 		switch {
 		case changes[i] == nil:
 		case declared.link().frozen(deletions[i].Key):

@@ -25,7 +25,11 @@ const (
 	// ParallelKeys is how many requests a page of keys has under way at once. At 55 ms each, a
 	// thousand then take 2 s. Neither number was tuned.
 	ParallelKeys = 32
-	maxListing   = 16 << 20
+	// A page that is not done after lateAfter has a late bucket, and would run out of time. One in lateShare of its keys
+	// may then be under way. See journal/bugs/linked-batch-hides-a-slowdown.md.
+	lateAfter  = 4 * time.Second
+	lateShare  = 4
+	maxListing = 16 << 20
 )
 
 // Object is what a key held at one moment. It must not be changed.
@@ -150,7 +154,7 @@ func (b *Bucket) Versions(ctx context.Context, q object.Query) (page object.Page
 	}
 	page.Truncated = truncated
 	page.Items = make([]object.Version, len(keys))
-	err = inParallel(ctx, len(keys), func(ctx context.Context, i int) error {
+	err = inParallel(ctx, len(keys), ParallelKeys, func(ctx context.Context, i int) error {
 		found, err := b.Lookup(ctx, keys[i])
 		if errors.Is(err, object.ErrNoSuchKey) {
 			return nil // it has just been deleted
@@ -206,11 +210,17 @@ func (b *Bucket) listKeys(ctx context.Context, q object.Query, ask asker) (keys 
 }
 
 // inParallel calls do for each number below count, and cancels the rest at the first error.
-func inParallel(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {
+// It makes ParallelKeys calls at once, and after lateAfter up to widest.
+func inParallel(ctx context.Context, count, widest int, do func(ctx context.Context, i int) error) error {
 	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(ParallelKeys)
+	running.SetLimit(max(ParallelKeys, widest))
+	early, allBegun := context.WithTimeout(context.Background(), lateAfter)
+	for range widest - ParallelKeys { // these keep the further places taken
+		running.Go(func() error { <-early.Done(); return nil })
+	}
 	for i := range count {
 		running.Go(func() error { return do(ctx, i) })
 	}
+	allBegun()
 	return running.Wait()
 }

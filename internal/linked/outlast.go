@@ -156,7 +156,7 @@ type sparedStream struct {
 func (s *sparedStream) WriteTo(client io.Writer) (int64, error) {
 	s.client = client
 	sent, err := s.Stream.WriteTo(s)
-	if !errors.Is(err, object.ErrChanged) {
+	if !errors.Is(err, object.ErrChanged) && !errors.Is(err, object.ErrUnavailable) { // the data path may fail before it learns of an overwrite
 		return sent, err
 	}
 	s.Stream.Close()

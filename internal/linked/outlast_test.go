@@ -21,6 +21,7 @@ import (
 type fadingStream struct {
 	*bytes.Reader
 	lost time.Time
+	why  error
 }
 
 func (fadingStream) Close() error { return nil }
@@ -28,7 +29,7 @@ func (fadingStream) Close() error { return nil }
 func (s fadingStream) WriteTo(w io.Writer) (sent int64, err error) {
 	for ; s.Len() > 0 && err == nil; time.Sleep(time.Second) {
 		if time.Now().After(s.lost) {
-			return sent, object.ErrChanged
+			return sent, s.why
 		}
 		var n int64
 		n, err = io.CopyN(w, s.Reader, min(step, int64(s.Len())))
@@ -64,12 +65,18 @@ func linkToFadingObject(t *testing.T, data []byte, replaced time.Time) (b *Bucke
 func TestASlowDownloadOutlivesAnOverwriteWheneverItComes(t *testing.T) {
 	data := make([]byte, 200*step)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, c := range []struct{ replaced, lost time.Duration }{{3, 4}, {3, 150}, {100, 101}, {100, 150}, {100, 999}} {
+	for _, c := range []struct {
+		replaced, lost time.Duration
+		why            error
+	}{
+		{3, 4, object.ErrChanged}, {3, 150, object.ErrChanged}, {100, 101, object.ErrChanged}, {100, 150, object.ErrChanged}, {100, 999, object.ErrChanged},
+		{100, 101, object.ErrUnavailable}, // the data path has failed before it could learn of the overwrite
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			b, version := linkToFadingObject(t, data, time.Now().Add(c.replaced*time.Second))
 			b.set.config.Spool = &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30}
 			lost := time.Now().Add(c.lost * time.Second)
-			stream, err := b.Outlast(t.Context(), version, 0, int64(len(data)), func() (Stream, error) { return fadingStream{bytes.NewReader(data), lost}, nil })
+			stream, err := b.Outlast(t.Context(), version, 0, int64(len(data)), func() (Stream, error) { return fadingStream{bytes.NewReader(data), lost, c.why}, nil })
 			if err != nil {
 				t.Fatal(err)
 			}

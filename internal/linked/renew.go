@@ -53,7 +53,7 @@ func (b *Bucket) recent(ctx context.Context, key string, under *declaration) *Ob
 func (b *Bucket) keepRenewing(ctx context.Context) {
 	for sleep.For(ctx, refreshGap/6) {
 		keys := b.lastRead.Keys()
-		_ = inParallel(ctx, len(keys), func(ctx context.Context, i int) error { // none fails
+		_ = inParallel(ctx, len(keys), ParallelKeys, func(ctx context.Context, i int) error { // none fails
 			read, _ := b.lastRead.Peek(keys[i])
 			known, ok := b.remembered.Peek(keys[i])
 			if ok && time.Since(read) < inUseFor && !time.Now().Before(known.renewAt) && !b.Troubled() && ctx.Err() == nil {

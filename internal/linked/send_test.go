@@ -2,6 +2,7 @@ package linked
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,31 +168,35 @@ func TestALinkSignsTheNoBreakSpaceThatItSends(t *testing.T) {
 
 // Its earlier tries have deleted all its keys.
 func TestTheRepeatOfAFullBatchSucceedsAtASlowBucket(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		const trip = 550 * time.Millisecond
-		b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
-			defer conn.Close()
-			if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
-				time.Sleep(trip)
-				_, _ = io.WriteString(conn, "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>")
+	for trip, most := range map[time.Duration]int{55 * time.Millisecond: ParallelKeys, 550 * time.Millisecond: 250, 1400 * time.Millisecond: 250} {
+		synctest.Test(t, func(t *testing.T) {
+			var open atomic.Int64
+			b := linkTo(t, "http://bucket", pipeTo(func(conn net.Conn) {
+				defer conn.Close()
+				if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+					if r.URL.Path != "/refs" {
+						if n := open.Add(1); n > int64(most) {
+							t.Errorf("with trips of %v, %d keys are under way", trip, n)
+						}
+					}
+					time.Sleep(trip)
+					if r.URL.Path != "/refs" {
+						open.Add(-1)
+					}
+					_, _ = io.WriteString(conn, "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>")
+				}
+			}), nil)
+			deletions := make([]object.Deletion, object.MaxPage)
+			for i := range deletions {
+				deletions[i].Key = fmt.Sprint(i)
 			}
-		}), nil)
-		deletions := make([]object.Deletion, object.MaxPage)
-		for i := range deletions {
-			deletions[i].Key = fmt.Sprint(i)
-		}
-		outcomes, err := b.DeleteMany(t.Context(), deletions, patientClient(), time.Now().Add(15*time.Second))
-		if err != nil || outcomes[0] != nil {
-			t.Fatal(err, outcomes[:min(1, len(outcomes))])
-		}
-		failure = outcomes[len(outcomes)-1]
-		time.Sleep(time.Minute) // for the bucket to finish
-	})
-	if failure != nil && !errors.Is(failure, object.ErrBusy) {
-		t.Fatal(failure)
+			outcomes, err := b.DeleteMany(t.Context(), deletions, patientClient(), time.Now().Add(15*time.Second))
+			if err = cmp.Or(err, cmp.Or(outcomes...)); err != nil {
+				t.Errorf("with trips of %v: %v", trip, err)
+			}
+			time.Sleep(time.Minute) // for the bucket to finish
+		})
 	}
-	knownissue.Expect(t, "bugs/linked-batch-hides-a-slowdown.md", failure)
 }
 
 // S3 gives up on a body of which nothing comes for 20 s, and sends only a space now and then while it joins parts.

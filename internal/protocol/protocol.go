@@ -103,6 +103,8 @@ const (
 	// EarlyHeader says that the agent may answer a part before it is durable. The question of AskHeader then also has
 	// the headers of that answer, with its ETag, unless the gateway has lost the bucket.
 	EarlyHeader = HeaderPrefix + "Early"
+	// AnsweredHeader comes with the later tries of such a part, and holds the request id that its client was given.
+	AnsweredHeader = HeaderPrefix + "Answered"
 	// WorkingHeader forbids the gateway to begin an answer before it knows the outcome. It sends StatusWorking instead.
 	WorkingHeader = HeaderPrefix + "Working"
 	// KindHeader says that the agent does not know whether a write's bucket is linked.
@@ -124,7 +126,7 @@ const NotDurableHeader = "X-Mayfly-Not-Yet-Durable"
 const (
 	// ByAgent promises, in a GET, that the agent will if it gets a plan. With a ticket it says that the agent does.
 	ByAgent = "agent"
-	// ByGateway asks for a ticket's bytes only if the gateway can secure them all, and otherwise for 410.
+	// ByGateway asks for a ticket's bytes only if the gateway can secure them all, and otherwise for 410. Bytes that cannot vanish are secure.
 	ByGateway = "gateway"
 	// AsSpare asks for them straight from one GET of the bucket, which the agent will probably leave unread.
 	AsSpare = "spare"
@@ -137,6 +139,9 @@ const MaybeOnTime = "0 0 20"
 func DateOf(h interface{ Get(name string) string }) string {
 	return cmp.Or(h.Get("X-Amz-Date"), h.Get("Date"))
 }
+
+// HangUpTime is how long a client that listens while it sends takes to close its connection after a refusal.
+const HangUpTime = 250 * time.Millisecond
 
 // Waiting is a byte that no XML document holds, and that begins no request. See AskHeader.
 const Waiting = 0

@@ -2,6 +2,7 @@ package s3api_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
@@ -23,15 +24,17 @@ func TestAnAgentsWriteOutlastsItsKeyOnlyIfThatAgentHasRenewedIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, ada := withBucket(t, issuesKeys, servesAgents)
-			brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(3))})
-			must(t, err)
-			brief.doLate("PUT /bkt/k", "x", func() {
-				time.Sleep(time.Until(brief.expiring.Expires))
-				renewed, err := ada.tryAssume(sts.AssumeRoleInput{Policy: story.policy})
+			synctest.Test(t, func(t *testing.T) {
+				_, ada := withBucket(t, issuesKeys, servesAgents)
+				brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(3))})
 				must(t, err)
-				renewed.do("GET "+protocol.StatusPath, "", protocol.AgentHeader+": "+story.renewer).is("200")
-			}, protocol.AgentHeader+": writer").is(story.want)
+				brief.doLate("PUT /bkt/k", "x", func() {
+					time.Sleep(time.Until(brief.expiring.Expires))
+					renewed, err := ada.tryAssume(sts.AssumeRoleInput{Policy: story.policy})
+					must(t, err)
+					renewed.do("GET "+protocol.StatusPath, "", protocol.AgentHeader+": "+story.renewer).is("200")
+				}, protocol.AgentHeader+": writer").is(story.want)
+			})
 		})
 	}
 }

@@ -316,7 +316,7 @@ func TestTheLastACLOfAVersionThatIsGoneDecidesAGuestsTicket(t *testing.T) {
 func TestAGuestsTicketThatIsRenewedAsItsObjectReturnsStaysEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var meanwhile atomic.Pointer[func()]
-		ada := newSite(t).gatewayInMemory(servesAgents, func(c *s3api.Config) {
+		ada := newSite(t).gateway(servesAgents, func(c *s3api.Config) {
 			c.AllowWrite = func() error { // which is last asked between a write's staging and its resolution
 				if hook := meanwhile.Load(); hook != nil {
 					(*hook)()

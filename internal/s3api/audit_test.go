@@ -69,7 +69,7 @@ func TestADrainWaitsForAHandlerThatIsSlowToEnd(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			lines := make(chan s3api.Served, 10)
 			var asked atomic.Int64
-			c := newSite(t).gatewayInMemory(func(config *s3api.Config) {
+			c := newSite(t).gateway(func(config *s3api.Config) {
 				config.Audit = func(line s3api.Served) { lines <- line }
 				config.AllowWrite = func() error {
 					if asked.Add(1) == 0 { // just before the commit

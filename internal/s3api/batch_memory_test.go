@@ -22,34 +22,36 @@ var fullBatch = "<Delete><Quiet>true</Quiet>" + strings.Repeat("<Object><Key>k</
 // The log queues 20,000 keys, and refuses more. A batch that it refuses has been decoded, and has taken its memory.
 func TestASmallGatewayWorksOnFewBatchesAtOnce(t *testing.T) {
 	const batches = 50
-	var refused atomic.Int64
-	s, c := withBucket(t, func(c *s3api.Config) {
-		c.MemoryLimit = 256 << 20
-		c.StallLimit = 3 * time.Minute
-		c.Observe = func(served s3api.Served) {
-			if served.Code == "SlowDown" {
-				refused.Add(1)
+	synctest.Test(t, func(t *testing.T) {
+		var refused atomic.Int64
+		s, c := withBucket(t, func(c *s3api.Config) {
+			c.MemoryLimit = 256 << 20
+			c.StallLimit = 3 * time.Minute
+			c.Observe = func(served s3api.Served) {
+				if served.Code == "SlowDown" {
+					refused.Add(1)
+				}
 			}
+		})
+		for range 17 { // more than there is room for, unless each gives it back
+			c.do("POST /bkt?delete", fullBatch).is("200")
+		}
+		ended := make(chan struct{})
+		defer close(ended)
+		s.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			<-ended
+			return backingtest.None
+		})
+		for i := range batches {
+			conn := c.dial()
+			defer conn.Close()
+			must(t, c.request("POST /bkt?delete", strings.ReplaceAll(fullBatch, ">k<", fmt.Sprintf(">%d<", i))).Write(conn))
+		}
+		time.Sleep(2 * time.Second)
+		if n := refused.Load(); n > 0 {
+			t.Errorf("%d batches overflowed the log's queue", n)
 		}
 	})
-	for range 17 { // more than there is room for, unless each gives it back
-		c.do("POST /bkt?delete", fullBatch).is("200")
-	}
-	ended := make(chan struct{})
-	defer close(ended)
-	s.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
-		<-ended
-		return backingtest.None
-	})
-	for i := range batches {
-		conn := c.dial()
-		defer conn.Close()
-		must(t, c.request("POST /bkt?delete", strings.ReplaceAll(fullBatch, ">k<", fmt.Sprintf(">%d<", i))).Write(conn))
-	}
-	time.Sleep(2 * time.Second)
-	if n := refused.Load(); n > 0 {
-		t.Errorf("%d batches overflowed the log's queue", n)
-	}
 }
 
 // idleHolder only notes its allowance.
@@ -91,7 +93,7 @@ func TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime(t *testing.T) {
 	const batches, promised = 24, 10 * time.Second // there is room for 16
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t)
-		c := s.gatewayInMemory(func(c *s3api.Config) { c.MemoryLimit = 256 << 20 })
+		c := s.gateway(func(c *s3api.Config) { c.MemoryLimit = 256 << 20 })
 		c.do("PUT /bkt", "").is("200")
 		s.bucket.SetHook(func(backingtest.Call) backingtest.Fault { return backingtest.Hang })
 		began, took := time.Now(), make([]time.Duration, batches)

@@ -24,6 +24,8 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+const requestIDLength = 16
+
 // exchange is one request and its answer, on a client's connection. It knows no user, no bucket and no store.
 // reply.go answers, document.go holds whole bodies, keepalive.go and waiting.go speak ahead of the outcome, and
 // accesslog.go logs.
@@ -70,7 +72,7 @@ type commons struct {
 func (s *commons) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	c := &exchange{commons: s, w: w, r: r, start: time.Now(), conn: clientconn.Of(r)}
 	c.body = clientconn.NewBody(w, r, s.stallLimit)
-	c.served = Served{RequestID: rand.Text()[:16], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
+	c.served = Served{RequestID: rand.Text()[:requestIDLength], Start: c.start, Remote: r.RemoteAddr, Zone: agentZone(r), Operation: "Unknown"}
 	c.ctx = trace.NewContext(r.Context(), &c.served.Read)
 	c.set("x-amz-request-id", c.served.RequestID)
 	c.set("Server", "Mayfly")

@@ -18,7 +18,7 @@ func TestADownloadThatHasBegunEndsOnceItsKeyIsRefused(t *testing.T) {
 	const size, perSecond = 16 << 20, 32 << 10
 	synctest.Test(t, func(t *testing.T) {
 		keys := &bothKeys{}
-		c := newSite(t).gatewayInMemory(func(c *s3api.Config) { c.KMS = keys })
+		c := newSite(t).gateway(func(c *s3api.Config) { c.KMS = keys })
 		c.do("PUT /bkt", "").is("200")
 		c.do("PUT /bkt/k", strings.Repeat("x", size)).is("200")
 		download, err := c.http.Do(c.request("GET /bkt/k", ""))

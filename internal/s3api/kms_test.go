@@ -133,23 +133,25 @@ func (k *bothKeys) TryRead(ctx context.Context, segments ...string) error {
 
 func TestAKeyThatIsEnabledAgainFreesNoBytesOfAnother(t *testing.T) {
 	t.Parallel()
-	keys := &bothKeys{}
-	underKeys := func(c *s3api.Config) { c.KMS = keys }
-	s, c := withBucket(t, underKeys)
-	part := strings.Repeat("x", object.MinPartSize)
-	p := c.beginCopy("/bkt/k")
-	c.do("PUT "+p.upload+"&partNumber=1", part).is("200")
-	keys.underOld(s, func() { c.do("PUT "+p.upload+"&partNumber=2", part).is("200") })
-	c.do("PUT "+p.upload+"&partNumber=3", part).is("200")
-	p.complete(part, part, part).is("200")
-	keys.disabled.Store(true)
-	keys.allDisabled.Store(true)
+	synctest.Test(t, func(t *testing.T) {
+		keys := &bothKeys{}
+		underKeys := func(c *s3api.Config) { c.KMS = keys }
+		s, c := withBucket(t, underKeys)
+		part := strings.Repeat("x", object.MinPartSize)
+		p := c.beginCopy("/bkt/k")
+		c.do("PUT "+p.upload+"&partNumber=1", part).is("200")
+		keys.underOld(s, func() { c.do("PUT "+p.upload+"&partNumber=2", part).is("200") })
+		c.do("PUT "+p.upload+"&partNumber=3", part).is("200")
+		p.complete(part, part, part).is("200")
+		keys.disabled.Store(true)
+		keys.allDisabled.Store(true)
 
-	later := s.gateway(underKeys, minutesLater(t))
-	later.do("GET /bkt/k?partNumber=1", "").is(denied)
-	keys.allDisabled.Store(false)
-	time.Sleep(2 * time.Second) // until the bucket is asked again
-	later.do("GET /bkt/k", "", fmt.Sprintf("Range: bytes=%d-%[1]d", len(part))).is(denied)
+		later := s.gateway(underKeys, minutesLater(t))
+		later.do("GET /bkt/k?partNumber=1", "").is(denied)
+		keys.allDisabled.Store(false)
+		time.Sleep(2 * time.Second) // until the bucket is asked again
+		later.do("GET /bkt/k", "", fmt.Sprintf("Range: bytes=%d-%[1]d", len(part))).is(denied)
+	})
 }
 
 func minutesLater(t *testing.T) func(*s3api.Config) {
@@ -240,10 +242,10 @@ func TestALongPutReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
 	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: "503 ServiceUnavailable", object.ErrBusy: "503 ServiceUnavailable"} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSite(t)
-			c := s.gatewayInMemory()
+			c := s.gateway()
 			c.do("PUT /bkt", "").is("200")
 			c.do("PUT /bkt/k", "old").is("200")
-			s.gatewayInMemory(func(config *s3api.Config) {
+			s.gateway(func(config *s3api.Config) {
 				config.KMS = &oneKey{answer: answer}
 				config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: slowTier{s.tier}})
 			}).do("PUT /bkt/k", "new").is(want)
@@ -265,7 +267,7 @@ func (k *slowKey) TryRead(ctx context.Context, segments ...string) error {
 func TestACopyWaitsToHearWhetherItsKeyWorks(t *testing.T) {
 	for answer, want := range map[error]string{nil: "200", object.ErrKeyRefused: denied} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newSite(t).gatewayInMemory(func(c *s3api.Config) { c.KMS = &slowKey{oneKey{answer: answer}} })
+			c := newSite(t).gateway(func(c *s3api.Config) { c.KMS = &slowKey{oneKey{answer: answer}} })
 			c.do("PUT /bkt", "").is("200")
 			c.do("PUT /bkt/k", "bytes").is("200")
 			c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k").is(want)
@@ -277,10 +279,10 @@ func TestACopyWaitsToHearWhetherItsKeyWorks(t *testing.T) {
 func TestACopyIsKeptAliveTenSecondsAfterItsArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t)
-		c := s.gatewayInMemory()
+		c := s.gateway()
 		c.do("PUT /bkt", "").is("200")
 		c.do("PUT /bkt/k", "bytes").is("200")
-		slow := s.gatewayInMemory(func(config *s3api.Config) {
+		slow := s.gateway(func(config *s3api.Config) {
 			config.KMS = &slowKey{}
 			config.Store = store.New(store.Config{Catalog: catalog.New(s.kv), CommitLog: s.log, Tier: slowTier{s.tier}})
 		})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
@@ -65,17 +66,19 @@ func TestAnEmptyUploadIDIsNotPassedOn(t *testing.T) {
 
 func TestALinkOpensOnlyIfItsBucketSaysThatItLacksTheStoresID(t *testing.T) {
 	t.Parallel()
-	c := newUnvettedLinkRig(t)
-	for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "NoSuchBucket": http.StatusNotFound} {
-		c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-			w.WriteHeader(status)
-			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
-			return true
-		})
-		if c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
-			t.Fatalf("the link was opened after %s", code)
+	synctest.Test(t, func(t *testing.T) {
+		c := newUnvettedLinkRig(t)
+		for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "NoSuchBucket": http.StatusNotFound} {
+			c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+				w.WriteHeader(status)
+				fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+				return true
+			})
+			if c.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
+				t.Fatalf("the link was opened after %s", code)
+			}
 		}
-	}
+	})
 }
 
 func TestABatchOfDeletesStopsOnceItIsNoLongerWanted(t *testing.T) {

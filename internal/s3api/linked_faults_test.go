@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -72,27 +73,29 @@ func onePart(etag string) string {
 
 func TestABatchOfDeletesIsAnsweredOnlyWhenNoneIsUnderWay(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	c.direct.do("PUT /refs/slow", "x").is("200")
-	c.direct.do("PUT /refs/throttled", "x").is("200")
-	arrived := make(chan struct{})
-	var applied atomic.Bool
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		switch r.Method + " " + r.URL.Path {
-		case "DELETE /refs/throttled":
-			<-arrived
-			refuse(w, http.StatusServiceUnavailable, "SlowDown")
-		case "DELETE /refs/slow":
-			close(arrived)
-			time.Sleep(500 * time.Millisecond)
-			applied.Store(true)
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.direct.do("PUT /refs/slow", "x").is("200")
+		c.direct.do("PUT /refs/throttled", "x").is("200")
+		arrived := make(chan struct{})
+		var applied atomic.Bool
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			switch r.Method + " " + r.URL.Path {
+			case "DELETE /refs/throttled":
+				<-arrived
+				refuse(w, http.StatusServiceUnavailable, "SlowDown")
+			case "DELETE /refs/slow":
+				close(arrived)
+				time.Sleep(500 * time.Millisecond)
+				applied.Store(true)
+			}
+			return r.Method == http.MethodDelete
+		})
+		c.do("POST /refs?delete", "<Delete><Object><Key>slow</Key></Object><Object><Key>throttled</Key></Object></Delete>").is("503 SlowDown")
+		if !applied.Load() {
+			t.Error("the batch was answered while one of its deletes was under way")
 		}
-		return r.Method == http.MethodDelete
 	})
-	c.do("POST /refs?delete", "<Delete><Object><Key>slow</Key></Object><Object><Key>throttled</Key></Object></Delete>").is("503 SlowDown")
-	if !applied.Load() {
-		t.Error("the batch was answered while one of its deletes was under way")
-	}
 }
 
 func refuse(w http.ResponseWriter, status int, code string) {

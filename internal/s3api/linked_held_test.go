@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/protocol"
@@ -59,26 +60,28 @@ func TestABatchLeavesOutEveryKeyThatIsStuck(t *testing.T) {
 
 func TestAGatewayThatItsLinkedBucketDeniesEverythingAnswers503(t *testing.T) {
 	t.Parallel()
-	for denied, want := range map[string]string{"/refs/k": "403", "/refs": "503"} {
-		c := newLinkRig(t)
-		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-			denies := strings.HasPrefix(r.URL.Path, denied)
-			if denies {
-				w.WriteHeader(http.StatusForbidden)
-				io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>SECRET</Message></Error>")
-			}
-			return denies
-		})
-		var calls sync.WaitGroup // each takes seconds
-		for _, method := range []string{"HEAD", "GET", "PUT", "DELETE"} {
-			calls.Go(func() {
-				if got := c.do(method+" /refs/k", ""); strconv.Itoa(got.status) != want || strings.Contains(got.body, "SECRET") {
-					t.Errorf("with %s denied, %s got %d: %s", denied, method, got.status, got.body)
+	synctest.Test(t, func(t *testing.T) {
+		for denied, want := range map[string]string{"/refs/k": "403", "/refs": "503"} {
+			c := newLinkRig(t)
+			c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+				denies := strings.HasPrefix(r.URL.Path, denied)
+				if denies {
+					w.WriteHeader(http.StatusForbidden)
+					io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>SECRET</Message></Error>")
 				}
+				return denies
 			})
+			var calls sync.WaitGroup // each takes seconds
+			for _, method := range []string{"HEAD", "GET", "PUT", "DELETE"} {
+				calls.Go(func() {
+					if got := c.do(method+" /refs/k", ""); strconv.Itoa(got.status) != want || strings.Contains(got.body, "SECRET") {
+						t.Errorf("with %s denied, %s got %d: %s", denied, method, got.status, got.body)
+					}
+				})
+			}
+			calls.Wait()
 		}
-		calls.Wait()
-	}
+	})
 }
 
 func TestAnAbortOrACompleteOfUnknownFateKeepsPartsFromItsUploadAlone(t *testing.T) {
@@ -158,34 +161,36 @@ func TestACopyWhoseSourceIsDeletedBeforeItsTagsAreReadGets404(t *testing.T) {
 func TestFewBatchesOfLinkedDeletesHoldTheirLocksAtOnce(t *testing.T) {
 	t.Parallel()
 	const batches, borne = 20, 10
-	c := newLinkRig(t)
-	held, release := context.WithTimeout(t.Context(), 15*time.Second)
-	defer release()
-	var swamped atomic.Bool
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		if !strings.HasPrefix(r.URL.Path, "/refs/") {
-			return false
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		held, release := context.WithTimeout(t.Context(), 15*time.Second)
+		defer release()
+		var swamped atomic.Bool
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if !strings.HasPrefix(r.URL.Path, "/refs/") {
+				return false
+			}
+			if c.locks.held() > borne {
+				swamped.Store(true)
+				release()
+			}
+			<-held.Done()
+			refuse(w, http.StatusServiceUnavailable, "SlowDown") // which spares the test the rest of the batch
+			return true
+		})
+		var calls sync.WaitGroup
+		for batch := range batches {
+			var list strings.Builder
+			for key := range 1000 {
+				fmt.Fprintf(&list, "<Object><Key>%d/%d</Key></Object>", batch, key)
+			}
+			calls.Go(func() { c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>") })
 		}
-		if c.locks.held() > borne {
-			swamped.Store(true)
-			release()
+		calls.Wait()
+		if swamped.Load() {
+			t.Errorf("over %d batches held their locks at once", borne)
 		}
-		<-held.Done()
-		refuse(w, http.StatusServiceUnavailable, "SlowDown") // which spares the test the rest of the batch
-		return true
 	})
-	var calls sync.WaitGroup
-	for batch := range batches {
-		var list strings.Builder
-		for key := range 1000 {
-			fmt.Fprintf(&list, "<Object><Key>%d/%d</Key></Object>", batch, key)
-		}
-		calls.Go(func() { c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>") })
-	}
-	calls.Wait()
-	if swamped.Load() {
-		t.Errorf("over %d batches held their locks at once", borne)
-	}
 }
 
 func TestABatchOfLinkedDeletesThatFailsMakesRoomForTheNext(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/base/knownissue"
@@ -482,19 +483,21 @@ func TestAStray404AsAnUploadBeginsDoesNotFailItsCopyOntoItself(t *testing.T) {
 
 func TestACopyThatHasLandedSucceedsThoughItsDateIsNotKnown(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	c.do("PUT /bkt/source", "copied").is("200")
-	var sent atomic.Bool
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		if sent.Load() {
-			refuse(w, http.StatusInternalServerError, "InternalError")
-			return true
-		}
-		sent.CompareAndSwap(false, r.Method == http.MethodPut)
-		return false
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.do("PUT /bkt/source", "copied").is("200")
+		var sent atomic.Bool
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if sent.Load() {
+				refuse(w, http.StatusInternalServerError, "InternalError")
+				return true
+			}
+			sent.CompareAndSwap(false, r.Method == http.MethodPut)
+			return false
+		})
+		c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/source").is("200").says("ETag: "+etagOf("copied"), "LastModified")
+		c.direct.do("GET /refs/k", "").holds("copied")
 	})
-	c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/source").is("200").says("ETag: "+etagOf("copied"), "LastModified")
-	c.direct.do("GET /refs/k", "").holds("copied")
 }
 
 func TestAChangeIsNotAcknowledgedOnceItsLinkLeadsElsewhere(t *testing.T) {
@@ -604,37 +607,39 @@ func TestAPassingFaultOfKMSIsNotTakenForAChangeOfTheObject(t *testing.T) {
 
 func TestAProxysOwn404IsNotTakenForAnAbsentKey(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	c.direct.do("PUT /refs/k", "bytes").is("200")
-	var left atomic.Int64
-	noRoute := func(w http.ResponseWriter, r *http.Request) bool {
-		lost := left.Add(-1) >= 0
-		if lost {
-			http.NotFound(w, r)
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.direct.do("PUT /refs/k", "bytes").is("200")
+		var left atomic.Int64
+		noRoute := func(w http.ResponseWriter, r *http.Request) bool {
+			lost := left.Add(-1) >= 0
+			if lost {
+				http.NotFound(w, r)
+			}
+			return lost
 		}
-		return lost
-	}
-	c.onRequest(noRoute)
-	left.Store(1 << 30)
-	var calls sync.WaitGroup // each takes seconds
-	for _, line := range []string{"GET /refs/k", "DELETE /refs/k", "GET /refs/k?tagging", "GET /refs"} {
-		calls.Go(func() { c.do(line, "").is("503 ServiceUnavailable") })
-	}
-	calls.Go(func() {
-		c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("503 ServiceUnavailable")
-	})
-	unvetted := newUnvettedLinkRig(t)
-	unvetted.onRequest(noRoute)
-	if unvetted.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
-		t.Error("a link was opened that may lead to the store's own bucket")
-	}
-	calls.Wait()
+		c.onRequest(noRoute)
+		left.Store(1 << 30)
+		var calls sync.WaitGroup // each takes seconds
+		for _, line := range []string{"GET /refs/k", "DELETE /refs/k", "GET /refs/k?tagging", "GET /refs"} {
+			calls.Go(func() { c.do(line, "").is("503 ServiceUnavailable") })
+		}
+		calls.Go(func() {
+			c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("503 ServiceUnavailable")
+		})
+		unvetted := newUnvettedLinkRig(t)
+		unvetted.onRequest(noRoute)
+		if unvetted.links.Find("refs").Vet(t.Context(), "epochs/1", "STORE-ID") == nil {
+			t.Error("a link was opened that may lead to the store's own bucket")
+		}
+		calls.Wait()
 
-	left.Store(1)
-	c.do("GET /refs/k", "").is("200")
-	left.Store(1)
-	c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("200")
-	c.direct.do("HEAD /refs/k", "").is("404")
+		left.Store(1)
+		c.do("GET /refs/k", "").is("200")
+		left.Store(1)
+		c.do("POST /refs?delete", "<Delete><Object><Key>k</Key></Object></Delete>").is("200")
+		c.direct.do("HEAD /refs/k", "").is("404")
+	})
 }
 
 func TestAProxysOwn404IsNotTakenForAnAbort(t *testing.T) {

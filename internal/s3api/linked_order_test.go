@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -282,20 +283,22 @@ func TestAChangeThatTheBucketAnswersWith304HasFailed(t *testing.T) {
 
 func TestAHeadThatIsRefusedForTheLinksFaultGets503(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	for code, status := range map[string]int{"NoSuchBucket": 404, "ExpiredToken": 400, "InvalidAccessKeyId": 403} {
-		c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
-			refuse(w, status, code)
-			return true
-		})
-		var calls sync.WaitGroup // each takes seconds
-		calls.Go(func() { c.do("HEAD /refs/k", "").is("503") })
-		calls.Go(func() { c.do("HEAD /refs", "").is("503") })
-		calls.Go(func() { c.do("GET /refs/k", "").is("503 ServiceUnavailable") })
-		calls.Go(func() { c.do("DELETE /refs/k", "").is("503 ServiceUnavailable") })
-		calls.Go(func() { c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable") })
-		calls.Wait()
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		for code, status := range map[string]int{"NoSuchBucket": 404, "ExpiredToken": 400, "InvalidAccessKeyId": 403} {
+			c.onRequest(func(w http.ResponseWriter, _ *http.Request) bool {
+				refuse(w, status, code)
+				return true
+			})
+			var calls sync.WaitGroup // each takes seconds
+			calls.Go(func() { c.do("HEAD /refs/k", "").is("503") })
+			calls.Go(func() { c.do("HEAD /refs", "").is("503") })
+			calls.Go(func() { c.do("GET /refs/k", "").is("503 ServiceUnavailable") })
+			calls.Go(func() { c.do("DELETE /refs/k", "").is("503 ServiceUnavailable") })
+			calls.Go(func() { c.do("PUT /bkt/k", "", "X-Amz-Copy-Source: /refs/k").is("503 ServiceUnavailable") })
+			calls.Wait()
+		}
+	})
 }
 
 func TestAnAnswerThatIsNotReadHoldsNoPlaces(t *testing.T) {
@@ -317,56 +320,62 @@ func TestAnAnswerThatIsNotReadHoldsNoPlaces(t *testing.T) {
 
 func TestASlowBatchOfDeletesIsAnsweredWithinTheStallLimit(t *testing.T) {
 	t.Parallel()
-	rig := newLinkRig(t)
-	c := newSite(t).gateway(func(c *s3api.Config) {
-		c.Linked = rig.links
-		c.StallLimit = 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		rig := newLinkRig(t)
+		c := newSite(t).gateway(func(c *s3api.Config) {
+			c.Linked = rig.links
+			c.StallLimit = 4 * time.Second
+		})
+		rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("ETag", `"1"`)
+			if r.Method == http.MethodDelete {
+				time.Sleep(2100 * time.Millisecond)
+				w.WriteHeader(http.StatusNoContent)
+			}
+			return true
+		})
+		c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", linked.ParallelKeys+1)+"</Delete>").is("503 SlowDown")
 	})
-	rig.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set("ETag", `"1"`)
-		if r.Method == http.MethodDelete {
-			time.Sleep(2100 * time.Millisecond)
-			w.WriteHeader(http.StatusNoContent)
-		}
-		return true
-	})
-	c.do("POST /refs?delete", "<Delete>"+strings.Repeat("<Object><Key>k</Key></Object>", linked.ParallelKeys+1)+"</Delete>").is("503 SlowDown")
 }
 
 // A proxy keeps the first attempt's connection alive, and passes it on late.
 func TestAnAttemptThatItsClientHasRepeatedChangesNoLinkedKey(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	const call = "Amz-Sdk-Invocation-Id: 1"
-	c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=2").is("200")
-	c.do("DELETE /refs/k", "").is("204")
-	c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		const call = "Amz-Sdk-Invocation-Id: 1"
+		c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=2").is("200")
+		c.do("DELETE /refs/k", "").is("204")
+		c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
 
-	late := c.request("PUT /refs/k", "x")
-	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-	must(t, signer.SignHTTP(t.Context(), aws.Credentials{AccessKeyID: "ada", SecretAccessKey: "ada-secret"}, late, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now().Add(-time.Minute)))
-	response, err := c.http.Do(late)
-	must(t, err)
-	read(t, "a PUT that was signed before the DELETE", response).is("503 ServiceUnavailable")
-	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
+		late := c.request("PUT /refs/k", "x")
+		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+		must(t, signer.SignHTTP(t.Context(), aws.Credentials{AccessKeyID: "ada", SecretAccessKey: "ada-secret"}, late, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now().Add(-time.Minute)))
+		response, err := c.http.Do(late)
+		must(t, err)
+		read(t, "a PUT that was signed before the DELETE", response).is("503 ServiceUnavailable")
+		c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
+	})
 }
 
 // The first attempt arrives first, and is slow. So its own record shows nothing, and only the look under its lock can refuse it.
 func TestAnAttemptThatIsRepeatedWhileItIsOnItsWayChangesNoLinkedKey(t *testing.T) {
 	t.Parallel()
 	const call = "Amz-Sdk-Invocation-Id: 1"
-	c := newLinkRig(t)
-	var overtaken atomic.Bool
-	c.onRequest(func(http.ResponseWriter, *http.Request) bool {
-		if !overtaken.Swap(true) {
-			c.do("PUT /bkt/other", "x").is("200") // by then the first attempt is in the log
-			c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=2").is("200")
-			c.do("DELETE /refs/k", "").is("204")
-		}
-		return false
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		var overtaken atomic.Bool
+		c.onRequest(func(http.ResponseWriter, *http.Request) bool {
+			if !overtaken.Swap(true) {
+				c.do("PUT /bkt/other", "x").is("200") // by then the first attempt is in the log
+				c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=2").is("200")
+				c.do("DELETE /refs/k", "").is("204")
+			}
+			return false
+		})
+		c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
+		c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
 	})
-	c.do("PUT /refs/k", "x", call, "Amz-Sdk-Request: attempt=1").is("503 ServiceUnavailable")
-	c.direct.do("GET /refs/k", "").is("404 NoSuchKey")
 }
 
 func TestANewLinkedKeyCostsTheBucketOneRequestMore(t *testing.T) {

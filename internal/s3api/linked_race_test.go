@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/base/knownissue"
@@ -14,33 +15,35 @@ import (
 // The bucket's late refusal stands for whatever holds up the read's first try.
 func TestALinkedReadThatLosesToAnOverwriteIsAnsweredWithin3Seconds(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t, withASilentPeer)
-	var replaced atomic.Pointer[time.Time]
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("If-Match") != "" {
-			replaced.CompareAndSwap(nil, new(time.Now()))
-			time.Sleep(time.Until(replaced.Load().Add(2 * time.Second)))
-			refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t, withASilentPeer)
+		var replaced atomic.Pointer[time.Time]
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("If-Match") != "" {
+				replaced.CompareAndSwap(nil, new(time.Now()))
+				time.Sleep(time.Until(replaced.Load().Add(2 * time.Second)))
+				refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+				return true
+			}
+			text, modified, now := "first", time.Unix(1e9, 0), time.Unix(1e9+60, 0)
+			if at := replaced.Load(); at != nil {
+				text, modified = "later", now.Add(2*time.Second)
+				now = now.Add(time.Since(*at))
+			}
+			w.Header().Set("Server", "AmazonS3")
+			w.Header().Set("ETag", etagOf(text))
+			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+			http.ServeContent(w, r, "", modified, strings.NewReader(text))
 			return true
+		})
+		began := time.Now()
+		c.do("GET /refs/k", "").is("200").holds("later")
+		var late error
+		if took := time.Since(began); took > 3*time.Second {
+			late = fmt.Errorf("it took %v", took)
 		}
-		text, modified, now := "first", time.Unix(1e9, 0), time.Unix(1e9+60, 0)
-		if at := replaced.Load(); at != nil {
-			text, modified = "later", now.Add(2*time.Second)
-			now = now.Add(time.Since(*at))
-		}
-		w.Header().Set("Server", "AmazonS3")
-		w.Header().Set("ETag", etagOf(text))
-		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
-		http.ServeContent(w, r, "", modified, strings.NewReader(text))
-		return true
+		must(t, late)
 	})
-	began := time.Now()
-	c.do("GET /refs/k", "").is("200").holds("later")
-	var late error
-	if took := time.Since(began); took > 3*time.Second {
-		late = fmt.Errorf("it took %v", took)
-	}
-	must(t, late)
 }
 
 func TestALinkedCopyOntoItselfIsNotStarvedByDirectWrites(t *testing.T) {

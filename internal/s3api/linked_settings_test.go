@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/base/knownissue"
@@ -263,50 +264,56 @@ func TestALinkedListingAsksForTheAttributesThatItsClientWants(t *testing.T) {
 
 func TestABackupThatHasJustBegunCannotBeDeletedThroughALink(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	c.direct.do("PUT /refs/backups/00000000000000000001", storeRecord).is("200")
-	c.direct.do("PUT /refs/checkpoints/00000000000000000009", "manifest").is("200")
-	time.Sleep(time.Second)
-	c.do("DELETE /refs/checkpoints/00000000000000000009", "").is(denied)
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.direct.do("PUT /refs/backups/00000000000000000001", storeRecord).is("200")
+		c.direct.do("PUT /refs/checkpoints/00000000000000000009", "manifest").is("200")
+		time.Sleep(time.Second)
+		c.do("DELETE /refs/checkpoints/00000000000000000009", "").is(denied)
+	})
 }
 
 func TestOnlyTheKeysOfAStoreNeedAListingToBeChanged(t *testing.T) {
 	t.Parallel()
 	const n = "00000000000000000009"
-	c := newLinkRig(t)
-	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
-		lists := r.URL.Query().Has("list-type")
-		if lists {
-			refuse(w, http.StatusInternalServerError, "InternalError")
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			lists := r.URL.Query().Has("list-type")
+			if lists {
+				refuse(w, http.StatusInternalServerError, "InternalError")
+			}
+			return lists
+		})
+		time.Sleep(time.Second) // for which the first look serves
+		for _, key := range []string{"events/" + n + ".json", "events/" + n, "log/" + n + ".json", "checkpoints/" + n + ".pt"} {
+			c.do("PUT /refs/"+key, "mine").is("200")
 		}
-		return lists
+		var calls sync.WaitGroup // each takes seconds
+		for _, key := range []string{
+			"log/" + n, "log-copies/" + n, "checkpoints/" + n + ".copy", "checkpoint-parts/" + n + "/A/manifest", "salvage-parts/" + n + "/A/1",
+			"marks/" + n, "marks/" + n + "-0a", "-applied/" + n, "epoch-starts/" + n + ".2", "whole/end.copy", "servers/count-2",
+		} {
+			calls.Go(func() { c.do("DELETE /refs/"+key, "").is("503 ServiceUnavailable") })
+		}
+		calls.Wait()
 	})
-	time.Sleep(time.Second) // for which the first look serves
-	for _, key := range []string{"events/" + n + ".json", "events/" + n, "log/" + n + ".json", "checkpoints/" + n + ".pt"} {
-		c.do("PUT /refs/"+key, "mine").is("200")
-	}
-	var calls sync.WaitGroup // each takes seconds
-	for _, key := range []string{
-		"log/" + n, "log-copies/" + n, "checkpoints/" + n + ".copy", "checkpoint-parts/" + n + "/A/manifest", "salvage-parts/" + n + "/A/1",
-		"marks/" + n, "marks/" + n + "-0a", "-applied/" + n, "epoch-starts/" + n + ".2", "whole/end.copy", "servers/count-2",
-	} {
-		calls.Go(func() { c.do("DELETE /refs/"+key, "").is("503 ServiceUnavailable") })
-	}
-	calls.Wait()
 }
 
 func TestNoUserCanMakeALinkPassForAStore(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	const key = "/refs/backups/0000000000000000000"
-	c.do("PUT "+key+"1", "my snapshot").is("200")
-	c.do("PUT "+key+"2", storeRecord).is(denied)
-	upload := key + "3?uploadId=" + c.do("POST "+key+"3?uploads", "").all("UploadId")
-	c.do("PUT "+upload+"&partNumber=1", storeRecord).is("200")
-	c.do("POST "+upload, onePart(etagOf(storeRecord))).is("200")
-	time.Sleep(time.Second)
-	c.do("DELETE "+key+"1", "").is("204")
-	c.do("PUT /refs/k", "x").is("200")
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		const key = "/refs/backups/0000000000000000000"
+		c.do("PUT "+key+"1", "my snapshot").is("200")
+		c.do("PUT "+key+"2", storeRecord).is(denied)
+		upload := key + "3?uploadId=" + c.do("POST "+key+"3?uploads", "").all("UploadId")
+		c.do("PUT "+upload+"&partNumber=1", storeRecord).is("200")
+		c.do("POST "+upload, onePart(etagOf(storeRecord))).is("200")
+		time.Sleep(time.Second)
+		c.do("DELETE "+key+"1", "").is("204")
+		c.do("PUT /refs/k", "x").is("200")
+	})
 }
 
 func TestALinkOpensThoughItsListingsFail(t *testing.T) {

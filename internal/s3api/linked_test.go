@@ -13,9 +13,7 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -30,6 +28,7 @@ import (
 	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
 	"mayfly/internal/stripe"
+	"mayfly/test/memnet"
 )
 
 // linkRig is a site with its own bucket "bkt", and the linked bucket "refs". That is on a second
@@ -147,7 +146,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 		answer.Header.Set("Date", now)
 		return nil
 	}
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	front := memnet.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rig.requests.Add(1)
 		// A link dates its changes far back. S3 does not judge the order of requests by that, so neither must the second site.
 		r.Header.Set(protocol.SignedHeader, "no date")
@@ -155,7 +154,6 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 			proxy.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(front.Close)
 
 	s := newSite(t)
 	config := linked.Config{
@@ -163,7 +161,7 @@ func newUnvettedLinkRig(t *testing.T, changes ...func(*linked.Config)) *linkRig 
 			Bucket: "refs", Endpoint: front.URL, AccessKey: "link", SecretKey: "link-secret",
 			Users: []string{"ada", "ci"}, Readers: []string{"bob"}, ImmutablePrefixes: []string{"fixed/"}, IsS3: true,
 		}},
-		Region: "us-east-1", Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
+		Region: "us-east-1", Dial: memnet.Dial, Logger: slog.New(slog.DiscardHandler), Pace: func(context.Context, int64) {},
 		Join: rig.locks.join, Spool: &spool.Disk{Dir: t.TempDir(), Limit: 1 << 30},
 		Note: s.store.LinkedSource, SetNote: s.store.SetLinkedSource, ReplaceNote: s.store.ReplaceNote,
 		Shape:     func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -148,18 +149,20 @@ func TestNoConditionPassesOnTheDateOfALinkedUploadInParts(t *testing.T) {
 
 func TestASlowLinkedCopyTellsItsObjectsDate(t *testing.T) {
 	t.Parallel()
-	c := newLinkRig(t)
-	c.do("PUT /bkt/k", "bytes").is("200")
-	c.fresh.Store(true)
-	c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodPut {
-			time.Sleep(2200 * time.Millisecond)
-		}
-		return false
+	synctest.Test(t, func(t *testing.T) {
+		c := newLinkRig(t)
+		c.do("PUT /bkt/k", "bytes").is("200")
+		c.fresh.Store(true)
+		c.onRequest(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				time.Sleep(2200 * time.Millisecond)
+			}
+			return false
+		})
+		told, err := time.Parse(time.RFC3339, c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/k").is("200").all("LastModified"))
+		must(t, err)
+		c.direct.do("HEAD /refs/k", "").has("Last-Modified: " + told.Format(http.TimeFormat))
 	})
-	told, err := time.Parse(time.RFC3339, c.do("PUT /refs/k", "", "X-Amz-Copy-Source: /bkt/k").is("200").all("LastModified"))
-	must(t, err)
-	c.direct.do("HEAD /refs/k", "").has("Last-Modified: " + told.Format(http.TimeFormat))
 }
 
 func TestALinkedUploadInPartsIsToldWithTheBucketsDateThoughTheVersionBeforeHadIt(t *testing.T) {

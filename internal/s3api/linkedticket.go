@@ -31,7 +31,7 @@ func (c agentCall) checkLink(o ticket.Origin, version string) error {
 // resumeLinked secures a ticket's bytes in the way that the agent asks for. See protocol.SecuredHeader.
 func (c agentCall) resumeLinked(reading *store.Reading, t ticket.Ticket) {
 	link, how := c.links.Find(t.Origin.Bucket), c.header(protocol.SecuredHeader)
-	if how == protocol.ByAgent || how == "" && link.Immutable(t.Origin.Key) {
+	if how == protocol.ByAgent || how != protocol.AsSpare && link.Immutable(t.Origin.Key) {
 		return
 	}
 	usual, secured := *reading, *reading

@@ -73,6 +73,9 @@ func (c *exchange) partNumber() (int, error) {
 }
 
 func (c *ownHandler) putOrCopyPart() error {
+	if id := c.header(protocol.AnsweredHeader); len(id) == requestIDLength {
+		c.served.AnsweredAs = id
+	}
 	number, err := c.partNumber()
 	if err != nil {
 		return err
@@ -102,7 +105,7 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 	defer release()
 	body.Continues = u.Continues
 	if !body.Spread { // an agent has put its parts in order
-		place, finish := c.arrivals.Enter(c.r), body.Finish
+		place, finish := c.arrivals.Enter(c.r, u.ID), body.Finish
 		defer place.Leave()
 		body.Finish = func() (object.Digest, error) {
 			place.Arrived()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -114,65 +115,73 @@ func TestASlowUploadIsNotRefusedForWhatWasSignedMeanwhile(t *testing.T) {
 }
 
 func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
-	_, c := withBucket(t)
-	c.do("PUT /bkt/k", "on time").is("200")
-	conn := c.dial()
-	in := bufio.NewReader(conn)
-	put := func(key string) answer {
-		must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/"+key, "behind").Write(conn))
-		return receive(t, in)
-	}
-	c.do("PUT /bkt/other", "on time").is("200")
-	put("other").is("503 ServiceUnavailable") // a pool gives a connection to any thread
-	// A machine that stalls for a second between signing and sending needs another.
-	for attempts := 2; put("k").status != http.StatusOK; attempts++ {
-		if attempts == 5 {
-			t.Fatal("it is refused for as long as its clock is behind")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		c.do("PUT /bkt/k", "on time").is("200")
+		conn := c.dial()
+		in := bufio.NewReader(conn)
+		put := func(key string) answer {
+			must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/"+key, "behind").Write(conn))
+			return receive(t, in)
 		}
-	}
-	c.do("GET /bkt/k", "").holds("behind")
+		c.do("PUT /bkt/other", "on time").is("200")
+		put("other").is("503 ServiceUnavailable") // a pool gives a connection to any thread
+		// A machine that stalls for a second between signing and sending needs another.
+		for attempts := 2; put("k").status != http.StatusOK; attempts++ {
+			if attempts == 5 {
+				t.Fatal("it is refused for as long as its clock is behind")
+			}
+		}
+		c.do("GET /bkt/k", "").holds("behind")
+	})
 }
 
 // A proxy's pool may give one connection to two writes that it has held for equally long.
 func TestTwoLateWritesOnAConnectionThatWasOnTimeAreBothRefused(t *testing.T) {
 	t.Parallel()
-	_, c := withBucket(t)
-	conn := c.dial()
-	in := bufio.NewReader(conn)
-	put := func(key string, late time.Duration) answer {
-		must(t, c.signedAt(time.Now().Add(-late), "PUT /bkt/"+key, late.String()).Write(conn))
-		return receive(t, in)
-	}
-	put("other", 0).is("200")
-	put("k", 0).is("200")
-	put("other", time.Minute).is("503 ServiceUnavailable")
-	put("k", time.Minute).is("503 ServiceUnavailable")
-	c.do("GET /bkt/k", "").holds("0s")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		conn := c.dial()
+		in := bufio.NewReader(conn)
+		put := func(key string, late time.Duration) answer {
+			must(t, c.signedAt(time.Now().Add(-late), "PUT /bkt/"+key, late.String()).Write(conn))
+			return receive(t, in)
+		}
+		put("other", 0).is("200")
+		put("k", 0).is("200")
+		put("other", time.Minute).is("503 ServiceUnavailable")
+		put("k", time.Minute).is("503 ServiceUnavailable")
+		c.do("GET /bkt/k", "").holds("0s")
+	})
 }
 
 // A proxy that holds every request delivers just these, after their client has given them all up.
 func TestLateAttemptsOnNewConnectionsDoNotPassForASlowClock(t *testing.T) {
 	t.Parallel()
-	_, c := withBucket(t)
-	c.do("PUT /bkt/k", "on time").is("200")
-	for attempt := 1; attempt <= 3; attempt++ {
-		r := c.signedAt(time.Now().Add(-5*time.Minute), "DELETE /bkt/k", "", "Amz-Sdk-Invocation-Id: one", fmt.Sprint("Amz-Sdk-Request: attempt=", attempt))
-		c.sendAlone(r).is("503 ServiceUnavailable")
-	}
-	c.do("GET /bkt/k", "").holds("on time")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		c.do("PUT /bkt/k", "on time").is("200")
+		for attempt := 1; attempt <= 3; attempt++ {
+			r := c.signedAt(time.Now().Add(-5*time.Minute), "DELETE /bkt/k", "", "Amz-Sdk-Invocation-Id: one", fmt.Sprint("Amz-Sdk-Request: attempt=", attempt))
+			c.sendAlone(r).is("503 ServiceUnavailable")
+		}
+		c.do("GET /bkt/k", "").holds("on time")
+	})
 }
 
 // A proxy that speaks HTTP may send what it has held up on one connection.
 func TestLateWritesOnOneConnectionDoNotVouchForEachOther(t *testing.T) {
-	_, c := withBucket(t)
-	c.do("PUT /bkt/k", "later").is("200")
-	conn := c.dial()
-	in := bufio.NewReader(conn)
-	before := time.Now().Add(-time.Minute)
-	for range 2 {
-		must(t, c.signedAt(before, "DELETE /bkt/k", "").Write(conn))
-		receive(t, in).is("503 ServiceUnavailable")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		c.do("PUT /bkt/k", "later").is("200")
+		conn := c.dial()
+		in := bufio.NewReader(conn)
+		before := time.Now().Add(-time.Minute)
+		for range 2 {
+			must(t, c.signedAt(before, "DELETE /bkt/k", "").Write(conn))
+			receive(t, in).is("503 ServiceUnavailable")
+		}
+	})
 }
 
 func TestClientsWhoseDatesAreEarlyByHabitAreNotRefused(t *testing.T) {
@@ -195,24 +204,28 @@ func TestACompleteIsNoOlderThanThePartsThatItNames(t *testing.T) {
 
 func TestALateCopyThatMovesBytesTakesNoLaterSource(t *testing.T) {
 	t.Parallel()
-	_, c := withBucket(t)
-	c.do("PUT /bkt/source", "later").is("200")
-	late := c.signedAt(time.Now().Add(-time.Minute), "PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
-	c.sendAlone(late).is("503 ServiceUnavailable")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		c.do("PUT /bkt/source", "later").is("200")
+		late := c.signedAt(time.Now().Add(-time.Minute), "PUT /bkt/k", "", "X-Amz-Copy-Source: bkt/source", "X-Amz-Checksum-Algorithm: SHA1")
+		c.sendAlone(late).is("503 ServiceUnavailable")
+	})
 }
 
 func TestAWriteThatIsNotUnderstoodStillShowsItsConnectionToBeOnTime(t *testing.T) {
 	t.Parallel()
-	_, c := withBucket(t)
-	c.do("PUT /bkt/k", "on time").is("200")
-	conn := c.dial()
-	in := bufio.NewReader(conn)
-	send := func(line string, late time.Duration) answer {
-		must(t, c.signedAt(time.Now().Add(-late), line, "").Write(conn))
-		return receive(t, in)
-	}
-	send("PUT /bkt?replication", 0).is("501 NotImplemented")
-	send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
-	send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
-	c.do("GET /bkt/k", "").holds("on time")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		c.do("PUT /bkt/k", "on time").is("200")
+		conn := c.dial()
+		in := bufio.NewReader(conn)
+		send := func(line string, late time.Duration) answer {
+			must(t, c.signedAt(time.Now().Add(-late), line, "").Write(conn))
+			return receive(t, in)
+		}
+		send("PUT /bkt?replication", 0).is("501 NotImplemented")
+		send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
+		send("PUT /bkt/k", time.Minute).is("503 ServiceUnavailable")
+		c.do("GET /bkt/k", "").holds("on time")
+	})
 }

@@ -12,12 +12,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
 
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
+	"mayfly/test/memnet"
 )
 
 const (
@@ -34,7 +36,7 @@ func (c client) doLate(line, body string, meanwhile func(), headers ...string) a
 	c.t.Helper()
 	r := c.request(line, body, append(headers, "Expect: 100-continue")...)
 	r.Body = io.NopCloser(io.MultiReader(onRead(meanwhile), strings.NewReader(body)))
-	c.http = &http.Client{Transport: &http.Transport{ExpectContinueTimeout: time.Minute, DisableKeepAlives: true}}
+	c.http = &http.Client{Transport: &http.Transport{DialContext: memnet.Dial, ExpectContinueTimeout: time.Minute, DisableKeepAlives: true}}
 	return c.send(r)
 }
 
@@ -60,11 +62,13 @@ func TestAChangeIsJudgedByTheRightsOfItsCommit(t *testing.T) {
 }
 
 func TestAKeyThatExpiresBeforeItsCommitChangesNothing(t *testing.T) {
-	_, ada := withBucket(t, issuesKeys)
-	brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(3))})
-	must(t, err)
-	brief.doLate("PUT /bkt/k", "x", func() { time.Sleep(time.Until(brief.expiring.Expires)) })
-	ada.do("GET /bkt/k", "").is("404 NoSuchKey")
+	synctest.Test(t, func(t *testing.T) {
+		_, ada := withBucket(t, issuesKeys)
+		brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(3))})
+		must(t, err)
+		brief.doLate("PUT /bkt/k", "x", func() { time.Sleep(time.Until(brief.expiring.Expires)) })
+		ada.do("GET /bkt/k", "").is("404 NoSuchKey")
+	})
 }
 
 func TestAGuestCannotUndoItsRemoval(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -84,25 +85,27 @@ func (c client) copyOwnKey(upload string, headers ...string) string {
 }
 
 func TestADownloadThatIsResumedByDateDoesNotMixVersions(t *testing.T) {
-	_, c := withBucket(t)
-	resume := func(date string) answer {
-		return c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Unmodified-Since: "+date)
-	}
-	date := func() string { return c.do("HEAD /bkt/k", "").header.Get("Last-Modified") }
-	c.do("PUT /bkt/k", "v0").is("200")
-	for i := 1; i <= 5; i++ {
-		earlier := date()
-		c.do("PUT /bkt/k", fmt.Sprint("v", i)).is("200")
-		if date() == earlier {
-			resume(earlier).is("501 NotImplemented")
-		} else {
-			resume(earlier).is("412 PreconditionFailed")
+	synctest.Test(t, func(t *testing.T) {
+		_, c := withBucket(t)
+		resume := func(date string) answer {
+			return c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Unmodified-Since: "+date)
 		}
-	}
-	c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Match: "+etagOf("v5")).is("206").holds("5")
-	time.Sleep(time.Second) // so that the next version has a second of its own
-	c.do("PUT /bkt/k", "v6").is("200")
-	resume(date()).is("206").holds("6")
+		date := func() string { return c.do("HEAD /bkt/k", "").header.Get("Last-Modified") }
+		c.do("PUT /bkt/k", "v0").is("200")
+		for i := 1; i <= 5; i++ {
+			earlier := date()
+			c.do("PUT /bkt/k", fmt.Sprint("v", i)).is("200")
+			if date() == earlier {
+				resume(earlier).is("501 NotImplemented")
+			} else {
+				resume(earlier).is("412 PreconditionFailed")
+			}
+		}
+		c.do("GET /bkt/k", "", "Range: bytes=1-", "If-Match: "+etagOf("v5")).is("206").holds("5")
+		time.Sleep(time.Second) // so that the next version has a second of its own
+		c.do("PUT /bkt/k", "v6").is("200")
+		resume(date()).is("206").holds("6")
+	})
 }
 
 func TestAnUploadThatReplacesAKeyGetsNoChecksumUnasked(t *testing.T) {

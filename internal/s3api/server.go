@@ -44,6 +44,7 @@ import (
 	"mayfly/internal/base/turns"
 	"mayfly/internal/cluster/network/connlimit"
 	"mayfly/internal/datapath/ledger"
+	"mayfly/internal/datapath/overload"
 	"mayfly/internal/datapath/spool"
 	"mayfly/internal/datapath/trace"
 	"mayfly/internal/linked"
@@ -94,7 +95,7 @@ type Config struct {
 	// Enter, if set, is asked before each request of a client, and may wait. See entrance.Entrance.Enter.
 	Enter func(ctx context.Context, write, begun bool) (leave func())
 	// Sheds, if set, is asked before each large transfer, and may wait. See limits.Shedder.Sheds.
-	Sheds  func(ctx context.Context, bytes int64, write, begun bool) bool
+	Sheds  func(ctx context.Context, t overload.Transfer) bool
 	Users  []users.User // until Server.Users is given a newer version of their file
 	Region string
 	// Domains are the names under which BUCKET.DOMAIN addresses a bucket.
@@ -136,6 +137,7 @@ type Served struct {
 	// and AgentKey is then the agent's own. After a wrong signature, there is an AccessKey but no User.
 	ticket.Origin
 	AgentKey     string
+	AnsweredAs   string   // the RequestID under which an agent says that it has answered this part early
 	CopySource   string   // as bucket/key
 	Deleted      []string // by DeleteObjects
 	Attempted    []string // its other keys, which were refused or whose fate is unknown
@@ -154,6 +156,8 @@ type Served struct {
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool
+	// Abandoned means that it ended only because its client had left, as an agent does once another gateway has answered.
+	Abandoned bool
 }
 
 // IsRead reports whether the request was for an object's bytes. Through an agent, each block

@@ -9,14 +9,12 @@ import (
 
 	"mayfly/internal/base/fair"
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/datapath/overload"
 	"mayfly/internal/protocol"
 )
 
 // leastShed is the shortest transfer that a full gateway refuses. A shorter one costs little more than its refusal.
 const leastShed = 256 << 10
-
-// hangUpTime is how long a client that listens takes to close its connection after a refusal.
-const hangUpTime = 250 * time.Millisecond
 
 // errShed is a full gateway's refusal. A flood gets thousands a second, so only the access log records them.
 var errShed = fmt.Errorf("the gateway is full: %w", s3err.GetAPIError(s3err.ErrSlowDown))
@@ -94,12 +92,12 @@ func (c *exchange) leave() {
 }
 
 // shed waits until the gateway has credit for the caller's transfer, or answers SlowDown, before any byte has moved.
-func (c *call) shed(bytes int64, write, begun bool) error {
-	if bytes < leastShed {
+func (c *call) shed(t overload.Transfer) error {
+	if t.Bytes < leastShed {
 		return nil
 	}
 	c.givePlaceUp()
-	if c.config.Sheds != nil && c.config.Sheds(c.ctx, bytes, write, begun) {
+	if c.config.Sheds != nil && c.config.Sheds(c.ctx, t) {
 		return errShed
 	}
 	return nil
@@ -112,19 +110,20 @@ func (c *call) shedRead(part span) error {
 	if c.maySpill(part.length) && c.ticketHolder() != "" {
 		return nil
 	}
-	return c.shed(part.length, false, part.offset > 0)
+	return c.shed(overload.Transfer{Bytes: part.length, Begun: part.offset > 0})
 }
 
 // shedWrite is shed for a write. An upload in parts is refused when it is created, rather than half way.
 func (c *call) shedWrite() error {
+	t := overload.Transfer{Write: true, Begun: c.served.Operation == "UploadPart", InAgent: c.header(protocol.AskHeader) != ""}
 	switch c.served.Operation {
 	case "CreateMultipartUpload":
-		return c.shed(leastShed, true, false)
+		t.Bytes = leastShed
 	case "PutObject", "UploadPart":
 		promise, _ := c.promise() // whoever reads the body refuses a bad one
-		return c.shed(promise.Size, true, c.served.Operation == "UploadPart")
+		t.Bytes = promise.Size
 	}
-	return nil
+	return c.shed(t)
 }
 
 // mayAwaitDrain is for a write that has been sent errShed. It reports whether the rest of its body must be read, so
@@ -135,7 +134,7 @@ func (c *call) mayAwaitDrain() bool {
 	}
 	// A client that listens, as Go's SDK does, soon closes its socket, but its kernel goes on sending the megabytes that
 	// it holds. A closed socket answers any further byte with a reset, and other clients ignore what follows the answer.
-	time.Sleep(hangUpTime)
+	time.Sleep(protocol.HangUpTime)
 	_, err := c.conn.Write([]byte("\r\n"))
 	return err == nil
 }

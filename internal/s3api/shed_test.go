@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/fair"
+	"mayfly/internal/datapath/overload"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 )
@@ -18,7 +19,9 @@ import (
 func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T) {
 	var full, overfull atomic.Bool
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Sheds = func(_ context.Context, _ int64, _, begun bool) bool { return overfull.Load() || full.Load() && !begun }
+		config.Sheds = func(_ context.Context, t overload.Transfer) bool {
+			return overfull.Load() || full.Load() && !t.Begun && !t.InAgent
+		}
 	})
 	large := strings.Repeat("x", 1<<20)
 	c.do("PUT /bkt/large", large).is("200")
@@ -30,6 +33,7 @@ func TestAFullGatewayRefusesNewTransfersFirstAndSmallRequestsNever(t *testing.T)
 	c.do("POST /bkt/parts?uploads", "").is("503 SlowDown")
 	c.do("GET /bkt/large", "", "Range: bytes=1-").is("206").holds(large[1:])
 	c.do(part, large).is("200")
+	c.do("PUT /bkt/large", large, protocol.AskHeader+": 1", "If-None-Match: *").is("412 PreconditionFailed")
 
 	overfull.Store(true)
 	c.do("GET /bkt/large", "", "Range: bytes=1-").is("503 SlowDown")
@@ -63,7 +67,7 @@ func TestAUserWhoFloodsTheEntranceIsRefusedAllButItsOpenUploads(t *testing.T) {
 
 func TestAFullGatewayHangsUpOnAnAgentWithoutWaitingForTheBody(t *testing.T) {
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Sheds = func(context.Context, int64, bool, bool) bool { return true }
+		config.Sheds = func(context.Context, overload.Transfer) bool { return true }
 	})
 	var request bytes.Buffer
 	must(t, c.request("PUT /bkt/large", strings.Repeat("x", 1<<20), protocol.AskHeader+": 1").Write(&request))
@@ -80,7 +84,7 @@ func TestAFullGatewayHangsUpOnAnAgentWithoutWaitingForTheBody(t *testing.T) {
 
 func TestARefusedClientThatListensOnlyAfterItsBodyGetsSlowDown(t *testing.T) {
 	_, c := withBucket(t, func(config *s3api.Config) {
-		config.Sheds = func(context.Context, int64, bool, bool) bool { return true }
+		config.Sheds = func(context.Context, overload.Transfer) bool { return true }
 	})
 	conn := c.dial()
 	defer conn.Close()
@@ -98,7 +102,7 @@ func TestALargeTransferKeepsNoPlaceAtTheEntrance(t *testing.T) {
 			inside.Add(1)
 			return sync.OnceFunc(func() { inside.Add(-1) })
 		}
-		config.Sheds = func(context.Context, int64, bool, bool) bool {
+		config.Sheds = func(context.Context, overload.Transfer) bool {
 			waitedWithPlace.Add(inside.Load())
 			return false
 		}

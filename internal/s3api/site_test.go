@@ -27,6 +27,7 @@ import (
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
+	"mayfly/test/memnet"
 )
 
 // site is one store in memory, with seams for watching and breaking it.
@@ -92,18 +93,7 @@ func newSite(t testing.TB) *site {
 
 // gateway starts a server, and returns a client of it that signs as "ada".
 func (s *site) gateway(adjust ...func(*s3api.Config)) client {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(s.t, err)
-	return s.gatewayOn(l, nil, adjust...)
-}
-
-// gatewayInMemory is gateway for a test on the fake clock.
-func (s *site) gatewayInMemory(adjust ...func(*s3api.Config)) client {
-	l := backingtest.Listen(1 << 20)
-	return s.gatewayOn(l, func(ctx context.Context, _, _ string) (net.Conn, error) { return l.DialContext(ctx) }, adjust...)
-}
-
-func (s *site) gatewayOn(l net.Listener, dial func(context.Context, string, string) (net.Conn, error), adjust ...func(*s3api.Config)) client {
+	l := memnet.Listen(s.t)
 	config := s3api.Config{Store: s.store, KMS: storetest.NoKMS{}, AllowWrite: func() error { return nil }, Logger: slog.New(slog.DiscardHandler), Users: []users.User{
 		{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"},
 		{Name: "ada", AccessKey: "ada-reads", SecretKey: "ada-reads-secret", ReadOnly: true},
@@ -118,7 +108,7 @@ func (s *site) gatewayOn(l net.Listener, dial func(context.Context, string, stri
 	ctx, stop := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(ctx, l) })
-	transport := &http.Transport{DisableCompression: true, DialContext: dial}
+	transport := &http.Transport{DisableCompression: true, DialContext: memnet.Dial}
 	s.t.Cleanup(func() { transport.CloseIdleConnections(); running.Wait() })
 	return client{t: s.t, url: "http://" + l.Addr().String(), key: "ada", http: &http.Client{Transport: transport}, stop: stop, server: server}
 }
@@ -181,7 +171,7 @@ func (c client) do(line, body string, headers ...string) answer {
 }
 
 func (c client) dial() net.Conn {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(c.url, "http://"))
+	conn, err := memnet.Dial(c.t.Context(), "tcp", strings.TrimPrefix(c.url, "http://"))
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	must(c.t, conn.SetDeadline(time.Now().Add(time.Minute)))

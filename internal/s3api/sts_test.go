@@ -1,11 +1,14 @@
 package s3api_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,6 +22,7 @@ import (
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
 	"mayfly/internal/s3api/session"
+	"mayfly/test/memnet"
 )
 
 const (
@@ -181,38 +185,40 @@ func TestAPolicyOnlyTakesRightsAway(t *testing.T) {
 }
 
 func TestForgedExpiredAndRevokedKeys(t *testing.T) {
-	s, ada := withBucket(t, issuesKeys)
-	ada.do("PUT /bkt/run/k", "bytes").is("200")
-	good, wide := ada.assume(runOnly), ada.assume("")
-	token := good.expiring.SessionToken
-	const line = "GET /bkt/run/k"
-	for forged, want := range map[string]string{
-		token:                            "200",
-		"":                               "403 InvalidAccessKeyId",
-		token[:len(token)-4]:             "400 InvalidToken",
-		token[:40] + token[44:] + "AAAA": "400 InvalidToken",
-		wide.expiring.SessionToken:       "400 InvalidToken",
-		token[len(object.TokenPrefix):]:  "400 InvalidToken",
-	} {
-		c := good
-		c.expiring.SessionToken = forged
-		c.do(line, "").is(want)
-		c.send(c.presign(line+"?X-Amz-Expires=60", "s3")).is(want)
-	}
-	thief := good
-	thief.expiring.SecretAccessKey = wide.expiring.SecretAccessKey
-	thief.do(line, "").is("403 SignatureDoesNotMatch")
+	synctest.Test(t, func(t *testing.T) {
+		s, ada := withBucket(t, issuesKeys)
+		ada.do("PUT /bkt/run/k", "bytes").is("200")
+		good, wide := ada.assume(runOnly), ada.assume("")
+		token := good.expiring.SessionToken
+		const line = "GET /bkt/run/k"
+		for forged, want := range map[string]string{
+			token:                            "200",
+			"":                               "403 InvalidAccessKeyId",
+			token[:len(token)-4]:             "400 InvalidToken",
+			token[:40] + token[44:] + "AAAA": "400 InvalidToken",
+			wide.expiring.SessionToken:       "400 InvalidToken",
+			token[len(object.TokenPrefix):]:  "400 InvalidToken",
+		} {
+			c := good
+			c.expiring.SessionToken = forged
+			c.do(line, "").is(want)
+			c.send(c.presign(line+"?X-Amz-Expires=60", "s3")).is(want)
+		}
+		thief := good
+		thief.expiring.SecretAccessKey = wide.expiring.SecretAccessKey
+		thief.do(line, "").is("403 SignatureDoesNotMatch")
 
-	good.at(s.gateway(func(c *s3api.Config) { c.Sessions.Secret = "another store's" })).do(line, "").is("400 InvalidToken")
-	good.at(s.gateway(issuesKeys, func(c *s3api.Config) { c.Users = c.Users[1:] })).do(line, "").is("403 InvalidAccessKeyId")
-	good.at(s.gateway(issuesKeys, func(c *s3api.Config) { c.Users[0].SecretKey = "new" })).do(line, "").is("403 InvalidAccessKeyId")
+		good.at(s.gateway(func(c *s3api.Config) { c.Sessions.Secret = "another store's" })).do(line, "").is("400 InvalidToken")
+		good.at(s.gateway(issuesKeys, func(c *s3api.Config) { c.Users = c.Users[1:] })).do(line, "").is("403 InvalidAccessKeyId")
+		good.at(s.gateway(issuesKeys, func(c *s3api.Config) { c.Users[0].SecretKey = "new" })).do(line, "").is("403 InvalidAccessKeyId")
 
-	brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(1))})
-	must(t, err)
-	url := brief.presign(line+"?X-Amz-Expires=600", "s3")
-	time.Sleep(time.Until(brief.expiring.Expires))
-	brief.do(line, "").is("400 ExpiredToken")
-	brief.send(url).is("400 ExpiredToken")
+		brief, err := ada.tryAssume(sts.AssumeRoleInput{DurationSeconds: new(int32(1))})
+		must(t, err)
+		url := brief.presign(line+"?X-Amz-Expires=600", "s3")
+		time.Sleep(time.Until(brief.expiring.Expires))
+		brief.do(line, "").is("400 ExpiredToken")
+		brief.send(url).is("400 ExpiredToken")
+	})
 }
 
 func TestSTSRefusesWhatItWouldNotEnforce(t *testing.T) {
@@ -286,10 +292,14 @@ func TestAStrangersManyParametersAreRefusedUnparsed(t *testing.T) {
 }
 
 func TestAGatewayWhoseNameLiesUnderItsDomainIssuesKeys(t *testing.T) {
-	c := newSite(t).gatewayInMemory(issuesKeys, func(c *s3api.Config) { c.Domains = []string{"s3.example"} })
+	c := newSite(t).gateway(issuesKeys, func(c *s3api.Config) { c.Domains = []string{"s3.example"} })
 	c.do("PUT /bkt", "").is("200")
 	form := "Content-Type: application/x-www-form-urlencoded" // as curl sends with any body
 	c.do("POST /?delete", "<Delete><Object><Key>k</Key></Object></Delete>", "Host: bkt.s3.example", form).says("Key: k")
+	address := strings.TrimPrefix(c.url, "http://")
+	c.http.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return memnet.Dial(ctx, network, address) // so that no name is looked up
+	}
 	c.url = "http://gateways.s3.example"
 	c.assume("")
 }

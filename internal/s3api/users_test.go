@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/sts"
@@ -291,20 +292,22 @@ func TestARoleEndsThoughItsCommaIsLeft(t *testing.T) {
 
 func TestALowerMaxSecondsShortensKeysThatWereIssued(t *testing.T) {
 	t.Parallel()
-	_, ada := withBucket(t, issuesKeys)
-	ada.http.Transport.(*http.Transport).ExpectContinueTimeout = time.Minute
-	ada.reload(adaWithRole(""))
-	issued := ada.assume("")
-	ada.reload(adaWithRole(`, "max_seconds": 1800`))
-	issued.do("PUT /bkt/k", "").is("200")
+	synctest.Test(t, func(t *testing.T) {
+		_, ada := withBucket(t, issuesKeys)
+		ada.http.Transport.(*http.Transport).ExpectContinueTimeout = time.Minute
+		ada.reload(adaWithRole(""))
+		issued := ada.assume("")
+		ada.reload(adaWithRole(`, "max_seconds": 1800`))
+		issued.do("PUT /bkt/k", "").is("200")
 
-	r := issued.request("PUT /bkt/k", "bytes", "Expect: 100-continue")
-	r.Body = io.NopCloser(io.MultiReader(onRead(func() {
-		ada.reload(adaWithRole(`, "max_seconds": 1`))
-		time.Sleep(time.Second)
-	}), strings.NewReader("bytes")))
-	ada.send(r).is("503 ServiceUnavailable")
-	issued.do("PUT /bkt/k", "").is("400 ExpiredToken")
+		r := issued.request("PUT /bkt/k", "bytes", "Expect: 100-continue")
+		r.Body = io.NopCloser(io.MultiReader(onRead(func() {
+			ada.reload(adaWithRole(`, "max_seconds": 1`))
+			time.Sleep(time.Second)
+		}), strings.NewReader("bytes")))
+		ada.send(r).is("503 ServiceUnavailable")
+		issued.do("PUT /bkt/k", "").is("400 ExpiredToken")
+	})
 }
 
 func TestNoSlipInAUsersFileIsReportedWithASecret(t *testing.T) {

@@ -13,9 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"mayfly/internal/backing/backingtest"
 	"mayfly/internal/object"
 	"mayfly/internal/s3api"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 func impatient(c *s3api.Config) { c.StallLimit = time.Second }
@@ -125,6 +127,27 @@ func TestAHangUpClosesAStreamThatIsWaiting(t *testing.T) {
 	must(t, err)
 	response.Body.Close()
 	await(t, closed, "closing the stream")
+}
+
+func TestAWriteThatItsClientCancelsIsNotTheStoresFailure(t *testing.T) {
+	s, _ := withBucket(t)
+	served := make(chan s3api.Served, 1)
+	c := s.gateway(func(c *s3api.Config) { c.Observe = func(s s3api.Served) { served <- s } })
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	s.bucket.SetHook(func(call backingtest.Call) backingtest.Fault {
+		if _, isSegment := stripe.ParseSegmentKey(call.Key); !isSegment {
+			return backingtest.None
+		}
+		hangUp()
+		return backingtest.Hang
+	})
+	if _, err := c.http.Do(c.request("PUT /bkt/k", strings.Repeat("x", 100_000)).WithContext(ctx)); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the PUT ended with %v", err)
+	}
+	if got := <-served; !got.Abandoned {
+		t.Errorf("observed %+v", got)
+	}
 }
 
 func TestAFailureInMidBodyBreaksTheConnection(t *testing.T) {

@@ -47,6 +47,8 @@ type Body struct {
 	// CheckStored, if set, can refuse the bytes once they are in the bucket.
 	CheckStored func(stripe.Blob) error
 
+	mayCommit func(context.Context) error // see writing.Options
+
 	repays bool // the body is the bytes of a borrowed part, and replaces that part; see catalog.PutPart
 }
 
@@ -107,7 +109,7 @@ func (s *Store) blobFor(part object.Part, body Body) stripe.Blob {
 func (s *Store) storeUpToLastByte(ctx context.Context, blob stripe.Blob, body Body) (*pending, error) {
 	watched := &endWatcher{from: body.Reader, left: body.Size, ended: make(chan struct{})}
 	storing := inBackground(ctx, func(ctx context.Context) error {
-		err := s.tier.Write(ctx, blob, Writer{Encryption: body.Encryption}, watched)
+		err := s.tier.Write(ctx, blob, Writer{MayCommit: body.mayCommit, Encryption: body.Encryption}, watched)
 		if err == nil && body.CheckStored != nil {
 			err = body.CheckStored(blob)
 		}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -24,6 +24,7 @@ import (
 	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
+	"mayfly/test/memnet"
 )
 
 // copyOf returns the bucket as it would be left if every node died now.
@@ -196,33 +197,34 @@ func (b headsAt) Head(ctx context.Context, key string, required object.Encryptio
 
 // The bucket holds every segment, and has encrypted none.
 func TestARebuildCancelsAPartThatLacksItsEncryption(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "1000000") }))
-	defer server.Close()
-	plain := backing.NewS3(backing.Config{
-		Endpoint: server.URL, Region: "us-east-1", Bucket: "b", Stall: time.Minute,
-		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
-	})
-	for encryption, want := range map[object.Encryption]int{{}: 1, {Algorithm: "AES256"}: 0} {
-		f := fixture{Rig: storetest.New(t), t: t}
-		f.b = f.makeBucket("data")
-		u := f.upload()
-		var left *backingtest.Fake
-		f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
-			for isSegment(c.Key) && left == nil {
-				if intents, _, _ := f.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "i", To: "j"}, Limit: 1}); len(intents) > 0 {
-					left = copyOf(t, f.Backing)
-				}
-				time.Sleep(time.Millisecond)
-			}
-			return backingtest.None
+	synctest.Test(t, func(t *testing.T) {
+		server := memnet.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "1000000") }))
+		plain := backing.NewS3(backing.Config{
+			Endpoint: server.URL, Region: "us-east-1", Bucket: "b", Stall: time.Minute, Dial: memnet.Dial,
+			Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 		})
-		body := storetest.Body(large(1))
-		body.Encryption = encryption
-		_, err := f.PutPart(t.Context(), f.b, "k", u.id, 1, body)
-		must(t, err)
-		rebuilt, _ := f.rebuiltFrom(headsAt{left, plain})
-		if _, parts, _, err := rebuilt.Parts(t.Context(), f.b, "k", u.id, 0, 10); err != nil || len(parts) != want {
-			t.Errorf("with the encryption %v, %d parts are listed: %v", encryption, len(parts), err)
+		for encryption, want := range map[object.Encryption]int{{}: 1, {Algorithm: "AES256"}: 0} {
+			f := fixture{Rig: storetest.New(t), t: t}
+			f.b = f.makeBucket("data")
+			u := f.upload()
+			var left *backingtest.Fake
+			f.Backing.SetHook(func(c backingtest.Call) backingtest.Fault {
+				for isSegment(c.Key) && left == nil {
+					if intents, _, _ := f.KV.Scan(t.Context(), catalog.Query{Range: catalog.Range{From: "i", To: "j"}, Limit: 1}); len(intents) > 0 {
+						left = copyOf(t, f.Backing)
+					}
+					time.Sleep(time.Millisecond)
+				}
+				return backingtest.None
+			})
+			body := storetest.Body(large(1))
+			body.Encryption = encryption
+			_, err := f.PutPart(t.Context(), f.b, "k", u.id, 1, body)
+			must(t, err)
+			rebuilt, _ := f.rebuiltFrom(headsAt{left, plain})
+			if _, parts, _, err := rebuilt.Parts(t.Context(), f.b, "k", u.id, 0, 10); err != nil || len(parts) != want {
+				t.Errorf("with the encryption %v, %d parts are listed: %v", encryption, len(parts), err)
+			}
 		}
-	}
+	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -24,6 +25,9 @@ func (w *Write) Put(ctx context.Context, b object.BucketRef, key string, a objec
 		return object.Version{}, err
 	}
 
+	if len(c.Match) > 0 || len(c.NoneMatch) > 0 {
+		body.mayCommit = func(ctx context.Context) error { return w.store.recheck(ctx, b, key, c) }
+	}
 	content := newContent(ctx)
 	defer w.store.inUse.hold(content)()
 	in, err := w.receive(ctx, object.Part{Blob: w.store.tier.NewBlob(content, body.Size)}, body)
@@ -47,6 +51,19 @@ func (w *Write) tryPut(ctx context.Context, b object.BucketRef, key string, c ob
 		err = c.Check(found.Version)
 	}
 	return found.Entry, err
+}
+
+// recheck fails if a condition has stopped holding. A write may be refused for that as long as some of its bytes have not
+// been sent, since its intent cannot take effect without them. A catalog that is slow to answer decides nothing.
+func (s *Store) recheck(ctx context.Context, b object.BucketRef, key string, c object.Condition) error {
+	const patience = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	found, err := s.catalog.Lookup(ctx, b, key)
+	if err != nil {
+		return nil
+	}
+	return c.Check(found.Version)
 }
 
 // Copy makes key share another key's bytes, in one step. Of the new version it

@@ -2,11 +2,11 @@
 # Times `mayfly mount` beside curl, FUSE's ceiling, staging, rclone, s3fs and a local disk. journal/mount.md has the results.
 # Usage: lab/bench/mount.sh CLUSTER_DIR SCRATCH [ROW...], from the repository's root, beside a running
 #     mayfly up --dir CLUSTER_DIR --agents 1 --gateway-cache 0 --min-instances 28
-# The rows are dd, cached, long, regions, task and sort. It needs root, and Debian's s3fs, rclone, samtools and jq.
+# The rows are dd, cached, long, regions, task, sort and list. It needs root, and Debian's s3fs, rclone, samtools and jq.
 set -euo pipefail
 cluster=$1 scratch=$2
 shift 2
-[ $# -gt 0 ] || set -- dd cached long regions task sort
+[ $# -gt 0 ] || set -- dd cached long regions task sort list
 setting() { jq -r "$1" "$cluster/cluster.json"; }
 PATH=$PWD/bin:$(.ci/current-clients test/clients/testdata/current/commands.txt):$PATH
 gateway=$(setting '.s3[0]') agent=$(setting '.agents[0]') lab=$(setting .lab)
@@ -102,15 +102,23 @@ row_regions() {
 # task reads its input, looks up 30 places in it, writes an output of its size, mends that one's header, and renames it.
 task() {
 	/usr/bin/python3 - "$1" "$2" <<'END'
-import os, shutil, sys
+import os, shutil, sys, time
 folder, name = sys.argv[1:]
+steps = [("", time.monotonic())]
+def done(step): steps.append((step, time.monotonic()))
 with open(f"{folder}/in.bam", "rb") as source, open(f"{folder}/{name}.tmp", "wb") as output:
+    done("open")
     shutil.copyfileobj(source, output, 1 << 20)
+    done("copy")
     output.seek(0)
     for i in range(30):
         source.seek(i * 9_000_000)
         output.write(source.read(100))
+    done("seek")
+done("close")
 os.rename(f"{folder}/{name}.tmp", f"{folder}/{name}")
+done("rename")
+print(f"steps.{folder}", *(f"{step}={(to - start) * 1000:.0f}" for (_, start), (step, to) in zip(steps, steps[1:])))
 END
 }
 durable_task() {
@@ -135,6 +143,16 @@ row_task() {
 		rm own/$m.out
 	done
 	rm -r staged
+}
+
+list_long() { ls -l "$1/many" >many.listed; }
+row_list() {
+	: >empty
+	signed --no-progress-meter -Z --parallel-immediate --parallel-max 300 -T empty "$agent/$bucket/many/[1-${FILES:-10000}]" >/dev/null
+	for m in own shared; do
+		timed list.$m list_long $m
+		[ "$(grep -c '^-rw' many.listed)" = "${FILES:-10000}" ]
+	done
 }
 
 row_sort() {

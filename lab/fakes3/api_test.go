@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -94,27 +95,29 @@ func TestChunkedBodies(t *testing.T) {
 
 func TestPresignedURLs(t *testing.T) {
 	t.Parallel()
-	f := start(t)
-	key := aws.String("odd/é +%=key")
-	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: key, Body: strings.NewReader("0123456789")})
-	must(t, err)
-	presign := func(life time.Duration) string {
-		signed, err := s3.NewPresignClient(f.s3).PresignGetObject(t.Context(),
-			&s3.GetObjectInput{Bucket: aws.String(bucket), Key: key}, s3.WithPresignExpires(life))
+	synctest.Test(t, func(t *testing.T) {
+		f := start(t)
+		key := aws.String("odd/é +%=key")
+		_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: aws.String(bucket), Key: key, Body: strings.NewReader("0123456789")})
 		must(t, err)
-		return signed.URL
-	}
-	get := func(url string) reply {
-		r, err := http.NewRequest("GET", url, nil)
-		must(t, err)
-		r.Header.Set("Range", "bytes=3-5")
-		return send(r)
-	}
-	f.want(get(presign(time.Minute)), 206, "345")
-	f.want(get(strings.Replace(presign(time.Minute), "Expires=60", "Expires=61", 1)), 403, "SignatureDoesNotMatch")
-	shortLived := presign(time.Second)
-	time.Sleep(1100 * time.Millisecond)
-	f.want(get(shortLived), 403, "expired")
+		presign := func(life time.Duration) string {
+			signed, err := s3.NewPresignClient(f.s3).PresignGetObject(t.Context(),
+				&s3.GetObjectInput{Bucket: aws.String(bucket), Key: key}, s3.WithPresignExpires(life))
+			must(t, err)
+			return signed.URL
+		}
+		get := func(url string) reply {
+			r, err := http.NewRequest("GET", url, nil)
+			must(t, err)
+			r.Header.Set("Range", "bytes=3-5")
+			return sendBy(f.s3.Options().HTTPClient, r)
+		}
+		f.want(get(presign(time.Minute)), 206, "345")
+		f.want(get(strings.Replace(presign(time.Minute), "Expires=60", "Expires=61", 1)), 403, "SignatureDoesNotMatch")
+		shortLived := presign(time.Second)
+		time.Sleep(1100 * time.Millisecond)
+		f.want(get(shortLived), 403, "expired")
+	})
 }
 
 func TestOneOfManyConditionalWritesWins(t *testing.T) {
@@ -240,22 +243,24 @@ func TestTheLogsRequestsAndOtherHeadsAreAlsoCountedApart(t *testing.T) {
 
 func TestAnUploadInPartsIsDatedByItsStart(t *testing.T) {
 	t.Parallel()
-	f := start(t)
-	name, key, one := aws.String(bucket), aws.String("slow"), aws.Int32(1)
-	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: name, Key: key})
-	must(t, err)
-	begun := time.Now()
-	time.Sleep(time.Second)
-	part, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: name, Key: key, UploadId: upload.UploadId, PartNumber: one, Body: bytes.NewReader(random(10))})
-	must(t, err)
-	parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: one, ETag: part.ETag}}}
-	_, err = f.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: name, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
-	must(t, err)
-	head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: name, Key: key})
-	must(t, err)
-	if age := begun.Sub(*head.LastModified); age < 0 || age > time.Hour {
-		t.Errorf("an upload that had begun by %v is dated %v", begun, head.LastModified)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := start(t)
+		name, key, one := aws.String(bucket), aws.String("slow"), aws.Int32(1)
+		upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: name, Key: key})
+		must(t, err)
+		begun := time.Now()
+		time.Sleep(time.Second)
+		part, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: name, Key: key, UploadId: upload.UploadId, PartNumber: one, Body: bytes.NewReader(random(10))})
+		must(t, err)
+		parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: one, ETag: part.ETag}}}
+		_, err = f.s3.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: name, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
+		must(t, err)
+		head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: name, Key: key})
+		must(t, err)
+		if age := begun.Sub(*head.LastModified); age < 0 || age > time.Hour {
+			t.Errorf("an upload that had begun by %v is dated %v", begun, head.LastModified)
+		}
+	})
 }
 
 func TestPartsAreListedInPages(t *testing.T) {

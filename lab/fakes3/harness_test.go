@@ -7,17 +7,18 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
 	"mayfly/lab/fakes3"
+	"mayfly/test/memnet"
 )
 
 const bucket, region = "test", "us-east-1"
@@ -47,7 +48,7 @@ func start(t *testing.T) *fixture { return startWith(t, newConfig(t)) }
 func startWith(t *testing.T, config fakes3.Command) *fixture {
 	server, err := fakes3.Open(config)
 	must(t, err)
-	front := httptest.NewServer(server)
+	front := memnet.Serve(t, server)
 	f := connect(t, config, front.URL)
 	f.stop = func() {
 		front.Close()
@@ -62,6 +63,7 @@ func connect(t *testing.T, config fakes3.Command, url string) *fixture {
 	must(t, err)
 	return &fixture{T: t, config: config, url: url, panel: panel, s3: s3.New(s3.Options{
 		BaseEndpoint: &url, UsePathStyle: true, Region: region, Retryer: aws.NopRetryer{},
+		HTTPClient:  awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.DialContext = memnet.Dial }),
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return user, nil }),
 	})}
 }
@@ -105,8 +107,10 @@ type reply struct {
 	err    error
 }
 
-func send(r *http.Request) reply {
-	response, err := http.DefaultClient.Do(r)
+func send(r *http.Request) reply { return sendBy(http.DefaultClient, r) }
+
+func sendBy(client s3.HTTPClient, r *http.Request) reply {
+	response, err := client.Do(r)
 	if err != nil {
 		return reply{err: err}
 	}

@@ -9,6 +9,7 @@ import json
 import multiprocessing
 import os
 import random
+import resource
 import struct
 import subprocess
 import time
@@ -353,6 +354,78 @@ def edits(c):
     c.destroy()
     demand("P2 and so are it and its copies in the end", not (lost := c.differing(c.left)), lost or len(c.left))
     demand("P92 fsck", (fsck := c.tool("fsck"))[0] == 0, fsck[1])
+
+
+def merge_files(paths, bodies, opened, replaced, result):
+    """Opens every file, and then reads a little of each in turn, as a merge does. Reports how each has ended."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (2 * len(paths),) * 2)
+    files, ended = {}, {}
+    for name, path in paths.items():
+        try:
+            files[name] = os.open(path, os.O_RDONLY)
+        except OSError as e:
+            ended[name] = "open " + errno.errorcode[e.errno]
+    for at in itertools.count(0, MIB // 4):
+        if at == MIB // 4:
+            opened.set()
+            replaced.wait()
+        for name, file in list(files.items()):
+            try:
+                data, wanted = b"", bodies[name][at : at + MIB // 4]
+                # The kernel gives the pages that it has, and reports an error only at the next read.
+                while len(data) < MIB // 4 and data == wanted[: len(data)] and (more := os.read(file, MIB // 4 - len(data))):
+                    data += more
+                if data != wanted:
+                    ended[name] = "wrong"
+                elif not data:
+                    ended[name] = "whole"
+            except OSError as e:
+                ended[name] = errno.errorcode[e.errno]
+            if name in ended:
+                os.close(files.pop(name))
+        if not files and at:
+            return result.put(ended)
+
+
+@trial("--time-scale", "30")
+def merge(c):
+    """Two mounts keep more files open than their shared agent has connections. Some are replaced or deleted, and a gateway dies."""
+    c.s3.put_object(Bucket="own", Key=FILES[0], Body=b"")
+    bodies = {f"in/{n}": POOL[n * 4099 :][: c.rng.randint(MIB, 5 * MIB // 4) if n % 40 else 12 * MIB] for n in range(1600)}
+    each(lambda name: c.patient.put_object(Bucket="own", Key=name, Body=bytes(bodies[name])), bodies)
+    changed = c.rng.sample(list(bodies), len(bodies) // 4)
+    others = c.fill(20, "other/", sizes=(9000, 3 * MIB))
+    neighbour, disturbed = c.client(c.info["agents"][0], c.key), []
+
+    def other_task(_, rng):
+        key, t0 = rng.choice(list(others)), now()
+        if (got := read(neighbour, "own", key)) != others[key] or now() - t0 > 3:
+            disturbed.append((time.strftime("%T"), got, now() - t0))
+        time.sleep(0.1)
+
+    both = [Mount(c, f"mount-{n}", c.info["agents"][0]) for n in range(2)]
+    replaced, result = multiprocessing.Event(), multiprocessing.Queue()
+    opened = [multiprocessing.Event() for _ in both]
+    with contextlib.ExitStack() as stack:
+        for mount, event in zip(both, opened):
+            mount.start()
+            stack.callback(mount.stop)
+            paths = {name: f"{mount.dir}/{name}" for name in bodies}
+            multiprocessing.Process(target=merge_files, args=(paths, bodies, event, replaced, result), daemon=True).start()
+        with c.load(other_task, 2):
+            assert all(event.wait(600) for event in opened), "the files were not opened"
+            each(lambda name: c.s3.delete_object(Bucket="own", Key=name), changed[::2])
+            each(lambda name: c.s3.put_object(Bucket="own", Key=name, Body=bytes(len(bodies[name]))), changed[1::2])
+            time.sleep(10)  # for the collector
+            replaced.set()
+            c.fault("gateway", "kill", for_s=3)
+            c.fault("instance", "kill", count=-1)
+            ends = collections.Counter((name in changed, end) for _ in both for name, end in result.get(timeout=600).items())
+    demand(
+        "P230 a file is read whole, or is stale if it has changed", set(ends) <= {(False, "whole"), (True, "whole"), (True, "ESTALE")}, ends
+    )
+    demand("some changed files were held, and some were too many", ends[True, "whole"] and ends[True, "ESTALE"], ends)
+    demand("P35 the agent's other tasks neither fail nor stall", not disturbed, disturbed)
 
 
 if __name__ == "__main__":

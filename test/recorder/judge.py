@@ -211,6 +211,11 @@ def main():
             why += f" (cores {statistics.mean(s[2] for s in meanwhile):.0%} idle, {statistics.mean(s[3] for s in meanwhile):.0%} withheld, a sleeper {max(s[4] for s in meanwhile):.2f} s late)"
         broken[f"{promise} [{r['bucket']}]"].append(f"{r['t0'] - zero:.3f}-{r['t1'] - zero:.3f} {why} {fields} {tries} {near}")
 
+    for r in records:  # a client names only ETags that the store has told it
+        for e in (r[k] for k in ("source_match", "match_date", "unless_date") if k in r and r[k] not in content):
+            report("P60 ETag", r, f"nobody wrote {e}")
+            alike[e] = [e, e]
+
     labelled = {((r["bucket"], r["key"]), r["etags"][0]) for r in records if r["kind"] == "put" and r["key"].startswith("kept/")}
     held = collections.defaultdict(list)  # what each key was seen or asked to hold, and when
     for r in (r for r in records if r["kind"] != "spoilt"):
@@ -502,6 +507,7 @@ def main():
             ]
             grave = any(f["grave"] for f in near)
             writes = not re.match("Get|Head|List|body", name)
+            asked = r["source"][0] if name == "HeadObject" and "source" in r else r["bucket"]  # a copy in parts first looks at its source
             silence = r["gap"] if name == "body" else t1 - t0
             if date_proves_nothing(r, status):  # it is held to all that holds for any refused condition
                 status = 412
@@ -523,7 +529,7 @@ def main():
                     and f["action"] in ("kill", "pause", "cut")
                     and not mine
                     and name != "body"
-                    and (writes or r["bucket"] == "lnk")
+                    and (writes or asked == "lnk")
                 ):
                     if (
                         f["hit"] < t0
@@ -538,14 +544,14 @@ def main():
                         report("P28, P55 no refusal in 10 s", r, name)
             if (
                 failed
-                and r["bucket"] == "own"
+                and asked == "own"
                 and re.match("Head|ListObjects|ListBuckets|Get.*Tagging", name)
                 and near
                 and all(f["role"] in ("backing", "instance") for f in near)
             ):
                 report(f"P29 {name} failed, and needs no bucket", r)
             slow_bucket = grave and all(f["action"] == "throttle" or f["role"] == "instance" for f in near)
-            if slow_bucket and failed and not writes and r["bucket"] == "own":
+            if slow_bucket and failed and not writes and asked == "own":
                 report(f"P30 {name} failed beside a slow bucket", r)
             if mine or grave:
                 continue
@@ -609,6 +615,12 @@ def main():
             with contextlib.suppress(ValueError):
                 line = json.loads(line)
                 lines[line.get("request_id")].append(line)
+    stored_later = {line.get("answered_as") for same in lines.values() for line in same if line.get("status") == 200}
+
+    def tried_again(r, id):
+        """An early answer has the id of a try that can fail afterwards. A completed upload then needs a later try that names it."""
+        return id in stored_later or not any(a[0] == "CompleteMultipartUpload" and a[3] == 200 for a in r["attempts"])
+
     logged = 0
     for r in records if not plant else ():
         for name, status, id, t0, t1 in r.get("ids", ()) if r["way"] != "bucket" and r["kind"] != "empty_refused" else ():
@@ -619,6 +631,8 @@ def main():
                 logged += 1
                 if status == 500 and re.search("Copy|Complete", name) and t1 - t0 > 10:
                     status = 503  # boto3 shows any error in the body of a long copy or Complete as a 500
+                if name == "UploadPart" and id in r.get("early", ()) and lines[id] and lines[id][0]["status"] == 503:
+                    status = 503 if tried_again(r, id) else status
                 if [(line["operation"].replace("V2", ""), line["status"]) for line in lines[id]] != [(name.replace("V2", ""), status)]:
                     report("P87 the access log", r, f"{name} {status} {lines[id]}")
     info = json.load(open(out + "/up/secrets.json"))

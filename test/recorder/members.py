@@ -1,16 +1,20 @@
 #!/usr/bin/python3 -B
-"""Trials of the members' tables, with the same arguments as trials.py. The quota is so small that etcd keeps a second or two of history."""
+"""Trials of the members' tables and of the leader's queue, with the same arguments as trials.py."""
 
 import collections
 import contextlib
 import glob
 import os
 import resource
+import threading
 import time
 
+import boto3
+import botocore.config
 import botocore.exceptions as bx
-from trials import demand, listed, main, md5, now, read, status, trial, within
+from trials import demand, each, listed, main, md5, now, read, status, trial, within
 
+# The quota is so small that etcd keeps a second or two of history.
 FLAGS = "--max-instances", "0", "--time-scale", "30", "--catalog-flag=--quota=8MiB"
 WRITERS = 24
 
@@ -160,6 +164,65 @@ def disk(c):
             time.sleep(4)
         demand("P106 no rebuild", len(got := said(c, "founding a new epoch")) <= 3, got)
     ledger.judge()
+
+
+@trial("--max-instances", "0", "--time-scale", "30")
+def forsaken(c):
+    """Batches of deletes fill the leader's queue while the log is stuck, and are given up. Each key that is then written must stay."""
+    config = botocore.config.Config(retries={"total_max_attempts": 1}, read_timeout=2, max_pool_connections=64)
+    keys = dict(aws_access_key_id=c.key[0], aws_secret_access_key=c.key[1])
+    hasty = [boto3.session.Session().client("s3", "us-east-1", endpoint_url=url, config=config, **keys) for url in c.urls]
+    wanted, answers, refused = {}, collections.Counter(), []
+
+    def write(key):
+        body = os.urandom(c.rng.choice([50, 9000]))
+        c.patient.put_object(Bucket="own", Key=key, Body=body)
+        wanted[key] = md5(body)
+
+    def delete_batch(n, rng):
+        s3 = rng.choice(hasty if n % 4 else c.ways)
+        try:
+            reply = s3.delete_objects(Bucket="own", Delete={"Objects": [{"Key": f"{n}/{i}"} for i in range(1000)]})
+        except (bx.ClientError, bx.BotoCoreError) as e:
+            answers[e.response["Error"]["Code"] if isinstance(e, bx.ClientError) else "given up"] += 1
+            time.sleep(0.3)
+        else:
+            answers["answered"] += 1
+            wanted.update({d["Key"]: 404 for d in reply.get("Deleted", ()) if d["Key"] in wanted})
+
+    def write_one(n, rng):
+        try:
+            rng.choice(c.ways[:3]).put_object(Bucket="own", Key=f"single/{n}", Body=b"x")
+        except bx.ClientError as e:
+            refused.append(e.response["Error"]["Code"])
+        time.sleep(0.2)
+
+    batches = 40
+    sample = [f"{n}/{i}" for n in range(batches) for i in (0, 255, 256, 500, 999)]
+    for faults in (
+        [("backing", "pause", {})],
+        [("backing", "cut", {})],
+        [("catalog", "cut_bucket", dict(count=-1))],
+        [("backing", "pause", {}), ("catalog", "pause", dict(for_s=2))],
+    ):
+        each(write, sample)
+        for role, action, more in faults:
+            c.fault(role, action, **more)
+        with c.load(delete_batch, batches), c.load(write_one, 4):
+            time.sleep(c.rng.uniform(8, 12))
+            threading.Timer(1, c.http, ("DELETE", c.info["lab"] + "/faults")).start()
+        began = now()
+        demand("P32 service returns within 20 s", c.undo() and now() - began < 20, now() - began)
+        gone = {key: 404 for key in sample if wanted[key] == 404}
+        demand("P5 acknowledged deletes hold", not (back := c.differing(gone)), back or len(gone))
+        each(write, sample)
+        time.sleep(3)
+        demand("P6 no batch that was given up undoes a later write", not (lost := c.differing(wanted)), lost or answers)
+    demand("batches were given up, and filled the queue", answers["given up"] > 100 and answers["SlowDown"], answers)
+    demand("P28 batches leave room for single writes", set(refused) == {"ServiceUnavailable"}, collections.Counter(refused))
+    c.destroy()
+    demand("P2 the writes outlast every node", not (lost := c.differing(wanted)), lost)
+    demand("P92 fsck", (fsck := c.tool("fsck"))[0] == 0, fsck[1])
 
 
 if __name__ == "__main__":

@@ -112,6 +112,8 @@ class Client:
         name = "RenameObject" if self.r["kind"] == "rename" else operation.name
         if response and (marks := [mark for mark in MARKS if mark in response[0].headers]):
             self.r["marks"] = marks
+            if "X-Mayfly-Not-Yet-Durable" in marks:
+                self.r.setdefault("early", []).append(response[0].headers.get("x-amz-request-id"))
         status, code = (
             (response[0].status_code, response[1].get("Error", {}).get("Code")) if response else (0, type(caught_exception).__name__)
         )

@@ -37,6 +37,8 @@ type Entry struct {
 	// the ticket came from, and the agent's own access key.
 	ReadID   string `json:"read_id,omitempty"`
 	AgentKey string `json:"agent_key,omitempty"`
+	// AnsweredAs is set when an agent sends a part again that it has answered early: the request id that the client was given.
+	AnsweredAs string `json:"answered_as,omitempty"`
 
 	Operation  string   `json:"operation"`
 	Bucket     string   `json:"bucket,omitempty"`
@@ -64,7 +66,7 @@ type gap struct {
 func EntryOf(gateway string, s s3api.Served) Entry {
 	e := Entry{
 		Time: s.Start.UTC(), Gateway: gateway, RequestID: s.RequestID, Remote: s.Remote,
-		User: s.User, AccessKey: s.AccessKey, ReadID: s.ReadID, AgentKey: s.AgentKey,
+		User: s.User, AccessKey: s.AccessKey, ReadID: s.ReadID, AgentKey: s.AgentKey, AnsweredAs: s.AnsweredAs,
 		IssuedFrom: s.IssuedFrom, Session: s.Session, Subject: s.Subject, IssuedKey: s.IssuedKey,
 		Operation: s.Operation, Bucket: shortened(s.Bucket), Key: shortened(s.Key),
 		CopySource: s.CopySource, Deleted: s.Deleted, Attempted: s.Attempted,

@@ -143,7 +143,7 @@ func (m *Monitor) countCrossing(s s3api.Served) {
 
 // failed is true if the store, not the client, was at fault.
 func failed(s s3api.Served) bool {
-	return s.Broken || s.Status >= 500 && s.Status != http.StatusNotImplemented
+	return s.Broken || s.Status >= 500 && s.Status != http.StatusNotImplemented && !s.Abandoned
 }
 
 func isRead(s s3api.Served) bool { return s.IsRead() && s.Status/100 == 2 }

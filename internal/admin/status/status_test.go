@@ -39,6 +39,7 @@ func TestReportsMergeIntoOneCluster(t *testing.T) {
 	slow.Observe(read(200 * time.Millisecond))
 	slow.Observe(read(200 * time.Millisecond))
 	slow.Observe(s3api.Served{Operation: "GetObject", Status: 404})
+	slow.Observe(s3api.Served{Operation: "UploadPart", Status: 503, Abandoned: true})
 	slow.Observe(s3api.Served{Operation: "GetObject", Status: 200, Broken: true})
 	slow.sample(Vitals{Shards: []pool.Snapshot{shard}, Tier: datapath.Stats{ReadStats: reading.ReadStats{BucketBytes: 100}}}, time.Second)
 

@@ -2,11 +2,15 @@ package spill
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/protocol"
 )
 
 func TestReadsBeyondTheRoomWaitForItUntilTheirAddressesWouldEnd(t *testing.T) {
@@ -67,4 +71,15 @@ func TestReadsBehindSlowClientsLeaveTheLineForAGateway(t *testing.T) {
 			t.Errorf("%d left the line, within %v", clogged.Load(), took)
 		}
 	})
+}
+
+func TestASmallReadDoesNotWaitBehindLargeOnes(t *testing.T) {
+	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) }))
+	defer bucket.Close()
+	b := New(nil)
+	defer b.Close()
+	b.room.turns.TryAcquire(mostOpen)
+	if _, err := b.Open(t.Context(), protocol.Spill{Length: smallRead - 1, Addresses: []protocol.Address{{URL: bucket.URL}}}); errors.Is(err, ErrBusy) {
+		t.Error("it did not reach the bucket")
+	}
 }

@@ -34,6 +34,8 @@ const (
 	lastPatience = 20 * time.Second
 	// idleLimit is under the 20 s after which S3 closes a connection.
 	idleLimit = 15 * time.Second
+	// A read of under smallRead takes a tenth of a block's time.
+	smallRead = 1 << 20
 )
 
 var (
@@ -56,19 +58,20 @@ type Memory interface {
 type Bucket struct {
 	transport *http.Transport // which follows no redirect, and puts no URL into its errors
 	memory    Memory
-	room      *room
+	// Small reads have a room of their own, so that they never wait behind a crowd of large ones.
+	room, smallRoom *room
 }
 
 // New returns a Bucket that has no connection yet.
 func New(memory Memory) *Bucket {
-	return &Bucket{memory: memory, room: newRoom(), transport: &http.Transport{
+	return &Bucket{memory: memory, room: newRoom(), smallRoom: newRoom(), transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: 2 * patience}).DialContext, TLSHandshakeTimeout: 2 * patience, // a dial outlasts its request
 		MaxIdleConns: mostOpen, MaxIdleConnsPerHost: mostOpen, IdleConnTimeout: idleLimit, DisableCompression: true,
 	}}
 }
 
 // HasRoom is false while slow clients keep too many GETs open.
-func (b *Bucket) HasRoom() bool { return !b.room.isClogged() }
+func (b *Bucket) HasRoom() bool { return !b.room.isClogged() && !b.smallRoom.isClogged() }
 
 // Close closes the idle connections.
 func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
@@ -89,7 +92,11 @@ type Reader struct {
 
 // Open returns once every address has answered. s must be valid, and have addresses.
 func (b *Bucket) Open(ctx context.Context, s protocol.Spill) (*Reader, error) {
-	leave, err := b.room.enter(ctx, int64(len(s.Addresses)))
+	room := b.room
+	if s.Length < smallRead {
+		room = b.smallRoom
+	}
+	leave, err := room.enter(ctx, int64(len(s.Addresses)))
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,11 @@ const callLimit = 10 * time.Second
 
 // Load is config.LoadDefaultConfig. The result's HTTP client is for credentials: replace it for other calls.
 func Load(ctx context.Context, options ...func(*config.LoadOptions) error) (aws.Config, error) {
-	client := awshttp.NewBuildableClient().WithTimeout(callLimit)
+	return loadWith(ctx, awshttp.NewBuildableClient(), options...)
+}
+
+func loadWith(ctx context.Context, client *awshttp.BuildableClient, options ...func(*config.LoadOptions) error) (aws.Config, error) {
+	client = client.WithTimeout(callLimit)
 	options = append(options,
 		config.WithHTTPClient(client),
 		config.WithAPIOptions([]func(*middleware.Stack) error{RequireKey}),

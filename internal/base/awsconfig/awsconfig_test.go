@@ -4,40 +4,50 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+
 	"mayfly/internal/base/awsconfig"
+	"mayfly/test/memnet"
 )
 
 func TestOneUnansweredRenewalDoesNotStopTheNext(t *testing.T) {
-	var calls atomic.Int32
-	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) == 1 {
-			<-r.Context().Done()
-			return
-		}
-		io.WriteString(w, `{"AccessKeyId": "key", "SecretAccessKey": "secret"}`)
-	}))
-	defer source.Close()
-	defer source.CloseClientConnections()
-	useSource(t, source.URL)
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		source := memnet.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if calls.Add(1) == 1 {
+				<-r.Context().Done()
+				return
+			}
+			io.WriteString(w, `{"AccessKeyId": "key", "SecretAccessKey": "secret"}`)
+		}))
+		defer source.CloseClientConnections()
+		useSource(t, source.URL)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
-	defer cancel()
-	found, err := awsconfig.Load(ctx)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for ctx.Err() == nil {
-		if _, err := found.Credentials.Retrieve(ctx); err == nil {
-			return
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		found, err := load(ctx)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	t.Errorf("no credentials, after %d calls", calls.Load())
+		for ctx.Err() == nil {
+			if _, err := found.Credentials.Retrieve(ctx); err == nil {
+				return
+			}
+		}
+		t.Errorf("no credentials, after %d calls", calls.Load())
+	})
+}
+
+// load is awsconfig.Load for a source in memory.
+func load(ctx context.Context) (aws.Config, error) {
+	return awsconfig.LoadWith(ctx, awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) { t.DialContext = memnet.Dial }))
 }
 
 func useSource(t *testing.T, url string) {
@@ -50,17 +60,18 @@ func useSource(t *testing.T, url string) {
 }
 
 func TestASlowSourceOfCredentialsCanBeUsed(t *testing.T) {
-	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		time.Sleep(3500 * time.Millisecond)
-		io.WriteString(w, `{"AccessKeyId": "key", "SecretAccessKey": "secret"}`)
-	}))
-	defer source.Close()
-	useSource(t, source.URL)
-	found, err := awsconfig.Load(t.Context())
-	if err == nil {
-		_, err = found.Credentials.Retrieve(t.Context())
-	}
-	if err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		source := memnet.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(3500 * time.Millisecond)
+			io.WriteString(w, `{"AccessKeyId": "key", "SecretAccessKey": "secret"}`)
+		}))
+		useSource(t, source.URL)
+		found, err := load(t.Context())
+		if err == nil {
+			_, err = found.Credentials.Retrieve(t.Context())
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -51,12 +51,12 @@ type Part struct {
 
 // Enter returns when the body of an UploadPart may be received, or its context has ended. Call Leave when it has been answered.
 // Only a client that waits for "100 Continue" can be held back, since another would fill the sockets meanwhile.
-func (l *Lines) Enter(r *http.Request) *Part {
+func (l *Lines) Enter(r *http.Request, upload string) *Part {
 	isPython := strings.Contains(strings.ToLower(r.UserAgent()), "python")
 	if !isPython || r.Header.Get("Expect") == "" || r.ContentLength > largest {
 		return nil
 	}
-	p := &Part{lines: l, upload: r.URL.Query().Get("uploadId"), turn: make(chan struct{})}
+	p := &Part{lines: l, upload: upload, turn: make(chan struct{})}
 	p.update(func(line *line) {
 		line.underWay++
 		line.waiting = append(line.waiting, p)

@@ -12,8 +12,8 @@ import (
 )
 
 // part returns a request like boto3's.
-func part(ctx context.Context, upload string) *http.Request {
-	r := httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key?partNumber=1&uploadId="+upload, nil)
+func part(ctx context.Context) *http.Request {
+	r := httptest.NewRequestWithContext(ctx, http.MethodPut, "/bucket/key", nil)
 	r.ContentLength = 8 << 20
 	r.Header.Set("User-Agent", "Boto3/1.40.0 lang/python#3.13.5")
 	r.Header.Set("Expect", "100-continue")
@@ -26,7 +26,7 @@ func starts(t *testing.T, lines *Lines, parts int, arrival time.Duration) []time
 	var all sync.WaitGroup
 	for i := range parts {
 		all.Go(func() {
-			p := lines.Enter(part(t.Context(), "upload"))
+			p := lines.Enter(part(t.Context()), "upload")
 			defer p.Leave()
 			starts[i] = time.Since(began)
 			time.Sleep(arrival)
@@ -62,20 +62,20 @@ func TestOnlyAnUploadsOwnUsualPartsWaitForIt(t *testing.T) {
 		var lines Lines
 		began := time.Now()
 		for range leastArriving {
-			defer lines.Enter(part(t.Context(), "upload")).Leave()
+			defer lines.Enter(part(t.Context()), "upload").Leave()
 		}
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
-		lines.Enter(part(gone, "upload")).Leave()
-		lines.Enter(part(t.Context(), "another")).Leave()
+		lines.Enter(part(gone), "upload").Leave()
+		lines.Enter(part(t.Context()), "another").Leave()
 		for _, change := range []func(*http.Request){
 			func(r *http.Request) { r.ContentLength = largest + 1 },
 			func(r *http.Request) { r.Header.Set("User-Agent", "aws-sdk-go/1.44") },
 			func(r *http.Request) { r.Header.Del("Expect") },
 		} {
-			r := part(t.Context(), "upload")
+			r := part(t.Context())
 			change(r)
-			lines.Enter(r).Leave()
+			lines.Enter(r, "upload").Leave()
 		}
 		if time.Since(began) > 0 || len(lines.byUpload["upload"].waiting) > 0 {
 			t.Errorf("they waited for %v, or one still does", time.Since(began))

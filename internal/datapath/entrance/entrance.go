@@ -167,6 +167,7 @@ func (e *Entrance) knock(who fair.User, w *waiter) {
 	case w.user.judge.RefusesBehind(time.Duration(float64(ahead)/max(w.user.rate, 1)*float64(time.Second)), w.continues):
 		w.enters <- false
 	default:
+		w.continues = w.continues || w.user.judge.IsShedding() // it has been accepted, and is refused only as a last resort
 		e.line.Push(who, w, w.due, 1)
 	}
 }

@@ -162,3 +162,33 @@ func TestRequestsThatWaitForSomethingElseHoldNobodyUp(t *testing.T) {
 		}
 	})
 }
+
+func TestWhoeverJoinsTheLineOfASheddingGatewayIsNotRefusedWhenItsRateDips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t, time.Millisecond, 1)
+		g.flood(t, 3000, 1)
+		time.Sleep(10 * time.Second)
+		var late sync.WaitGroup
+		var accepted atomic.Int64
+		for range 100 {
+			late.Go(func() {
+				began := time.Now()
+				leave := g.Enter(fair.WithUser(t.Context(), fair.User{Name: "greedy"}), false, false)
+				if leave != nil {
+					accepted.Add(1)
+					leave()
+				} else if waited := time.Since(began); waited > 0 {
+					t.Errorf("a request was refused after %v", waited)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		g.core <- struct{}{}
+		time.Sleep(1700 * time.Millisecond)
+		<-g.core
+		late.Wait()
+		if accepted.Load() == 0 {
+			t.Error("none joined the line")
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mayfly/internal/base/fair"
@@ -20,8 +21,8 @@ import (
 // On full cores a round can be that late too.
 const stoppedAfter = 400 * time.Millisecond
 
-// fewWrites take about a second over a stripe each, at overload.LeastRate.
-const fewWrites = 8
+// fewTransfers take about a second over a stripe each, at overload.LeastRate.
+const fewTransfers = 8
 
 // Traffic is a gateway's reads, or its writes.
 type Traffic interface {
@@ -63,6 +64,8 @@ type Shedder struct {
 type direction struct {
 	Traffic
 	overload.Pressure
+	// admitted counts the large transfers that Sheds has let in, and whose requests go on. Agents' blocks pass no door.
+	admitted atomic.Int64
 }
 
 type userLoad struct {
@@ -74,7 +77,8 @@ func NewShedder(shared *Shared, reads Reads, writes Traffic) *Shedder {
 	cores := cmp.Or(shared.Cores, &turns.Line{})
 	return &Shedder{
 		shared: shared, cores: cores, Entrance: entrance.New(cores.Capacity, cores.Unordered), users: map[string]*userLoad{}, prompt: reads.Prompt,
-		reads: direction{reads, overload.Pressure{Memory: readMemory}}, writes: direction{writes, overload.Pressure{Memory: writeMemory}},
+		reads:  direction{Traffic: reads, Pressure: overload.Pressure{Memory: readMemory}},
+		writes: direction{Traffic: writes, Pressure: overload.Pressure{Memory: writeMemory}},
 	}
 }
 
@@ -84,36 +88,46 @@ func (s *Shedder) isFull() bool { return s.fullness > 0.75 }
 
 // loadOf counts only about a stripe of each transfer, since a newcomer need not wait for the end of a long one.
 func (s *Shedder) loadOf(user string, d *direction) overload.Load {
-	few := d == &s.writes && s.shared.Writes.Load() < fewWrites
+	few := d.admitted.Load() < fewTransfers
 	return overload.Load{Few: few, Full: s.isFull(), Filling: d.Stands() && s.fullness > 0.4, UnderWay: d.UnderWay(user), Rate: d.Rate()}
 }
 
 // Sheds waits until the gateway has credit for a read or a write of the context's user, and reports whether that should
-// get SlowDown instead. With begun, it is a later part of a download or an upload.
-func (s *Shedder) Sheds(ctx context.Context, bytes int64, write, begun bool) bool {
-	answer := s.knock(fair.UserOf(ctx).Name, min(bytes, UsualPart), write, begun)
-	if answer == nil {
-		return false
+// get SlowDown instead. The transfer counts until ctx ends.
+func (s *Shedder) Sheds(ctx context.Context, t overload.Transfer) bool {
+	t.Bytes = min(t.Bytes, UsualPart)
+	if answer := s.knock(fair.UserOf(ctx).Name, t); answer != nil {
+		select {
+		case enters := <-answer:
+			if !enters {
+				return true
+			}
+		case <-ctx.Done():
+			return true
+		}
 	}
-	select {
-	case enters := <-answer:
-		return !enters
-	case <-ctx.Done():
-		return true
+	if !t.IsSmall() {
+		d := &s.reads
+		if t.Write {
+			d = &s.writes
+		}
+		d.admitted.Add(1)
+		context.AfterFunc(ctx, func() { d.admitted.Add(-1) })
 	}
+	return false
 }
 
 // knock returns nil for a user who has no door.
-func (s *Shedder) knock(user string, bytes int64, write, begun bool) <-chan bool {
+func (s *Shedder) knock(user string, t overload.Transfer) <-chan bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch load := s.users[user]; {
 	case load == nil:
 		return nil
-	case write:
-		return load.writes.Knock(s.loadOf(user, &s.writes), bytes, begun)
+	case t.Write:
+		return load.writes.Knock(s.loadOf(user, &s.writes), t)
 	default:
-		return load.reads.Knock(s.loadOf(user, &s.reads), bytes, begun)
+		return load.reads.Knock(s.loadOf(user, &s.reads), t)
 	}
 }
 
@@ -129,7 +143,11 @@ func (s *Shedder) Spills(user string, large bool) bool {
 
 // bestRate is about the most bytes a second that the gateway could send.
 func (s *Shedder) bestRate() float64 {
-	const perCore = 1.5e9 // from a cache, by journal/overload.md
+	perCore := 1.5e9 // from a cache, by journal/overload.md
+	// Once work has had to wait, the cores are probably shared with fetches and writes. See journal/writes-wait-in-agents.md.
+	if s.fullness >= 0.1 {
+		perCore /= 3
+	}
 	return min(perCore*float64(s.cores.Capacity()), cmp.Or(s.shared.LinkRate, math.MaxFloat64))
 }
 

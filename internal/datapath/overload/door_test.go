@@ -12,6 +12,7 @@ type doorway struct {
 	backlog time.Duration
 	waiting []knocking
 	now     time.Duration
+	agents  bool // the transfers are writes through agents
 }
 
 type knocking struct {
@@ -44,7 +45,7 @@ func (g *doorway) offer(times float64, length time.Duration, begun bool) (p pass
 	}
 	for range length / Period {
 		for range int(times * 10) {
-			if k := (knocking{g.now, g.door.Knock(g.load(), int64(transfer), begun)}); !hear(k) {
+			if k := (knocking{g.now, g.door.Knock(g.load(), Transfer{Bytes: int64(transfer), Begun: begun, InAgent: g.agents})}); !hear(k) {
 				g.waiting = append(g.waiting, k)
 			}
 		}
@@ -85,7 +86,7 @@ func TestABurstWaitsAtTheDoorAndIsNotRefused(t *testing.T) {
 func TestATransferThatHasBegunWaitsWhereANewOneIsRefused(t *testing.T) {
 	var g doorway
 	g.offer(4, time.Minute, false)
-	if p := g.offer(4, 500*time.Millisecond, true); p.slowestRefusal > 0 || len(g.door.Knock(g.load(), smallTransfer, true)) > 0 || <-g.door.Knock(g.load(), smallTransfer, false) {
+	if p := g.offer(4, 500*time.Millisecond, true); p.slowestRefusal > 0 || len(g.door.Knock(g.load(), Transfer{Bytes: smallTransfer, Begun: true})) > 0 || <-g.door.Knock(g.load(), Transfer{Bytes: smallTransfer}) {
 		t.Errorf("later parts gave %+v", p)
 	}
 }
@@ -95,7 +96,7 @@ func TestABacklogIsNoOverloadIfItDoesNotWaitForTheGateway(t *testing.T) {
 	idle := Load{UnderWay: 60e9, Rate: 1e9}
 	for range time.Minute / Period {
 		d.Look(idle, 0)
-		if answer := d.Knock(idle, 1e7, false); len(answer) == 0 || !<-answer {
+		if answer := d.Knock(idle, Transfer{Bytes: 1e7}); len(answer) == 0 || !<-answer {
 			t.Fatal("a slow bucket keeps transfers out")
 		}
 	}
@@ -104,7 +105,7 @@ func TestABacklogIsNoOverloadIfItDoesNotWaitForTheGateway(t *testing.T) {
 func TestAGatewayThatIsOnlyFillingKeepsTransfersWaitingAndRefusesNone(t *testing.T) {
 	var d Door
 	filling := Load{Filling: true, UnderWay: 2e9, Rate: 1e9}
-	answer := d.Knock(filling, 1e7, false)
+	answer := d.Knock(filling, Transfer{Bytes: 1e7})
 	for range time.Minute / Period {
 		d.Look(filling, 0)
 	}
@@ -123,9 +124,9 @@ func TestAFewWritesAreNotRefusedForALinkThatReadsFill(t *testing.T) {
 		d.Look(few, 2*time.Second)
 	}
 	passed := 0
-	for ; <-d.Knock(many, 3e5, false) && passed < 1000; passed++ {
+	for ; <-d.Knock(many, Transfer{Bytes: 3e5}) && passed < 1000; passed++ {
 	}
-	if passed != 20 || !<-d.Knock(few, 3e5, false) {
+	if passed != 20 || !<-d.Knock(few, Transfer{Bytes: 3e5}) {
 		t.Errorf("%d small writes entered, where 20 take smallCredit; beyond that they must be refused only if they have no credit", passed)
 	}
 }
@@ -134,7 +135,7 @@ func TestTransfersThatAreNotUnderWayYetUseUpCredit(t *testing.T) {
 	var d Door
 	unseen, entered := Load{Full: true, Rate: 1e9}, 0
 	for range 200 {
-		entered += len(d.Knock(unseen, 1e7, false))
+		entered += len(d.Knock(unseen, Transfer{Bytes: 1e7}))
 	}
 	if entered > 61 {
 		t.Errorf("%d entered at once, where the credit is for 60", entered)
@@ -158,10 +159,56 @@ func TestAWriteJoinsAFewLongOnesThatFillTheGateway(t *testing.T) {
 	for range 10 * time.Second / Period {
 		d.Look(long, 2*time.Second)
 	}
-	if !<-d.Knock(long, 8e6, false) || <-d.Knock(long, 8e6, false) {
+	if !<-d.Knock(long, Transfer{Bytes: 8e6}) || <-d.Knock(long, Transfer{Bytes: 8e6}) {
 		t.Error("the first newcomer must enter, and one right behind it must not")
 	}
 	if d.Look(Load{Rate: 1e8}, 0); !d.IsBehind(false) {
 		t.Error("a moment's calm lets reads take the gateway from writes that are being refused")
+	}
+}
+
+func TestWritesThroughAgentsWaitOutAnOverloadThatGetsOthersRefused(t *testing.T) {
+	direct, agents := doorway{}, doorway{agents: true}
+	if p := direct.offer(1.3, 12*time.Second, false); p.refused < 2*time.Second {
+		t.Errorf("direct writes gave %+v", p)
+	}
+	if p := agents.offer(1.3, 12*time.Second, false); p.refused > 0 || p.longestBacklog > credit+Period {
+		t.Errorf("writes through agents gave %+v", p)
+	}
+	if p := agents.offer(1.3, time.Minute, false); p.refused == 0 || p.slowestRefusal > 0 || p.longestWait > agentsLine+2*Period {
+		t.Errorf("a minute more of those gave %+v", p)
+	}
+	if p := agents.offer(1.3, 2*time.Second, true); p.refused > 0 {
+		t.Errorf("later parts gave %+v", p)
+	}
+}
+
+func TestAFloodThroughAgentsGetsAShortLineAndIsSoonOver(t *testing.T) {
+	g := doorway{agents: true}
+	g.offer(10, 10*time.Second, false)
+	if p := g.offer(10, time.Minute, false); p.done < time.Minute || p.longestWait > time.Second || p.slowestRefusal > 0 {
+		t.Errorf("the flood gave %+v", p)
+	}
+	g.offer(0.3, 3*time.Second, false)
+	if p := g.offer(0.3, time.Second, false); p.refused > 0 || p.longestWait > 0 {
+		t.Errorf("3 s after it: %+v", p)
+	}
+}
+
+func TestAWriteThroughAnAgentWaitsAtAnEmptyDoorHoweverLateTheWorkInsideIs(t *testing.T) {
+	var d Door
+	long := Load{Full: true, UnderWay: 2e8, Rate: 1e8}
+	for range 10 * time.Second / Period {
+		d.Look(long, 2*time.Second)
+	}
+	answer := d.Knock(long, Transfer{Bytes: 8e6, InAgent: true})
+	for range agentsWait / Period {
+		d.Look(long, 2*time.Second)
+	}
+	if len(answer) > 0 {
+		t.Fatalf("it was answered with %v", <-answer)
+	}
+	if d.Look(long, 2*time.Second); len(answer) == 0 || <-answer {
+		t.Error("its wait has no end")
 	}
 }

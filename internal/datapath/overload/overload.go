@@ -12,6 +12,7 @@
 // Refusing comes seconds late, and a transfer that has been let in cannot be taken back. So a full gateway also lets in only
 // what it has credit for: the bytes that it carries in a given time, by its own measure (Pressure). An agent's read beyond
 // 0.2 s of that spills to the bucket. Any other transfer beyond 0.6 s waits at a Door, where it costs nothing.
+// While the Judge sheds, that line is short, except for writes through agents.
 //
 // A gateway has a Door, with its Judge, for each user's reads and for each user's writes. Its queues are fair, so
 // only a user who asks for more than its share waits long. The package does no I/O and reads no clock.

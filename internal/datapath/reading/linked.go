@@ -8,6 +8,7 @@ package reading
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
 
@@ -70,7 +72,9 @@ func (f *fetcher) readLinked(from, end int, why Miss) {
 		return
 	}
 	f.update(func() {
-		f.err = err
+		if !errors.Is(f.err, object.ErrChanged) { // the reads that this failure cuts short must not hide it
+			f.err = err
+		}
 		clear(f.readingLinked[from:end])
 		for column := range int(f.stripe.Data) {
 			f.race.BucketFailed(column, from, end)

@@ -16,14 +16,19 @@ import (
 	"mayfly/internal/datapath/overload"
 )
 
+// newShedder returns a shedder that has let in a crowd of reads and of writes, which do not end.
 func newShedder(outbound *pace.Link) (*Reader, *limits.Shedder) {
 	reader := &Reader{shared: &limits.Shared{Cores: &turns.Line{}, Outbound: outbound}, pieces: newPieceTable(nil, 1, 0)}
-	return reader, limits.NewShedder(reader.shared, reader, admission.NewGate(1))
+	shedder := limits.NewShedder(reader.shared, reader, admission.NewGate(1))
+	for i := range 100 {
+		sheds(shedder, "", i%2 == 0)
+	}
+	return reader, shedder
 }
 
 // sheds reports whether a user's new transfer is refused, at once or after a wait.
 func sheds(shedder *limits.Shedder, user string, write bool) bool {
-	return shedder.Sheds(fair.WithUser(context.Background(), fair.User{Name: user}), 1<<20, write, false)
+	return shedder.Sheds(fair.WithUser(context.Background(), fair.User{Name: user}), overload.Transfer{Bytes: 1 << 20, Write: write})
 }
 
 func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
@@ -43,7 +48,6 @@ func TestAFullLinkIsSharedByWeightAndOnlyTheFloodIsShed(t *testing.T) {
 			}
 			return sent
 		}
-		reader.shared.Writes.Add(55)
 		flood, few := send(fair.User{Name: "flood", Weight: 1}, 50), send(fair.User{Name: "few", Weight: 3}, 5)
 		time.Sleep(10 * time.Second)
 		if flood, few := flood.Load(), few.Load(); flood < 245 || few < 745 {
@@ -79,7 +83,6 @@ func TestALinkThatUploadsFillRefusesReadsOnlyOnceTheyHaveABacklog(t *testing.T) 
 		go shedder.WatchLoad(t.Context())
 		user := fair.User{Name: "ada"}
 		for range 70 {
-			reader.shared.Writes.Add(1)
 			go func() {
 				for t.Context().Err() == nil {
 					reader.shared.Outbound.Wait(fair.WithUser(t.Context(), user), time.Now().Add(limits.PartSlack), 1)
@@ -102,5 +105,59 @@ func TestALinkThatUploadsFillRefusesReadsOnlyOnceTheyHaveABacklog(t *testing.T) 
 		if sheds(shedder, "ada", false) {
 			t.Error("a read is refused because of a slow client")
 		}
+	})
+}
+
+func TestADirectReadIsNotRefusedBecauseAgentsBlocksFillTheGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, _ := newShedder(pace.New(100, 0))
+		shedder := limits.NewShedder(reader.shared, reader, admission.NewGate(1))
+		go shedder.WatchLoad(t.Context())
+		ctx := fair.WithUser(t.Context(), fair.User{Name: "ada"})
+		(&Stream{reader: reader, user: fair.UserOf(ctx), counted: 10 * overload.LeastRate}).count(1)
+		for range 200 {
+			go func() {
+				for ctx.Err() == nil {
+					reader.shared.Outbound.Wait(ctx, time.Now(), 1)
+				}
+			}()
+		}
+		time.Sleep(10 * time.Second)
+		read := overload.Transfer{Bytes: 4 << 20}
+		for range 20 {
+			ctx, end := context.WithCancel(ctx)
+			if shedder.Sheds(ctx, read) {
+				t.Fatal("a lone direct read was refused")
+			}
+			time.Sleep(time.Second)
+			end()
+		}
+		admitted := 0
+		for ; admitted < 20 && !shedder.Sheds(ctx, read); admitted++ {
+			time.Sleep(time.Second)
+		}
+		if admitted != 8 {
+			t.Errorf("%d reads that do not end were let in", admitted)
+		}
+	})
+}
+
+func TestReadsSpillSoonerOnceWorkHasWaitedThoughNothingIsMeasuredYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, shedder := newShedder(nil)
+		reader.shared.Cores.Width = 1
+		go shedder.WatchLoad(t.Context())
+		(&Stream{reader: reader, user: fair.User{Name: "ada"}, counted: 150e6}).count(1)
+		if shedder.Spills("ada", false) {
+			t.Error("an idle core does not get a tenth of a second's work")
+		}
+		for range 2 {
+			go reader.shared.Cores.DoFor(fair.User{Name: "bob"}, turns.Coding, 1<<20, func() { time.Sleep(2 * overload.Period) })
+		}
+		time.Sleep(overload.Period * 3 / 2)
+		if !shedder.Spills("ada", false) {
+			t.Error("a core that writes are waiting for is given as many reads as an idle one")
+		}
+		time.Sleep(time.Second)
 	})
 }

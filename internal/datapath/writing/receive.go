@@ -82,7 +82,13 @@ func (w *write) receive(s stripe.Stripe, pass *admission.Pass, early *announceme
 	if err != nil {
 		return nil, err
 	}
-	data, err := w.columnsOf(in)
+	if w.mayCommit != nil && w.cfg.Gate.Backlogged() {
+		err = w.mayCommit(w.ctx)
+	}
+	var data stripe.Grid
+	if err == nil {
+		data, err = w.columnsOf(in)
+	}
 	if err != nil {
 		pass.Uploaded(false)
 	}

@@ -30,6 +30,9 @@ const (
 type Options struct {
 	// Encryption, if set, is what the bucket must apply to each segment.
 	Encryption object.Encryption
+	// MayCommit, if set, fails once the write is certain to be refused. It is asked before each stripe is sent to a slow
+	// bucket, where the stripe may have waited for seconds, and would take its bandwidth from other writes.
+	MayCommit func(context.Context) error
 }
 
 // Write reads exactly blob.Size bytes. When it returns nil they are durable in
@@ -39,7 +42,7 @@ func (wr *Writer) Write(ctx context.Context, blob stripe.Blob, by Options, body 
 	if blob.Shape.Key != wr.cfg.Key.ID { // its segments would have no checksums
 		return fmt.Errorf("the blob was not shaped by this writer (%w)", ErrNothingSent)
 	}
-	w := &write{Writer: wr, blob: blob, encryption: by.Encryption, body: countedBody{body, wr.shared.Inbound}, unread: blob.Size, gate: wr.cfg.Gate.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
+	w := &write{Writer: wr, blob: blob, encryption: by.Encryption, mayCommit: by.MayCommit, body: countedBody{body, wr.shared.Inbound}, unread: blob.Size, gate: wr.cfg.Gate.NewWriter(fair.UserOf(ctx), blob.Content.String(), blob.Size)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 	wr.shared.Writes.Add(1)
@@ -65,6 +68,7 @@ type write struct {
 	*Writer
 	blob       stripe.Blob
 	encryption object.Encryption
+	mayCommit  func(context.Context) error
 	gate       *admission.Writer
 	ctx        context.Context
 	fail       context.CancelCauseFunc // the first cause is the write's error

@@ -65,15 +65,21 @@ func (l *Log) IsDirect() bool {
 // deliverDirect is deliver in the direct way.
 //
 // The gateway meanwhile reads the last entry that it has heard of. If its bucket lacks that, as after a restore, it takes
-// the witnessed way.
+// the witnessed way. One read alone often ends after the commit. So while a crowd of urgent commits shares the cost, the
+// gateway reads the entry's copy beside it, and takes the first answer. See journal/the-goals-for-writes.md.
 func (l *Log) deliverDirect(ctx context.Context, offer Offer, bytes BytesCheck) (catalog.Outcome, error) {
 	looking, cancel := context.WithCancel(ctx)
 	defer cancel()
+	readBoth := false
+	if slices.ContainsFunc(offer.Commands, isUrgent) {
+		readBoth = l.urgent.Add(1) >= crowd
+		defer l.urgent.Add(-1)
+	}
 	found := make(chan bool, 1)
 	go func(last uint64) {
 		held := last == 0
 		if !held {
-			held, _ = l.gaps.Holds(looking, last) // the witnessed way reports what is wrong
+			held, _ = l.gaps.Holds(looking, last, readBoth) // the witnessed way reports what is wrong
 		}
 		found <- held
 	}(l.cfg.Catalog.Furthest().Number)

@@ -15,6 +15,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/metadata/commitlog"
+	"mayfly/internal/metadata/commitlog/history"
 	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/recovery/rebuild"
 	"mayfly/internal/object"
@@ -81,6 +82,30 @@ func TestADirectGatewayReadsEntriesBackOnlyUnderALeaderThatIsNotDirect(t *testin
 			if _, readBack := asked.keys.Load(entryKey(w.catalog.Furthest().Number)); readBack == direct {
 				t.Errorf("the leader is direct: %v; the gateway read its entry back: %v", direct, readBack)
 			}
+		}
+	})
+}
+
+func TestAGatewayReadsTheLastEntrysCopyAtOnceOnlyForACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, members, asked := newDirect(t)
+		w.bucket.SetHook(func(backingtest.Call) backingtest.Fault {
+			time.Sleep(20 * time.Millisecond)
+			return backingtest.None
+		})
+		members.elect(w.bucket, true)
+		must(t, w.commitForAClient())
+		for _, commits := range []int{2, 30, 2} {
+			last := w.catalog.Furthest().Number
+			var all sync.WaitGroup
+			for range commits {
+				all.Go(func() { must(t, w.commitForAClient()) })
+			}
+			all.Wait()
+			if _, read := asked.keys.Load(history.EntryKeys(last)[1]); read != (commits == 30) {
+				t.Errorf("beside %d commits, the gateway read the copy: %v", commits, read)
+			}
+			time.Sleep(time.Second) // for the reads that lost
 		}
 	})
 }

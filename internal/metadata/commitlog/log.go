@@ -80,6 +80,7 @@ type Log struct {
 	unwitnessed atomic.Bool   // the members did not find the bytes of the last staged write
 
 	unkept atomic.Int64 // how many of this gateway's promised Creates are not known to be logged
+	urgent atomic.Int64 // how many of its urgent commits are under way in the direct way
 
 	// background holds the commits that nobody waits for.
 	background chan func(context.Context)

@@ -6,7 +6,11 @@ package commitlog
 // log makes commands wait a little for each other. A log that stays within the budget holds nobody up. Nor does a crowd
 // of commands wait, since each of them then pays far less for the shared entry than it would for a PUT of its own.
 
-import "time"
+import (
+	"time"
+
+	"mayfly/internal/metadata/catalog"
+)
 
 // journal/request-fees.md weighs these.
 const (
@@ -16,7 +20,7 @@ const (
 	// budget by budgetBurst.
 	budgetGap   = 20 * time.Millisecond
 	budgetBurst = 4 * budgetGap
-	// crowd is how many urgent commands are worth an entry beyond the budget.
+	// crowd is how many urgent commands are worth an entry beyond the budget, or a second read of the last one (confirm.go).
 	crowd = 8
 	// patientGap is longer than budgetGap, so that commands which can wait leave some of the budget to those which cannot.
 	// Such commands do not wait for it while half of the burst is left.
@@ -36,6 +40,9 @@ const (
 	urgent
 	crowded // they are a crowd, or fill an entry, so waiting would save next to nothing
 )
+
+// isUrgent reports whether a command's client would notice a wait for its entry.
+func isUrgent(c catalog.Command) bool { return !c.Stage || catalog.BroughtBytes(c.Op) < patientBytes }
 
 // pace does no I/O and reads no clock.
 type pace struct {

@@ -39,7 +39,7 @@ func (r *request) isWanted() bool { return r.caller.Err() == nil }
 
 func newRequest(caller context.Context, c catalog.Command, in lane, entry *uint64) request {
 	r := request{Command: c, size: c.Size(), need: urgent, lane: in, queued: time.Now(), caller: caller, result: make(chan catalog.Result, 1), entry: entry}
-	if c.Stage && catalog.BroughtBytes(c.Op) >= patientBytes {
+	if !isUrgent(c) {
 		r.need = patient
 	}
 	return r

@@ -1,10 +1,13 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
@@ -16,6 +19,8 @@ const (
 	releasePage = 40_000
 	// A round deletes about this many segments before it records its progress.
 	roundSegments = 20_000
+	// parallelRounds is more than a page, so that deletes go on during the next census, and while a round is recorded.
+	parallelRounds = 3
 	// troubleAfter outlasts the wait for a silent gateway.
 	troubleAfter = time.Minute
 )
@@ -50,6 +55,16 @@ func (c *Collector) collectAndNote(ctx context.Context) error {
 // collect works through the catalog's queue of released blobs. Nothing names
 // them or can again, so only reads that began before the release stand in the way.
 func (c *Collector) collect(ctx context.Context) error {
+	finishing, ctx := errgroup.WithContext(ctx)
+	finishing.SetLimit(parallelRounds)
+	err := c.findRounds(ctx, func(r round) {
+		finishing.Go(func() error { return c.finish(ctx, r) })
+	})
+	return cmp.Or(finishing.Wait(), err)
+}
+
+// findRounds passes on the releases that nobody needs. Nobody can need them later either, so they may be deleted at any time.
+func (c *Collector) findRounds(ctx context.Context, found func(round)) error {
 	for after := uint64(0); c.cfg.Upkeep.Leads(); {
 		releases, err := c.cfg.Catalog.Released(ctx, after, releasePage)
 		if err == nil && len(releases) == 0 && after == 0 {
@@ -66,9 +81,7 @@ func (c *Collector) collect(ctx context.Context) error {
 			return err
 		}
 		for r := range rounds(releases, needed) {
-			if err := c.finish(ctx, r); err != nil {
-				return err
-			}
+			found(r)
 		}
 		if len(releases) < releasePage {
 			break

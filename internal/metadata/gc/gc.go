@@ -43,7 +43,7 @@ const (
 	// behind, and fits beside those writes in a single prefix's limit.
 	deleteRate, modestDeleteRate = 15_000, 2000
 	deleteBatch                  = 500
-	parallelDeletes              = 20
+	parallelDeletes              = 10
 
 	// A scan rests this many times as long as it ran, so that on a large store
 	// scans stay a small share of the load.

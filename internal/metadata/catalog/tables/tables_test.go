@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/metadata/catalog"
@@ -150,33 +151,35 @@ func (w *twins) fetch(meddle func(round tables.Request, stream []byte) []byte) (
 
 func TestASlowCopyFetchesWhatIsNewInAFurtherRound(t *testing.T) {
 	t.Parallel()
-	w := newTwins(t)
-	for range 20 {
-		w.write()
-	}
-	must(t, w.Reclaim(t.Context()))
-	var sizes []int
-	copied, err := w.fetch(func(round tables.Request, stream []byte) []byte {
-		sizes = append(sizes, len(stream))
-		if round.Origin == "" {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTwins(t)
+		for range 20 {
 			w.write()
-			time.Sleep(3 * time.Second)
 		}
-		return stream
-	})
-	must(t, err)
-	if len(sizes) < 2 || sizes[1] > sizes[0]/2 {
-		t.Errorf("the rounds had %v bytes", sizes)
-	}
-	want, wantHead := w.Latest()
-	if got, head := copied.Latest(); got != want || !bytes.Equal(head, wantHead) {
-		t.Errorf("the copy is at %v with the head %q, want %v and %q", got, head, want, wantHead)
-	}
-	w.expect(copied, catalog.Query{Range: everything, Revision: want.Revision, Limit: 10_000})
+		must(t, w.Reclaim(t.Context()))
+		var sizes []int
+		copied, err := w.fetch(func(round tables.Request, stream []byte) []byte {
+			sizes = append(sizes, len(stream))
+			if round.Origin == "" {
+				w.write()
+				time.Sleep(3 * time.Second)
+			}
+			return stream
+		})
+		must(t, err)
+		if len(sizes) < 2 || sizes[1] > sizes[0]/2 {
+			t.Errorf("the rounds had %v bytes", sizes)
+		}
+		want, wantHead := w.Latest()
+		if got, head := copied.Latest(); got != want || !bytes.Equal(head, wantHead) {
+			t.Errorf("the copy is at %v with the head %q, want %v and %q", got, head, want, wantHead)
+		}
+		w.expect(copied, catalog.Query{Range: everything, Revision: want.Revision, Limit: 10_000})
 
-	if err := copied.Send(tables.Request{Origin: "other tables"}, io.Discard); err == nil {
-		t.Error("a copy that began with other tables may go on")
-	}
+		if err := copied.Send(tables.Request{Origin: "other tables"}, io.Discard); err == nil {
+			t.Error("a copy that began with other tables may go on")
+		}
+	})
 }
 
 // Damage may pass unseen only if it changes nothing, or leaves an earlier state that says where it stands.

@@ -268,7 +268,7 @@ func (c *Checker) lastUnread(ctx context.Context, first, last uint64) (uint64, e
 		defer cancel(nil)
 		giveUp = append(giveUp, cancel)
 		reads.Go(func() error {
-			held, err := c.Holds(ctx, number)
+			held, err := c.Holds(ctx, number, c.ReadsBoth)
 			if held || context.Cause(ctx) == errCovered {
 				return nil
 			}
@@ -294,8 +294,8 @@ func (c *Checker) lastUnlisted(ctx context.Context, first, last uint64) (uint64,
 }
 
 // Holds reports whether the bucket has an entry or its copy. Either will do, so it asks for the copy well before the
-// original is late.
-func (c *Checker) Holds(ctx context.Context, number uint64) (bool, error) {
+// original is late, or at once if told to read both.
+func (c *Checker) Holds(ctx context.Context, number uint64, readBoth bool) (bool, error) {
 	c.rounds.await(ctx)
 	ctx, finish := context.WithCancelCause(ctx)
 	defer finish(nil)
@@ -306,7 +306,7 @@ func (c *Checker) Holds(ctx context.Context, number uint64) (bool, error) {
 	}
 	switch {
 	case c.Throttled(): // the original is late for the rate limit, which its copy shares
-	case c.ReadsBoth:
+	case readBoth:
 		go readCopy()
 	default:
 		defer time.AfterFunc(history.ReadHedgeDelay(&c.latencies)*2/3, readCopy).Stop()

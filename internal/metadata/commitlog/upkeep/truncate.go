@@ -61,9 +61,14 @@ func (k *Keeper) keepCheckpoints(ctx context.Context) {
 }
 
 // due spaces the checkpoints of a large catalog further, since fewer tables are then stored that a compaction soon replaces.
+// While writers wait for the bucket, any catalog's are spaced as far as the largest's. See journal/upkeep-yields-to-writers.md.
 func (k *Keeper) due(last, now catalog.Position) bool {
 	work := now.Stamp - last.Stamp + entryWeight*(now.Number-last.Number)
-	return now.Number > last.Number && work >= max(k.cfg.CheckpointEvery, min(uint64(now.Objects)/4, longestReplay))
+	spacing := min(uint64(now.Objects)/4, longestReplay)
+	if k.cfg.Backlogged() {
+		spacing = longestReplay
+	}
+	return now.Number > last.Number && work >= max(k.cfg.CheckpointEvery, spacing)
 }
 
 // checkpointIfDue returns the position of the newest checkpoint.

@@ -32,6 +32,8 @@ type Config struct {
 	// Leads reports whether this gateway believes itself the first. Gateways may disagree. Nil means that this one is alone.
 	Leads  func() bool
 	Logger *slog.Logger
+	// Backlogged reports whether clients' uploads are queueing at the bucket. Nil means that they never do.
+	Backlogged func() bool
 	// CheckpointEvery is the least replay work, in commands, that is worth a checkpoint. Zero is the default.
 	CheckpointEvery uint64
 }
@@ -52,6 +54,9 @@ func New(cfg Config) *Keeper {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Leads == nil {
 		cfg.Leads = func() bool { return true }
+	}
+	if cfg.Backlogged == nil {
+		cfg.Backlogged = func() bool { return false }
 	}
 	return &Keeper{cfg: cfg, positions: make(chan catalog.Position)}
 }

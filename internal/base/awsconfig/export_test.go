@@ -1,0 +1,3 @@
+package awsconfig
+
+var LoadWith = loadWith
