@@ -5,7 +5,7 @@ were written as the work went, and a figure belongs to the commit and the machin
 stand now, read [the architecture](../docs/architecture.md) and [the results](../docs/results.md).
 
 An entry's first line says whether its decision still holds: `Stands`, `Replaced by …` or `Record`. This page lists the decisions that
-stand, and then [those that were replaced](#decisions-that-were-replaced). [Runs and reviews](runs/README.md) and [bugs](bugs/README.md) have indexes of their own.
+stand, with a few records that belong beside them, and then [those that were replaced](#decisions-that-were-replaced). [Runs and reviews](runs/README.md) and [bugs](bugs/README.md) have indexes of their own.
 
 ## Twenty decisions that matter
 
@@ -27,9 +27,6 @@ Read these in order, and the rest when you need them.
 14. [A shard's directory lives only in its owner's memory](shard-ownership.md).
 15. [A sliding window decides what stays](window-policy.md), and lets an idle fleet go.
 16. [An agent on each machine](agent.md) replaces the load balancer, and hides a gateway's death.
-| [early-parts](early-parts.md) | How can a part be answered before it is durable, and what does that gain? |
-| [hosts](hosts.md) | How do instances run on lent machines, in place of Lambda? |
-| [report](report.md) | Where are a run's waits counted, and how is plain S3 estimated? |
 17. [Downloads are spread in blocks, and queue in the gateway](the-peak.md), not in the network.
 18. [New bytes stay at their home, and reach instances in batches](young-generation.md).
 19. [Agents relay blocks under the gateway's hashes](relays.md), so a crowd does not fill its link.
@@ -40,6 +37,7 @@ Read these in order, and the rest when you need them.
 | entry | the question |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | What does the whole peak wait for, and how far is it from the limit? |
+| [the-last-of-the-read-tail](the-last-of-the-read-tail.md) | Do fewer relays, or a second gateway for a slow block, shorten small reads? Where does each read goal stand? |
 | [job-and-target](job-and-target.md) | What is the one number, and how could it be gamed? |
 | [several-machines](several-machines.md) | Why is one machine not enough? |
 | [pipeline-benchmark](pipeline-benchmark.md) | What traffic do real pipelines make, and how did the first store do on it? |
@@ -63,10 +61,13 @@ Read these in order, and the rest when you need them.
 | [before-the-first-byte](before-the-first-byte.md) | Can the wake-up and the lookup be hidden? |
 | [what-earns-its-place](what-earns-its-place.md) | Which mechanisms of the read and commit paths show a gain when each is switched off? |
 | [admission-control](admission-control.md) | What happens when the bucket is slower than the writers? |
+| [upkeep-yields-to-writers](upkeep-yields-to-writers.md) | What else takes a slow bucket's bandwidth, and what can wait? |
 | [write-cost](write-cost.md) | What does a written byte cost a gateway, and how do small calls get past it? |
 | [datapath-in-four-parts](datapath-in-four-parts.md) | Where are the seams between writing, placing, reading and their limits? |
 | [segments-of-a-part](segments-of-a-part.md) | Is a part one object in the bucket or two, and when does its PUT begin? |
+| [the-goals-for-writes](the-goals-for-writes.md) | Which goals for writes hold, how far is each row from its measured floor, and which are out of reach? |
 | [where-a-part-waits](where-a-part-waits.md) | Where does the time of a PUT or a part go, and what is the floor of this design? |
+| [early-parts](early-parts.md) | How can a part be answered before it is durable, and what does that gain? |
 | [write-path-cores](write-path-cores.md) | Where does a write spend its processor time under TLS, and how low can that go? |
 | [real-uploads](real-uploads.md) | Why were the AWS CLI and boto3 slower than their model, and why do their parts now arrive in order? |
 | [read-path-cores](read-path-cores.md) | Where does a read spend its processor time, and can a byte be sealed only once? |
@@ -151,6 +152,26 @@ Read these in order, and the rest when you need them.
 | [processor-time](processor-time.md) | Where do gateways, instances and agents spend their cores, and what is the floor? |
 | [instance-processor-time](instance-processor-time.md) | What does talking to instances cost the processors, and which of its mechanisms earn their place? |
 | [platform-as-documented](platform-as-documented.md) | What did a limit on calls, resets and vanishing flows break? |
+| [hosts](hosts.md) | How do instances run on lent machines, in place of Lambda? |
+
+## Load, slow nodes and zones
+
+| entry | the question |
+| --- | --- |
+| [slow-nodes](slow-nodes.md) | How does a node find out that it is slow, without flapping? |
+| [fair-shares](fair-shares.md) | How does a quiet user get past a flood? |
+| [spilled-reads](spilled-reads.md) | How does a read get past a gateway that is full? |
+| [full-cores-traced](full-cores-traced.md) | Why did writes stall for seconds on full cores, and on a full link? |
+| [credits](credits.md) | How much does a full gateway let in, and where does the rest wait? |
+| [places](places.md) | Where do requests wait when the cores are full, and what does a refusal cost? |
+| [writes-wait-in-agents](writes-wait-in-agents.md) | How long does a write wait for a full gateway, and what still fails on full cores? |
+| [overload](overload.md) | What does a full gateway refuse, and when? |
+| [slow-invocations](slow-invocations.md) | When does a read stop waiting for instances? |
+| [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
+| [without-agents](without-agents.md) | Why were reads through DNS slower than the bucket, and what is their floor? |
+| [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
+| [other-zones-copies](other-zones-copies.md) | Must every zone put every new byte into its instances? |
+| [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
 
 ## Clients and security
 
@@ -179,8 +200,18 @@ Read these in order, and the rest when you need them.
 | [aws-mismatches](aws-mismatches.md) | Where does AWS differ from what the code assumed? |
 | [kubernetes-and-nextflow](kubernetes-and-nextflow.md) | How does a pod, or a task on AWS Batch, reach the agent on its machine? |
 | [health](health.md) | How does an operator learn what the store hides from its clients? |
+| [report](report.md) | Where are a run's waits counted, and how is plain S3 estimated? |
 | [encryption-cost](encryption-cost.md) | What does TLS cost a read, and how much of that can be saved? |
 | [internal-tls](internal-tls.md) | How are links encrypted with no certificate authority to run? |
+
+## The code and the manual
+
+| entry | the question |
+| --- | --- |
+| [constants](constants.md) | Which constants were measured, and what bounds the others? |
+| [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
+| [layout](layout.md) | Where did each package and each word of the earlier entries go? |
+| [a-short-manual](a-short-manual.md) | What left the manual, and where did it go? |
 
 ## The lab, and the proof
 
@@ -189,24 +220,7 @@ Read these in order, and the rest when you need them.
 | [object-server](object-server.md) | How is the stand-in for S3 slow only on purpose? |
 | [network-card](network-card.md) | How is a stand-in instance's traffic capped, cut and corrupted? |
 | [cutting-nodes-off](cutting-nodes-off.md) | How is a node cut off, with and without root? |
-| [slow-invocations](slow-invocations.md) | When does a read stop waiting for instances? |
-| [slow-nodes](slow-nodes.md) | How does a node find out that it is slow, without flapping? |
-| [fair-shares](fair-shares.md) | How does a quiet user get past a flood? |
-| [spilled-reads](spilled-reads.md) | How does a read get past a gateway that is full? |
-| [full-cores-traced](full-cores-traced.md) | Why did writes stall for seconds on full cores, and on a full link? |
-| [credits](credits.md) | How much does a full gateway let in, and where does the rest wait? |
-| [places](places.md) | Where do requests wait when the cores are full, and what does a refusal cost? |
-| [overload](overload.md) | What does a full gateway refuse, and when? |
 | [slow-nodes-and-zones](slow-nodes-and-zones.md) | How are nodes slowed, and the borders of zones delayed, counted and cut? |
-| [homes](homes.md) | Which gateway is a stripe's home, and how does the load stay even? |
-| [without-agents](without-agents.md) | Why were reads through DNS slower than the bucket, and what is their floor? |
-| [zones](zones.md) | How do bytes stay in their zone, and when is another zone filled? |
-| [other-zones-copies](other-zones-copies.md) | Must every zone put every new byte into its instances? |
-| [control-traffic](control-traffic.md) | How do polls and sockets scale to 5,000 agents and 20,000 instances? |
-| [constants](constants.md) | Which constants were measured, and what bounds the others? |
-| [one-of-each](one-of-each.md) | Which copies of one idea were joined, and where does a library not do the job? |
-| [layout](layout.md) | Where did each package and each word of the earlier entries go? |
-| [a-short-manual](a-short-manual.md) | What left the manual, and where did it go? |
 | [test-suite](test-suite.md) | Does the suite pass on two cores, and on a busy machine? |
 | [strict-checks](strict-checks.md) | Which weak checks were made strict, and which are still weak? |
 | [exact-simulation](exact-simulation.md) | How does one seed of the simulation come to give one trace? |

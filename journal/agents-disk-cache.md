@@ -40,7 +40,7 @@ object is replaced as well, that download breaks.
 
 ## Measured
 
-[The results](../docs/results.md#a-reference-on-one-machine) have the runs of [the trial](trials/reference-on-one-machine.sh) on a quiet machine. The bytes meet their goal, and so do the first read and a repeated one in four streams, but for one disturbed run. At `b4d63ebe`, 50 tasks moved 14 times the reference.
+[The results](runs/results-of-earlier-builds.md#a-reference-on-one-machine) have the runs of [the trial](trials/reference-on-one-machine.sh) on a quiet machine. The bytes meet their goal, and so do the first read and a repeated one in four streams, but for one disturbed run. At `b4d63ebe`, 50 tasks moved 14 times the reference.
 
 **A repeated read in one stream cannot take a third of the rival's time.** For 500 MB that is 0.12 s, or 4.2 GB/s through one loopback socket. These are seconds for curl, on four shared cores, from a server that does nothing else, and from the agent:
 

@@ -36,7 +36,7 @@ Only the chosen ones were built, so the others are reasoned.
 
 ## Figures
 
-[The results](../docs/results.md#the-catalog) have the last two runs. All runs had four cores for everything, on a machine whose load was 50 or more. Two came before:
+[The results](runs/results-of-earlier-builds.md#the-catalog) have the last two runs. All runs had four cores for everything, on a machine whose load was 50 or more. Two came before:
 
 | | one member, 100 million | three, 5 million with small files |
 | --- | --- | --- |

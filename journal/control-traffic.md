@@ -18,7 +18,7 @@ With 72 gateways the list is about 7 kB, and every new connection begins with a 
 
 ## Measured
 
-[docs/results.md](../docs/results.md#control-traffic) has the one run of `mayfly-lab control`. Its first trial seemed to need two minutes to warm 3,000 instances. That was `mayfly up`, which waited for them in a scheduler that had none.
+[docs/results.md](runs/results-of-earlier-builds.md#control-traffic) has the one run of `mayfly-lab control`. Its first trial seemed to need two minutes to warm 3,000 instances. That was `mayfly up`, which waited for them in a scheduler that had none.
 
 What it leaves:
 

@@ -81,7 +81,7 @@ Parts would also stay in the agent for 60 % longer, and its memory already bound
 | with a table of 2 GiB | 0.53 | 0.33 | 36 | 2 |
 
 So more memory helps only uploads of a GB and more. Half of the smaller upload's time is its end: the last part takes 160 ms, and the Complete 100 after that.
-To overlap those, the leader would have to judge a Complete on top of its parts' open intents. That would take about 0.1 off this row and 0.14 off htslib's, and is the next step.
+To overlap those, the leader would have to judge a Complete on top of its parts' open intents. That would take about 0.1 off this row and 0.14 off htslib's. [A trial](the-goals-for-writes.md#a-complete-beside-its-parts) does it.
 
 ## Pipelines that were slow
 

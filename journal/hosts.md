@@ -23,7 +23,7 @@ On Lambda a boot id is odd and names no host, so the pool decides exactly as bef
 
 ## The peak
 
-The goal for small reads of old files was a p99 of 40 ms, since nothing has to wake. [The first runs](../docs/results.md#on-hosts) had 125 to 129, and fresh files, which no instance serves, were slower still.
+The goal for small reads of old files was a p99 of 40 ms, since nothing has to wake. [The first runs](runs/results-of-earlier-builds.md#on-hosts) had 125 to 129, and fresh files, which no instance serves, were slower still.
 So waking was not what made the tail. The slowest reads waited in `send` and `relay`, nearly all while the lab's own cores were full.
 The waits in `send` turned out to be reads that were spilled from links that were a quarter full. Mending that rule (`35f192af`) took one seed on Lambda from 127, 66, 121 to 72, 66, 76. The runs on hosts were not repeated.
 
@@ -32,3 +32,19 @@ It passed again at `81198087`, with seed 199543358. A shorter run with `--idle`,
 
 One run failed: three zones, TLS, three agents and 15 hosts, all on two cores of a machine whose load average was 126 (seed 586038534). After the zone's cut, four requests stalled for up to 3.3 s, where 3 are allowed.
 No answer was wrong. Requests stalled for 2.3 s there with no fault at all, and agents kept finding live gateways silent.
+
+## What makes the tail
+
+This is put together from earlier runs. No run on hosts was traced step by step. Times are in ms.
+
+| | measured | where |
+| --- | --- | --- |
+| small reads on hosts: medians; p99s | 18 to 24; 94, 45, 65 | a fifth of the peak at `0d6cd870`, with about 160 reads in a cell, so a p99 is nearly its slowest read |
+| the same seed on functions | p99s of 105, 57, 85 | the same build |
+| waking | 1 on hosts, and a p99 of 38 on functions | [another seed](where-the-time-goes.md#what-stands-in-the-way) |
+| the slowest reads of that seed: 13 machines on one file of 56 MB | 90 to 140 for relays, on hosts and on functions alike | [traced](reads-in-real-time.md#what-stands-in-the-way-of-the-other-goals) |
+| 13 machines on 38 MB, with relays or without | 46 to 57, of which the gateways' links need 40 | [two trials](the-last-of-the-read-tail.md#a-home-that-sends-small-blocks-itself) |
+| small reads from gateways' own memory, with no instance at all | p99s of 80, 58, 66; 54 with nearly free cores | [the same entry](the-last-of-the-read-tail.md#the-goals) |
+| what the readers' links allow | 20 | |
+
+Hosts take 11 to 20 ms off the p99, since nothing wakes. What is left is the same without any instance: crowds on one small file, and the lab's shared cores. So no change to hosts can reach 40. The readers' links would allow it, and the goal is missed.

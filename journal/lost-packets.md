@@ -4,7 +4,7 @@ Stands
 
 ## The problem
 
-At a fifth of the peak, small reads have a median of about 50 ms and a p99 of about 300, in [both builds](../docs/results.md#a-fifth-of-the-peak), even on a calm host. That is a usual slow read, and TCP's timeout of 200 ms.
+At a fifth of the peak, small reads have a median of about 50 ms and a p99 of about 300, in [both builds](runs/results-of-earlier-builds.md#a-fifth-of-the-peak), even on a calm host. That is a usual slow read, and TCP's timeout of 200 ms.
 [Bounds on buffers and turns at the links](the-peak.md#lost-packets) made losses rarer, but a run still drops thousands of packets, and relays have added senders. That those reads are the ones that lost a packet is inferred from their length, and was not traced.
 
 ## Options

@@ -18,6 +18,13 @@ reached, and the uploads' times beside the bucket's.
 
 The test machine lets a network namespace choose only BBR or Reno, so all figures are with its default, BBR. CUBIC, the usual default, has not been tried.
 
+## A slowed gateway's cores
+
+A slowed gateway has two cores where it would have eight, and its clock makes each four times as quick. But its guess of its own best rate was a rate for each core, which slow motion left alone.
+That did little while the guess was 1.5 GB/s a core, since two such cores are about the link. Once [it became a third of that](writes-wait-in-agents.md), a slowed gateway took itself for 1 GB/s, where a real one is bounded by its link's 3.1. So it sent reads to the bucket too soon.
+
+Slow motion now multiplies that rate, as it does the GETs for each core. The product did not change. This was found by reading, after [two runs had worse tails](runs/figures-of-the-last-build.md), and no calm pair has shown that it was their cause.
+
 ## The first runs
 
 All are of commit `662a557`, slowed 4 times, with the default traffic, on a machine that other work kept busy. Cells are p50/p99 in ms for 10 to 64 MB.

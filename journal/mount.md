@@ -58,7 +58,7 @@ Three appends of 2 MiB to such a file of 30 MiB stored 33.6, 2.1 and 2.1 MB. A l
 
 ## Measurements
 
-[The results](../docs/results.md#the-mount) have the figures against the goals. These are the same runs of `lab/bench/mount.sh`, in turn with `f7dd1c64`, in ms. The host was noisy: the runs waited for their cores for 1, 213 and 44 s before, and for 131, 33 and 14 s after.
+[The results](runs/results-of-earlier-builds.md#the-mount) have the figures against the goals. These are the same runs of `lab/bench/mount.sh`, in turn with `f7dd1c64`, in ms. The host was noisy: the runs waited for their cores for 1, 213 and 44 s before, and for 131, 33 and 14 s after.
 
 | | before | its ceiling | after | its ceiling |
 | --- | --- | --- | --- | --- |
@@ -100,9 +100,9 @@ The lab's gateways and instances share the reader's machine, which the ceiling h
 | the reader's own core | 1,034 | 926 | 1,030 |
 
 After its first 32 MiB the mount never waits for the store, and is as quick as the ceiling beside the same traffic. **Against that ceiling it reaches 92 % for 1 GiB, and 81 % for the BAM's size.** Against the idle one it misses the goal, and no mount could do much better here, since the busy ceiling is itself at 82 %.
-What remains is the start: two ranges in a row wait for instances, since a file's first read does not show whether its header or all of it is wanted. A run with the store on other machines would settle it, and was not made.
+What remains is the start: two ranges in a row wait for instances, since a file's first read does not show whether its header or all of it is wanted. A run with the store on other machines was not made, and [one with separate cores](#a-later-look) was no better.
 
-The task misses half of staging's time by up to 0.4 s. Its steps were not timed one by one. Its close and its rename take four trips in a row, about 0.4 s of its 1.5.
+The task misses half of staging's time by up to 0.4 s. [Its steps](#a-later-look) were timed later.
 
 Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass the ceiling, and was not built: such a call waits for the lock of a page that the mount itself must fill, so a killed mount might never end.
 
@@ -122,6 +122,43 @@ Pushing pages ahead with `FUSE_NOTIFY_STORE` could pass the ceiling, and was not
 
 The last row gains about 3 %, and would make each reader of a header fetch nine times as much. On four cores the buffers alone gained nothing. Reno was not kept, since it had [gained nothing by itself](agents-disk-cache.md#measured).
 
+### A later look
+
+These runs were on 32 quiet cores of an EPYC, with the same reads and writes as above. In the second and third the cluster had 20 cores, and the mount and its reader the other 12. Times are in ms.
+
+| | sharing all cores | on cores of their own | the same, on another machine |
+| --- | --- | --- | --- |
+| `dd` of the BAM: the ceiling; the mount; through a separate agent | 239; 385; 386 | 205, 209; 324, 324; 318, 322 | 176; 287; 276 |
+| of 1 GiB, likewise; and from the agent's disk | | 659; 805; 857; 1,405 | 597; 823; 806; 685 |
+| curl through the agent: the BAM; 1 GiB | 221 | 197, 222; 436 | 201; 422 |
+
+**I had hoped that cores of its own would close the gap, and they did not.** A second `long` row in the third run is void, since it read the kernel's pages.
+
+| the task's steps | the opens | copying | 30 seeks | the close | the rename | in all | copying in and out |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| with its own agent | 11, 14, 8 | 823, 927, 679 | 1 | 270, 230, 254 | 183, 182, 180 | 1,336, 1,390, 1,156 | 2,705, 3,622, 2,640 |
+| through a separate one | 17, 10, 15 | 869, 1,243, 1,425 | 1 | 234, 230, 197 | 187, 230, 182 | 1,356, 1,767, 1,854 | |
+
+No step has a wait that the mount could drop. The close stores the last part and the mended first one, and then completes.
+The rename takes two trips, since the store looks for the file's segments before it logs the change. The 89 ms in the next table are of a file that lies in its record.
+Copying is the read's 290 to 385 ms, and then the write's, in one thread. On a local disk both take 120 to 134.
+
+Two ways to a quicker write were weighed on paper. Direct I/O would save the kernel's copy into its pages, but older kernels then keep stale pages for other readers.
+Answering before the scratch file has the bytes would save under 100 ms, and a full disk would no longer fail the write that met it.
+
+### `ls -l`
+
+`ls -l` looks each name up twice, the second time for its ACL, and each lookup is a HEAD.
+
+| option | verdict |
+| --- | --- |
+| READDIRPLUS, from the listing | A listing has no mode, time or kind of ours. And the kernel would use its answers only if it might remember names |
+| [HEADs ahead of a thread that goes through its own listing in order](trials/lookups-ahead-of-a-walk.patch) | Built, landed, and **taken out again**. 3,000 files took 2.9 s on two cores, for 21.4, and 10,000 took 3.5 s on 32. Opens and changes asked again, but a `stat` could be 250 ms old |
+| Refusing the ACL's name with EOPNOTSUPP, which `ls` remembers | Not built. It would halve the time, but the kernel then asks about capabilities before each write |
+
+An answer that was asked for before its call cannot be exact without leases on keys, which the store does not have. A program that lists a folder, and then checks whether another machine has replaced a file, would get the old size. So each `stat` still asks.
+The trial's first version gained nothing, since it served only the first of the two lookups.
+
 ## At its limits
 
 [The trial](trials/mount-limits.py) checks every byte. These are single runs on three cores of a busy machine, which the cluster shared, so the rates of bytes are low.
@@ -139,7 +176,7 @@ The last row gains about 3 %, and would make each reader of a header fetch nine 
 | `mmap` of a file that is not cached | a random page takes 25 ms, and the slowest 1 % 87 | Waking instances |
 | 1,500 files of 2 MiB open at once | fine with the mount's own agent. **Through a separate one, the 1,274th open got EIO, and that agent served nobody** | [Fixed](bugs/open-files-shut-an-agent.md) |
 
-Answering `unlink` or a rename early would lift the folder's limit, and fetching attributes ahead that of `ls -l`. Both would show a name as it no longer is, against the tenets, so neither was built.
+Answering `unlink` or a rename early would lift the folder's limit, and fetching attributes ahead that of `ls -l`. Both would show a name as it no longer is, against the tenets, so the mount does neither.
 
 **A folder's rename stays EXDEV.** `mv` copies and deletes, and the trees were equal afterwards. Snakemake's `shadow` and `directory()` work, as `test/mount` shows. Nextflow's `publishDir` with `move` fails for a folder:
 its `FileHelper.movePath` calls Java's move, which does not copy a folder's contents. That is by reading its source, since no registry here has Nextflow.

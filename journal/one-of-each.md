@@ -117,3 +117,51 @@ Every flag of the product was read again, and none went. Nor did a scenario of `
 | each test package has its own `must` and `eventually` | They are five to ten lines each, and the waits have different limits. |
 | `deploy/alerts_test.yml` is run by hand | conda-forge's Prometheus has no `promtool`, and Debian's installs a service. |
 | seven files for systems other than Linux are not vetted | Only Linux is supported, and vetting the network's packages for another took 63 s of processor time. |
+
+## A fourth pass, and where 19,000 lines went
+
+`cmd/` and `internal/` had 100,829 lines without tests at b4d63ebe, and have 119,859 at 5d80c309. The aim was not to grow. Of the 19,030 new lines, 2,268 are comments and 2,172 are blank.
+
+| search | what it found |
+| --- | --- |
+| runs of five like lines, without tests and `oldcatalog` | 769 pairs. The 70 longest are imports, constants, fields and lists of metrics. |
+| functions with like tokens, whatever their names | Of 4,254 functions, 70 pairs share over 42 %. All but two are under 22 lines, and the two that are the same have 7 and 8. Joining the best would save a few dozen lines. |
+| files of over 500 lines | One, `commitlog/appender.go` with 630. It tells one protocol. |
+| calls between nodes that have a handler and no caller | None of the 28 names stands only in its declaration and its handler. |
+
+So this pass removed nothing.
+
+| package | lines gained |
+| --- | --- |
+| `agent`, `protocol`, `relay` | 3,252 |
+| `mount` | 3,199 |
+| `s3api` | 1,993 |
+| `fleet` | 1,903 |
+| `metadata`, `migration` | 1,867 |
+| `admin`, `timing` | 1,590 |
+| `datapath` | 1,550 |
+| `store`, `object`, `stripe` | 757 |
+| `base` | 660 |
+| `backing` | 630 |
+| `cmd` | 576 |
+| `backup`, `export` | 339 |
+| `gateway` | 326 |
+| `cluster` | 277 |
+| `linked` | 111 |
+
+The next table assigns whole new files by their names. A feature's lines in older files are in its last row.
+
+| feature | lines | what users would lose without it |
+| --- | --- | --- |
+| the mount | 3,540 | a folder for tools that open files |
+| `mayfly report`, and the dashboard's last hour | 1,770 | knowing whether a run paid |
+| hosts | 1,540 | running without Lambda |
+| the agent's cache on disk | 1,480 | a reference that crosses a machine's link once |
+| spilled reads, and the gateway's door | 1,030 | reads that succeed at a full gateway |
+| copies without bytes, appends, renames and CORS | 1,030 | those calls, and a quick `aws s3 mv` |
+| a majority of witnesses, and the pause of lifecycle rules | 620 | protection from two ways to lose data |
+| early parts | 450 | parts that are answered before they are durable |
+| quicker reads and writes, fixes, and the heads of split packages, less all that was deleted | 7,570 | most of the gains in speed |
+
+**What 101,000 would cost.** Taking out every named feature leaves 108,400 lines. Refusing all older data as well, which is 3,098 lines in `migration` and 820 beside it, leaves 104,500.
+The last 3,500 would have to come from the gains in speed, or from what b4d63ebe already promised, such as linked writes (about 3,700) or salvage (1,290). So the aim is out of reach for a product that keeps its features.

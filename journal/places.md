@@ -129,6 +129,8 @@ Two gateways, four agents and 16 readers of 64 MiB on four busy cores fetched **
 
 ## What stands in the way
 
+[A later entry](writes-wait-in-agents.md) has newer figures for most of these.
+
 The flood of 3,000 small writers passed three runs of three alone, and three of four busy, counting one with an earlier form of the entrance. In the fourth, refusals took 1.5 s.
 
 | goal | now | why |

@@ -108,4 +108,4 @@ That run's bill was $89: $34 for the bucket's requests, 22 for instances' time, 
 **A small p99 of 55 from instances, and 40 from gateways.** The limit from sleeping instances is 39. Waking has a p99 of 39 to 49 ms in these runs, where the tenth of 14 invocations should have 29. The storm's dead holders probably explain some of that, which was not traced.
 With caches, nine tenths of small reads take under 33 to 42 ms, and each of the four slowest met full cores.
 
-On a fresh seed, 941, the tail is the same with no waking at all. Its slowest small reads are 13 machines on one file of 56 MB, who wait 90 to 140 ms for relays, from functions and from hosts alike. That is the next thing to trace.
+On a fresh seed, 941, the tail is the same with no waking at all. Its slowest small reads are 13 machines on one file of 56 MB, who wait 90 to 140 ms for relays, from functions and from hosts alike. [Sending those blocks from their homes](the-last-of-the-read-tail.md) gained nothing.

@@ -60,7 +60,7 @@ On four full cores the order changes nothing (1.26 and 1.23), since the parts th
 
 ## What is left
 
-[The results](../docs/results.md#real-clients) have today's figures.
+[The results](runs/results-of-earlier-builds.md#real-clients) have today's figures.
 
 - **Clients that send everything in one or two rounds take 1.0 to 1.2.** Their parts arrive in 40 to 50 ms, and the entry and the Complete follow in 90 each, where the bare bucket has 148 and 55.
   boto3 with 32 threads is among them. The order does not help it, and straight to a gateway it went from 1.03 and 0.97 to 1.08 to 1.13.

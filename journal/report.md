@@ -34,4 +34,26 @@ The first measure of speed read 98 MB/s for 90, since it stopped its clock in th
 
 What is left is mostly clients that are bound by their own cores, which they shared with the store here. A gateway cannot see how long a client takes over bytes that fit into its socket.
 
-[The results](../docs/results.md#the-reports-estimate) have all clients.
+[The results](runs/results-of-earlier-builds.md#the-reports-estimate) have all clients.
+
+## On quiet cores
+
+The model was not changed. The first two rows had 32 cores to themselves. For the others, four clusters ran side by side on eight cores each, and that run was stopped before s5cmd's second way. Errors are in %, through a gateway and through an agent.
+
+| client | error | its seconds on the bucket, and on Mayfly |
+| --- | --- | --- |
+| curl, 10 and 100 MB | -10, -10; -4, -4 | |
+| ten ranges, 10 and 100 MB | +1, 0; 0, -1 | |
+| ranges of 64 KiB in a row | +8, +8 | |
+| a task's small files | -4, -4 | |
+| s5cmd, 300 MB | -17 | |
+| boto3's download, 40 MB | -2, -1 | |
+| 300 MB, twice | **-28, -36; -28, -35** | 2.4 and 2.1; 1.4 to 1.9 |
+| boto3's upload, 40 MB | **-45, -52** | 3.1; 2.5 and 2.1 |
+| 300 MB | -1, +8 | 8.1; 8.3 and 9.0 |
+
+So the +22 of ten ranges came from busy cores. **boto3's long download is a fault of the model.** That client is bound by its own core, so the estimate is about its time on Mayfly, and yet it took a quarter to a half longer on the bucket.
+Python probably does more work for bytes that arrive slowly, which no gateway can see. A factor for it would be fitted to one client on the lab's bucket, so none was added.
+
+The uploads ran at 65 to 75 MB/s on the bucket too, far below what its connections allow. So something else bounded them there, perhaps these machines' dear page faults, and the same case had -8 and -13 before. That was not traced.
+All of these large errors are too low, so they understate what Mayfly saves.

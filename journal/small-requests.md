@@ -90,7 +90,7 @@ The gains are arithmetic, from the tables above.
 | The gateway reports its bytes before its entry is applied, and the verdict joins that entry in raft | 1.7 ms, for writes with a small segment | A second order of events in the code that once lost a write, and tiny PUTs would wait for the claims' sync |
 | Notes are synced beside raft, and not after it | 0.9 ms | A note could then hold an entry that was never applied |
 | The original and either of two copies | 1.6 ms for 12 kB, and 4 for a tiny PUT | Half as many PUTs again, and new rules for mending, truncation and salvage |
-| The gateway's look reads the entry and its copy at once ([the patch](trials/gateway-reads-both-copies.patch)) | 1 ms | Built. It is one more call for each write, and took 0.02 off [the simulation's thin margin](#the-simulations-margin) |
+| The gateway's look reads the entry and its copy at once | 1 ms | Built. It is one more call for each write, and took 0.02 off [the simulation's thin margin](#the-simulations-margin). [A busy gateway now does it](the-goals-for-writes.md#what-was-tried) |
 | A Complete sends each of a few HEADs twice | 4 ms of an upload's 240 | It adds to the fees, which are over their goal |
 | A Complete does not look for parts of the last seconds | $2.10 an hour, and 6 ms | A restore of the bucket could then pass unnoticed |
 | A Complete staged on its parts' open intents | none | A client sends it only once they are resolved |

@@ -2414,8 +2414,51 @@ None of these injects a fault. They model a full gateway, and follow [its new ru
 | the tests of `overload.Door` | A flood's first transfers may wait 2.4 s, where it was 4.5. Twenty small writes now pass a door that has no credit, and the next is refused as before. A later part has 1 MiB, and not 1 byte, so that it is not small | a tester who wrote none of it: stricter for the wait, and right for the new rule of small writes |
 | two tests of a full link in `datapath/reading` | Their uploads now count as writes under way, since a gateway with fewer than eight lets one more in. Their demands are the same | a tester who wrote none of it: as strict |
 
+## Writes wait in agents
+
+| test | change | checked |
+| --- | --- | --- |
+| the tests of `datapath/reading/shed_test.go` | Their crowd is now let in through `Sheds`, which counts it, where they raised `Shared.Writes`. [The rule for a few transfers](writes-wait-in-agents.md#a-crowd) now holds for reads too. Their demands are the same | a tester who wrote none of it: as strict |
+
 ## The recorder's judge, and a new upload
 
 | test | change | checked |
 | --- | --- | --- |
 | P28 in `judge.py` | It reported two Creates that succeeded 0.04 and 0.24 s into an outage of the bucket. [The manual allows that](../docs/limits.md#a-new-upload-on-s3), and the checker has had the same exception since. It is for an own bucket, and for the first second only | a developer who wrote none of it: the checker's exception, and no wider |
+
+## The recorder's judge, a copy's source and an early part
+
+Each change was tried on a real record with planted requests, under the old judge and the new one.
+
+| test | change | checked |
+| --- | --- | --- |
+| P29, P30 and P55 in `judge.py` | A copy in parts first sends a HEAD to its source, which the judge took for a request to the target's bucket. So it reported a linked source's 503 in an outage. It now goes by the source's bucket. It also reports two things that it missed: an own source's HEAD that fails under a linked target, and a linked source's HEAD that succeeds without its bucket | a developer who wrote none of it: stricter |
+| P87 in `judge.py` | An early answer has the id of a try that can fail afterwards, and that try's line then truly says 503. The judge wanted 200. For an early answer alone it now accepts 503, but if the upload was completed, only beside a line of 200 whose `answered_as` is that id | a developer who wrote none of it. The first form took any later part of that key and length, which was weaker. This is the form that the check asked for |
+
+## Tests that moved to the fake clock
+
+| test | change | checked |
+| --- | --- | --- |
+| 38 tests of `s3api`, three of `awsconfig` and two of `fakes3` | Each body is wrapped in `synctest.Test`, and its rig connects in memory (`test/memnet`). No assertion, limit, sleep or workload changed, as `git show -w` shows. They no longer pass through the kernel's sockets, which the packages' other tests do | a tester who wrote none of it: as strict. None of them resets a connection, which one in memory cannot do |
+| `TestAGatewayWhoseNameLiesUnderItsDomainIssuesKeys` | It runs on the real clock, so it now has a socket where it had a connection in memory. It demands the same | a tester who wrote none of it: as strict |
+| `TestAMemberWritesNothingForAnotherStore`, `TestASlowCopyFetchesWhatIsNewInAFurtherRound`, `TestARebuildCancelsAPartThatLacksItsEncryption` | Each is wrapped in the same way, and the last reaches its mock server in memory | a tester who wrote none of it: as strict |
+| `upgrade.expectRefusal` | Its starting of old members and its wait for their words became `awaitWords`, which a new test shares. It demands the same | a tester who wrote none of it: as strict |
+
+## Two tests of slow buckets that were expected to fail
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestNoReadFailsHoweverSlowTheBucketIs` | It asked for 655 kB in 28 s of a bucket that sends 280, [which nothing can give](bugs/reads-beyond-a-very-slow-bucket.md). It is now `TestReadsThatTheBucketCannotServeInTimeGetSlowDownAndNoneHangs`, with the same load and the same demands of the readers' errors and waits | a tester who wrote none of it: each reader is held to the same, and the old test only recorded that one fails. **Promise 21 is narrower for it**, by the new limit |
+| `TestTheRepeatOfAFullBatchSucceedsAtASlowBucket` | It must now pass, for every key and at two more delays, and it bounds the keys under way | a tester who wrote none of it: stricter |
+
+## The recorder's judge, and an ETag that nobody wrote
+
+| test | change | checked |
+| --- | --- | --- |
+| P60 in `judge.py` | A planted bug spoilt the bytes of a copy in parts, so the copy had an ETag that no client had written. A rename then named that ETag, and the judge crashed where it should have reported the bytes. That failed a run of `make planted`. It now reports such an ETag and goes on. Either way the record fails | a developer who wrote none of it: it only adds a report |
+
+## A short read in the trial of open files
+
+| test | change | checked |
+| --- | --- | --- |
+| `merge` in `files.py` | It took a short read for wrong bytes, and [failed for that](runs/promises-at-b37724ed.md#the-recorder). It now compares what it got, and reads on. A wrong byte or an early end still fails it, and so does any error but ESTALE on a changed file | a developer who wrote none of it: as strict, since a read that ends early with no error still differs from what was wanted |

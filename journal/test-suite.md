@@ -141,3 +141,38 @@ A trial program with that race and another one reported both without the file, a
 
 `TestALostPartIsAskedForOnlyByTheDownload` failed in 3 of 800 runs at a load of 120. A reader of a lost part pauses before it fails, and the part could come back meanwhile.
 Pebble then gave that stale failure to a later reader of the same table. The reader now looks again after its pause: 0 of 800, with the test unchanged.
+
+## Which tests still sleep on the real clock
+
+A search for files that have `time.Sleep` and lack `synctest` found 120 at b4d63ebe, and 129 at 62376a93. That count misleads in both ways: the simulation's 15 files sleep in a rig that is in a bubble,
+and a file can have tests of both kinds. So every `time.Sleep` in a test was made to print its file if the year was later than 2020, and all packages but those of `test/` and the simulation ran once.
+At 62376a93, 75 files slept on the real clock. The 28 files of `test/` that sleep were counted by reading, which makes 103. A loop that polls and happened not to wait is missed, and so is a wait for a timeout.
+
+[`test/memnet`](../test/memnet/memnet.go) then gave rigs a listener and a dialler that are in memory inside a bubble, and the kernel's outside. So a test moves by being wrapped, with no other change.
+That moved 46 tests, and freed 18 files. `awsconfig` went from 18 s to 0.1 s. Each moved test passed 20 times under the race detector.
+To see that they still bite, four limits were taken out: of listings, of linked batches, of a key's life and of a call for credentials. Five moved tests that guard them were run, and each failed.
+
+| the 85 of those files that are left | files | why |
+| --- | --- | --- |
+| `test/` | 28 | They run real programs. |
+| `member` and its client, `directory`, `keylock` | 11 | They run etcd, whose servers open their own sockets and files, and most members are processes that get signals. |
+| `network` and below, `fleet/link`, `linked`, `lab/cluster` | 10 | They test what the kernel does with sockets: hang-ups, parking, unsent bytes and filters. |
+| `s3api` | 6 | Five have tests of full sockets, a hung FIFO or the heap that connections hold. The sixth has the polling of a rig that both clocks use. |
+| `fakelambda`, `fakes3` | 4 | They start processes and kill them. |
+| `tables/fulldisk_test.go`, `spool`, the access log | 3 | They need a full disk, a pipe that hangs, or a library's goroutine that never ends. |
+| `agent` | 10 | Its rig has real gateways, and the agent dials them with a `net.Dialer` of its own. Its two slowest tests wait about 30 s each. |
+| `datapath`, `gc`, `gateway/cores_test.go` | 13 | Their rigs call other nodes through `network.Network`, which dials only the kernel. |
+
+The last two rows cannot move by a change of tests alone. Many of their tests could if the agent and `network.Network` took a dialler, as the bucket's client does.
+That was not tried. It would also take their reads off `nonblock`, through which every node's bytes really pass.
+
+**What went wrong.** Two tests had a transport of their own, which dialled the made-up addresses on the real loopback and was refused. Those addresses now have ports beyond TCP's range.
+One test had relied on a dialler that ignored names, and so looked `gateways.s3.example` up in DNS and failed. It now has such a dialler of its own.
+In the counting run, at the lowest priority on two shared cores, `TestAnUnfinishedHeadHoldsNoMoreThanItsConnectionsPrice` failed: 3 KiB were held for each connection and none counted. It had taken 46 s in place of 10.
+The likely cause is that the server had by then dropped the silent connections, which left only the test's own ends on the heap. That was not proved. It passed in two other runs, of 27 and 17 s.
+
+## `make quick` has a package for each two cores
+
+In that starved run the packages took 1,639 s in all, which eight at a time is 205 s, and sixteen at a time 102 s. Most of it is waiting, so `make quick` now runs a package for each two cores, where it was four.
+The slowest package then sets its time. On two shared cores `commitlog` takes 56 s, `s3api` 82 s since its tests moved, and `directory` 85 s, while `agent` and `member` took 118 and 139 s when starved.
+These figures are no timing of `make quick` itself.

@@ -155,7 +155,7 @@ Medians then reached 119, once 111 with the host only half busy. So small reads 
 
 ### Small reads gained, and larger ones lost
 
-Seed 301, with fdd05c3 and 8a6e8b3f in turn. [The results](../docs/results.md#a-fifth-of-the-peak) have the method and the later build. These are the earlier one's p99s in ms. Its first run was the machine's first, and first runs have been the worst before.
+Seed 301, with fdd05c3 and 8a6e8b3f in turn. [The results](runs/results-of-earlier-builds.md#a-fifth-of-the-peak) have the method and the later build. These are the earlier one's p99s in ms. Its first run was the machine's first, and first runs have been the worst before.
 
 | fdd05c3 | withheld | small | medium | large | dollars |
 | --- | --- | --- | --- | --- | --- |

@@ -85,3 +85,27 @@ Once under way the rate was about 4,000, so the goal of 6,000 was missed, and th
 A page of 40,000 spends 1.1 s on its census and 0.8 s on the catalog and the log, beside its deletes. A run that began while clients were still deleting, and so paused between passes, freed 5,160 a second.
 With 100,000 waiting it freed 5,910, in one run in which the bucket by itself deleted 14,800. **So the goal is still missed, by 1.5 %, and no longer because of the bucket alone.**
 A page's census and commits still take turns with its deletes. Preparing the next page during those would hide up to a third of the time, and is the next step.
+
+## A later look
+
+These are from one run of `journal/trials/upkeep.sh 100` with throwaway timers, on 32 quiet cores of which 0.3 % were withheld. The earlier figures are of another machine, whose bucket deleted 14,800 keys a second, where this one deleted 11,800.
+
+**The collector now frees 7,890 segments a second, for 5,910.** Up to three rounds delete while the next page has its census, and each round is still recorded after its own deletes. A released blob that nobody reads can never be read again, so a census does not grow stale.
+
+The backup ran with 1,024 copies at once, with its two catalogs scanned side by side, and **at a pace of 10,000, which was not kept**.
+
+| step, in seconds | the first run | a repeat | with 1,000 new objects | it grows with |
+| --- | --- | --- | --- | --- |
+| making sure of the store and the target, and publishing | 3.2 | 4.8 | 4.5 | nothing |
+| replaying the log | 1.3 | 4.2 | 3.0 | recent changes. Why the same log took so different times was not traced |
+| copying the catalog's tables, or reading them | 1.9 | 0.9 | 0.9 | the store |
+| scanning the catalogs | 0.9 | 0.9 | 1.0 | the store |
+| listing the target, once or twice | 1.2 | 1.0 | 1.4 | the store |
+| copying, and reading the share | 11.7 | 0.6 | 0.9 | the changes, and a 32nd of the store |
+| in all | 20.4 | 12.6 | 11.9 | |
+
+The copies ran at 8,540 a second, so each takes 120 ms. That is why 512 at once had made only 4,250, which was below the old pace. Scanning side by side saves one scan, or 0.9 s here.
+
+**The pace stays at 5,000.** A new bucket allows 5,500 reads, so a higher pace could make the store's own reads wait until the backup has slowed down. [A trial](trials/reads-beside-a-backup.py) was to show by how much.
+With 60,000 objects it was stopped at its limit of 150 s, during its first backup, which had the pace of 5,000 and passed its bytes through the client. Filling the store took an unknown part of that time. So it shows nothing, and the higher pace was taken back. On three cores, with 20,000 objects and 20 reads a second, the setup took over a minute. The backup then took 16.3 s, and 16.4 with the earlier 512 copies at once. No read failed, and their p99s were 175 and 123 ms, for 78 with no backup.
+By arithmetic, the first run then takes 28.7 s, of which 24 grow with the store. That is 3,500 objects a second here, and 4,100 in a large store.

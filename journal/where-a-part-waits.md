@@ -2,7 +2,7 @@ Stands
 
 # Where the time of a part goes
 
-**The result: large uploads are about at their goal, htslib's are just above theirs, and the PUT of 1 MB cannot meet its own with this log.** [The results](../docs/results.md#writes-and-whole-pipelines) have the figures.
+**The result: large uploads are about at their goal, htslib's are just above theirs, and the PUT of 1 MB cannot meet its own with this log.** [The results](runs/results-of-earlier-builds.md#writes-and-whole-pipelines) have the figures.
 With under 1 % of the cores withheld, single runs gave 0.86 and 0.92 for 430 MB, and 0.87 for htslib. The three final runs had 2 to 4 % withheld and were worse. Whether that is the whole cause is not known.
 Most of the gain is from [the Create that takes no trip](create-without-a-trip.md). The byte path gave 7 ms of a large part's 135, and 2 of htslib's 105.
 

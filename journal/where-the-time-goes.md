@@ -2,6 +2,64 @@ Record
 
 # Where the time goes
 
+## The whole peak, at b37724ed
+
+**The question.** One machine of 32 cores holds a fifth of the peak. Nearly all of its slowest small reads meet a moment when the lab's own cores are full, and its five gateways meet sharper bursts than 24 would.
+So it cannot say what the last build's waits and bill are at the whole peak, or whether the changes to reads, writes and the gateway's entrance since [3ead8562](#the-whole-peak-at-3ead8562) have moved them.
+One run was to answer that, with that table's machines, sizes and slow motion, and a fresh seed. The instances' memory and the gateways' links set the number of machines. [The steps](../docs/testing/benchmarks.md#on-separate-machines) were first tried at a hundredth of the peak, in 12 network namespaces on one machine.
+
+**The answer: the medians and the bill did not move, and the tail was worse.** Small reads had p99s of 125, 84 and 122 in one stream, ten ranges and the CLI, against 98, 79 and 97. Medium reads had 507, 543 and 451, against 399, 401 and 414.
+Each build has one run, on other hosts and with another seed, so **it is not known whether the build is the cause**.
+
+**This run had a flaw of slow motion**, which 9581c3e4 mends. Since 937c79fe a gateway whose work has waited assumes 0.5 GB/s for each core, and a slowed one did not count its one core for the 16 that it stood for. So it spilled reads sooner than a real one would.
+That is the likely cause of the new row of spills below, but it is not proved. Spills are 3 of the slowest small reads' 146 ms, and 16 of the slowest medium reads' 552, so they are not most of the loss.
+
+The run had seed 7131, and read 23.4 GB/s and wrote 6.0 for 18 s. Every byte was checked, and nothing failed. The 115 machines had 382 cores, and were held for 19 minutes. Before the load, one gateway's machine was replaced, because its hypervisor had withheld about two thirds of its busy time.
+During the load, 11 % of the median gateway was withheld, and up to 26 %. So were 7 % of the median agent, and up to 37 %, and up to 48 % of a machine with instances.
+
+| ms | 10 to 64 MB: typical | slowest | machines | to 512 MB: typical | slowest | machines | to 2 GB: typical | slowest | machines |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **a read**, of so many | 3,827 | | | 1,026 | | | 67 | | |
+| lookup and plan | 2.3 | 6 | 2.5, 3.3, 5.3 | | | | | | |
+| another gateway, and finding the holders | 0 | 9 | 0, 0.8, 2.8 | 0 | 0 | 0, 1, 2 | 0 | 0 | 0, 0, 1 |
+| waking instances | **19** | 10 | 14, 17, 18 | 18 | 26 | 18, 25, 29 | 96 | 154 | 59, 123, 124 |
+| transfer from them | 0.8 | 9 | 0.7, 1.2, 2.6 | 7 | 11 | 7, 10, 13 | 54 | 78 | 29, 63, 79 |
+| the bucket, through a gateway | 0 | 2 | 0, 0, 1.2 | 0 | 2 | 0, 1, 2 | 0 | 0 | 0, 0, 0 |
+| spilled to the bucket | 0 | 3 | 0, 0.9, 1.5 | 7 | 16 | 3, 7, 9 | 15 | 25 | 8, 26, 40 |
+| a turn at the gateway's link | 2.2 | 0 | 1.6, 2.3, 2.7 | 3 | 7 | 4, 5, 7 | 36 | 89 | 32, 66, 76 |
+| from its socket to the agent | 9.0 | **46** | 11, 16, 25 | 26 | **221** | 30, 57, 101 | **194** | **814** | 86, 218, 586 |
+| a relay from another agent | 6.3 | **58** | 10, 14, 20 | **46** | **181** | 59, 96, 121 | 39 | 0 | 38, 326, 662 |
+| a turn at the reader's link | 0 | 0 | 0, 0, 0 | 26 | 88 | 27, 38, 65 | 126 | 64 | 187, 353, 486 |
+| the last byte | 40 | 146 | 41, 47, 64 | 133 | 552 | 147, 193, 244 | 562 | 1,225 | 559, 790, 972 |
+| its p99 | | 119 | | | 509 | | | 1,225 | |
+| the p99's limit | | 39 | | | 226 to 250 | | | 655 to 756 | |
+| **over the limit** | | **3.1** | | | **2.1** | | | 1.6 | |
+| **an upload**, of so many | 930 | | | 238 | | | 23 | | |
+| Create | 4 | 13 | 3, 5, 7 | 3 | 3 | 3, 6, 15 | 2 | 3 | 3, 6, 7 |
+| its parts | **140** | 329 | 153, 171, 179 | **412** | 892 | 444, 574, 731 | **1,916** | 2,887 | 1,927, 2,591, 2,887 |
+| Complete | **88** | 89 | 84, 87, 91 | 88 | 89 | 87, 93, 101 | 91 | 86 | 89, 99, 111 |
+| its p50 and p99 | 231 | 387 | | 506 | 974 | | 2,015 | 2,977 | |
+| **8 or more machines on one file**, p50 and p99 | 76 files | | | 22 | | | 1 | | |
+| half had finished | 45 | 117 | | 162 | 507 | | 790 | | |
+| 90 % had | 57 | 151 | | 220 | 597 | | 917 | | |
+| the last had | 64 | 151 | | 239 | 717 | | 917 | | |
+
+Of the 18 s that were offered, half of the machines had finished after 18.0 s, 90 % after 18.3, and the last after 20.2. The columns and limits are [those of the first table](#the-whole-peak-at-f7dd1c64).
+
+| half of the nodes, 90 %, the most | cores computing | cores in the kernel | link in, % | link out, % | disk busy, % |
+| --- | --- | --- | --- | --- | --- |
+| 24 gateways, of 8 cores | 2.0, 2.3, 2.8 | 1.4, 1.9, 2.0 | 24, 24, 25 | 45, 46, 48 | 0.1 |
+| 48 agents | 0.4, 0.5, 0.7 | 0.7, 1.1, 1.4 | 16, 20, 23 | 8, 12, 14 | 0 |
+| 5,000 instances, together | 18 | 50 | | | |
+| 3 members | 1.9, 3.2, 3.2 | 1.5, 1.6, 1.6 | 0.2 | 0.3 | 0.8 |
+| 12 object servers, a stand-in | 0.5, 0.6, 1.2 | 2.2, 2.4, 2.6 | 15, 21, 21 | 4, 5, 5 | 6, 8, 8 |
+
+The old files had 56.5 GB. Instances sent 179 GB, and the bucket 26, which includes repairs. The hour costs $94: instances 25, calls 12, PUTs 30, GETs 5, gateways 17 and the rest 6. A GB took 6.9 core-seconds.
+
+**Why the last were last.** Of the 39 slowest small reads, 19 waited mostly for a relay and 14 for a gateway's socket. Twelve were on the two agents of which 37 and 35 % were withheld. The four slowest all came from one gateway, in a second in which 67 % of its core was withheld.
+But **starved machines do not explain all of the loss**. Two thirds of the small reads met a gateway or their own agent with over 15 % withheld in that second, as before. They have a p99 of 123, against 97. The 1,365 that met none have 87, against 77.
+That count sees neither a relay's source nor the instances' machines. Gateways left the roster for being starved four times, twice in the warm-up.
+
 ## The whole peak, at 3ead8562
 
 **The changes since [the first table](#the-whole-peak-at-f7dd1c64) did not move the waits.** No small read waits for the bucket any more, and instances take a fifth less processor time. Everything else is within what the hosts' noise explains.
@@ -55,7 +113,7 @@ Of the 12 slowest medium reads, 8 waited mostly for a relay. Gateways left or re
 | $70 an hour, or $52 with caches and early parts | Gateways, the rest and the bucket's PUTs cost $45 before any instance runs, even with early parts | $92 here: instances 23, calls 12, PUTs 30, GETs 5, gateways 17, the rest 6. With caches and early parts, a fifth gave $75: 19, 7, 22, 3, 17 and 7 |
 
 That run of a fifth was `make peak PEAK='--reads 0 --no-bucket --duration 10s --seed 781 --cache 7GB --agent-flag=--early-parts'` at 06f92d91, with 13 % withheld. Its small p99s were 214, 112 and 187, and all five of the slowest met the lab's full cores.
-On hosts, with `--seed 782 --up-flag=--hosts=14` in place of its last three flags and at 983db32d, waking took 1 ms, and yet small reads of old files had p99s of 147, 114 and 191. That run had 23 % withheld, so [the calm one](../docs/results.md#on-hosts) says more about the product.
+On hosts, with `--seed 782 --up-flag=--hosts=14` in place of its last three flags and at 983db32d, waking took 1 ms, and yet small reads of old files had p99s of 147, 114 and 191. That run had 23 % withheld, so [the calm one](runs/results-of-earlier-builds.md#on-hosts) says more about the product.
 
 ## The whole peak, at f7dd1c64
 

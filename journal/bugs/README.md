@@ -300,6 +300,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [If-Modified-Since gave 304 for a linked object that had been replaced within the second](linked-not-modified.md)
 - [After a move, a gateway with another spelling of the old endpoint took the link back for all](linked-outdated-spelling-takes-the-link.md)
 - [An overwrite broke off a linked download that the bucket itself would have finished](linked-overwrite-breaks-download.md)
+- [A linked download broke off at an overwrite, though its gateway held the rest](linked-overwrite-is-hidden-by-a-later-failure.md)
 - [An agent left the only gateway that had the rest of a replaced linked object](agent-leaves-the-last-source.md)
 - [s3fs and s3cmd reported a linked batch as deleted, though keys were left](linked-batch-hides-a-slowdown.md)
 - [A linked bucket refused every `x-amz-expected-bucket-owner`](link-refuses-any-expected-owner.md)

@@ -14,6 +14,10 @@ Turns could also start together and then rest, which leaves the bucket to upload
 [A trial](../trials/reads-yield-to-a-backlog.patch) gives reads one connection, and a cell at a time, while uploads queue. The test's writers then get 66 % in three runs, where they get nothing, since the reads' first 2 s are lost to them.
 That still misses the promise. And at 55 ms a request, a gateway's held-up reads would together get 300 kB/s for as long as uploads queue, also if they share no limit with them. It was not taken.
 
+**Why no share for reads meets both goals.** By arithmetic, the test's four writers finish in rounds of 10.5 MB, so 70 % of 80 MB takes six rounds, or 63 MB. A backlog shows only after 2 s, which leaves reads 9 of the other 72 MB, or an eighth.
+Where each direction has a limit of its own, as on S3 and on any network card, the same rule would make cold reads seven times as slow as uploads for no gain. A gateway could tell the two cases apart only by holding reads back for a while, and watching its uploads.
+That is possible, so this is no limit. But it is one more controller, for a bucket that the promise already excepts, and it was not built.
+
 **Test.** `TestWritersGetMostOfASlowBucketBesideColdReads` in `internal/datapath`, which is expected to fail.
 
 **What a user can do.** Leave the SDK's retries on.

@@ -44,6 +44,7 @@ In one run each, "a fault" then only stalled, and in "a crowd" one read got Slow
 [Two more causes are mended](../full-cores-traced.md): the lab's object server fell silent for seconds, and spilled reads gave up behind slow clients. One write has failed in five runs of "a fault" since.
 
 With [places at the entrance](../places.md), no request has failed in "a fault" or "a storm". "A crowd" failed two in each of two runs.
+In nine later runs of it one request failed, and [that cause and a second are fixed](../writes-wait-in-agents.md#a-crowd). Only the last of those runs had both fixes, which is too few to close this.
 
 **What a user can do.** Leave the SDK's retries on, and leave the nodes some spare cores.
 

@@ -27,7 +27,7 @@ Both kinds also fail if the first rush, which is never refused, is still in line
 **Traced since.** [Much of the whole cluster's stalls was the lab's object server](../full-cores-traced.md), and the first rush now leaves the line. That entry also says what still fails.
 
 **Partly mended since.** [Requests now wait once, for a place](../places.md), and a gateway no longer reads refused bodies. "A fault" has passed four runs of five, "a storm" both of two, and the flood of large writes on one core all five. The floods of small writes and large reads pass more often than not.
-"A crowd" and the flood of small reads always fail, and [that entry says why](../places.md#what-stands-in-the-way).
+"A crowd" always stalls. [Later runs](../writes-wait-in-agents.md#a-crowd) trace that. In them the flood of small reads passed once and failed once, and that of large reads passed two runs of nine.
 
 **What a user can do.** Leave the nodes some spare cores, and add gateways when `mayfly status` wants more.
 

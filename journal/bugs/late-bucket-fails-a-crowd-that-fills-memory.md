@@ -34,6 +34,20 @@ Keeping the fetch only at a bucket that is known to be late mended that, but fai
 Shorter rounds do not end it. In twelve runs each, the longest wait was 12 to 21 s with three turns to a round, and 13 to 24 s with two. With one, two runs failed 7 and 164 reads.
 That bucket lets one GET in forty reach the stall limit, and each such GET adds 4 s to a wait. So any deadline is passed now and then.
 
+**A second cause, and two fixes that cost more than they gain.** At 62376a93 the test failed in 6 runs of 150, with 1 to 23 reads each, and 43 of 30,000 in all. That many together are not the chance of stalls.
+A trace showed that the window had learnt the bucket's own lateness from one answer, as 2.3 s where the mean is 3.05. The other early GETs had been given up at 2 s. So the longer waits passed for a queue, and the window narrowed for 15 s before it learnt better.
+
+Both trials take an answer in good time as proof that there is no queue. The last column is a model of a bucket that is 1.9 to 3.1 s late, and also serves only 100 GETs a second. It has 1,600 reads, and is in the second patch.
+
+| rule | the crowd's longest wait, in 30 runs | failed reads where there is a queue too |
+| --- | --- | --- |
+| as it is | 25 s or more in 7 runs of 250 | 0 and 0 |
+| [no queue for a round trip after such an answer](../trials/late-bucket-one-prompt-answer.patch) | 10 to 19 s | 128 and 155 |
+| [the same, only for requests with no more ahead of them than it had](../trials/late-bucket-prompt-answer-by-place.patch) | 11 to 22 s | 36, 84 and 139 |
+
+So each would mend one read in 700 at one bucket, and fail one in 15 at another. A wait that varies by 2 s hides a queue of 1 s, which is all that the stall limit leaves. Neither was kept.
+With 30 GETs a second and 0.5 s of lateness or more, that model fails nearly every read under all three rules. It lacks the real client's longer patience for a GET that has stalled, and that case was not tried on the real programs.
+
 **What a user can do.** Leave the SDK's retries on.
 
 **Tests.** In `internal/datapath`, `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsLateAndThrottles` fails without the fix. `TestACrowdThatFillsTheMemoryOutlastsABucketThatIsSecondsLate` is allowed to fail.

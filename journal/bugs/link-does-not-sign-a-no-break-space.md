@@ -8,6 +8,8 @@
 
 **What was tried.** Nothing was built. To trim the value would store another. To sign it whole needs a signer of our own, and both spellings in turn while it is not known which S3 wants.
 
+No one spelling serves both kinds of server: a test holds that versitygw takes such a value at the first try. So a link would also have to probe its bucket for the spelling. A search of public issue threads did not show which one S3 wants.
+
 **Cost.** None.
 
 **Test.** `TestALinkSignsTheNoBreakSpaceThatItSends` in `internal/linked` is expected to fail.

@@ -36,3 +36,5 @@ Through an agent, a download outside an immutable prefix then came from one gate
 **Test.** `linked_outlast_test.go` in `internal/s3api`, whose first test was the expected failure, and `outlast_test.go` in `internal/linked`.
 
 **Checked** by a tester of the log's fixes, who wrote none of this, by reading. No fix is possible only if every node that holds the rest dies: a second gateway could hold a spare GET. The tester would leave it, since the bucket's own client is no better off. `TestADownloadOutlivesAnOverwriteAndThenItsGateway` is expected to fail.
+
+**Seen since.** [The soak at b37724ed](../runs/promises-at-b37724ed.md#the-soak) met this with a gateway that was cut off, and the download was silent for 7.1 s before it broke off.

@@ -1,6 +1,6 @@
 # Reads get SlowDown if the bucket cannot send each of them one cell within 28 s
 
-**State:** open, but only under about 600 bytes a second for each reader, which is a tenth of what it was. **Found by:** the fix of [reads at the rate limit](reads-fail-at-the-rate-limit.md).
+**State:** fixed down to about 600 bytes a second for each reader. The rest is [a limit](../../docs/limits.md#an-extremely-slow-bucket). **Found by:** the fix of [reads at the rate limit](reads-fail-at-the-rate-limit.md).
 
 **How it showed.** In a test, 40 cold reads of 1,000 bytes met a bucket of 50 kB/s, and some got SlowDown after 28 s. By arithmetic, with the usual stripes it took
 about 1,700 cold reads at once at 10 MB/s, or 1,500 at 550 GETs a second. No answer is wrong.
@@ -17,7 +17,9 @@ breaks one of them, and the store keeps the second. A crowd of long reads that i
 Stored checksums fix u at a cell, and in any design it is at least a byte. Once that wait passes 30 s, the read must fail or hang. A linked bucket's rations start at one cell too, though its u could be lower still. Nobody else has checked this argument.
 
 **Tests.** In `internal/datapath`, `TestNoReadFailsWhileTheBucketCanSendEachACellInTime` has the first case, and fails without the fix, as does `TestThousandsOfRangesShareASlowBucket`.
-`TestNoReadFailsHoweverSlowTheBucketIs` now has a bucket of 10 kB/s, and is expected to fail.
+`TestReadsThatTheBucketCannotServeInTimeGetSlowDownAndNoneHangs` has a bucket of 10 kB/s.
+
+**At the floor.** For the test's 40 readers, the floor is 40 × 16,384 / 28 = 23.4 kB/s. All 40 succeed at each of six rates from 24 to 50 kB/s, and all get SlowDown at 23, 20 and 10.
 
 **What a user can do.** Leave the SDK's retries on, which repeat a SlowDown.
 

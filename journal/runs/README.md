@@ -62,7 +62,13 @@ Each of these records what was measured, checked or read at one commit. None des
 | [writes-at-a2702ca3](writes-at-a2702ca3.md) | What did writes and pipelines measure before they were timed in turn with b4d63ebe? |
 | [overwrites-and-hot-keys](overwrites-and-hot-keys.md) | Did one trip for new keys slow overwrites or a hot key, and where does the leader spend its time? |
 | [a-get-and-a-put-by-their-comments](a-get-and-a-put-by-their-comments.md) | Could a newcomer follow both paths by their comments, and which of those were no longer true? |
+| [readable-to-a-newcomer](readable-to-a-newcomer.md) | Which of the goals for the code's shape, the manual and the tests hold? |
 | [largest-sizes](largest-sizes.md) | Do 10,000 parts, an object of 52 GB and a folder of a million keys work? |
 | [aimed-faults-after-f7dd1c64](aimed-faults-after-f7dd1c64.md) | What did reading and aimed faults find in the later changes, and how did the planted bugs and the soak fare on format 8? |
+| [references-and-a-folder](references-and-a-folder.md) | Do the agent's disk cache and the mount meet their goals? |
+| [running-without-lambda](running-without-lambda.md) | Do hosts, the report, real clients' cases and upkeep meet their goals? |
 | [two-steady-hours](two-steady-hours.md) | Do memory, descriptors, disks or waits drift under steady load? |
 | [promises-under-load](promises-under-load.md) | Which promises hold when faults meet a thousand requests a second and more? |
+| [promises-at-b37724ed](promises-at-b37724ed.md) | How did the promises, the soak, the planted bugs, the upgrades and the outside reproductions fare after the last change? |
+| [results-of-earlier-builds](results-of-earlier-builds.md) | What did the page of results say when it had the figures of some fifteen builds? |
+| [figures-of-the-last-build](figures-of-the-last-build.md) | Which runs of the last build did the hypervisor spoil, and what did they give? |

@@ -80,4 +80,4 @@ A third run, at a975bb06 on ten calm cores, passed with 1.35 s.
 ## Spills
 
 `mayfly check --spills --small --only '^(agent|gateway)-(kill|pause)$' --up=--agents=2`, seed 431400752, **failed** at cc526782. One PUT of 12 MB got SlowDown at once from a gateway whose narrowed link was full, 8 s after another had come back.
-Promise 19 allows that beyond a user's share, but this run demands that reads spill before any write is refused. Why they had not was not traced.
+Promise 19 allows that beyond a user's share, but this run demands that reads spill before any write is refused. Why they had not was not traced. [Such a write now waits](../writes-wait-in-agents.md#a-flood-of-writes), and the seed passes.

@@ -1,3 +1,5 @@
+Record
+
 # Aimed faults on format 8, and on the ways that came with it
 
 A tester who wrote none of the changes since b4d63ebe read each, and then aimed faults at it on real processes.

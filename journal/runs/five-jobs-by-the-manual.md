@@ -35,3 +35,43 @@ None of these loses data, and none was mended then. `status` has since learnt to
 - **The advice under a broken file of links is about something else.** The problem's own text named the line and the cure, but "what to do" spoke of credentials and routes.
 - **A mount whose key may only read lets a program create a file**, and refuses only the `close`. The guide now says so. The mount has no flag that makes it read-only.
 - **The lab writes `linked.json` anew at each start**, although it keeps an edited `users.json`. This was read in the code afterwards, and the guide now says so.
+
+## A second reader, at 638493bf
+
+Another model, which had not seen the code or the journal either, did the jobs below with the README, the manual and `--help`. It installed the programs with the README's `go install`, and ran them outside the checkout.
+The lab had 14 instances of 64 MiB, on two cores of a busy machine, so nothing was timed. The commands were typed as they stand, but for the ports, the folders and the sizes. The largest file had 300 MiB.
+This reader also mended the pages afterwards, and nobody has tried the mended ones.
+
+| job | result |
+| --- | --- |
+| The README's "Try it", with an agent and a mount | The file came back whole through the other gateway after all instances were killed, through the agent, and through the mount |
+| Back up, export a prefix with all nodes killed, and open the backup | It worked by the lab's recipe. On versitygw it also worked by starting empty members on the target |
+| `mayfly up --hosts 14`, and the six steps of the guide to hosts, with two hosts | `doctor` passed on both. `report` said "did not pay" on both, as its guide leads one to expect |
+| Add a user and a link by editing their files | Both applied within 6 s in UTF-8, with a byte order mark, with CRLF, and in UTF-16 of either order with a mark. UTF-16 without a mark, Windows-1252, curly quotes, no-break spaces and a trailing comma were refused, and `status` named the line and the column |
+| Give `up`, `status`, `doctor`, `stat`, `report`, `mount`, `agent`, `host`, `backup` and `export` wrong input, about 70 times | None crashed. The error named the cause, but for the cases below |
+
+One try at opening the backup failed through the reader's own script, which started a gateway while the old one still held the port. The new one said so and exited. The second try began with all nodes ended.
+
+### Where it stopped or guessed
+
+| the place | what changed |
+| --- | --- |
+| `mayfly stat` said that 30 of 37 stripes outlast the loss of only two instances. The README and the guide to hosts spoke of four, and other pages of "later parts" | The guides say that this begins after an upload's eighth part |
+| The lab's bucket stops with the lab, so a stopped store cannot be exported after Ctrl-C | The guide to exporting says to kill only the nodes |
+| The lab's recipes assume `make up`, and not the installed program | The guide to backups says what to replace |
+| The guide to the catalog gave `export` all of `fsck`'s flags but `--etcd`. It refuses `--internal-tls` | The guide is corrected |
+| The guides to operating and to the report did not mention the admin password | They do |
+| No page said which encodings the users file may have | The page on security does |
+| An `--admin-url` at the S3 port gave S3's XML about "Unsupported Authorization Type" | The error names the mistake |
+
+### What was not mended
+
+None of these touches data.
+
+- `mayfly agent --gateway 127.0.0.1:9000`, without a scheme, says "first path segment in URL cannot contain colon".
+- A mount whose `--endpoint` is the admin port logs "answered 404", and was still trying when it was stopped after 25 s.
+- `mayfly up --linked-bucket=A_b` starts, although S3 creates no bucket of such a name today. The link works.
+- A host's `--memory-file` with a byte order mark is refused. The log shows the mark, and the last limit stands.
+- An export to a new folder can count a folder's marker among the objects that "were there already", if a file below it was written first.
+- For a run in the gateways' first seconds, `mayfly report` gave the machines' cost between runs as $1.77 an hour, and not $2. It averages the number of gateways over slots of time, which probably began before they started.
+- Programs that are installed from a git worktree give their version as `unknown`, since Go records no commit there. From a clone they give the commit.

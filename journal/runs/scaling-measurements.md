@@ -121,7 +121,7 @@ Idle, the eight gateways use 0.64 to 0.67 cores on the large machine, 0.86 when 
 
 ## Many objects
 
-Only [the members' disks](../../docs/guide/catalog.md#disk-and-memory) limit their number, and [requests are as fast](../../docs/results.md#the-catalog) with ten million as with a few.
+Only [the members' disks](../../docs/guide/catalog.md#disk-and-memory) limit their number, and [requests are as fast](results-of-earlier-builds.md#the-catalog) with ten million as with a few.
 What grows is upkeep: a rebuild from the bucket, a checkpoint and a garbage pass each read every record. A pass also takes 18 s for each million segments.
 
 ## A whole day

@@ -15,4 +15,4 @@ This was one run of `make soak`, with its scratch folder in memory, on 32 cores 
 The download was of a linked object of 400 MiB, through an agent, in or after the fault `replaced-in-mid-stream`. It ended with an unexpected EOF after 11 s.
 That fault replaces the object directly in its bucket, and kills every instance. Five other slow readers of that version finished.
 The broken one's ResumeRead ended as `BrokenBody` after 92 MB, under a second after the overwrite, and the agent's next try got 410 `ObjectChanged`. So that gateway had not secured the rest of the old version for this reader.
-The fault kills no gateway, so this is not [the known issue](../bugs/linked-overwrite-breaks-download.md). The cause has not been found, and may lie in [the changes to linked reads](../one-trip-for-cold-reads.md).
+The fault kills no gateway, so this is not [the known issue](../bugs/linked-overwrite-breaks-download.md). [Two holes that end in this way](../bugs/linked-overwrite-is-hidden-by-a-later-failure.md) have since been found and closed.

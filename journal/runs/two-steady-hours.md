@@ -31,3 +31,22 @@ Each figure is the median of a quarter of an hour's samples, for the largest nod
 - Gateways kept no scratch files. The agents' caches on disk were not sampled.
 
 **19 writes got 507 in minute 68**, when another program filled the members' disk for four seconds. That is [as promised](../../docs/guide/catalog.md#disk-and-memory). No other request failed, no node restarted, and `fsck` found nothing leaked or missing.
+
+## Nothing leaks
+
+A later run, at 62376a93, took a heap profile of each node every two minutes, after a collection. It had two gateways and 14 instances of 64 MiB on one core, so that memory filled early, and made 211,000 requests in 52 minutes. None failed, and `fsck` was clean.
+
+| minute | 10 | 20 | 30 | 40 | 50 |
+| --- | --- | --- | --- | --- | --- |
+| all instances' arenas, of 392 MiB | 392 | 392 | 392 | 392 | 392 |
+| the rest of their private memory, MiB | 133 | 134 | 134 | 135 | 134 |
+| an agent's live heap, MiB | 41.1 | 41.9 | 42.5 | 43.2 | 43.9 |
+| its goroutines | 29 | 40 | 33 | 25 | 23 |
+| the two agents' resident memory, MiB | 152, 141 | 152, 145 | 156, 155 | 159, 157 | 160, 161 |
+| the used pages of their tables, of 81 MiB | 36, 28 | 36, 28 | 36, 34 | 36, 34 | 36, 36 |
+
+**Instances are level once their arenas have been used through.** The earlier rise was that.
+
+**An agent's heap grows by 70 kB a minute, and that has an end.** Between minutes 10 and 34, all that grew in step with the requests was in two lists of the disk cache: its 32,768 ghosts, and the last objects of 16,384 paths.
+By their sizes so far, they stop at about 10 MB together. The run ended before they were full. The rest of the rise is the table's pages, which count once a burst has used them.
+Gateways' and members' live heaps moved between 77 and 98 MiB, and between 52 and 101. The members' one step was a table in Pebble's memory.
