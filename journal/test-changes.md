@@ -2462,3 +2462,9 @@ Each change was tried on a real record with planted requests, under the old judg
 | test | change | checked |
 | --- | --- | --- |
 | `merge` in `files.py` | It took a short read for wrong bytes, and [failed for that](runs/promises-at-b37724ed.md#the-recorder). It now compares what it got, and reads on. A wrong byte or an early end still fails it, and so does any error but ESTALE on a changed file | a developer who wrote none of it: as strict, since a read that ends early with no error still differs from what was wanted |
+
+## The set-up of the data path's rig
+
+| test | change | checked |
+| --- | --- | --- |
+| `newRigOn` in `internal/datapath` | It restored a stripe that had missed its instances once, and [failed if the hub still remembered the silence](bugs/paused-gateway-calls-instances-silent.md). It now goes on for up to 30 s, as a real directory does. Any other error still fails at once. No test's own steps or demands changed | not yet |

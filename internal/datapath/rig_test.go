@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -180,12 +181,23 @@ func newRigOn(t *testing.T, bucket *backingtest.Fake, o options, sizes ...int64)
 	}
 	r.write(sizes...)
 	r.settle()
-	// On a crowded machine, or with little memory, a stripe may miss the instances while it is young.
-	for s := range r.directory.lacking.Range {
-		r.must(r.Placer.Restore(t.Context(), s.(stripe.Stripe)))
-	}
+	r.restoreLacking()
 	r.settle()
 	return r
+}
+
+// restoreLacking does what a real directory does for stripes that missed their instances, as they may on a crowded machine or with little
+// memory: it restores them until they are whole. One attempt is not enough, since the hub remembers a silent instance for a while.
+func (r *rig) restoreLacking() {
+	for s := range r.directory.lacking.Range {
+		r.eventually("a stripe that missed its instances is restored", func() bool {
+			err := r.Placer.Restore(r.Context(), s.(stripe.Stripe))
+			if !errors.Is(err, link.ErrSilent) && !errors.Is(err, context.DeadlineExceeded) {
+				r.must(err)
+			}
+			return err == nil
+		})
+	}
 }
 
 // write adds blobs to the rig's object.

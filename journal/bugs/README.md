@@ -617,3 +617,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [`usage` billed storage twice for a gateway's pause, and not at all for an outage](usage-bills-a-pause-twice.md)
 - [Four slips: a password in errors, two losses of log lines, and a late keep-alive](four-slips-around-the-gateway.md)
 - [A lost part of the checkpoint hid the last leader's verdicts from the next](lost-part-hides-the-verdicts.md)
+- [A paused gateway took its instances for silent, and a test failed by chance](paused-gateway-calls-instances-silent.md)

@@ -56,6 +56,7 @@ type remote struct {
 	failure    error
 	failedAt   time.Time
 	timer      *time.Timer
+	lookAt     time.Time // when timer is due
 }
 
 // wakePeriod is one unbroken stretch of wanting an instance awake.
@@ -102,12 +103,17 @@ func (r *remote) retire() {
 func (r *remote) update(change func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.period != nil {
+		r.period.look(r.lookAt, time.Now())
+	}
 	change()
 	for r.period != nil {
 		now := time.Now()
 		switch action, at := r.period.next(now, r.invoking, r.socket != nil && len(r.socket.calls) > 0); action {
 		case wait:
-			r.timer.Reset(at.Sub(now))
+			step := min(at.Sub(now), longestStep)
+			r.lookAt = now.Add(step)
+			r.timer.Reset(step)
 			return
 		case ping:
 			r.sendHold()

@@ -24,6 +24,9 @@ const (
 	lastRetry    = 128 * time.Millisecond
 	// silence is how long an instance may leave a hold unconfirmed.
 	silence = 1500 * time.Millisecond
+	// longestStep is the longest wait between two looks at an instance. A look that is later than that shows that
+	// the gateway itself could not run.
+	longestStep = silence / 16
 	// maxIgnored invocations that run without confirming a hold show that the
 	// instance's traffic is being dropped.
 	maxIgnored = 3
@@ -79,6 +82,14 @@ func (w *waker) next(now time.Time, invoking, calling bool) (wakeAction, time.Ti
 		return wait, w.invokeAt
 	}
 	return invoke, now
+}
+
+// look notes when a look that was due has come. A pause of the gateway is left out of the instance's silence, since the
+// instance's answer may be waiting on the socket.
+func (w *waker) look(due, now time.Time) {
+	if late := now.Sub(due); late > longestStep {
+		w.heard = w.heard.Add(min(late, now.Sub(w.heard)))
+	}
 }
 
 // confirm notes that the instance is awake and has seen the latest hold.
