@@ -112,11 +112,19 @@ func UploadTime(id string) time.Time {
 // MaxUploadID is the length of the longest id. After a dot, an id may carry the command that opens its upload.
 const MaxUploadID = 560
 
-// UploadContent returns the content that an upload id names, or false if the id is malformed.
+// UploadContent returns the content that an upload id names, or false unless the id is spelt as a gateway spells one.
+// So an id has no NUL or slash, and cannot run into a key or a part number that is joined to it.
 func UploadContent(id string) (stripe.ContentID, bool) {
-	name, _, _ := strings.Cut(id, ".")
-	if len(name) < uploadTimeDigits || len(id) > MaxUploadID {
+	name, sealed, dotted := strings.Cut(id, ".")
+	if len(name) < uploadTimeDigits || len(id) > MaxUploadID || !isSpeltWith(name, hexDigits) || dotted && !isSpeltWith(sealed, base64URL) {
 		return stripe.ContentID{}, false
 	}
 	return stripe.ParseContentID(name[uploadTimeDigits:])
 }
+
+const (
+	hexDigits = "0123456789abcdef"
+	base64URL = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+)
+
+func isSpeltWith(text, alphabet string) bool { return text != "" && strings.Trim(text, alphabet) == "" }

@@ -82,7 +82,7 @@ func (s *Store) holderOf(b object.BucketRef, key, name string) string {
 // promiseIn returns the command that an id carries, if it carries one for that key.
 func (s *Store) promiseIn(b object.BucketRef, key, id string) (p catalog.Promise, carried bool) {
 	name, sealed, _ := strings.Cut(id, ".")
-	if s.ids.Secret == "" || sealed == "" || len(id) > object.MaxUploadID {
+	if _, wellFormed := object.UploadContent(id); !wellFormed || sealed == "" || s.ids.Secret == "" {
 		return p, false
 	}
 	plain, err := s.ids.Open(sealed, s.holderOf(b, key, name))

@@ -44,7 +44,7 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 	defer source.Close()
 	found()
 
-	content, _ := object.UploadContent(id)
+	content, _ := object.UploadContent(u.ID)
 	repaying, wanted := errgroup.WithContext(ctx)
 	repaying.SetLimit(repaidAtOnce)
 	for _, part := range parts {

@@ -32,7 +32,10 @@ func (w *Write) Complete(ctx context.Context, b object.BucketRef, key, id string
 		v.Parts = make([]object.Part, len(chosen))
 		return v, nil
 	}
-	content, _ := object.UploadContent(id)
+	content, wellFormed := object.UploadContent(id)
+	if !wellFormed {
+		return object.Version{}, object.ErrNoSuchUpload
+	}
 	var refused []object.Part
 	for range maxRereads {
 		u, records, position, err := w.store.partsAndLoan(ctx, b, key, id)

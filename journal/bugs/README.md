@@ -3,6 +3,7 @@
 Each entry says what happened, how it was found, and what was tried. [The known issues](../../docs/known-issues.md) list those that are still open.
 
 - [The abort of an old upload outlived its lifecycle rule](abort-outlives-its-rule.md)
+- [An Abort in one bucket destroyed the parts of an upload in another](abort-reaches-another-buckets-upload.md)
 - [A write was acknowledged beyond a gap in the log, and no rebuild applied it](acknowledged-beyond-a-gap.md)
 - [With `AWS_ENDPOINT_URL` set, an agent's calls to STS were meant for Amazon](agent-asks-amazons-sts.md)
 - [Through an agent, a linked read stalled for over 3 s when its gateway lost the bucket](agent-hedges-too-late-for-a-linked-read.md)

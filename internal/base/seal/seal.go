@@ -39,7 +39,8 @@ func (k Key) Seal(plain []byte, holder string) (string, error) {
 // Open undoes Seal.
 func (k Key) Open(text, holder string) ([]byte, error) {
 	sealed, err := base64.RawURLEncoding.Strict().DecodeString(text)
-	if err != nil || len(sealed) < saltSize {
+	// The decoder skips line breaks, which would give one record many spellings.
+	if err != nil || len(sealed) < saltSize || base64.RawURLEncoding.EncodedLen(len(sealed)) != len(text) {
 		return nil, errors.New("not a sealed record")
 	}
 	aead, err := k.cipher(sealed[:saltSize])

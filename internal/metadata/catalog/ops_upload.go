@@ -12,17 +12,23 @@ import (
 
 // openUpload returns the content of an upload that is still open.
 func (s *state) openUpload(b object.BucketRef, key, id string) (stripe.ContentID, error) {
-	content, ok := object.UploadContent(id)
 	if _, err := s.bucket(b); err != nil {
-		return content, err
+		return stripe.ContentID{}, err
 	}
-	if !ok || s.get(uploadKey(b.Name, key, id)) == nil {
-		return content, object.ErrNoSuchUpload
+	return contentOfUpload(s.upload(b, key, id), key, id)
+}
+
+// contentOfUpload is given the record that was found at uploadKey, or nil. A key may have a NUL, so another key and id
+// can spell the same name. Parts are kept by content alone, so that must come from a record which is the one meant.
+func contentOfUpload(found *object.Upload, key, id string) (stripe.ContentID, error) {
+	if found == nil || found.Key != key || found.ID != id {
+		return stripe.ContentID{}, object.ErrNoSuchUpload
 	}
+	content, _ := object.UploadContent(found.ID)
 	return content, nil
 }
 
-// upload returns the record of one that is known to be open.
+// upload returns the record at uploadKey, or nil. Only openUpload checks that it is the one meant.
 func (s *state) upload(b object.BucketRef, key, id string) *object.Upload {
 	return load(s, uploadKey(b.Name, key, id), codeUploadRecord)
 }
@@ -372,10 +378,10 @@ func (o DropUpload) apply(s *state) error {
 	if s.get(bucketKey(o.Bucket)) != nil {
 		return object.ErrBucketExists
 	}
-	if s.get(uploadKey(o.Bucket, o.Key, o.ID)) == nil {
-		return object.ErrNoSuchUpload
+	content, err := contentOfUpload(load(s, uploadKey(o.Bucket, o.Key, o.ID), codeUploadRecord), o.Key, o.ID)
+	if err != nil {
+		return err
 	}
-	content, _ := object.UploadContent(o.ID)
 	parts := s.parts(content)
 	s.release(BlobsOf(parts...))
 	s.closeUpload(o.Bucket, o.Key, o.ID, content, parts)

@@ -214,7 +214,13 @@ func (c *Catalog) Upload(ctx context.Context, b object.BucketRef, key, id string
 		return object.Upload{}, nil, object.ErrNoSuchUpload
 	}
 	u, err := codec.Decode(values[0], codeUploadRecord)
-	return u, s, err
+	if err == nil {
+		_, err = contentOfUpload(&u, key, id)
+	}
+	if err != nil {
+		return object.Upload{}, nil, err
+	}
+	return u, s, nil
 }
 
 // Released returns the first releases whose ids are above after.

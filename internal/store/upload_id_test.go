@@ -1,0 +1,42 @@
+package store_test
+
+import (
+	"strings"
+	"testing"
+
+	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+)
+
+// A record's name joins a key and an id with a NUL. A key may have one too, so a client can divide that name elsewhere.
+func TestAnUploadIsReachedOnlyByItsOwnKeyAndId(t *testing.T) {
+	run(t, func(f fixture) {
+		ctx := f.t.Context()
+		victim := f.upload()
+		part := victim.send(1, large(1))
+		name, _, _ := strings.Cut(victim.id, ".")
+		theirs := f.makeBucket("theirs")
+		key := "k\x00" + name + ".x"
+		own, err := f.CreateUpload(ctx, theirs, object.Upload{Key: key})
+		f.want(err, nil)
+		divided := name + ".x\x00" + own
+
+		f.want(f.Abort(ctx, theirs, "k", divided), object.ErrNoSuchUpload)
+		_, _, _, err = f.Parts(ctx, theirs, "k", divided, 0, 10)
+		f.want(err, object.ErrNoSuchUpload)
+		abort := catalog.Abort{Bucket: theirs, Key: "k", ID: divided}
+		for _, op := range []catalog.Op{abort, catalog.EndLoan(abort), catalog.PutPart{Bucket: theirs, Key: "k", ID: divided, Part: object.Part{Number: 1}}} {
+			_, err = f.CommitLog.Commit(ctx, op)
+			f.want(err, object.ErrNoSuchUpload)
+		}
+		for _, misspelt := range []string{own + "\n", own[:len(own)-4] + "\r\n" + own[len(own)-4:], strings.ToUpper(own), own + "."} {
+			_, err = f.Upload(ctx, theirs, key, misspelt)
+			f.want(err, object.ErrNoSuchUpload)
+		}
+
+		f.want(f.Abort(ctx, theirs, key, own), nil)
+		victim.completes(nil, part)
+		f.holds("k", large(1))
+		f.released()
+	})
+}
