@@ -1,6 +1,23 @@
 Stands
 
-# A slow clock proves itself by the pace of its attempts
+# A slow clock proves itself only by echoing a refusal
+
+## The rule of today
+
+A write that looks late is refused, unless it carries proof that it was sent after a refusal of ours. It then counts as sent at the time of that refusal, and not at its arrival, so a proof that is itself held up undoes nothing later.
+
+| option | outcome |
+| --- | --- |
+| A steady lag on one connection, or the pace of four attempts (below) | Removed. [A proxy produces both](bugs/steady-lag-passes-for-a-slow-clock.md). |
+| No proof at all | Safe, and the least code. But boto3 with a clock a minute behind then fails for a minute, and for good on a key that another machine keeps writing. |
+| A `ttl` that is 60 s after our refusal's true `Date` | Not built. It helps only the default read timeout. And with a timeout of 70 s, a proxy that answers 504 and delivers the request 10 s later produces the same `ttl`. |
+| 403 `RequestTimeTooSkewed` | boto3 gives up at it. |
+| The agent vouches for a local client's clock | Not built. The client may be a local proxy for another machine. |
+| **A stamp in the refusal's `Date`, for botocore alone** | Chosen. Any timeout under a day leaves it readable, no gateway remembers anything, and the next attempt may go to any gateway. The price is one untrue header in one 503. |
+
+The Go SDK needs no stamp, since it corrects its own dates. An agent passes the `Date` of this refusal on.
+
+The rest of this page describes the rule that was removed.
 
 ## The problem
 

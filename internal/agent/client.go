@@ -44,7 +44,6 @@ type clientConn struct {
 	cheap net.Conn // the same socket, for reading and writing
 
 	headStart network.HeadStart
-	lag       string // see protocol.LagHeader
 }
 
 func (c *clientConn) Read(p []byte) (int, error) { return c.cheap.Read(p) }

@@ -147,7 +147,6 @@ func (u *upload) answerEarly(c *conn, question *http.Response) {
 		// The client's connection now belongs to its next request.
 		u.outcome = &begunAnswer{}
 		u.w = u.outcome
-		u.clientLag = new(string)
 		u.request = u.request.with(protocol.AnsweredHeader, question.Header.Get("X-Amz-Request-Id"))
 	})
 	<-silence.Done()

@@ -16,8 +16,8 @@ func TestAWriteWhoseAnswerIsHeldBackEndsWithin30Seconds(t *testing.T) {
 	s := newSite(t, options{gateways: 2})
 	var held atomic.Bool
 	for _, g := range s.gateways {
-		g.relayed.Store(func(data []byte) {
-			if bytes.HasPrefix(data, []byte("HTTP/1.1 200")) && bytes.Contains(data, []byte("Mayfly-Lag")) && !held.Swap(true) {
+		g.answersWrite.Store(func(data []byte) {
+			if bytes.HasPrefix(data, []byte("HTTP/1.1 200")) && !held.Swap(true) {
 				sleep.For(t.Context(), limit)
 			}
 		})

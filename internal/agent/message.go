@@ -70,10 +70,10 @@ func copyHeaders(w http.ResponseWriter, answer *http.Response) {
 	for name, values := range answer.Header {
 		switch {
 		case strings.HasPrefix(name, protocol.HeaderPrefix), name == "Connection":
-		case name == "Date" && answer.StatusCode != http.StatusForbidden:
+		case name == "Date" && answer.StatusCode != http.StatusForbidden && answer.Header.Get(protocol.LateHeader) == "":
 			// An SDK sets its signing clock by this header, and takes the agent for one server.
-			// Gateways' clocks may differ, so the agent's own dates the answer. A refusal keeps
-			// the gateway's, by which a client whose clock is wrong can correct it.
+			// Gateways' clocks may differ, so the agent's own dates the answer. A refusal that a wrong
+			// clock can cause keeps the gateway's, by which the client can get past it.
 		case strings.HasPrefix(name, "X-Amz-"):
 			header[strings.ToLower(name)] = values
 		case name == "Etag":

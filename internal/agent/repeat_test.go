@@ -24,8 +24,8 @@ func (s *site) loseAnswers(meanwhile ...func(direct *site)) {
 	var losing sync.Mutex
 	dead := make([]bool, len(s.gateways))
 	for i, g := range s.gateways {
-		g.relayed.Store(func(data []byte) {
-			if !bytes.HasPrefix(data, []byte("HTTP/1.1 20")) || !bytes.Contains(data, []byte("Mayfly-Lag")) || !losing.TryLock() {
+		g.answersWrite.Store(func(data []byte) {
+			if !bytes.HasPrefix(data, []byte("HTTP/1.1 20")) || !losing.TryLock() {
 				return
 			}
 			defer losing.Unlock()

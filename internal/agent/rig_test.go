@@ -62,6 +62,7 @@ type gateway struct {
 	hidesHangUps atomic.Bool  // the relay keeps one end open when the other closes
 	sentRest     atomic.Bool  // it has resumed a read, and sent several blocks in one answer
 	relayed      atomic.Value // a func([]byte), which sees what the relay is about to pass on
+	answersWrite atomic.Value // the same, but only for the answers to writes
 
 	mu       sync.Mutex
 	served   map[string]int // by operation and status
@@ -254,12 +255,21 @@ func (g *gateway) relay(inner string) {
 		g.mu.Lock()
 		g.conns = append(g.conns, outer, server)
 		g.mu.Unlock()
-		go g.pump(outer, server)
-		go g.pump(server, outer)
+		var isWrite atomic.Bool
+		go g.pump(outer, server, func(data []byte) {
+			if bytes.Contains(data, []byte(" HTTP/1.1\r\nHost: ")) {
+				isWrite.Store(bytes.Contains(data, []byte(protocol.AskHeader)))
+			}
+		})
+		go g.pump(server, outer, func(data []byte) {
+			if see, ok := g.answersWrite.Load().(func([]byte)); ok && isWrite.Load() {
+				see(data)
+			}
+		})
 	}
 }
 
-func (g *gateway) pump(from, to net.Conn) {
+func (g *gateway) pump(from, to net.Conn, note func([]byte)) {
 	defer func() {
 		if !g.hidesHangUps.Load() {
 			to.Close()
@@ -268,6 +278,7 @@ func (g *gateway) pump(from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, err := from.Read(buffer)
+		note(buffer[:n])
 		if see, ok := g.relayed.Load().(func([]byte)); ok {
 			see(buffer[:n])
 		}

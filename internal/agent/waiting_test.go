@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,27 +90,24 @@ func TestAnAgentThatSignsAnewKeepsItsClientsDate(t *testing.T) {
 	s.do("GET /bkt/k", nil).is(200)
 }
 
-// Its two writes go to different gateways, and so on different connections of the agent's.
-// The writes on time are another machine's, so they leave it no connection.
-func TestAnAgentKeepsWhatGatewaysLearnOfAClientsClock(t *testing.T) {
+// Its two writes go to different gateways. The writes on time are another machine's, so they leave it no connection.
+func TestThroughAnAgentOnlyAnEchoOfARefusalProvesASlowClock(t *testing.T) {
 	s := newSite(t, options{gateways: 2, trust: true})
 	other := "/bkt/0"
 	for i := 1; s.homeOf(other) == s.homeOf("/bkt/k"); i++ {
 		other = fmt.Sprint("/bkt/", i)
 	}
 	s.do("PUT /bkt/k", nil, "Connection: close").is(200)
-	behind := func(path string) answer {
-		return s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+time.Now().Add(-time.Minute).UTC().Format("20060102T150405Z"))
+	s.do("PUT "+other, nil, "Connection: close").is(200)
+	const layout = "20060102T150405Z"
+	behind := func(path, attempt string) answer {
+		date := time.Now().Add(-time.Minute).UTC().Format(layout)
+		return s.do("DELETE "+path, nil, "As: nobody", "X-Amz-Date: "+date, "User-Agent: Botocore/1.43", "Amz-Sdk-Request: "+attempt)
 	}
-	// A machine that stalls for a second between signing and sending needs another round.
-	for range 3 {
-		s.do("PUT "+other, nil, "Connection: close").is(200)
-		behind(other).is(503)
-		if behind("/bkt/k").StatusCode == 204 {
-			return
-		}
-	}
-	t.Error("each gateway refuses it anew")
+	heard, err := http.ParseTime(behind(other, "attempt=1").is(503).Header.Get("Date"))
+	must(t, err)
+	behind("/bkt/k", "attempt=2").is(503)
+	behind("/bkt/k", "attempt=3; ttl="+heard.Add(time.Minute).Format(layout)).is(204)
 }
 
 func TestAPresignedWriteDoesNotMakeAnAgentForgetThatItsClientWasOnTime(t *testing.T) {

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,10 +58,7 @@ func (a *Agent) beginWrite(w http.ResponseWriter, r *http.Request, request reque
 	u := newUpload(w, r)
 	u.kept.table = a.table
 	u.began = request.arrived
-	u.clientLag = &u.client().lag
-	u.lag = cmp.Or(*u.clientLag, "0")
-	*u.clientLag = protocol.MaybeOnTime // unless a gateway answers
-	u.request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1").with(protocol.LagHeader, u.lag)
+	u.request = request.with(protocol.AskHeader, "1").with(protocol.WorkingHeader, "1")
 	if !a.buckets.knows(r) {
 		u.request = u.request.with(protocol.KindHeader, "1")
 	}
@@ -204,7 +200,6 @@ func (u *upload) relay(c *conn, response *http.Response) {
 
 // passOnHead gives the client's answer a gateway's headers.
 func (u *upload) passOnHead(response *http.Response) {
-	*u.clientLag = cmp.Or(response.Header.Get(protocol.LagHeader), u.lag) // an undated write shows nothing of the client's clock
 	u.prepareAnswer()
 	copyHeaders(u.w, response)
 }
@@ -272,9 +267,7 @@ type upload struct {
 	// refusedAsFull says that the client has been sent a gateway's 503.
 	refusedAsFull bool
 
-	continued bool    // the client has been sent 100 Continue
-	lag       string  // what gateways had learnt of the client's clock before this write (protocol.LagHeader)
-	clientLag *string // where that is kept for the client's next write
+	continued bool // the client has been sent 100 Continue
 	// brokenAnswer, if set, is what the handler must panic with, which is net/http's way to break the connection.
 	brokenAnswer error
 

@@ -114,9 +114,6 @@ const (
 	RepeatHeader = HeaderPrefix + "Repeat"
 	// SignedHeader holds the DateOf a client's request, which may be empty, if the agent has signed it anew.
 	SignedHeader = HeaderPrefix + "Signed"
-	// LagHeader is what gateways have learnt of a client's clock. With a write, the agent sends what the last
-	// answer on that client's connection had in this header, or else "0".
-	LagHeader = HeaderPrefix + "Lag"
 )
 
 // NotDurableHeader is in an agent's answer to a client whose part it has answered early.
@@ -131,9 +128,6 @@ const (
 	// AsSpare asks for them straight from one GET of the bucket, which the agent will probably leave unread.
 	AsSpare = "spare"
 )
-
-// MaybeOnTime is the LagHeader after a write that no gateway has answered: no lag, and the doubt that follows a write on time.
-const MaybeOnTime = "0 0 20"
 
 // DateOf returns the date of a request that is signed in its headers, as it is spelt there.
 func DateOf(h interface{ Get(name string) string }) string {
@@ -156,6 +150,9 @@ const (
 	UnmadeHeader = HeaderPrefix + "Unmade"
 	// ElsewhereHeader comes with a write's 503, if another gateway might succeed.
 	ElsewhereHeader = HeaderPrefix + "Elsewhere"
+	// LateHeader comes with the 503 of a write that looks late. The Date of that answer must reach the client, whose next
+	// attempt shows by it that the client is still there.
+	LateHeader = HeaderPrefix + "Late"
 	// LinkedHeader says that a write was to a linked bucket, where none can be repeated.
 	LinkedHeader = HeaderPrefix + "Linked"
 	// ProofHeader holds the Proof of a status.

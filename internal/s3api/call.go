@@ -15,7 +15,6 @@ import (
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/access"
 	"mayfly/internal/s3api/apierr"
-	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/store"
 )
 
@@ -41,12 +40,11 @@ type call struct {
 	key        string
 	speaksSTS  bool // its errors take STS's form
 
-	links      linked.Buckets     // as they were when the request came
-	handler    handler            // chosen by bucketName
-	copiesFrom copySource         // nil unless the request is a copy
-	bucket     object.Bucket      // set by the handler, once access is settled
-	change     *store.Write       // nil unless the request may change something
-	attempt    clientconn.Attempt // which try of that change this is, as far as its client shows
+	links      linked.Buckets // as they were when the request came
+	handler    handler        // chosen by bucketName
+	copiesFrom copySource     // nil unless the request is a copy
+	bucket     object.Bucket  // set by the handler, once access is settled
+	change     *store.Write   // nil unless the request may change something
 }
 
 func (s *Server) newCall(e *exchange) *call {
@@ -99,7 +97,6 @@ func (c *call) run() error {
 		routeErr = c.refuseUnknown(route)
 	}
 	if routeErr != nil {
-		c.trackLagOfRefused()
 		return routeErr
 	}
 	if !c.caller.MayAttempt(c.asked(route)) {

@@ -78,7 +78,7 @@ func (c *call) serveRoute(r route) error {
 	for try := 1; errors.Is(err, object.ErrChanged) && try < copyTries && time.Since(c.start) < c.stallLimit/3; try++ {
 		err = c.serveInScope(r)
 	}
-	c.holdIfSuperseded(err)
+	c.prepareLateRefusal(err)
 	if errors.Is(err, object.ErrUnavailable) && c.handler.mayBeRepeated() && c.header(protocol.AskHeader) != "" {
 		c.set(protocol.ElsewhereHeader, "1")
 	}

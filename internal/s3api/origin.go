@@ -7,48 +7,25 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
-	"mayfly/internal/object"
 	"mayfly/internal/protocol"
-	"mayfly/internal/s3api/clientconn"
 	"mayfly/internal/store"
 )
 
-// trackLag reports whether the request's date is off only as its client's clock is.
-func (c *call) trackLag(signed int64, arrived time.Time) bool {
-	known := c.conn.Lag()
-	if kept := c.header(protocol.LagHeader); kept != "" {
-		known = new(clientconn.ParseLag(kept))
-	}
-	*known = known.After(signed, arrived.Unix())
-	if c.header(protocol.LagHeader) != "" {
-		c.set(protocol.LagHeader, known.String())
-	}
-	return known.IsClockSkew(signed)
-}
-
-// trackLagOfRefused is trackLag for a write that is refused as not understood. Its date still shows how late its
-// connection is.
-func (c *call) trackLagOfRefused() {
-	if signed := c.signedAt(); signed > 0 && !c.isRead() {
-		c.trackLag(signed, c.clock.At(c.start))
-	}
-}
+const amzDateLayout = "20060102T150405Z"
 
 // newWrite must be called once for each request that may change something.
 func (c *call) newWrite(client store.Client) *store.Write {
 	var o catalog.Origin
 	if id := c.header("Amz-Sdk-Invocation-Id"); id != "" {
 		o.Call = hashOf(c.caller.User.Name, id, c.r.Method, c.bucketName, c.key, c.r.URL.RawQuery)
-		o.Attempt = parseAttempt(c.header("Amz-Sdk-Request"))
+		o.Attempt = parseAttempt(c.sdkField("attempt"))
 	}
 	held, _ := c.repeated()
 	arrived := c.clock.At(c.start).Add(-held)
@@ -60,10 +37,7 @@ func (c *call) newWrite(client store.Client) *store.Write {
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
-	c.attempt = c.refusals.Follow(clientconn.Attempt{Call: o.Call, Number: o.Attempt, Signed: signed, Arrived: arrived})
-	if c.trackLag(signed, arrived) || c.attempt.IsClockSkew() {
-		w.NoteSentAt(arrived)
-	}
+	w.NoteSentAt(heardAt(c.sdkField("ttl"), arrived))
 	return w
 }
 
@@ -87,7 +61,7 @@ func (c *call) signedAt() int64 {
 		return 0
 	}
 	date := cmp.Or(c.header(protocol.SignedHeader), protocol.DateOf(c.r.Header))
-	for _, layout := range []string{"20060102T150405Z", http.TimeFormat, time.RFC1123Z} {
+	for _, layout := range []string{amzDateLayout, http.TimeFormat, time.RFC1123Z} {
 		if signed, err := time.Parse(layout, date); err == nil {
 			return signed.Unix()
 		}
@@ -95,28 +69,23 @@ func (c *call) signedAt() int64 {
 	return 0
 }
 
-// holdIfSuperseded delays the refusal of a late write. If the client's clock is merely behind, its next attempts then show
-// a steady lag. checkWaiting also reads the rest of the body, so that they can use the same connection.
-func (c *call) holdIfSuperseded(err error) {
-	if !errors.Is(err, object.ErrSuperseded) {
-		return
-	}
-	gone := c.checkWaiting()
-	if gone == nil {
-		sleep.For(c.ctx, time.Until(c.start.Add(c.attempt.Hold())))
-		c.refusals.Add(c.attempt, c.clock.Now())
-	}
-}
-
-// parseAttempt reads a header such as "ttl=20270106T063020Z; attempt=2; max=5". It returns 0 if there is no number.
-func parseAttempt(header string) uint64 {
-	for field := range strings.SplitSeq(header, ";") {
-		number, found := strings.CutPrefix(strings.TrimSpace(field), "attempt=")
-		if attempt, err := strconv.ParseUint(number, 10, 32); found && err == nil {
-			return attempt
+// sdkField returns one value of a header such as "ttl=20270106T063020Z; attempt=2; max=5".
+func (c *call) sdkField(name string) string {
+	for field := range strings.SplitSeq(c.header("Amz-Sdk-Request"), ";") {
+		if value, found := strings.CutPrefix(strings.TrimSpace(field), name+"="); found {
+			return value
 		}
 	}
-	return 0
+	return ""
+}
+
+// parseAttempt returns 0 if the text is no number.
+func parseAttempt(text string) uint64 {
+	attempt, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0
+	}
+	return attempt
 }
 
 func hashOf(texts ...string) uint64 {

@@ -114,28 +114,6 @@ func TestASlowUploadIsNotRefusedForWhatWasSignedMeanwhile(t *testing.T) {
 	c.do("GET /bkt/k", "").holds("slow")
 }
 
-func TestAClientWhoseClockIsBehindSucceedsAtItsNextAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, c := withBucket(t)
-		c.do("PUT /bkt/k", "on time").is("200")
-		conn := c.dial()
-		in := bufio.NewReader(conn)
-		put := func(key string) answer {
-			must(t, c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/"+key, "behind").Write(conn))
-			return receive(t, in)
-		}
-		c.do("PUT /bkt/other", "on time").is("200")
-		put("other").is("503 ServiceUnavailable") // a pool gives a connection to any thread
-		// A machine that stalls for a second between signing and sending needs another.
-		for attempts := 2; put("k").status != http.StatusOK; attempts++ {
-			if attempts == 5 {
-				t.Fatal("it is refused for as long as its clock is behind")
-			}
-		}
-		c.do("GET /bkt/k", "").holds("behind")
-	})
-}
-
 // A proxy's pool may give one connection to two writes that it has held for equally long.
 func TestTwoLateWritesOnAConnectionThatWasOnTimeAreBothRefused(t *testing.T) {
 	t.Parallel()

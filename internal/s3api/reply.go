@@ -37,7 +37,7 @@ func (c *exchange) begin(status int) {
 // where a time in the future would hide the next version. Or it may sign by it, and then look late to others.
 func (c *exchange) setDate() {
 	now := time.Now()
-	if date := c.clock.At(now); !date.Equal(now) {
+	if date := c.clock.At(now); !date.Equal(now) && c.w.Header().Get("Date") == "" { // see stampOf
 		c.set("Date", syntax.HTTPTime(date))
 	}
 }

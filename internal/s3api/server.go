@@ -184,8 +184,7 @@ type Server struct {
 	downloads      atomic.Int64 // GETs under way
 	expensiveBatch sync.Mutex   // only one at a time is served
 
-	strangersLookups chan struct{}       // of CORS rules
-	refusals         clientconn.Refusals // of writes that looked late
+	strangersLookups chan struct{} // of CORS rules
 
 	// For the store's own buckets.
 	buckets   *lru.Cache[string, object.Bucket] // each as it was last seen
@@ -241,7 +240,6 @@ func New(config Config) (*Server, error) {
 		hashPlaces: payload.NewPlaces(int64(placesBudget * scale)),
 		hashLanes:  payload.NewLanes(config.Cores),
 
-		refusals:         clientconn.NewRefusals(),
 		strangersLookups: make(chan struct{}, strangersLookups),
 
 		linkedHeaders: newLinkedHeaders(),

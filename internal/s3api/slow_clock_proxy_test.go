@@ -1,6 +1,7 @@
 package s3api_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"testing"
@@ -20,23 +21,80 @@ func TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite(t *test
 	})
 }
 
-func TestASlowClockSucceedsOnNewConnectionsAtItsFourthAttempt(t *testing.T) {
-	t.Parallel()
+// A proxy that has held a call's attempts up can deliver them at any pace, on one connection or on many. It may also have
+// answered them with errors of its own, whose dates botocore then has in its ttl.
+func TestNoLagPaceOrTTLMakesALateCallPassForASlowClock(t *testing.T) {
+	for _, oneConnection := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			_, c := withBucket(t)
+			c.do("PUT /bkt/k", "on time").is("200")
+			conn := c.dial()
+			in := bufio.NewReader(conn)
+			for number := 1; number <= 25; number++ {
+				r := c.attemptAt(time.Now().Add(-5*time.Minute), number, time.Now().Add(time.Minute))
+				if !oneConnection {
+					c.sendAlone(r).is("503 ServiceUnavailable")
+					continue
+				}
+				must(t, r.Write(conn))
+				receive(t, in).is("503 ServiceUnavailable")
+			}
+			c.do("GET /bkt/k", "").holds("on time")
+		})
+	}
+}
+
+// attemptAt is an attempt of botocore's at one PUT.
+func (c client) attemptAt(date time.Time, number int, ttl time.Time) *http.Request {
+	return c.signedAt(date, "PUT /bkt/k", "behind", "User-Agent: Boto3/1.43.11 md/Botocore#1.43.11", "Amz-Sdk-Invocation-Id: one",
+		fmt.Sprintf("Amz-Sdk-Request: ttl=%s; attempt=%d; max=5", ttl.UTC().Format("20060102T150405Z"), number))
+}
+
+// refusedOnce returns the Date of the refusal that a slow clock's first attempt gets.
+func (c client) refusedOnce() time.Time {
+	c.do("PUT /bkt/k", "on time").is("200")
+	refusal := c.sendAlone(c.attemptAt(time.Now().Add(-5*time.Minute), 1, time.Time{})).is("503 ServiceUnavailable")
+	date, err := http.ParseTime(refusal.header.Get("Date"))
+	must(c.t, err)
+	return date
+}
+
+func TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal(t *testing.T) {
+	for _, readTimeout := range []time.Duration{time.Second, time.Minute, 10 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			_, c := withBucket(t)
+			heard := c.refusedOnce()
+			time.Sleep(20 * time.Second) // botocore's longest backoff
+			c.sendAlone(c.attemptAt(time.Now().Add(-5*time.Minute), 2, heard.Add(readTimeout))).is("200")
+			c.do("GET /bkt/k", "").holds("behind")
+		})
+	}
+}
+
+func TestAnEchoThatIsHeldUpUndoesNoCallAfterItsRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, c := withBucket(t)
-		c.do("PUT /bkt/k", "on time").is("200")
-		for call := range 5 { // a starved machine can make this client miss its step
-			attempt := func(number int) answer {
-				id, numbered := fmt.Sprint("Amz-Sdk-Invocation-Id: ", call), fmt.Sprint("Amz-Sdk-Request: attempt=", number)
-				return c.sendAlone(c.signedAt(time.Now().Add(-5*time.Minute), "PUT /bkt/k", "behind", id, numbered))
-			}
-			for number := 1; number <= 3; number++ {
-				attempt(number).is("503 ServiceUnavailable")
-			}
-			if attempt(4).status == http.StatusOK {
-				break
-			}
-		}
-		c.do("GET /bkt/k", "").holds("behind")
+		heard := c.refusedOnce()
+		held := c.attemptAt(time.Now().Add(-5*time.Minute), 2, heard.Add(time.Minute))
+		time.Sleep(2 * time.Second)
+		c.do("DELETE /bkt/k", "").is("204")
+		c.sendAlone(held).is("503 ServiceUnavailable")
+		c.do("GET /bkt/k", "").is("404 NoSuchKey")
 	})
+}
+
+// Such a client repeats at once, as AWS's SDK for Java does, and so only the delay of its refusals lets its date advance.
+func TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof(t *testing.T) {
+	for behind := 500 * time.Millisecond; behind <= 6*time.Second; behind += 500 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			_, c := withBucket(t)
+			c.do("PUT /bkt/k", "on time").is("200")
+			for attempt := 1; c.sendAlone(c.signedAt(time.Now().Add(-behind), "PUT /bkt/k", "behind")).status != http.StatusOK; attempt++ {
+				if attempt == 4 {
+					t.Fatalf("a clock that is %v behind was refused four times", behind)
+				}
+			}
+			c.do("GET /bkt/k", "").holds("behind")
+		})
+	}
 }

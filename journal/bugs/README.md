@@ -438,6 +438,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A thousand leftover challenges hid the store's id](challenges-hide-the-epochs.md)
 - [The commit simulation missed a loss, and a seed did not replay](simulation-does-not-replay.md)
 - [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
+- [A call that boto3 had given up passed for one with a slow clock, and undid a later call](steady-lag-passes-for-a-slow-clock.md)
 - [A sync never sent an edit that was made during its file's upload in parts](upload-is-dated-by-its-complete.md)
 - [A copy in parts could be cut short after its client's PUT had given way](write-that-gave-way-cuts-a-copy.md)
 - [CI failed on a fresh machine, for want of `nft`](ci-lacks-its-packet-filter.md)

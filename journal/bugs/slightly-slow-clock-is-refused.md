@@ -1,6 +1,6 @@
 # A clock that was 1 to 2 s behind was refused again and again
 
-**State:** open. **Found by:** a tester of the core, who did not write the code. [An earlier fix](late-write-on-a-prompt-connection.md) had named it as its cost.
+**State:** a limit, since [no steady lag is believed any more](steady-lag-passes-for-a-slow-clock.md). **Found by:** a tester of the core, who did not write the code. [An earlier fix](late-write-on-a-prompt-connection.md) had named it as its cost.
 
 **How it showed.** Two clients shared an access key and an object. One's clock was 1.5 or 1.9 s behind, and 9 to 15 of its 25 to 33 PUTs on one connection got 503.
 
@@ -20,4 +20,4 @@ To acknowledge the write and drop it would lose the first one's.
 
 **Checked** by a developer of the log, who did not write this argument, by reading. It holds for any one write. Which of the two is harmed is a choice, and a refusal loses nothing.
 
-**Test.** `TestAClockThatIsUnderTwoSecondsBehindProvesItself` in `internal/s3api/clientconn` is expected to fail.
+**Test.** `TestAClockThatIsAFewSecondsBehindSucceedsWithinFourAttemptsAndNoProof` in `internal/s3api` holds what is left: the next attempt of such a client succeeds.

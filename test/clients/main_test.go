@@ -26,7 +26,7 @@ func TestClients(t *testing.T) {
 	throughAgents.S3 = cluster.Agents
 	for name, test := range map[string]func(*desk){
 		"awscli": awscli, "boto3": boto3, "rclone": rclone, "s3cmd": s3cmd,
-		"go-sdk": goSDK, "htslib": htslib, "htslib-refused": refusedHtslib, "snakemake": snakemake,
+		"go-sdk": goSDK, "htslib": htslib, "htslib-refused": refusedHtslib, "snakemake": snakemake, "slow-clocks": slowClocks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

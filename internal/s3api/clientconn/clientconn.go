@@ -1,8 +1,7 @@
 // Package clientconn is a gateway's end of its S3 clients' connections, below net/http.
 //
 // It drops a client that stops reading (conn.go) or sending (body.go), but not one that is merely slow. It also gives
-// a handler what it needs to tell whether its client still waits: the socket, an agent's replies, and the client's lag
-// (lag.go, attempts.go).
+// a handler what it needs to tell whether its client still waits: the socket, and an agent's replies.
 package clientconn
 
 import (
@@ -47,8 +46,6 @@ type Conn interface {
 	Socket() net.Conn
 	// SendAhead sends the next bytes of an answer whose status is not known yet.
 	SendAhead(*http.Request) error
-	// Lag returns the connection's lag, for the request that it is serving to update.
-	Lag() *Lag
 }
 
 type connKey struct{}
@@ -65,7 +62,4 @@ func Of(r *http.Request) Conn { return r.Context().Value(connKey{}).(Conn) }
 type clientState struct {
 	replyCatcher
 	headStart network.HeadStart
-	lag       Lag
 }
-
-func (s *clientState) Lag() *Lag { return &s.lag }
