@@ -36,7 +36,9 @@ func (b *Bucket) DeleteMany(ctx context.Context, deletions []object.Deletion, cl
 		r := Request{Method: http.MethodDelete, Key: d.Key, Header: DeleteHeader(d.If)}
 		outcomes[i] = b.admitChange(ctx, r)
 		if outcomes[i] == nil {
-			changes[i] = &change{Bucket: b, request: r, client: client, enter: noChecks, limit: shared, lastWasAbsent: lastWasAbsent}
+			changes[i] = b.newChangeOf(r, Body{}, client, shared)
+			changes[i].enter = noChecks
+			changes[i].lastWasAbsent = lastWasAbsent
 			names = append(names, b.Names(r)...)
 		} else if statusOf(outcomes[i]) == 0 {
 			return nil, outcomes[i]

@@ -81,6 +81,7 @@ func (b *Bucket) describe(key string, h http.Header, size int64) *Object {
 	v := object.Version{Key: strings.Clone(key), Size: size}
 	v.ETag = strings.Trim(h.Get("ETag"), `"`)
 	v.Checksum = ChecksumOf(h)
+	v.LinkedID = idOf(h)
 	v.Modified, _ = http.ParseTime(h.Get("Last-Modified")) // the marks have it as it was spelt
 	v.Rival = b.rivalOf(key, h)
 	o := origin{

@@ -61,6 +61,10 @@ type change struct {
 	body    Body
 	client  Client
 	kept    *keptBody
+	// id, if set, is that of the version which the key must hold. See version.go.
+	id string
+	// deletion is that of a rename's source, once it has begun.
+	deletion *change
 
 	// enter checks the body, takes the lock and asks the client, the first time that it is called.
 	enter func() (trailer string, err error)
@@ -68,10 +72,11 @@ type change struct {
 	// latest is its latest request.
 	latest atomic.Pointer[exchange]
 	// spent is how long it took until the body was first asked for.
-	spent   time.Duration
-	limit   *limit
-	inDoubt bool // a request may yet take effect
-	tooOld  bool // a try's signature had ended
+	spent     time.Duration
+	limit     *limit
+	inDoubt   bool // a request may yet take effect
+	mayBeMade bool // a request has taken effect, or may yet
+	tooOld    bool // a try's signature had ended
 
 	// lastWasAbsent is shared by the deletes of a batch, and nil for any other change.
 	lastWasAbsent *atomic.Bool
@@ -87,7 +92,7 @@ type change struct {
 
 // Change has the bucket make a change, and answers as Ask does. It also returns any error of the body's or
 // the client's, and does not touch the body after it has returned. After object.ErrUnavailable or
-// object.ErrBusy the change may or may not have happened. A key under an immutable prefix is never changed.
+// object.ErrBusy the change may or may not have happened, but see Client.Ended. A key under an immutable prefix is never changed.
 func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client) (*http.Response, error) {
 	client.Since = cmp.Or(client.Since, time.Now())
 	if err := b.admitChange(ctx, r); err != nil {
@@ -100,7 +105,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	detach := context.AfterFunc(ctx, func() { stop(nil) })
 	defer detach()
 
-	c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}
+	c := b.newChangeOf(r, body, client, new(limit))
 	if client.turn != nil {
 		if err := client.turn.begin(c, stop); err != nil {
 			return nil, err
@@ -128,6 +133,15 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer c.unlock()
 	answer, err := c.run(sending)
 	c.forgetNotes(sending, err)
+	if client.Ended != nil {
+		client.Ended(c.mayBeMade)
+	}
+	if err == nil && r.Moves != nil {
+		err = c.deleteMoved(sending)
+	}
+	if err == nil && r.TellsID && r.replaces() && r.Method != http.MethodDelete {
+		c.tellID(sending, answer)
+	}
 	if err == nil || statusOf(err) != 0 { // the client will take either for the outcome of its call
 		if err := cmp.Or(recorded.wait(sending), b.CheckPlace()); err != nil {
 			return nil, err
@@ -136,7 +150,18 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	return answer, err
 }
 
+func (b *Bucket) newChangeOf(r Request, body Body, client Client, l *limit) *change {
+	c := &change{Bucket: b, body: body, client: client, limit: l}
+	c.request, c.id = r.withBareStars().withoutID()
+	return c
+}
+
 func (b *Bucket) admitChange(ctx context.Context, r Request) error {
+	if r.Moves != nil {
+		if err := b.admitChange(ctx, r.Moves.Deletion()); err != nil {
+			return err
+		}
+	}
 	if !b.onS3 {
 		return errReadOnly
 	}
@@ -162,6 +187,8 @@ func (r Request) replaces() bool { return len(r.Query) == 0 || r.completes() }
 func (b *Bucket) Names(r Request) []string {
 	key := b.keyName(r)
 	switch {
+	case r.Moves != nil:
+		return []string{key, b.keyName(r.Moves.Deletion())}
 	case r.completes():
 		return []string{key, b.ending(r, http.MethodPost)}
 	case r.aborts():
@@ -183,16 +210,16 @@ func (b *Bucket) ending(r Request, method string) string {
 }
 
 // effect is the same only for changes that leave the same behind. So a client's second try need not wait for
-// its first to lapse. A Complete has none, since its repeat could be answered while the first is still at work.
+// its first to lapse. A Complete or a rename has none, since its repeat could be answered while the first is still at work.
 func (c *change) effect() string {
 	r := c.request
 	switch {
-	case r.completes():
+	case r.completes(), r.Moves != nil:
 		return ""
 	case r.replaces() && r.Method == http.MethodDelete:
 		return deletes
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q %q", r.Method, r.Key, r.Query, r.Header, c.body.Digest()))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q %q%s", r.Method, r.Key, r.Query, r.Header, c.body.Digest(), c.id))
 	return string(sum[:])
 }
 
@@ -238,7 +265,15 @@ func (c *change) prepareKey(ctx context.Context) error {
 	if err := c.checkDeclared(ctx, c.request.Key); err != nil {
 		return err
 	}
+	if moved := c.request.Moves; moved != nil {
+		if err := c.checkDeclared(ctx, moved.Key); err != nil {
+			return err
+		}
+	}
 	if err := c.client.Check(); err != nil {
+		return err
+	}
+	if err := c.checkIDInTurn(ctx); err != nil {
 		return err
 	}
 	return c.findThreats(ctx)
@@ -246,7 +281,7 @@ func (c *change) prepareKey(ctx context.Context) error {
 
 func (c *change) unlock() {
 	if hold := c.hold.Load(); hold != nil {
-		(*hold).Release(c.namesInDoubt(c))
+		(*hold).Release(c.namesInDoubt(c, c.deletion))
 	}
 }
 
@@ -319,6 +354,7 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	c.latest.Store(x)
 	answer, err := x.change(r, body)
 	c.inDoubt = x.inDoubt()
+	c.mayBeMade = c.mayBeMade || err == nil || c.inDoubt
 	switch {
 	case x.refusal.Code == "RequestTimeTooSkewed" && !c.tooOld: // once is bad luck, and twice is a fault of the link
 		c.tooOld = true

@@ -4,6 +4,7 @@ package linked
 // A change that can be given no such condition is not sent.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -45,7 +46,7 @@ func (c *change) pin(ctx context.Context, h http.Header) (pinned bool, err error
 		return false, err
 	}
 	defer answer.Body.Close()
-	if err := checkSizeAndDate(h, answer); err != nil { // or the bucket's refusal would pass for that of our own condition
+	if err := cmp.Or(c.checkID(answer), checkSizeAndDate(h, answer)); err != nil { // or the bucket's refusal would pass for that of our own condition
 		return false, err
 	}
 	etag := answer.Header.Get("ETag")

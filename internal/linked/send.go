@@ -67,6 +67,10 @@ type Request struct {
 	Header      http.Header
 	// LikelyAbsent has a change's first try require that its key is absent, without a HEAD. If it is wrong, that try is lost.
 	LikelyAbsent bool
+	// TellsID has the answer to a change that makes a version carry its id, in protocol.VersionHeader.
+	TellsID bool
+	// Moves, if set, makes a PUT the first half of a rename. See move.go.
+	Moves *Moved
 
 	expires bool // its signature is good for signatureLife only
 	// ofVersion marks a read of a version that has been looked up. Any other may stand for a lookup, and must fail as soon.
@@ -86,9 +90,10 @@ type Refusal struct {
 
 func (r Refusal) Error() string { return fmt.Sprintf("%d %s: %s", r.Status, r.Code, r.Message) }
 
-// Is lets callers that hide an absent key know one. The answer to a HEAD has only its status for a code.
+// Is lets callers know an absent key or a failed condition in either kind of bucket. The answer to a HEAD has only its status for a code.
 func (r Refusal) Is(target error) bool {
-	return target == object.ErrNoSuchKey && (r.Code == "NoSuchKey" || r.Code == "NotFound")
+	return target == object.ErrNoSuchKey && (r.Code == "NoSuchKey" || r.Code == "NotFound") ||
+		target == object.ErrPreconditionFailed && r.Status == http.StatusPreconditionFailed
 }
 
 // throttles reports whether the answer is only a rate limit. S3 passes that of KMS on as a 400.

@@ -64,6 +64,8 @@ type Client struct {
 	// Abandoned is asked just before each write to the bucket's socket, and ends the request
 	// by returning true. It must not block, and may be called even after the request has ended.
 	Abandoned func() bool
+	// Ended, if set, is told whether the bucket has made the change or may yet, once nothing more of it will be sent.
+	Ended func(mayBeMade bool)
 	// Since is when it began to wait, if that was before the call.
 	Since time.Time
 

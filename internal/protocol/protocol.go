@@ -147,6 +147,7 @@ const (
 	WriteHeader = HeaderPrefix + "Write"
 	// UnmadeHeader says that the write which RepeatHeader names has not taken effect, and never will.
 	// Without it, a refusal of the repeat says nothing about that write, and must not reach the client.
+	// In the failure of a write to a linked bucket, it says the same of that write itself.
 	UnmadeHeader = HeaderPrefix + "Unmade"
 	// ElsewhereHeader comes with a write's 503, if another gateway might succeed.
 	ElsewhereHeader = HeaderPrefix + "Elsewhere"

@@ -59,6 +59,7 @@ func (c *ownHandler) completeUpload() error {
 		return object.ErrNoSuchUpload
 	}
 	c.setExpirationOfWritten(v)
+	c.tellID(c.change.MadeID)
 	return c.replyXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
 		Key              syntax.KeyText `xml:",omitempty"`

@@ -40,10 +40,10 @@ func (c *ownHandler) copyObject() error {
 	v, made := c.change.MadeEarlier(c.key)
 	switch {
 	case made: // and its source may be gone by now
-	case !mayRewrite && c.caller.Controls(from.bucket) && c.mayCopyTags(from):
+	case !mayRewrite && !c.keeps() && c.caller.Controls(from.bucket) && c.mayCopyTags(from):
 		v, err = c.copyUnseen(order)
 	default:
-		v, err = c.copyAfterLooking(from, order, algorithm)
+		v, err = c.copyAfterLooking(from, &order, algorithm)
 	}
 	if err != nil {
 		return err
@@ -51,6 +51,7 @@ func (c *ownHandler) copyObject() error {
 	c.setEncryption(order.Attributes)
 	c.set(classHeader, order.Attributes.StorageClass)
 	c.setExpirationOfWritten(v)
+	c.tellID(c.change.MadeID)
 	return c.replyXML("CopyObjectResult", copyResult{syntax.XMLTime(v.Modified), quoted(v.ETag), checksumElement(v.Checksum), v.Checksum.Type})
 }
 
@@ -71,24 +72,29 @@ func (c *ownHandler) copyUnseen(order object.Copy) (object.Version, error) {
 
 // copyAfterLooking copies a source whose ACL, tags or checksum has to be seen first, or that is to be encrypted.
 // It copies the very version that it saw. If that is gone it fails with object.ErrChanged, and serveRoute begins again.
-func (c *ownHandler) copyAfterLooking(from copied, order object.Copy, algorithm payload.Algorithm) (object.Version, error) {
+func (c *ownHandler) copyAfterLooking(from copied, order *object.Copy, algorithm payload.Algorithm) (object.Version, error) {
 	reading, err := c.readSource(from)
 	if err != nil {
 		return object.Version{}, err
 	}
 	defer reading.Close()
 	seen := reading.Version
+	if c.keeps() {
+		order.Attributes = order.Attributes.WithEncryption(seen.Encryption())
+		order.Attributes.ACL = seen.ACL
+		order.Attributes.StorageClass = seen.StorageClass
+	}
 	var v object.Version
 	switch {
 	case !c.copiesFrom.isInStore():
-		return c.rewrite(reading, order, cmp.Or(algorithm, algorithmOf(seen)))
+		return c.rewrite(reading, *order, cmp.Or(algorithm, algorithmOf(seen)))
 	case algorithm != "" && (string(algorithm) != seen.Checksum.Algorithm || seen.Checksum.Type != fullObject):
-		v, err = c.rewrite(reading, order, algorithm)
-	case order.Attributes.Encryption().Algorithm != "", // only a write shows how bytes are encrypted
+		v, err = c.rewrite(reading, *order, algorithm)
+	case order.Attributes.Encryption().Algorithm != "" && !c.keeps(), // only a write shows how bytes are encrypted
 		c.lostSources >= sharingTries && len(seen.Parts) == 0: // an upload in parts would get another ETag
-		v, err = c.rewrite(reading, order, payload.Algorithm(seen.Checksum.Algorithm))
+		v, err = c.rewrite(reading, *order, payload.Algorithm(seen.Checksum.Algorithm))
 	default:
-		v, err = c.share(seen, order)
+		v, err = c.share(seen, *order)
 	}
 	if errors.Is(err, object.ErrPreconditionFailed) {
 		if now, _ := c.store.Head(c.ctx, order.From, order.FromKey); now.Stamp != seen.Stamp {
@@ -106,7 +112,7 @@ func (c *ownHandler) share(seen object.Version, order object.Copy) (object.Versi
 		return object.Version{}, err
 	}
 	when := c.writeCondition()
-	anyLikeIt := c.lostSources == 1 && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
+	anyLikeIt := c.lostSources == 1 && !c.keeps() && reflect.ValueOf(order.FromIf).IsZero() && reflect.ValueOf(when).IsZero()
 	order.FromIf = object.Condition{Stamp: seen.Stamp}
 	if anyLikeIt {
 		order.FromIf = object.Like(&seen)

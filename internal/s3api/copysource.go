@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/store"
@@ -111,7 +112,29 @@ func (c *call) copyOrder(from copied) (order object.Copy, err error) {
 		return order, err
 	}
 	order.ReplaceTags, err = c.replaces("X-Amz-Tagging-Directive", s3err.InvalidArgTaggingDirective)
-	return order, err
+	if err != nil || !c.keeps() {
+		return order, err
+	}
+	return order, c.checkKeep()
+}
+
+// keeps reports whether a copy onto itself is to keep the object's encryption, grants and storage class.
+func (c *call) keeps() bool {
+	asked := c.header(protocol.KeepHeader)
+	return asked != "" && !switchesOff("x-amz-mayfly-keep", asked)
+}
+
+func (c *call) checkKeep() error {
+	if bucket, key, _ := parseCopySource(c.header(copySourceHeader)); bucket != c.bucketName || key != c.key {
+		return apierr.InvalidRequest("Only a copy onto itself can keep an object's encryption, grants and storage class.")
+	}
+	kept := namesIn("x-amz-server-side-encryption* x-amz-acl x-amz-grant-* x-amz-storage-class")
+	for name := range c.r.Header {
+		if kept.has(strings.ToLower(name)) {
+			return apierr.InvalidRequest("A copy that keeps an object's encryption, grants and storage class cannot have " + name + ".")
+		}
+	}
+	return nil
 }
 
 // copyAlgorithm returns that of the checksum which a CopyObject asks for, and whether the bytes may have to be written

@@ -238,6 +238,7 @@ func (c *call) beginObject(v object.Version, part span) {
 	c.set("ETag", quoted(v.ETag))
 	c.set("Last-Modified", syntax.HTTPTime(v.Modified))
 	c.set("Accept-Ranges", "bytes")
+	c.tellID(v.ID)
 	c.setExpiration(c.bucket.Lifecycle, v)
 	if len(v.Tags) > 0 {
 		c.set("x-amz-tagging-count", strconv.Itoa(len(v.Tags)))

@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/syntax"
 )
 
@@ -158,6 +159,15 @@ const (
 func (c *exchange) expected(b object.Bucket, header string) bool {
 	want := c.header(header)
 	return want == "" || want == b.Owner
+}
+
+func (c *exchange) asksForID() bool { return c.header(protocol.AskVersionHeader) != "" }
+
+// tellID gives the id of the version that was read or made to a client that has asked for it.
+func (c *exchange) tellID(id func() string) {
+	if c.asksForID() {
+		c.set(protocol.VersionHeader, id())
+	}
 }
 
 func (c *exchange) setEncryption(a object.Attributes) {

@@ -10,6 +10,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -42,7 +43,8 @@ type linkedHeaders struct {
 func newLinkedHeaders() linkedHeaders {
 	const (
 		content  = "cache-control content-disposition content-encoding content-language content-type expires x-amz-meta-* x-amz-website-redirect-location"
-		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-archive-status x-amz-expiration x-amz-tagging-count x-amz-request-charged"
+		reported = "x-amz-server-side-encryption* x-amz-storage-class x-amz-restore x-amz-archive-status x-amz-expiration x-amz-tagging-count x-amz-request-charged" +
+			" x-mayfly-version"
 	)
 	return linkedHeaders{
 		sent: namesIn(content, "x-amz-server-side-encryption* x-amz-storage-class x-amz-tagging x-amz-checksum-* content-md5",
@@ -69,9 +71,15 @@ type linkedHandler struct {
 	source *linkedSource  // the same bucket
 	passed linked.Request // the change that is being passed on, if one is
 	places int64          // that it holds of Server.passing
+	unmade bool           // its last change has ended, and the bucket will never make it
 }
 
-func (c *linkedHandler) judgesHeader(name string) bool { return c.linkedHeaders.judged.has(name) }
+func (c *linkedHandler) judgesHeader(name string) bool {
+	if c.isRename() {
+		return strings.HasPrefix(name, metadataPrefix)
+	}
+	return c.linkedHeaders.judged.has(name)
+}
 
 func (*linkedHandler) mayBeRepeated() bool { return false }
 
@@ -124,7 +132,11 @@ func (c *linkedHandler) serve(r route) error {
 			return err
 		}
 	}
-	return r.linked(c, r)
+	err := r.linked(c, r)
+	if err != nil && c.unmade && !errors.Is(err, object.ErrChanged) && c.header(protocol.AskHeader) != "" { // after ErrChanged it begins again
+		c.set(protocol.UnmadeHeader, "1")
+	}
+	return err
 }
 
 // passChange is for an operation that reads and checks its request, and then sends c.passed to the bucket.
@@ -146,6 +158,7 @@ func errLinkedVersions() error { return apierr.NotImplemented("versions in a lin
 // requestToPass is the client's request, less all that is not listed.
 func (c *linkedHandler) requestToPass(r route) (linked.Request, error) {
 	request := linked.Request{Method: c.r.Method, Key: c.key, Subresource: r.subresource, Query: url.Values{}, Header: http.Header{}}
+	request.TellsID = c.asksForID()
 	for name := range c.query {
 		if name == r.subresource && name != "" || c.vocabulary.parameters[c.served.Operation].has(name) {
 			request.Query.Set(name, c.query.Get(name))

@@ -208,3 +208,28 @@ func TestABatchOfLinkedDeletesThatFailsMakesRoomForTheNext(t *testing.T) {
 		c.do("POST /refs?delete", "<Delete>"+list.String()+"</Delete>").is("503 ServiceUnavailable")
 	}
 }
+
+func TestAnAgentHearsWhetherAFailedLinkedWriteMayHaveBeenMade(t *testing.T) {
+	t.Parallel()
+	for code, unmade := range map[string]string{"SlowDown": "1", "InternalError": ""} {
+		c := newLinkRig(t)
+		c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				io.Copy(io.Discard, r.Body)
+				refuse(w, http.StatusServiceUnavailable, code)
+			}
+			return r.Method == http.MethodPut
+		})
+		agent := c.dial()
+		must(t, c.request("PUT /refs/k", "first", protocol.AskHeader+": 1").Write(agent))
+		answers := bufio.NewReader(agent)
+		got := receive(t, answers)
+		for ; got.status == http.StatusProcessing; got = receive(t, answers) {
+			_, err := agent.Write([]byte{protocol.Waiting})
+			must(t, err)
+		}
+		if got.has(protocol.UnmadeHeader + ": " + unmade); got.status != http.StatusServiceUnavailable {
+			t.Errorf("after %s the agent got %d", code, got.status)
+		}
+	}
+}

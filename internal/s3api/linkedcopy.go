@@ -78,6 +78,11 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 		c.passed.Header.Set("If-Match", quoted(source.Version.ETag))
 		client = c.whileUnchanged(client, source.Version)
 	}
+	if c.keeps() {
+		if err := c.keepProperties(source.Version); err != nil {
+			return err
+		}
+	}
 	// Most copies publish a new file. If this one does not, its first try has cost little more than the HEAD that it spares.
 	c.passed.LikelyAbsent = wanted.length <= linked.CheaplyResent && !c.isOwnKey(source)
 	if !order.ReplaceMetadata {
@@ -90,6 +95,24 @@ func (c *linkedHandler) copyVersion(source *store.Reading, wanted span, order ob
 	return c.copyBytes(source, wanted, algorithm, client, func(answer http.Header) (time.Time, error) {
 		return c.link.DateOfWritten(c.ctx, c.key, answer), nil
 	})
+}
+
+// keepProperties has a copy onto itself keep the encryption, the storage class and the grants of the version that it has seen.
+func (c *linkedHandler) keepProperties(seen object.Version) error {
+	grants, err := c.link.Grants(c.ctx, c.key)
+	if err != nil {
+		return err
+	}
+	found, err := c.link.LookAfresh(c.ctx, c.key)
+	if err != nil {
+		return err
+	}
+	if found.Version.ID() != seen.ID() {
+		return object.ErrChanged
+	}
+	maps.Copy(c.passed.Header, found.Placement())
+	maps.Copy(c.passed.Header, grants)
+	return nil
 }
 
 func (c *linkedHandler) copyPart(number int) error {

@@ -119,6 +119,7 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 	if onlyShort {
 		c.prepareForTheNext(found, lasting, part)
 	}
+	c.tellID(v.ID)
 	c.relayHead(answer)
 	if c.r.Method == http.MethodHead || c.query.Has("partNumber") || !c.overtake(answer, found, first) {
 		breakOff(c.relayBody(answer.Body))

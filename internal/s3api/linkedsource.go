@@ -89,6 +89,8 @@ func (c *linkedSource) checkName() error {
 	return cmp.Or(err, errLinkIsGone)
 }
 
+var errArchived = linked.Refusal{Status: http.StatusForbidden, Code: "InvalidObjectState", Message: "The operation is not valid for the object's storage class."}
+
 // resolve fails with object.ErrChanged if a read had better be passed on to the bucket.
 func (c *linkedSource) resolve(key string) (*store.Reading, error) {
 	link := c.link
@@ -111,7 +113,7 @@ func (c *linkedSource) resolve(key string) (*store.Reading, error) {
 		return nil, object.ErrChanged
 	}
 	if found.Archived() && c.r.Method != http.MethodHead { // memory may still have its bytes
-		return nil, linked.Refusal{Status: http.StatusForbidden, Code: "InvalidObjectState", Message: "The operation is not valid for the object's storage class."}
+		return nil, errArchived
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)

@@ -123,7 +123,6 @@ func (c *linkedHandler) guardCopies(client linked.Client, noted uploadnotes.Note
 	if err != nil || !ontoItself {
 		return client, err
 	}
-	c.passed.Header.Set("If-Match", quoted(noted.Began.ETag))
 	check := client.Check
 	client.Check = func() error {
 		if err := c.checkKeyIsAsAtStart(noted); err != nil {
@@ -131,6 +130,10 @@ func (c *linkedHandler) guardCopies(client linked.Client, noted uploadnotes.Note
 		}
 		return check()
 	}
+	if object.IsID(unquoted(joined(c.r.Header, "If-Match"))) { // the link sends that version's ETag
+		return client, nil
+	}
+	c.passed.Header.Set("If-Match", quoted(noted.Began.ETag))
 	return client, c.writeCondition().Check(&object.Version{Digest: object.Digest{ETag: noted.Began.ETag}})
 }
 

@@ -121,6 +121,7 @@ func (c *linkedHandler) client() linked.Client {
 		Admit:     func() error { return c.change.AdmitLinked(c.ctx) },
 		Check:     func() error { return unlessWanted(cmp.Or(c.checkRights(), c.checkStillLinked())) },
 		Abandoned: func() bool { return network.HungUp(socket) },
+		Ended:     func(mayBeMade bool) { c.unmade = !mayBeMade },
 		Since:     time.Now(),
 	}
 }

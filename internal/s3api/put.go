@@ -50,6 +50,7 @@ func (c *ownHandler) putObject() error {
 		return err
 	}
 	c.set("ETag", quoted(v.ETag))
+	c.tellID(c.change.MadeID)
 	c.set("x-amz-object-size", strconv.FormatInt(v.Size, 10))
 	c.setChecksum(v.Checksum)
 	c.setEncryption(attributes)

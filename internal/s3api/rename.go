@@ -58,6 +58,7 @@ func (c *ownHandler) renameObject() error {
 	if err != nil {
 		return err
 	}
+	c.tellID(c.change.MadeID)
 	return c.reply(http.StatusOK)
 }
 

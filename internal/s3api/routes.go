@@ -63,7 +63,7 @@ func routes() []route {
 		{"HeadObject", head, onObject, "", reader, (*ownHandler).headObject, (*linkedHandler).headObject},
 		{"GetObjectAttributes", get, onObject, "attributes", reader, (*ownHandler).getObjectAttributes, (*linkedHandler).passAttributes},
 		{"PutObject", put, onObject, "", writer, (*ownHandler).putOrCopyObject, passChange((*linkedHandler).putOrCopyObject)},
-		{"RenameObject", put, onObject, "renameObject", writer, (*ownHandler).renameObject, refusedWith(apierr.NotImplemented("RenameObject in a linked bucket"))},
+		{"RenameObject", put, onObject, "renameObject", writer, (*ownHandler).renameObject, (*linkedHandler).renameObject},
 		{"DeleteObject", del, onObject, "", writer, (*ownHandler).deleteObject, passChange((*linkedHandler).deleteObject)},
 		{"DeleteObjects", post, onBucket, "delete", writer, (*ownHandler).deleteObjects, (*linkedHandler).deleteObjects},
 

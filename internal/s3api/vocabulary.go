@@ -108,7 +108,7 @@ func newVocabulary() vocabulary {
 			"HeadObject":              namesIn(ifRead, "range if-range"),
 			"GetObjectAttributes":     namesIn(ifRead, "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"),
 			"PutObject":               namesIn(attributes, encryption, ifWrite),
-			"CopyObject":              namesIn(attributes, encryption, ifWrite, source, directives),
+			"CopyObject":              namesIn(attributes, encryption, ifWrite, source, directives, "x-amz-mayfly-keep"),
 			"RenameObject":            namesIn(ifRead, renamed, "x-amz-client-token"),
 			"DeleteObject":            namesIn("if-match x-amz-if-match-last-modified-time x-amz-if-match-size"),
 			"CreateMultipartUpload":   namesIn(attributes, encryption),

@@ -133,6 +133,7 @@ func (c *commit) plainlyOne(ctx context.Context, op catalog.Op) (catalog.Result,
 	if err != nil {
 		return catalog.Result{}, err
 	}
+	c.made.Store(results[0].Made)
 	return results[0], results[0].Err()
 }
 
@@ -189,6 +190,7 @@ func (c *commit) beside(ctx context.Context, op catalog.Op, bytes *pending) (cat
 		resolved, err = c.resolve(ctx, staged, confirmSegments)
 	}
 	if resolved {
+		c.made.Store(staged.Result.Made)
 		return staged.Result, nil
 	}
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 // CreateUpload opens a multipart upload, and returns its id.
 func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
 	if w.earlier != nil {
-		return w.earlier.Upload, nil
+		return w.earlier.Made, nil
 	}
 	s := w.store
 	if err := s.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key}); err != nil { // or all its parts would be sent in vain

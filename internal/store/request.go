@@ -27,6 +27,8 @@ type Write struct {
 	// If the request repeats a write, these are its earlier ids and, if one has taken effect, its result. See repeat.go.
 	repeats []catalog.CommandID
 	earlier *catalog.Result
+	// made is the Made of its last result.
+	made atomic.Value
 	// bucketRead is set by noteRead, until a commit has used it.
 	bucketRead atomic.Pointer[bucketRead]
 
@@ -44,6 +46,16 @@ func (s *Store) NewWrite(client Client, origin catalog.Origin, arrived time.Time
 	w := &Write{store: s, client: client, origin: origin, sent: int64(origin.Signed), arrived: arrived.Unix()}
 	w.origin.Signed = min(origin.Signed, uint64(w.arrived))
 	return w
+}
+
+// MadeID returns the id of the version that the request has made. It is empty if the log has not told that, as when it
+// has only confirmed that an earlier request made the version.
+func (w *Write) MadeID() string {
+	if w.earlier != nil {
+		return w.earlier.Made
+	}
+	id, _ := w.made.Load().(string)
+	return id
 }
 
 // bucketRead is what a read of the catalog found after the request had arrived.

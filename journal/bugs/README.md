@@ -440,6 +440,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
 - [A call that boto3 had given up passed for one with a slow clock, and undid a later call](steady-lag-passes-for-a-slow-clock.md)
 - [A sync never sent an edit that was made during its file's upload in parts](upload-is-dated-by-its-complete.md)
+- [A client could not tell two versions with equal bytes apart](versions-had-no-id.md)
 - [A copy in parts could be cut short after its client's PUT had given way](write-that-gave-way-cuts-a-copy.md)
 - [CI failed on a fresh machine, for want of `nft`](ci-lacks-its-packet-filter.md)
 - [rclone got 403 under the guide's policy for one prefix](rclone-cannot-write-its-prefix.md)

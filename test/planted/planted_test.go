@@ -235,11 +235,11 @@ func TestTheCheckerCatches(t *testing.T) {
 			}()`},
 			linkedRun, validate.RuleRightBytes},
 		{"a linked write that was given up, and is sent all the same", bug{"internal/linked/order.go",
-			"c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}", `detach()
+			"c := b.newChangeOf(r, body, client, new(limit))", `detach()
 			ctx = sending
 			client = Client{Since: client.Since, BeforePart: client.BeforePart, Waiting: func() error { return nil }, Record: func([]string) error { return nil }, Admit: func() error { return nil }, Check: func() error { return nil }, Abandoned: func() bool { return false }}
 			if r.replaces() && r.Header.Get("If-None-Match") == "" { r.Header.Set("If-None-Match", " ") } // pin takes it for a condition, and the bucket for none
-			c := &change{Bucket: b, request: r.withBareStars(), body: body, client: client, limit: new(limit)}`},
+			c := b.newChangeOf(r, body, client, new(limit))`},
 			"--only=gateway-pause --retries --linked --clients=16 --rate=100 --up=--agents=1", validate.RuleNotUndone},
 		{"a relay that takes one version for another", bug{"internal/s3api/relays.go",
 			"ID: store.IDOf(e.Blobs),", "ID: store.IDOf(e.Blobs)[:0],"},

@@ -195,8 +195,9 @@ type Result struct {
 	// Modified is the Written time of the version that the command made, if any.
 	Modified time.Time
 	// Entry is the one in which the command was first given this result.
-	Entry  uint64
-	Upload string // the id of the upload that it opened, if any
+	Entry uint64
+	// Made is the id of the upload that it opened, or of the version that it made, if any.
+	Made string
 	// Stage is set if the command asked for an intent. It has then not taken effect.
 	Stage StageResult
 }

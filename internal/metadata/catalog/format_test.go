@@ -90,7 +90,7 @@ func everyOp() (commands []Command) {
 // everyRecord has a record of each layout, with every field set.
 func everyRecord() Entry {
 	at := time.UnixMilli(1_800_000_000_456).UTC()
-	result := Result{Refusal: object.ErrNoSuchKey, Expired: true, Copied: &Copied{7, uploaded().Digest}, Modified: at, Entry: 9, Upload: "id", Stage: Declined}
+	result := Result{Refusal: object.ErrNoSuchKey, Expired: true, Copied: &Copied{7, uploaded().Digest}, Modified: at, Entry: 9, Made: "id", Stage: Declined}
 	e := Entry{
 		Number: 9, Previous: Hash{9}, Applied: 7, Verdicts: []Verdict{{CommandID{8, [12]byte{1}}, result}},
 		Clears: []Range{{"p\x00", "p\xff"}}, Buckets: []object.BucketRef{{Name: "b", Incarnation: 7}}, Totals: Totals{1, 2, 0, 4, 5, 6},

@@ -196,6 +196,7 @@ func (s *state) judge(h preparedCommand) Result {
 	s.datedAfter = h.DatedAfter
 	s.copied = nil
 	s.dated = time.Time{}
+	s.made = ""
 	result := s.stageOrPerform(h)
 	result.Entry = s.head.Number + 1
 	s.put(h.receipt, codec.Encode(result, codeResult))
@@ -225,5 +226,5 @@ func (s *state) success(h preparedCommand) Result {
 	if h.First == (CommandID{}) {
 		return Result{Copied: s.copied, Modified: s.dated}
 	}
-	return Result{Copied: cmp.Or(s.copied, h.made), Modified: s.dated, Upload: h.upload}
+	return Result{Copied: cmp.Or(s.copied, h.made), Modified: s.dated, Made: cmp.Or(h.upload, s.made)}
 }

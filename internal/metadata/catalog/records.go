@@ -397,6 +397,6 @@ func codeResult(c *codec.Coder, r *Result) {
 	})
 	c.Time(&r.Modified)
 	codec.Number(c, &r.Entry)
-	c.Text(&r.Upload)
+	c.Text(&r.Made)
 	codec.Number(c, &r.Stage)
 }

@@ -51,6 +51,7 @@ type state struct {
 	datedAfter uint64    // likewise
 	copied     *Copied   // by the current op
 	dated      time.Time // the version that the current op made
+	made       string    // the id of that version
 }
 
 func newState(ctx context.Context, v *view) *state {
@@ -333,6 +334,7 @@ func (s *state) replace(bucket, key string, old, next *object.Version) {
 	var record []byte
 	if next != nil {
 		next.Stamp = s.head.Stamp
+		s.made = next.ID()
 		record = codec.Encode(*next, codeVersion)
 		s.head.Objects++
 		s.head.Bytes += next.Size
