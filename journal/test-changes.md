@@ -2481,3 +2481,9 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | the agent's tests that lose or hold a write's answer | They knew such an answer by `Mayfly-Lag`. The rig now knows it by its request. Nothing else changed | not yet |
 | the testers' promise "a slow clock costs one 503 a connection, and its fourth attempt gets through" | It becomes: "a slow clock gets through at the attempt that echoes a refusal, which is the second for botocore and the Go SDK, and otherwise once its date has passed the other write's". `TestASlowClockSucceedsOnNewConnectionsOnceItHasReachedTheOtherWrite` is unchanged, and holds the last part | not yet |
 | the testers' case `slow_clock_retries_on_new_connections`, whose four attempts are a minute behind and echo nothing | It must now be refused four times. `TestClients/slow-clocks` takes its place on real programs, directly and through agents: boto3 with a clock five minutes behind must succeed within two attempts | not yet |
+
+## A rename from `/KEY`
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestARenameMovesAllOfAnObjectAndNoBytes` | One of its five renames came from `/c` and demanded that `c` move, which [is the bug](bugs/rename-drops-a-leading-slash.md). It now comes from `c`. `TestARenameMovesNoOtherKeyThanItNames` demands the refusal | not yet |

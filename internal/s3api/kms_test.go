@@ -295,3 +295,16 @@ func TestACopyIsKeptAliveTenSecondsAfterItsArrival(t *testing.T) {
 		read(t, "the copy", begun).is("200")
 	})
 }
+
+func TestARenameReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
+	underKey := func(c *s3api.Config) { c.KMS = &oneKey{answer: object.ErrKeyRefused} }
+	s, c := withBucket(t, underKey)
+	c.do("PUT /bkt?acl", "", "X-Amz-Grant-Read: id=bob", "X-Amz-Grant-Write: id=bob").is("200")
+	c.do("PUT /bkt/old", strings.Repeat("x", 100_000), "X-Amz-Grant-Read: id=bob").is("200")
+	c.do("PUT /bkt/sound", "sound").is("200")
+	later := s.gateway(underKey, minutesLater(t))
+	later.rename("old", "sound").is("403 AccessDenied")
+	later.as("bob").rename("old", "sound").is("403 AccessDenied")
+	later.rename("absent", "sound").is("404 NoSuchKey")
+	later.do("HEAD /bkt/sound", "").has("ETag: " + etagOf("sound"))
+}

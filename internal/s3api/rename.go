@@ -19,12 +19,13 @@ const (
 	maxClientToken     = 64
 )
 
-// renameSource returns the key that a rename moves. Clients send KEY, /KEY or /BUCKET/KEY.
+// renameSource returns the key that a rename moves. Clients send KEY or /BUCKET/KEY. After any other leading slash
+// there may be another bucket, or the slash may be the key's own, so a guess could move the wrong object.
 func (c *call) renameSource() (string, error) {
 	header := c.header(renameSourceHeader)
 	escaped, namesBucket := strings.CutPrefix(header, "/"+c.bucketName+"/")
-	if !namesBucket {
-		escaped = strings.TrimPrefix(header, "/")
+	if !namesBucket && strings.HasPrefix(header, "/") {
+		return "", apierr.InvalidArgument("x-amz-rename-source", header, "A leading slash must be followed by this bucket's name. Spell a key's own as %2F")
 	}
 	key, err := url.QueryUnescape(escaped) // as in a copy, a plus is a space
 	if err != nil || key == "" || !utf8.ValidString(key) || strings.Contains(header, "?versionId=") {
@@ -51,7 +52,7 @@ func (c *ownHandler) renameObject() error {
 		!c.mayDateTarget(order.ToIf):
 		err = apierr.AccessDenied()
 	case c.caller.Controls(c.bucket) && c.mayMoveTags(order.From) && c.mayMoveACL():
-		err = c.change.Rename(c.ctx, c.bucket.BucketRef, order)
+		err = c.renameUnseen(order)
 	default:
 		err = c.renameAfterLooking(order)
 	}
@@ -95,6 +96,21 @@ func (c *call) mayMoveACL() bool {
 	return c.caller.MayUse(c.bucketName, c.key, false, "PutObjectAcl", "GetObject")
 }
 
+// renameUnseen moves whichever version the source has at the commit. As in copyUnseen, the KMS check may see an older one.
+// Its client is not kept waiting with spaces meanwhile, since few clients look for an error in a rename's 200.
+func (c *ownHandler) renameUnseen(order object.Rename) error {
+	if c.kms.InUse() {
+		source, err := c.store.Head(c.ctx, c.bucket.BucketRef, order.From)
+		if err == nil {
+			err = c.kms.Require(c.ctx, source)
+		}
+		if err != nil && !errors.Is(err, object.ErrNoSuchKey) { // the log may still know the token
+			return err
+		}
+	}
+	return c.change.Rename(c.ctx, c.bucket.BucketRef, order)
+}
+
 // renameAfterLooking is for a caller whose rights depend on the source's ACL or tags. It moves the very version that it
 // saw. If that is gone it fails with object.ErrChanged, and serveRoute begins again.
 func (c *ownHandler) renameAfterLooking(order object.Rename) error {
@@ -106,6 +122,9 @@ func (c *ownHandler) renameAfterLooking(order object.Rename) error {
 		return err
 	case len(seen.Tags) > 0 && !c.mayMoveTags(order.From), seen.ACL != "" && !c.mayMoveACL():
 		return apierr.AccessDenied()
+	}
+	if err := c.kms.Require(c.ctx, seen); err != nil {
+		return err
 	}
 	order.FromIf.Stamp = seen.Stamp
 	err = c.change.Rename(c.ctx, c.bucket.BucketRef, order)

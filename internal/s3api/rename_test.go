@@ -29,7 +29,7 @@ func TestARenameMovesAllOfAnObjectAndNoBytes(t *testing.T) {
 		return backingtest.None
 	})
 	c.rename("a%20b", "c").is("200")
-	c.rename("/c", "d").is("200")
+	c.rename("c", "d").is("200")
 	c.rename("/bkt/d", "bkt/e").is("200")
 	c.rename("bkt/e", "f").is("200")
 	c.rename("f", "f").is("200")
@@ -156,4 +156,18 @@ func (s *site) segments() (keys []string) {
 		}
 	}
 	return keys
+}
+
+func TestARenameMovesNoOtherKeyThanItNames(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	for _, key := range []string{"a", "/a", "other/a"} {
+		c.do("PUT /bkt/"+key, key).is("200")
+	}
+	c.rename("/other/a", "to").is("400 InvalidArgument")
+	c.rename("/a", "to").is("400 InvalidArgument")
+	c.do("GET /bkt", "").says("Key: /a a other/a")
+	c.rename("%2Fa", "/b").is("200")
+	c.rename("/bkt//b", "to").is("200")
+	c.do("GET /bkt/to", "").holds("/a")
 }
