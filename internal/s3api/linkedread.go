@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/versity/versitygw/s3err"
+
 	"mayfly/internal/linked"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
@@ -22,6 +24,9 @@ func (c *linkedHandler) headObject(r route) error { return c.read(r, c.describeO
 // read serves an object through the data path. If the object is young, or changes before the first
 // byte is in hand, the request is passed on instead, which succeeds however often the key is written.
 func (c *linkedHandler) read(r route, serve func(source) error) error {
+	if c.query.Has("partNumber") && c.header("Range") != "" { // a server might prefer the range, which no signature need cover
+		return s3err.GetAPIError(s3err.ErrRangeAndPartNumber)
+	}
 	if c.query.Has("partNumber") {
 		whole, err := c.asksForOnlyPart()
 		if err != nil {

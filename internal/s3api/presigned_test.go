@@ -134,3 +134,29 @@ func TestNoOperationCanBeAddedToAVersion2URL(t *testing.T) {
 		c.bare("GET /bkt/k?"+signatureV2("GET", "", "", "/bkt/k")+"&"+subresource, "").is("403 SignatureDoesNotMatch")
 	}
 }
+
+func TestTheHolderOfAURLCannotAddAHeaderThatLiftsASignedOne(t *testing.T) {
+	inBothKinds(t, func(t *testing.T, c *linkRig, path string) {
+		c.do("PUT "+path, "open, and secret").is("200")
+		presigned := func(method, query string, headers ...string) string {
+			r := c.as("").request(method+" "+path+"?X-Amz-Expires=60"+query, "", headers...)
+			r.Header.Del("X-Amz-Content-Sha256")
+			signed, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: "ada", SecretAccessKey: "ada-secret"},
+				r, "UNSIGNED-PAYLOAD", "s3", "us-east-1", time.Now(), func(o *v4.SignerOptions) { o.DisableHeaderHoisting = true })
+			must(t, err)
+			return method + " " + strings.TrimPrefix(signed, c.url)
+		}
+		const past, future = "Mon, 01 Jan 1990 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
+		for _, k := range []struct{ method, signed, added, alone string }{
+			{"GET", "Range: bytes=0-3", `If-Range: "another"`, "206"},
+			{"GET", "If-Unmodified-Since: " + past, "If-Match: *", "412 PreconditionFailed"},
+			{"DELETE", "X-Amz-If-Match-Size: 1", "If-Match: " + etagOf("open, and secret"), "412 PreconditionFailed"},
+		} {
+			c.bare(presigned(k.method, "", k.signed), "", k.signed).is(k.alone)
+			c.bare(presigned(k.method, "", k.signed), "", k.signed, k.added).is("403 AccessDenied")
+		}
+		c.bare(presigned("GET", "", "If-Modified-Since: "+future), "", "If-Modified-Since: "+future, `If-None-Match: "another"`).is("403 AccessDenied")
+		c.bare(presigned("GET", "&partNumber=1"), "", "Range: bytes=0-").is("400 InvalidRequest")
+		c.bare(presigned("GET", ""), "", "Range: bytes=0-3", `If-Range: "another"`).holds("open, and secret")
+	})
+}

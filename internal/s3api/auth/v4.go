@@ -198,18 +198,32 @@ func repeats(names []string) bool {
 }
 
 // unsignedHeaders lists the headers that must be signed and are not. Without
-// this rule, the holder of a presigned PUT could add x-amz-copy-source.
+// this rule, the holder of a presigned PUT could add x-amz-copy-source, and that of a presigned range If-Range.
 func unsignedHeaders(h http.Header, signed []string) (missing []string) {
 	if !slices.Contains(signed, "host") {
 		missing = append(missing, "host")
 	}
 	for name := range h {
-		if isAmz(name) && name != payloadHeader && !slices.Contains(signed, strings.ToLower(name)) {
+		liftsSigned := slices.ContainsFunc(liftedBy(name), func(lifted string) bool { return slices.Contains(signed, lifted) })
+		if (isAmz(name) && name != payloadHeader || liftsSigned) && !slices.Contains(signed, strings.ToLower(name)) {
 			missing = append(missing, strings.ToLower(name))
 		}
 	}
 	slices.Sort(missing)
 	return missing
+}
+
+// liftedBy returns the headers that may be ignored beside a header, by HTTP's rules of precedence or a linked bucket's.
+func liftedBy(header string) []string {
+	switch header {
+	case "If-Range":
+		return []string{"range"}
+	case "If-Match":
+		return []string{"if-unmodified-since", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"}
+	case "If-None-Match":
+		return []string{"if-modified-since"}
+	}
+	return nil
 }
 
 func canonicalQuery(q url.Values) string {
