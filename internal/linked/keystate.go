@@ -64,7 +64,7 @@ func (b *Bucket) StateBefore(ctx context.Context, change Request, isAttribute fu
 
 // UploadAlgorithm returns the checksum algorithm that a multipart upload was begun with, or "".
 // If the bucket will not say, it is taken to be none: the bucket refuses a part that lacks one.
-// The only refusal that it returns is the one that IsNoSuchUpload reports.
+// The only refusal that it returns is the one that IsNoSuchUpload reports. Its success does not show that the upload is still open.
 func (b *Bucket) UploadAlgorithm(ctx context.Context, key, id string) (string, error) {
 	if algorithm, known := b.algorithms.Get(uploadName(key, id)); known {
 		return algorithm, nil
@@ -86,10 +86,13 @@ func uploadName(key, id string) [sha256.Size]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "%q %s", key, id))
 }
 
-// LacksUpload reports whether the bucket says that a key has no such upload.
-func (b *Bucket) LacksUpload(ctx context.Context, key, id string) bool {
+// LacksUpload reports whether the bucket says that a key has no such upload. It fails only if the bucket gives no answer.
+func (b *Bucket) LacksUpload(ctx context.Context, key, id string) (bool, error) {
 	_, err := b.describeUpload(ctx, key, id)
-	return IsNoSuchUpload(err)
+	if statusOf(err) != 0 {
+		return IsNoSuchUpload(err), nil
+	}
+	return false, err
 }
 
 // ListedPart is a part that the bucket holds.
@@ -148,6 +151,8 @@ func (b *Bucket) Parts(ctx context.Context, key, id string) (map[int]ListedPart,
 		}
 	}
 }
+
+var errNoSuchUpload = Refusal{http.StatusNotFound, "NoSuchUpload", "The specified upload does not exist."}
 
 // IsNoSuchUpload reports whether the bucket has said that a request's key has no open upload of its id.
 func IsNoSuchUpload(err error) bool {

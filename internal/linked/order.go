@@ -133,6 +133,7 @@ func (b *Bucket) Change(ctx context.Context, r Request, body Body, client Client
 	defer c.unlock()
 	answer, err := c.run(sending)
 	c.forgetNotes(sending, err)
+	err = c.unlessCompleted(sending, err)
 	if client.Ended != nil {
 		client.Ended(c.mayBeMade)
 	}

@@ -52,7 +52,7 @@ func (r Request) checkPaths() error {
 	case leavesBucket(r.Key), leavesBucket(r.Query.Get("prefix") + "x"): // a prefix's last part is only the start of a name
 		return Refusal{http.StatusForbidden, "AccessDenied", "Some servers would take this key for a path that leads out of the bucket."}
 	case r.Query.Has("uploadId") && !plainID(r.Query.Get("uploadId")):
-		return Refusal{http.StatusNotFound, "NoSuchUpload", "The specified upload does not exist."}
+		return errNoSuchUpload
 	case marker != "" && !plainID(marker):
 		return Refusal{http.StatusBadRequest, "InvalidArgument", "The upload-id-marker is not the id of an upload."}
 	}

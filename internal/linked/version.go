@@ -6,6 +6,7 @@ package linked
 // ones. The change is then sent with that version's ETag.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -69,6 +70,18 @@ func (c *change) checkIDInTurn(ctx context.Context) error {
 		return err
 	}
 	return c.checkID(present)
+}
+
+// unlessCompleted keeps a repeated Complete from hearing that its id has failed, when its own first try has replaced that version.
+func (c *change) unlessCompleted(ctx context.Context, outcome error) error {
+	if c.id == "" || !c.request.completes() || outcome != errOtherVersion && outcome != errNoSuchKey {
+		return outcome
+	}
+	ended, err := c.LacksUpload(ctx, c.request.Key, c.request.Query.Get("uploadId"))
+	if ended {
+		return errNoSuchUpload
+	}
+	return cmp.Or(err, outcome)
 }
 
 // tellID adds to the answer of a change the id of the version that it made. It comes under the key's lock. The change

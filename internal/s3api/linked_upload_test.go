@@ -149,3 +149,25 @@ func TestAnUploadThatEndsAtItsBucketLeavesNoNote(t *testing.T) {
 	c.do("PUT /refs/k", "new").is("200")
 	open.complete("old").is("412 ConditionalRequestConflict")
 }
+
+func TestARepeatedCompleteDoesNotDenyItsOwnEffect(t *testing.T) {
+	t.Parallel()
+	for _, namesID := range []bool{false, true} {
+		c := newLinkRig(t)
+		var condition []string
+		if id := c.do("PUT /refs/log", "old", askID).id(); namesID {
+			condition = []string{"If-Match: " + id}
+		}
+		p := c.beginCopy("/refs/log")
+		p.copyRange(1, "/refs/log", 0, 3).is("200")
+		deliver := c.holdBack(http.MethodPost)
+		c.do("POST "+p.upload, onePart(etagOf("old")), condition...).is("503 ServiceUnavailable")
+		if status := deliver(); status != http.StatusOK {
+			t.Fatalf("the first Complete got %d", status)
+		}
+		c.locks.lapse()
+		if got := c.do("POST "+p.upload, onePart(etagOf("old")), condition...); got.status != http.StatusOK {
+			got.is("404 NoSuchUpload")
+		}
+	}
+}

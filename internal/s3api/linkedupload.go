@@ -143,8 +143,8 @@ func (c *linkedHandler) checkKeyIsAsAtStart(noted uploadnotes.Noted) error {
 		return err
 	}
 	// The change may be an earlier try of this very Complete, whose client must not hear that nothing was done.
-	switch _, err := c.algorithmOfUpload(); {
-	case linked.IsNoSuchUpload(err):
+	switch ended, err := c.link.LacksUpload(c.ctx, c.key, c.query.Get("uploadId")); {
+	case ended:
 		return nil // it can change nothing now, and the bucket knows the answer
 	case err != nil:
 		return err

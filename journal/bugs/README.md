@@ -204,6 +204,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [At a bucket that is 2 s late and refuses 30 % of GETs, a crowd of cold reads fails](late-and-throttling-bucket-fails-reads.md)
 - [At a bucket that is seconds late, a crowd of cold reads that fills the gateway's memory can fail](late-bucket-fails-a-crowd-that-fills-memory.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
+- [A rename moved another key than it named](rename-drops-a-leading-slash.md)
+- [A rename replaced a sound object with one under a disabled KMS key](rename-ignores-a-disabled-key.md)
+- [A repeated Complete in a link said that nothing was changed, although it had taken effect](repeated-linked-complete-denies-its-effect.md)
 - [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
@@ -439,6 +442,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The commit simulation missed a loss, and a seed did not replay](simulation-does-not-replay.md)
 - [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
 - [A call that boto3 had given up passed for one with a slow clock, and undid a later call](steady-lag-passes-for-a-slow-clock.md)
+- [A presigned URL for ten bytes gave the whole object](unsigned-header-lifts-a-signed-one.md)
 - [A sync never sent an edit that was made during its file's upload in parts](upload-is-dated-by-its-complete.md)
 - [A client could not tell two versions with equal bytes apart](versions-had-no-id.md)
 - [A copy in parts could be cut short after its client's PUT had given way](write-that-gave-way-cuts-a-copy.md)

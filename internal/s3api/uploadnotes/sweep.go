@@ -62,7 +62,7 @@ func (s *Sweeper) Pass(ctx context.Context) error {
 	before := s.missed
 	s.missed = map[Upload]bool{}
 	for u := range uploads {
-		s.missed[u] = u.Link.LacksUpload(ctx, u.Key, u.ID)
+		s.missed[u], _ = u.Link.LacksUpload(ctx, u.Key, u.ID) // without an answer, it is not missed
 		if s.missed[u] && before[u] {
 			u.ForgetUnknown(ctx)
 		}
