@@ -258,7 +258,7 @@ func (g *gateway) buildStore() {
 	})
 	g.watchdog = g.upkeep.NewWatchdog()
 	g.store = store.New(store.Config{
-		Catalog: g.catalog, CommitLog: g.commits, Clock: g.clock, Secret: g.config.Links.ClusterSecret,
+		Catalog: g.catalog, CommitLog: g.commits, Memory: g.memory, Clock: g.clock, Secret: g.config.Links.ClusterSecret,
 		Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, Witnesses: g.witnesses()},
 	})
 	g.collector = gc.New(gc.Config{

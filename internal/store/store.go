@@ -57,6 +57,7 @@ type Config struct {
 	Catalog   *catalog.Catalog
 	CommitLog *commitlog.Log
 	Tier      Tier
+	Memory    Memory       // nil if nothing bounds it
 	Clock     *clock.Clock // nil for this machine's alone
 	// Secret seals uploads' ids. Without it, every Create waits for its entry.
 	Secret string
@@ -70,7 +71,7 @@ type Store struct {
 	clock   *clock.Clock
 	ids     seal.Key
 	inUse   *inUse
-	layouts layouts
+	layouts *layouts
 
 	abandoned      chan catalog.Attempt
 	bucketListings chan struct{} // holds one token for each that is under way
@@ -84,7 +85,7 @@ const (
 // New returns a Store.
 func New(cfg Config) *Store {
 	return &Store{
-		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, ids: seal.Key{Secret: cfg.Secret, Label: "mayfly upload id v1"}, inUse: newInUse(),
+		catalog: cfg.Catalog, log: cfg.CommitLog, tier: cfg.Tier, clock: cfg.Clock, ids: seal.Key{Secret: cfg.Secret, Label: "mayfly upload id v1"}, inUse: newInUse(), layouts: newLayouts(cfg.Memory),
 		abandoned: make(chan catalog.Attempt, maxAbandoned), bucketListings: make(chan struct{}, maxBucketListings),
 	}
 }

@@ -3,8 +3,8 @@
 // The limit pays for these, in this order:
 //
 //  1. A margin, the program's image, an idle gateway's heap, and the garbage collector's slack.
-//  2. Connections, as package connlimit prices them, and requests at a fixed price. They are counted as they come, because
-//     a crowd arrives faster than the heap can be measured.
+//  2. Connections, as package connlimit prices them, requests at a fixed price, and the long lists of parts that readers keep.
+//     They are counted as they come, because a crowd arrives faster than the heap can be measured.
 //  3. Whatever else the last measurement of the heap found, so that nothing is left out for want of a price.
 //  4. Object bytes. The data path gets the rest as its allowance, and fits its cache and budgets into that.
 //
@@ -93,41 +93,54 @@ func (l *Ledger) Spare() bool {
 //
 // The last sixteenth of the room is kept for users who have less than their share of the requests, and half of that
 // also for work that has begun.
-func (l *Ledger) Enter(u fair.User, begun bool) (admitted bool) {
+func (l *Ledger) Enter(u fair.User, begun bool) (admitted bool) { return l.enter(u, 1, begun) }
+
+// Hold counts bytes that a user's request needs beyond its price, as the requests that would cost as much.
+func (l *Ledger) Hold(u fair.User, bytes int64) (release func(), admitted bool) {
+	count := (bytes + perRequest/2) / perRequest
+	if count == 0 {
+		return func() {}, true
+	}
+	return func() { l.leave(u, count) }, l.enter(u, count, true)
+}
+
+func (l *Ledger) enter(u fair.User, count int64, begun bool) (admitted bool) {
 	l.update(func() {
 		own := l.byUser[u]
 		weight := cmp.Or(u.Weight, 1)
 		kept := l.forClients / 16
 		switch {
-		case own == 0 || float64(own+1) <= float64(l.requests)*weight/l.weights:
+		case own == 0 || float64(own+count) <= float64(l.requests)*weight/l.weights:
 			kept = 0
 		case begun:
 			kept /= 2
 		}
 		// Connections may have been opened since the room was filled, and must not use up what is kept.
-		admitted = l.clients()+perRequest <= l.forClients-kept || kept == 0 && l.mayOverdraw(own)
+		admitted = l.clients()+count*perRequest <= l.forClients-kept || kept == 0 && l.mayOverdraw(own+count)
 		if !admitted {
 			return
 		}
 		if own == 0 {
 			l.weights += weight
 		}
-		l.byUser[u]++
-		l.requests++
+		l.byUser[u] += count
+		l.requests += count
 	})
 	return admitted
 }
 
 // mayOverdraw reports whether a user with so many requests is within an equal part of the room that is kept.
-func (l *Ledger) mayOverdraw(own int64) bool {
-	return (own+1)*perRequest*int64(len(l.byUser)) <= l.forClients/16
+func (l *Ledger) mayOverdraw(requests int64) bool {
+	return requests*perRequest*int64(len(l.byUser)) <= l.forClients/16
 }
 
 // Leave notes that a request has ended.
-func (l *Ledger) Leave(u fair.User) {
+func (l *Ledger) Leave(u fair.User) { l.leave(u, 1) }
+
+func (l *Ledger) leave(u fair.User, count int64) {
 	l.update(func() {
-		l.requests--
-		l.byUser[u]--
+		l.requests -= count
+		l.byUser[u] -= count
 		if l.byUser[u] == 0 {
 			delete(l.byUser, u)
 			l.weights -= cmp.Or(u.Weight, 1)

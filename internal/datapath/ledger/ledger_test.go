@@ -64,3 +64,27 @@ func TestAFloodLeavesRoomForOtherUsersAndForWorkThatHasBegun(t *testing.T) {
 		t.Errorf("another user had room for %d requests", admitted)
 	}
 }
+
+func TestWhatAUserHoldsCountsAsItsRequestsDo(t *testing.T) {
+	const layout = 3 << 20
+	h, greedy, other := &holder{}, fair.User{Name: "a"}, fair.User{Name: "b"}
+	l := New(leastLimit, h)
+	whole := h.allowance
+	var releases []func()
+	for release, admitted := l.Hold(greedy, layout); admitted; release, admitted = l.Hold(greedy, layout) {
+		releases = append(releases, release)
+	}
+	if held := int64(len(releases)) * layout; held > l.forClients || held < l.forClients*3/4 {
+		t.Errorf("%d bytes are held, of %d", held, l.forClients)
+	}
+	if !l.Enter(other, false) {
+		t.Fatal("another user's request is refused")
+	}
+	l.Leave(other)
+	for _, release := range releases {
+		release()
+	}
+	if h.allowance <= whole-step || len(l.byUser) > 0 {
+		t.Errorf("%d bytes of %d came back, and %d users are left", h.allowance, whole, len(l.byUser))
+	}
+}
