@@ -126,8 +126,9 @@ stack: build deploy/aws/node_modules ## synthesise the CDK stack, check its temp
 deploy/aws/node_modules: deploy/aws/package-lock.json
 	cd deploy/aws && npm ci --no-audit --no-fund --ignore-scripts
 
-# One test runs a cluster on it. Compiling it there would starve the tests beside that one.
+# Some tests run clusters on these. Compiling them there would starve the tests beside those.
 s3server:
+	go tool -C test/testdata/versitygw-1.8 -n versitygw >/dev/null
 	go tool -C test/testdata/versitygw -n versitygw
 
 # The releases of format 7, which tests upgrade from. A checkout without the project's history skips those.

@@ -291,8 +291,11 @@ func fillCatalogTo(s site, client endpoint, fullness float64) {
 }
 
 // versitygw builds that server, and returns its path.
-func versitygw(t *testing.T) string {
-	build := exec.Command("go", "tool", "-C", "testdata/versitygw", "-n", "versitygw")
+func versitygw(t *testing.T) string { return versitygwIn(t, "testdata/versitygw") }
+
+// versitygwIn builds the version that a module names.
+func versitygwIn(t *testing.T, module string) string {
+	build := exec.Command("go", "tool", "-C", module, "-n", "versitygw")
 	build.Stderr = os.Stderr
 	path, err := build.Output()
 	must(t, err)

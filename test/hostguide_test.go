@@ -27,7 +27,9 @@ func TestTheGuideToHostsSetsUpAClusterWithNoStandIn(t *testing.T) {
 	}
 	dir, programs := t.TempDir(), t.TempDir()
 	must(t, os.Symlink(filepath.Join(labtest.Bin(t), "mayfly"), programs+"/mayfly"))
-	must(t, os.Symlink(versitygw(t), programs+"/versitygw"))
+	syncs := filepath.Join(t.TempDir(), "syncs")
+	traced := fmt.Sprintf("#!/bin/sh\nexec strace -f --seccomp-bpf -qq -y -e trace=fsync,fdatasync -e signal=none -o '%s' '%s' \"$@\"\n", syncs, versitygw(t))
+	must(t, os.WriteFile(programs+"/versitygw", []byte(traced), 0o700))
 	subnet := fmt.Sprintf("127.%d.253.", 1+rand.N(250))
 	step := func(number int, name string, machine int) *exec.Cmd {
 		// With a single last command, bash becomes that command, so a signal reaches it.
@@ -71,4 +73,9 @@ func TestTheGuideToHostsSetsUpAClusterWithNoStandIn(t *testing.T) {
 		}
 		return nil
 	})
+	calls, err := os.ReadFile(syncs)
+	must(t, err)
+	if !bytes.Contains(calls, []byte("/objects/mayfly/log>")) {
+		t.Errorf("the S3 server has never synced the log's folder, so a power cut would lose acknowledged writes: %.500s", calls)
+	}
 }

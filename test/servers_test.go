@@ -60,7 +60,7 @@ func TestNodesThatAreAllGivenAnotherNumberOfServersExit(t *testing.T) {
 func TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	s.start(9200, versitygw(t), "--port IP:9200 --quiet posix --sidecar "+t.TempDir()+" "+t.TempDir())
+	s.start(9200, versitygwIn(t, "testdata/versitygw-1.8"), "--port IP:9200 --quiet posix --sidecar "+t.TempDir()+" "+t.TempDir())
 	_, err := s.client(9200).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("mayfly")})
 	must(t, err)
 	s.expectExit(soleMember+siteBucket+" --dir "+t.TempDir(), "--sidecar")

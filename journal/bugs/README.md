@@ -625,3 +625,5 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Four slips: a password in errors, two losses of log lines, and a late keep-alive](four-slips-around-the-gateway.md)
 - [A lost part of the checkpoint hid the last leader's verdicts from the next](lost-part-hides-the-verdicts.md)
 - [A paused gateway took its instances for silent, and a test failed by chance](paused-gateway-calls-instances-silent.md)
+- [The S3 server of the guide to hosts never synced](guides-server-never-syncs.md)
+- [Slow readers of an appended or copied object took a gateway past its memory limit](readers-of-an-append-pass-the-memory-limit.md)

@@ -112,7 +112,7 @@ func (l *layout) addVersitygw(address netip.AddrPort, buckets []string) {
 	keys := l.home.secrets.Backing
 	n := l.add(labapi.RoleBacking, "backing", listens(address), nil,
 		l.flags.Versitygw, "--port", address.String(), "--region", region, "--quiet", "posix", l.home.path("versitygw"))
-	n.env = append(n.env, "ROOT_ACCESS_KEY_ID="+keys.AccessKey, "ROOT_SECRET_ACCESS_KEY="+keys.SecretKey)
+	n.env = append(n.env, "ROOT_ACCESS_KEY_ID="+keys.AccessKey, "ROOT_SECRET_ACCESS_KEY="+keys.SecretKey, "VGW_FSYNC=true")
 }
 
 // link tells the gateways of the linked bucket, if there is one.
