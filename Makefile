@@ -131,8 +131,8 @@ s3server:
 	go tool -C test/testdata/versitygw-1.8 -n versitygw >/dev/null
 	go tool -C test/testdata/versitygw -n versitygw
 
-# The releases of format 7, which tests upgrade from. A checkout without the project's history skips those.
-RELEASED := $(foreach commit,b4d63ebe 505ead59,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(BIN)/$(commit)/mayfly))
+# The releases of formats 7 and 8, which tests upgrade from. A checkout without the project's history skips those.
+RELEASED := $(foreach commit,62376a93 b4d63ebe 505ead59,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(BIN)/$(commit)/mayfly))
 released: $(RELEASED)
 # The last commits of formats 1 to 6.
 EARLIER := $(foreach commit,e720583 ced245f 11bfd11 20a6b0f 32b5cf1 45033b0,$(BIN)/$(commit)/mayfly)

@@ -96,7 +96,7 @@ Read these in order, and the rest when you need them.
 | [direct-writes](direct-writes.md) | When a write needs a second node to see it in the bucket, and what it waits for otherwise |
 | [staged-writes](staged-writes.md) | How can every write wait for the bucket only once? |
 | [one-trip-for-new-keys](one-trip-for-new-keys.md) | How does a new key get back to one trip, without the loss that ended it? |
-| [create-without-a-trip](create-without-a-trip.md) | How is a CreateMultipartUpload answered before its entry is stored? |
+| [create-without-a-trip](create-without-a-trip.md) | How was a CreateMultipartUpload answered before its entry was stored, and why is it no longer? |
 | [repeated-writes](repeated-writes.md) | How can an agent send a write again, so that it takes effect once? |
 | [last-milliseconds](last-milliseconds.md) | What does a commit wait for beside its entry, and what capped commits at 8,000 a second? |
 | [small-requests](small-requests.md) | Where do the milliseconds and the processor time of a small request go, and what is their floor? |

@@ -1,6 +1,8 @@
-Stands
+Replaced by a Create that waits for its entry again: see [why it was taken back](#why-it-was-taken-back)
 
 # A Create is promised, and takes no trip
+
+This was the design of 62376a93, where `catalog/promises.go` tells its protocol. Commit ad4a4a73 added it with its model and its simulation, and 5c74624a the probes.
 
 ## The problem
 
@@ -70,3 +72,27 @@ Every new judge, and so the first commit after each rest, scanned the catalog on
 | with neighbouring ranges read in one scan: the missing keys with the intents, and the voids with the promises | 2.06 to 2.07 |
 
 The test is unchanged. The margin is thin, so the next call that is added to a judge's start must pay for itself.
+
+## Why it was taken back
+
+It made an exception to the promise that no write succeeds without the bucket, and [testers lost answered uploads in five ways](bugs/answered-upload-is-lost.md). Its long ids also [let an Abort reach another bucket's upload](bugs/abort-reaches-another-buckets-upload.md).
+The model had missed two of the five because it assumed that only a lost bucket can refuse a Create, and that a command's fence can be dropped once it is answered.
+
+| option | verdict |
+| --- | --- |
+| mend each way | Two of them need the bucket to have the upload, which is the trip itself |
+| keep it behind a switch | A second path through the leader, for 75 ms, with a weaker promise |
+| **wait for the entry** | chosen |
+
+What is left reads what 62376a93 may have promised: `catalog/promised.go` and `store/promised.go`. I considered dropping the second, since a rolling upgrade keeps raft's commands.
+But a full stop loses those, and an old gateway beside a new one hands out ids whose entries are still on their way.
+
+These are medians by boto3 on `mayfly up`, one request or upload at a time, in three turns. The cluster and the client shared four cores of a machine whose load was about 25, so the uploads' figures are rough.
+
+| ms | 62376a93 | now |
+| --- | --- | --- |
+| a Create (41 each) | 7, 7, 10 | 80, 78, 81 |
+| a PUT of 12 kB, for comparison | 88, 85, 89 | 88, 88, 86 |
+| an upload of 32 MB in parts of 8 MiB (15 each) | 309, 327, 339 | 455, 437, 389 |
+
+So each upload in parts takes 72 ms longer. An idle store no longer spends 3 cents on probes in the hour after one.

@@ -176,7 +176,7 @@ func expectBackupsToOpen(t *testing.T, release string) {
 		s := newSite(t)
 		onBackup := strings.NewReplacer(siteBucket, " --backing-bucket "+target+" --backing-endpoint "+u.url(9200)).Replace
 		vouch := ""
-		if target == "new" { // the old program refuses it, and does it no harm
+		if target == "new" && release != firstOfFormatEight { // the old program refuses it, and does it no harm
 			alone := strings.Replace(onBackup(memberArguments(0)), ",m1=IP:2381,m2=IP:2382", "", 1)
 			newSite(t).expectLaterVersionNeeded(old, alone)
 			vouch = " --old-catalog-stopped"

@@ -26,18 +26,13 @@ func ProbeRead(ctx context.Context, b Bucket) error {
 	return err
 }
 
-// ProbeWrite returns nil if the bucket takes a write.
-func ProbeWrite(ctx context.Context, b Bucket) error {
-	return b.Put(ctx, reachKey, AnyEncryption, []byte("reached"))
-}
-
 // ProbeBoth returns nil if the bucket answers a read and takes a write. That costs
 // some thirty times as much as a read alone.
 func ProbeBoth(ctx context.Context, b Bucket) error {
 	if err := ProbeRead(ctx, b); err != nil {
 		return err
 	}
-	if err := ProbeWrite(ctx, b); err != nil {
+	if err := b.Put(ctx, reachKey, AnyEncryption, []byte("reached")); err != nil {
 		return err
 	}
 	if err := readAnEntry(ctx, b); errors.Is(err, ErrRejected) {

@@ -98,7 +98,6 @@ func (g *gateway) run(stop context.Context, l listeners) error {
 		defer drained()
 		defer g.handOverBook(ctx)
 		defer g.tier.Placer.Drain()
-		defer g.commits.AwaitPromises(ctx)
 		return g.s3.Serve(accepting, nonblock.Listener(l.s3, &g.cores))
 	})
 	select {

@@ -109,14 +109,14 @@ func UploadTime(id string) time.Time {
 	return time.UnixMilli(milliseconds)
 }
 
-// MaxUploadID is the length of the longest id. After a dot, an id may carry the command that opens its upload.
-const MaxUploadID = 560
+// maxUploadID is the length of the longest id. One of release 62376a93 may carry a sealed command after a dot.
+const maxUploadID = 560
 
 // UploadContent returns the content that an upload id names, or false unless the id is spelt as a gateway spells one.
 // So an id has no NUL or slash, and cannot run into a key or a part number that is joined to it.
 func UploadContent(id string) (stripe.ContentID, bool) {
 	name, sealed, dotted := strings.Cut(id, ".")
-	if len(name) < uploadTimeDigits || len(id) > MaxUploadID || !isSpeltWith(name, hexDigits) || dotted && !isSpeltWith(sealed, base64URL) {
+	if len(name) < uploadTimeDigits || len(id) > maxUploadID || !isSpeltWith(name, hexDigits) || dotted && !isSpeltWith(sealed, base64URL) {
 		return stripe.ContentID{}, false
 	}
 	return stripe.ParseContentID(name[uploadTimeDigits:])

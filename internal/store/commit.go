@@ -30,9 +30,6 @@ type commit struct {
 	// stored is the blob that the request itself stores, if it does. encryption is what the bucket must confirm for that.
 	stored     stripe.Blob
 	encryption object.Encryption
-	// needs, if set, is called before a plain commit, and waits until the log has what the op depends on. A part uses it
-	// to wait for its upload's Create, which may have been answered before it was logged.
-	needs func(context.Context) error
 
 	// These are set for the first try, and later tries renew only the fence's Wanted and Origin. All tries thus log the same
 	// version, and a salvage of a damaged log does not take them for different writes.
@@ -124,11 +121,6 @@ func (c *commit) plainly(ctx context.Context, all []catalog.Op) ([]catalog.Resul
 }
 
 func (c *commit) plainlyOne(ctx context.Context, op catalog.Op) (catalog.Result, error) {
-	if c.needs != nil {
-		if err := c.needs(ctx); err != nil {
-			return catalog.Result{}, err
-		}
-	}
 	results, err := c.plainly(ctx, []catalog.Op{op})
 	if err != nil {
 		return catalog.Result{}, err

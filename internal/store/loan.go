@@ -24,7 +24,7 @@ func (w *Write) BorrowParts(ctx context.Context, b object.BucketRef, key, id str
 		parts[i].Modified = w.store.now()
 	}
 	from := catalog.Lender{Bucket: source.Bucket.BucketRef, Key: source.Version.Key, Blobs: stripe.NameOf(source.Version.Blobs)}
-	return w.commitOnUpload(ctx, b, key, id, catalog.BorrowParts{Bucket: b, Key: key, ID: id, Parts: parts, From: from})
+	return w.commit(ctx, catalog.BorrowParts{Bucket: b, Key: key, ID: id, Parts: parts, From: from})
 }
 
 // BodyOfBorrowed opens a part's bytes, which are at its Offset in the source, to be stored in its upload's own content.

@@ -11,6 +11,27 @@ import (
 	"mayfly/internal/stripe"
 )
 
+// CreateUpload opens a multipart upload, and returns its id.
+func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.Upload) (string, error) {
+	if w.earlier != nil {
+		return w.earlier.Made, nil
+	}
+	if err := w.store.tryQuota(ctx, catalog.TryQuota{Bucket: b, Key: u.Key}); err != nil { // or all its parts would be sent in vain
+		return "", err
+	}
+	u.Initiated = w.store.now()
+	u.ID = object.NewUploadID(u.Initiated, newContent(ctx))
+	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
+}
+
+// findUpload returns an open upload, and a snapshot from which to read its parts.
+func (s *Store) findUpload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, *catalog.Snapshot, error) {
+	if err := s.logPromised(ctx, b, key, id); err != nil {
+		return object.Upload{}, nil, err
+	}
+	return s.catalog.Upload(ctx, b, key, id)
+}
+
 // Upload returns an open upload.
 func (s *Store) Upload(ctx context.Context, b object.BucketRef, key, id string) (object.Upload, error) {
 	u, _, err := s.findUpload(ctx, b, key, id)
@@ -223,5 +244,8 @@ func (w *Write) Abort(ctx context.Context, b object.BucketRef, key, id string) e
 	if _, ok := object.UploadContent(id); !ok {
 		return object.ErrNoSuchUpload
 	}
-	return w.commitOnUpload(ctx, b, key, id, catalog.Abort{Bucket: b, Key: key, ID: id})
+	if err := w.store.logPromised(ctx, b, key, id); err != nil {
+		return err
+	}
+	return w.commit(ctx, catalog.Abort{Bucket: b, Key: key, ID: id})
 }

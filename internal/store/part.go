@@ -53,7 +53,6 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, err
 	}
 	op.Part = in.Part
-	in.change.needs = func(ctx context.Context) error { return w.store.awaitCreate(ctx, b, key, id) }
 	_, err = in.commit(ctx, op)
 	return op.Part, err
 }

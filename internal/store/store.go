@@ -59,7 +59,7 @@ type Config struct {
 	Tier      Tier
 	Memory    Memory       // nil if nothing bounds it
 	Clock     *clock.Clock // nil for this machine's alone
-	// Secret seals uploads' ids. Without it, every Create waits for its entry.
+	// Secret opens the uploads' ids that 62376a93 has sealed.
 	Secret string
 }
 

@@ -52,7 +52,6 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 		}},
 		{"a part", func(f fixture) func() {
 			u := f.upload()
-			time.Sleep(trip / 2) // or it would wait for the least gap after the entry of its Create
 			return func() { u.send(1, fullPart(1)) }
 		}},
 		{"a Complete just behind its part", func(f fixture) func() {
@@ -106,9 +105,6 @@ func TestEachWriteWaitsForSoManyTripsToTheBucket(t *testing.T) {
 			want := f.either(1, 2)
 			if strings.Contains(c.name, " over ") { // the claim of an overwrite is always logged
 				want = 2
-			}
-			if c.name == "the start of an upload" { // which is promised
-				want = f.either(0, 2)
 			}
 			if got := tripsOf(c.prepare(f)); got != want {
 				f.t.Errorf("%s takes %d trips, want %d", c.name, got, want)

@@ -627,3 +627,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A paused gateway took its instances for silent, and a test failed by chance](paused-gateway-calls-instances-silent.md)
 - [The S3 server of the guide to hosts never synced](guides-server-never-syncs.md)
 - [Slow readers of an appended or copied object took a gateway past its memory limit](readers-of-an-append-pass-the-memory-limit.md)
+- [An upload whose Create had got 200 was lost](answered-upload-is-lost.md)

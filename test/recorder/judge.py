@@ -537,7 +537,6 @@ def main():
                         and t1 < f["undoing"]
                         and (name != "DeleteObjects" or r.get("deleted"))
                         and not (name == "UploadPart" and "X-Mayfly-Not-Yet-Durable" in r.get("marks", ()))
-                        and not (name == "CreateMultipartUpload" and r["bucket"] == "own" and t0 < f["hit"] + 1)  # see docs/limits.md
                     ):
                         report("P28 a write without the bucket" if writes else "P55 a linked read without the bucket", r, name)
                     if min(t1, f["undoing"]) - max(t0, f["hit"]) > 10 and len(near) == 1:

@@ -47,7 +47,7 @@ type Judge struct {
 	level uint64
 	// earlierVoids is how many of intents.voids were there before the judge's last entry. That entry has added the rest.
 	earlierVoids int
-	// promised are the Creates that had been answered but not logged when this judge took over (promises.go).
+	// promised are the Creates that a leader of 62376a93 had answered and not logged when this judge took over (promised.go).
 	promised []Command
 }
 
@@ -94,7 +94,7 @@ func (j *Judge) Decide(ctx context.Context, commands []Command) (Entry, []byte, 
 			s.fetchReadable(ahead)
 		}
 		e.Verdicts = append(e.Verdicts, Verdict{ahead[0].ID, s.judgeReadable(ahead[0])})
-		s.keepPromise(ahead[0].Command)
+		s.forgetPromise(ahead[0].Command)
 		ahead = ahead[1:]
 	}
 	if s.err != nil {

@@ -80,7 +80,7 @@ const (
 	stallKey     = "?" // the entry after which commits were found stuck; not among the records
 	obstacleKey  = "!" // why a rebuild is stuck; not among the records
 	voidsKey     = "#" // the intents that are void, and not yet cancelled in the log; not among the records; see verdicts.go
-	promiseKeys  = "$" // command id; a Create that has been answered, and not yet judged; not among the records; see promises.go
+	promiseKeys  = "$" // command id; a Create that 62376a93 has answered, and not logged; not among the records; see promised.go
 	headKey      = "@" // sorts before the rest, so that they can be cleared without it
 	bucketKeys   = "b" // bucket
 	aclKeys      = "c" // slot; the latest entries that changed objects' ACLs; see acls.go

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
@@ -32,9 +31,8 @@ func (c *Catalog) List(ctx context.Context, b object.BucketRef, q object.Query) 
 // ListUploads returns a page of a bucket's open uploads, by key and then by age.
 func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.Query) (object.Page[object.Upload], error) {
 	return listing[object.Upload]{
-		base:     uploadsOf(b.Name),
-		promised: true,
-		from:     uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
+		base: uploadsOf(b.Name),
+		from: uploadKey(b.Name, q.After, q.AfterUpload) + "\x00",
 		name: func(key string) (string, string) {
 			i := strings.LastIndexByte(key, 0)
 			return key[:i], key[i+1:]
@@ -54,10 +52,8 @@ type listing[T any] struct {
 	base  string // of every catalog key in the bucket
 	from  string // the first catalog key beyond the query's marker
 	hints Listing
-	// promised adds the uploads that have no record yet.
-	promised bool
-	name     func(keyWithoutBase string) (name, upload string)
-	item     func(name string, record []byte) (T, error)
+	name  func(keyWithoutBase string) (name, upload string)
+	item  func(name string, record []byte) (T, error)
 }
 
 // page returns one page of a listing. Keys with a common prefix count as one item, and all but the first are skipped.
@@ -74,11 +70,6 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 	keys, err := c.beginListing(ctx, b, first)
 	if err != nil || limit <= 0 {
 		return page, err
-	}
-	if l.promised {
-		if keys.besides, err = keys.snapshot.promisedIn(ctx, b, first.Range); err != nil {
-			return page, err
-		}
 	}
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
@@ -134,7 +125,6 @@ type cursor struct {
 	bulk     bool
 	groups   Groups
 	fetched  []Pair
-	besides  []Pair // in order, with keys that the snapshot lacks
 	err      error
 }
 
@@ -145,15 +135,11 @@ func (c *cursor) next(ctx context.Context) (Pair, bool) {
 	if len(c.fetched) == 0 && c.rest.From < c.rest.To && c.err == nil {
 		c.fetch(ctx)
 	}
-	from := &c.fetched
-	if len(c.besides) > 0 && c.err == nil && (len(c.fetched) == 0 || c.besides[0].Key < c.fetched[0].Key) {
-		from = &c.besides
-	}
-	if len(*from) == 0 {
+	if len(c.fetched) == 0 {
 		return Pair{}, false
 	}
-	p := (*from)[0]
-	*from = (*from)[1:]
+	p := c.fetched[0]
+	c.fetched = c.fetched[1:]
 	return p, true
 }
 
@@ -185,6 +171,5 @@ func (c *cursor) seek(key string) {
 		c.page = skipPage
 	}
 	c.fetched = c.fetched[skipped:]
-	c.besides = slices.DeleteFunc(c.besides, func(p Pair) bool { return p.Key < key })
 	c.rest.From = max(c.rest.From, key)
 }

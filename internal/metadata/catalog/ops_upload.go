@@ -87,7 +87,7 @@ func BlobsOf(parts ...object.Part) []stripe.Blob {
 type CreateUpload struct {
 	Bucket object.BucketRef
 	Upload object.Upload
-	// Promise, if set, is the command's first id. The sender has then looked up the upload's Stamp. See promises.go.
+	// Promise is set only in a command of 62376a93, and is its first id. Its sender has looked up the upload's Stamp. See promised.go.
 	Promise CommandID
 }
 

@@ -11,9 +11,9 @@ type Outcome struct {
 	Busy bool
 	// Rebuilt means that it took none because its catalog, which has Opening, is newer than the sender's look for their bytes.
 	Rebuilt bool
-	// Resolved answers a request to resolve an intent, or to promise a command. If it is false, that may have been done all the same.
+	// Resolved answers a request to resolve an intent. If it is false, that may have been done all the same.
 	Resolved bool
-	// Results holds one result for each command, unless Busy or Rebuilt is set, or a promise was asked for.
+	// Results holds one result for each command, unless Busy or Rebuilt is set.
 	Results []Result
 	// Entries holds the number of each command's entry, or 0 if the appender had only its receipt.
 	Entries []uint64

@@ -75,7 +75,7 @@ func (j *Judge) inherit(ctx context.Context) error {
 		j.intents.voids = *parse(s, p, codeVoids)
 	}
 	for _, p := range s.all(promiseKeys) {
-		j.promised = append(j.promised, parse(s, p, codePromise).Command())
+		j.promised = append(j.promised, parse(s, p, codePromised).asPromised())
 	}
 	if s.err != nil {
 		return s.err

@@ -58,14 +58,8 @@ type appender struct {
 	// These are for the direct way, in which the appender vouches for an entry, so that no gateway reads it back (confirm.go).
 	direct    bool
 	gaps      continuity.Checker
-	inherited atomic.Uint64             // the last entry that another appender may have applied
-	lastOwn   uint64                    // the last entry that a streak of this appender has applied
-	vouched   atomic.Pointer[time.Time] // when it last knew the bucket to work: a vouched commit arrived, or a probe began
-
-	// These are for keepPromising, which probes the bucket so that an idle leader can answer a Create before it is logged.
-	creates    chan struct{}
-	lastCreate atomic.Pointer[time.Time]
-	draining   atomic.Bool
+	inherited atomic.Uint64 // the last entry that another appender may have applied
+	lastOwn   uint64        // the last entry that a streak of this appender has applied
 
 	pace       pace
 	hasFetched bool
@@ -83,10 +77,9 @@ type incarnation struct {
 func newAppender(c *catalog.Catalog, bucket backing.Bucket, depth int, logger *slog.Logger) *appender {
 	return &appender{
 		catalog: c, bucket: bucket, marker: newMarker(bucket), depth: cmp.Or(depth, history.MaxDepth),
-		logger:  cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		gaps:    continuity.Checker{Bucket: bucket, ReadsBoth: true},
-		creates: make(chan struct{}, 1),
-		queue:   queue{wake: make(chan struct{}, 1), losers: losers{}},
+		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		gaps:   continuity.Checker{Bucket: bucket, ReadsBoth: true},
+		queue:  queue{wake: make(chan struct{}, 1), losers: losers{}},
 	}
 }
 
@@ -124,9 +117,7 @@ func (a *appender) append(ctx context.Context, offer Offer) (catalog.Outcome, er
 func (a *appender) accept(ctx context.Context, offer Offer) (catalog.Outcome, error) {
 	switch {
 	case offer.Resolve != catalog.CommandID{}:
-		return a.awaitVerdict(ctx, &resolver{intent: offer.Resolve})
-	case offer.Promise:
-		return a.promise(ctx, offer.Commands)
+		return a.resolve(ctx, offer.Resolve)
 	case offer.Direct && a.direct:
 		return a.submitDirect(ctx, offer)
 	}
@@ -169,7 +160,6 @@ func (a *appender) run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { a.marker.run(ctx) })
-	background.Go(func() { a.keepPromising(ctx) })
 	// The last leader may have left entries that it never applied. They are
 	// applied now, while the gateways are still learning of the election.
 	a.drain(ctx, true)
@@ -245,8 +235,6 @@ func (a *appender) isFollowed(ctx context.Context, head catalog.Head) bool {
 // drain returns once the log is applied to its end, even if nobody waits any more.
 // If catchUp is set, it first looks for entries that the catalog lacks.
 func (a *appender) drain(ctx context.Context, catchUp bool) {
-	a.draining.Store(true)
-	defer a.draining.Store(false)
 	backoff := firstBackoff
 	depth := a.depth
 	for ; ctx.Err() == nil; catchUp = true {

@@ -15,16 +15,9 @@ const maxBackground = 1024
 // CommitInBackground starts to commit op, and returns at once. Nobody learns the result,
 // and the op is dropped if too many are waiting, so no promise may depend on it.
 func (l *Log) CommitInBackground(op catalog.Op) {
-	l.inBackground(func(ctx context.Context) { _, _ = l.Commit(ctx, op) })
-}
-
-// inBackground returns false if it drops the work.
-func (l *Log) inBackground(work func(context.Context)) bool {
 	select {
-	case l.background <- work:
-		return true
+	case l.background <- op:
 	default:
-		return false
 	}
 }
 
@@ -34,10 +27,10 @@ func (l *Log) serveBackground(ctx context.Context) {
 	defer commits.Wait()
 	for {
 		select {
-		case work := <-l.background:
+		case op := <-l.background:
 			commits.Go(func() error {
-				work(ctx)
-				return nil
+				_, err := l.Commit(ctx, op)
+				return err
 			})
 		case <-ctx.Done():
 			return

@@ -56,12 +56,6 @@ func awaitsClaim(c catalog.Command, r catalog.Result) bool {
 	return c.Stage && catalog.NeedsClaim(c.Op) && r.Stage != catalog.StagedForOneTrip
 }
 
-// IsDirect reports whether this gateway takes the direct way just now.
-func (l *Log) IsDirect() bool {
-	_, whole := l.gaps.Verified()
-	return l.cfg.Direct && whole && !l.gaps.Throttled()
-}
-
 // deliverDirect is deliver in the direct way.
 //
 // The gateway meanwhile reads the last entry that it has heard of. If its bucket lacks that, as after a restore, it takes
@@ -95,7 +89,6 @@ func (l *Log) deliverDirect(ctx context.Context, offer Offer, bytes BytesCheck) 
 
 // submitDirect is submit in the direct way. It also fills in whether the appender vouches for the commands.
 func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outcome, error) {
-	arrived := time.Now()
 	last := a.marker.newest().Number
 	for _, c := range offer.Commands {
 		if c.Fence != nil {
@@ -123,7 +116,6 @@ func (a *appender) submitDirect(ctx context.Context, offer Offer) (catalog.Outco
 	if <-searched == nil {
 		outcome.Direct = true
 		outcome.Searched = last
-		a.vouched.Store(&arrived)
 	}
 	return outcome, nil
 }

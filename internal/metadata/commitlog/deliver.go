@@ -35,17 +35,13 @@ type Offer struct {
 	Direct   bool
 	Searched uint64
 	// Resolve, if set, names an intent whose bytes are in the bucket. There are then no commands.
-	Resolve catalog.CommandID
-	// Promise asks only that the one command be promised (promises.go).
-	Promise  bool
+	Resolve  catalog.CommandID
 	Commands []catalog.Command
 }
 
 func (o Offer) lookedBefore(now catalog.Opening) bool {
 	return o.Looked != catalog.Opening{} && o.Looked != now
 }
-
-func (o Offer) asksForVerdict() bool { return o.Promise || o.Resolve != catalog.CommandID{} }
 
 // Members is how a gateway reaches the catalog's members.
 type Members interface {
@@ -63,7 +59,7 @@ func (l *Log) deliver(ctx context.Context, offer Offer, bytes BytesCheck) (catal
 		if err == nil && outcome.Busy {
 			return catalog.Outcome{}, object.ErrBusy
 		}
-		if err == nil && offer.asksForVerdict() {
+		if err == nil && offer.Resolve != (catalog.CommandID{}) {
 			l.cfg.OnRelease(outcome.Released)
 			return outcome, nil
 		}

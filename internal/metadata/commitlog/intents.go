@@ -96,7 +96,7 @@ func (s *Staged) gatherEvidence(ctx context.Context, askWitness func() error) er
 	return cmp.Or(err, evidence.Wait())
 }
 
-// resolvers are the gateways that wait for the appender to resolve an intent, or to promise a command.
+// resolvers are the gateways that wait for the appender to resolve an intent.
 type resolvers struct {
 	mu      sync.Mutex
 	waiting []*resolver
@@ -104,13 +104,12 @@ type resolvers struct {
 
 type resolver struct {
 	intent   catalog.CommandID
-	promised *catalog.Command      // in place of an intent
 	verdict  catalog.IntentVerdict // once the judge has made it
 	resolved chan bool
 }
 
-func (a *appender) awaitVerdict(ctx context.Context, r *resolver) (catalog.Outcome, error) {
-	r.resolved = make(chan bool, 1)
+func (a *appender) resolve(ctx context.Context, intent catalog.CommandID) (catalog.Outcome, error) {
+	r := &resolver{intent: intent, resolved: make(chan bool, 1)}
 	all := &a.resolvers
 	all.mu.Lock()
 	all.waiting = append(all.waiting, r)
@@ -133,12 +132,7 @@ func (all *resolvers) take(judge *catalog.Judge, applied uint64) (taken []*resol
 	defer all.mu.Unlock()
 	for _, r := range all.waiting {
 		var ok bool
-		if r.promised != nil {
-			r.verdict, ok = judge.Promise(*r.promised)
-		} else {
-			r.verdict, ok = judge.Resolve(r.intent, applied)
-		}
-		if ok {
+		if r.verdict, ok = judge.Resolve(r.intent, applied); ok {
 			taken = append(taken, r)
 		} else {
 			r.resolved <- false
@@ -163,14 +157,10 @@ func (a *appender) intentsDueIn() time.Duration {
 func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken []*resolver, voiding *flight) (catalog.Head, error) {
 	var verdicts []catalog.IntentVerdict
 	var claimed []catalog.CommandID
-	var promised []catalog.Command
 	for _, r := range taken {
 		verdicts = append(verdicts, r.verdict)
 		if r.verdict.NeedsNote {
 			claimed = append(claimed, r.intent)
-		}
-		if r.promised != nil {
-			promised = append(promised, *r.promised)
 		}
 	}
 	if voiding != nil {
@@ -179,9 +169,6 @@ func (a *appender) publishVerdicts(ctx context.Context, at catalog.Head, taken [
 	err := a.claims.note(ctx, at, claimed)
 	if err == nil {
 		at, err = a.catalog.PublishVerdicts(ctx, at, verdicts)
-	}
-	if err == nil {
-		a.queuePromised(promised)
 	}
 	answer(taken, err == nil)
 	if err == nil && voiding != nil {

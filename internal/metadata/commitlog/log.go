@@ -4,8 +4,7 @@
 // effect when it is applied to the catalog. The package guarantees that
 //
 //   - a commit is answered only once the catalog shows it applied, and only an
-//     entry that the bucket holds twice is ever applied (see history/entries.go). Only a
-//     CreateMultipartUpload may be answered sooner, once it is sure to be logged (see promises.go);
+//     entry that the bucket holds twice is ever applied (see history/entries.go);
 //   - a client's commit is acknowledged only once that entry is known to be in the right bucket, with no gap before it (see confirm.go);
 //   - a catalog that has been replaced commits nothing more (see history/takeover.go);
 //   - a commit takes effect at most once, however it is retried or forwarded;
@@ -79,11 +78,10 @@ type Log struct {
 	witnessed   atomic.Uint64 // an entry up to which the members have found the log whole
 	unwitnessed atomic.Bool   // the members did not find the bytes of the last staged write
 
-	unkept atomic.Int64 // how many of this gateway's promised Creates are not known to be logged
-	urgent atomic.Int64 // how many of its urgent commits are under way in the direct way
+	urgent atomic.Int64 // how many of this gateway's urgent commits are under way in the direct way
 
-	// background holds the commits that nobody waits for.
-	background chan func(context.Context)
+	// background holds the ops of CommitInBackground.
+	background chan catalog.Op
 }
 
 // New returns a Log. Commits work without Run, but background commits and spare marks need it.
@@ -96,7 +94,7 @@ func New(cfg Config) *Log {
 	return &Log{
 		cfg:         cfg,
 		spareMarker: newSpareMarker(cfg.Bucket, cfg.Catalog),
-		background:  make(chan func(context.Context), maxBackground),
+		background:  make(chan catalog.Op, maxBackground),
 		gaps:        continuity.Checker{Bucket: cfg.Unguarded},
 		searches:    backing.NewSearches(cfg.Bucket),
 	}
@@ -152,10 +150,10 @@ func (l *Log) send(ctx context.Context, fence *catalog.Fence, bytes BytesCheck, 
 	if err != nil {
 		return nil, catalog.Outcome{}, err
 	}
-	searched, _ := l.gaps.Verified()
+	searched, whole := l.gaps.Verified()
 	offer := Offer{Store: l.cfg.Catalog.Store(), Seen: seen, Searched: searched, Commands: commands}
 	deliver := l.deliver
-	if fence != nil && l.IsDirect() {
+	if fence != nil && l.cfg.Direct && whole && !l.gaps.Throttled() {
 		deliver = l.deliverDirect
 	}
 	outcome, err := deliver(delivering, offer, bytes)

@@ -31,8 +31,6 @@ type request struct {
 	caller context.Context
 	result chan catalog.Result
 	entry  *uint64 // may be set before the result is sent
-	// promised means that raft holds the command, and nobody waits for it.
-	promised bool
 }
 
 func (r *request) isWanted() bool { return r.caller.Err() == nil }
@@ -204,4 +202,26 @@ func settle(requests []request, results map[catalog.CommandID]catalog.Result) []
 		}
 		return known
 	})
+}
+
+// queuePromised queues the commands that a leader of 62376a93 has left in raft (catalog/promised.go). No caller waits for them.
+func (q *queue) queuePromised(commands []catalog.Command) {
+	if len(commands) == 0 {
+		return
+	}
+	q.mu.Lock()
+	queued := make(map[catalog.CommandID]bool, len(q.requests)) // as by an earlier judge
+	for _, r := range q.requests {
+		queued[r.ID] = true
+	}
+	q.mu.Unlock()
+	var requests []request
+	for _, c := range commands {
+		if !queued[c.ID] {
+			r := newRequest(context.Background(), c, laneOf(c, 1), new(uint64))
+			r.need = patient
+			requests = append(requests, r)
+		}
+	}
+	q.putBack(requests)
 }

@@ -25,18 +25,19 @@ type offerHeader struct {
 	Direct   bool
 	Resolve  catalog.CommandID
 	Searched uint64
-	Promise  bool
+	_        bool // a gateway of 62376a93 asks here for an early answer to a Create, and can do without
 }
 
 // callAppend encodes an offer for send, and decodes its reply.
 func callAppend(offer Offer, send func(request []byte) ([]byte, error)) (catalog.Outcome, error) {
-	header, _ := binary.Append(nil, binary.BigEndian, offerHeader{offer.Store, offer.Seen, offer.Looked, offer.Direct, offer.Resolve, offer.Searched, offer.Promise}) // numbers always encode
+	fields := offerHeader{Store: offer.Store, Seen: offer.Seen, Looked: offer.Looked, Direct: offer.Direct, Resolve: offer.Resolve, Searched: offer.Searched}
+	header, _ := binary.Append(nil, binary.BigEndian, fields) // numbers always encode
 	reply, err := send(append(header, catalog.EncodeCommands(offer.Commands)...))
 	if err != nil {
 		return catalog.Outcome{}, err
 	}
 	outcome, err := catalog.DecodeOutcome(reply)
-	if err == nil && !outcome.Busy && !outcome.Rebuilt && !offer.Promise && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
+	if err == nil && !outcome.Busy && !outcome.Rebuilt && (len(outcome.Results) != len(offer.Commands) || len(outcome.Entries) != len(offer.Commands)) {
 		err = fmt.Errorf("the appender gave %d results for %d commands", len(outcome.Results), len(offer.Commands))
 	}
 	return outcome, err
@@ -55,7 +56,7 @@ func serveAppend(ctx context.Context, request []byte, perform appendFunc) ([]byt
 	}
 	outcome, err := perform(ctx, Offer{
 		Store: header.Store, Seen: header.Seen, Looked: header.Looked,
-		Direct: header.Direct, Searched: header.Searched, Resolve: header.Resolve, Promise: header.Promise, Commands: commands,
+		Direct: header.Direct, Searched: header.Searched, Resolve: header.Resolve, Commands: commands,
 	})
 	return outcome.Encode(), err
 }

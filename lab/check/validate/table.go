@@ -161,7 +161,7 @@ func (t table) checkRefusal(op *history.Op, row Row) {
 		t.checkLinkedRead(op, row)
 		return
 	}
-	if op.Outcome == history.Done && t.faults.noBucketFor(op).cover(op) && !t.faults.earlyInTime(op) && !t.faults.begunInTime(op) {
+	if op.Outcome == history.Done && t.faults.noBucketFor(op).cover(op) && !t.faults.earlyInTime(op) {
 		t.breach(RuleNoBucket, op, "")
 	}
 	outage, found := t.faults.noBucketFor(op).first(op.Call, op.Return)

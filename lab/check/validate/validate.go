@@ -195,7 +195,7 @@ func (v *Verdict) checkAnswers(h *history.History) {
 }
 
 func (v *Verdict) checkOrder(h *history.History) {
-	v.Anomalies, v.Keys = model.Check(newActiveFaults(h).withoutExcusedListings(h.Ops))
+	v.Anomalies, v.Keys = model.Check(h.Ops)
 	for _, anomaly := range v.Anomalies {
 		note := "cannot be placed in the history of " + anomaly.Key
 		if anomaly.GaveUp {

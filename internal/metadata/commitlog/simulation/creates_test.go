@@ -1,6 +1,6 @@
 package simulation
 
-// This file holds promised Creates to catalog/promises.go. Each run keeps the Create's entry from the bucket, until after a loss.
+// This file loses nodes just after a Create has been answered. From then on the bucket takes no entry, until after the loss.
 
 import (
 	"context"
@@ -81,15 +81,15 @@ func (u begun) isRecorded() error {
 }
 
 // firstRequest makes one of the requests that a client may begin with, or waits.
-func (u begun) firstRequest(kind int, lost loss) error {
-	switch {
-	case kind == 0 && !lost.catalog:
+func (u begun) firstRequest(kind int) error {
+	switch kind {
+	case 0:
 		return u.isListed(true)
-	case kind == 1 && !(lost.catalog && lost.gateway):
+	case 1:
 		return u.isRecorded()
-	case kind == 2:
+	case 2:
 		return u.persist(u.sendPart)
-	case kind == 3:
+	case 3:
 		return nil // so that is the abort
 	}
 	return errors.Join(u.persist(u.lookUp), u.isListed(true))
@@ -122,6 +122,10 @@ func createAndLose(seed uint64, lost loss, kind int) (*history, error) {
 	for range 2 { // so that the leader has vouched for a commit
 		u.do(0, request{put, 0, 1})
 	}
+	var err error
+	if u.id, err = u.gateway(0).store.CreateUpload(u.ctx, u.ref, object.Upload{Key: begunKey, Attributes: object.Attributes{ACL: "private"}}); err != nil {
+		return u.history, err
+	}
 	u.inject(func(_ *process, call string, _ *rand.Rand) fault {
 		if strings.HasPrefix(call, "bucket create") {
 			time.Sleep(time.Second)
@@ -129,11 +133,6 @@ func createAndLose(seed uint64, lost loss, kind int) (*history, error) {
 		}
 		return none
 	})
-	var err error
-	if u.id, err = u.gateway(0).store.CreateUpload(u.ctx, u.ref, object.Upload{Key: begunKey, Attributes: object.Attributes{ACL: "private"}}); err != nil {
-		return u.history, fmt.Errorf("the Create has waited for the bucket: %w", err)
-	}
-	time.Sleep(50 * time.Millisecond)
 	if lost.gateway {
 		u.gateway(0).crash()
 	}
@@ -149,7 +148,7 @@ func createAndLose(seed uint64, lost loss, kind int) (*history, error) {
 		}
 		return none
 	})
-	if err := u.firstRequest(kind, lost); err != nil {
+	if err := u.firstRequest(kind); err != nil {
 		return u.history, err
 	}
 	if err := u.endsForGood(); err != nil {
@@ -158,7 +157,7 @@ func createAndLose(seed uint64, lost loss, kind int) (*history, error) {
 	return u.history, u.finish()
 }
 
-func TestAPromisedUploadOutlivesItsNodes(t *testing.T) {
+func TestAnAnsweredUploadOutlivesItsNodes(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(1)
 	if thorough {

@@ -105,20 +105,6 @@ var plantedUploadBugs = []plantedBug{
 		"return all(BlobsKeptBy(p))", "return nil"},
 }
 
-var plantedCreateBugs = []plantedBug{
-	{"leave an earlier leader's promises", "../appender.go", "a.queuePromised(judge.Promised())", ""},
-	{"give up a promised command", "../promises.go", "\tl.keepSending(ctx, p)", ""},
-	{"revive no upload", "../../../store/create.go", "standing != catalog.Forgotten {", "standing != catalog.Forgotten || true {"},
-	{"take an upload that has ended for a promised one", "../../catalog/promises.go",
-		"return object.Upload{}, Judged, nil, object.ErrNoSuchUpload", "return p.Upload, InRaft, s, nil"},
-	{"list only the recorded uploads", "../../catalog/list.go", "if l.promised {", "if false {"},
-	{"commit a part before its upload", "../../../store/commit.go", "if c.needs != nil {", "if false {"},
-}
-
-func TestPlantedCreateBugsAreCaught(t *testing.T) {
-	expectCaught(t, plantedCreateBugs, "^TestAPromisedUploadOutlivesItsNodes$")
-}
-
 var plantedCheckpointBugs = []plantedBug{
 	{"publish a checkpoint whose base has been replaced", "../upkeep/truncate.go",
 		"overtaken && base.Exists() {", "overtaken && false {"},

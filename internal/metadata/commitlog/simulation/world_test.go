@@ -208,7 +208,7 @@ func (w *world) startGateway(i int) {
 	}
 	leads := func() bool { return i == 0 } // no roster tells the others when it is dead or paused
 	p.log = storetest.NewLog(cfg, upkeep.Config{CheckpointEvery: w.tuning.CheckpointEvery, Leads: leads})
-	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log.Log, Tier: tier, Secret: "secret"})
+	p.store = storetest.NewGateway(store.Config{Catalog: cfg.Catalog, CommitLog: p.log.Log, Tier: tier})
 	w.mu.Lock()
 	w.gateways[i] = p
 	w.mu.Unlock()
