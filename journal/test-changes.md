@@ -2499,3 +2499,8 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | the two tests of an outage's first second in `internal/store` | They are `TestACreateIsRefusedFromAnOutagesFirstMoment`, with the same three outages and no second of grace | not yet |
 | `TestEachWriteWaitsForSoManyTripsToTheBucket` | A Create takes as many trips as a delete, and a part again follows it without a rest | not yet |
 | four more tests of `store/create_test.go` | Deleted: the merged listing, attributes that fit an id, a part beside its Create's entry, and the hour of probes. That an idle store writes nothing is now demanded a minute after a Create. The two tests of ids use one that 62376a93 made | not yet |
+## Lost early parts are reported until they are stored
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases`, `TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly` | They demanded that one loss be reported once, which was [the bug](bugs/lost-early-parts-are-reported-once.md). Under new names they demand a refusal until each lost part is stored, and still that no later part is early. The lost part itself may now be sent again at once | not yet |

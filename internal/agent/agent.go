@@ -91,7 +91,6 @@ type Agent struct {
 	parts         partsUnderWay
 	arrivals      stagger.Lines
 	uploader      *uploader.Uploader
-	begun         begunUploads
 	timings       timings
 	held          sync.Map            // of *download, by id. See hold.go.
 	holds         *semaphore.Weighted // open files must leave connections for their own reads, and for other tasks
@@ -101,6 +100,10 @@ type Agent struct {
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
 	// read its file anyway.
 	trustedUsers []int
+
+	// A stopping agent keeps its port until its early parts have ended, or until a successor asks, who then waits for them.
+	earlyPartsEnded chan struct{}
+	beginDrain      context.CancelFunc
 
 	complaints rate.Sometimes
 }
@@ -146,10 +149,11 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 	a := &Agent{
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(), crowd: crowd{memory: memory},
-		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)), begun: newBegunUploads(),
+		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
 		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals), holds: semaphore.NewWeighted(int64(memory.connections) / 2),
-		trustedUsers: []int{os.Geteuid(), 0},
-		complaints:   rate.Sometimes{Interval: time.Second},
+		earlyPartsEnded: make(chan struct{}),
+		trustedUsers:    []int{os.Geteuid(), 0},
+		complaints:      rate.Sometimes{Interval: time.Second},
 	}
 	a.monitor = &monitor{seeds: c.seeds(), pool: a.pool, logger: logger, awaited: make(chan struct{}, 1)}
 	if c.Zone != "" {
@@ -192,9 +196,17 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 		Handler: http.HandlerFunc(a.handle), ReadHeaderTimeout: headerLimit, IdleTimeout: idleLimit,
 		ConnContext: withConn, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(a.logger.Handler(), slog.LevelWarn),
 	}
-	defer a.finishEarlyParts()
-	open, shut := a.afterEarlyParts(ctx)
-	defer shut()
+	if l, ok := l.(inheritedPort); ok {
+		a.uploader.Succeed(l.predecessor)
+	}
+	open, shut := context.WithCancel(context.WithoutCancel(ctx))
+	a.beginDrain = shut
+	finish := sync.OnceFunc(func() {
+		a.finishEarlyParts()
+		shut()
+	})
+	defer finish()
+	defer context.AfterFunc(ctx, finish)()
 	cutOff, err := connlimit.RunAlone(open, server, clientListener{l, &a.cores}, a.connections, drainLimit)
 	if cutOff {
 		a.logger.Warn("requests were still running at shutdown, and were cut off")
@@ -204,8 +216,9 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	if asksReadiness(r) {
-		yieldToSuccessor(w, r)
-		ignoreBody(w, r, func() { a.tellReadiness(w) })
+		if !a.yieldToSuccessor(w, r) {
+			ignoreBody(w, r, func() { a.tellReadiness(w) })
+		}
 		return
 	}
 	if tooLateFor(r, r.ContentLength) || connlimit.Ending(r) {

@@ -39,10 +39,10 @@ type Config struct {
 	NetworkGbit float64       `default:"25" help:"Speed that this machine's link sustains, in Gbit/s. Large downloads are paced to just under it; 0 paces nothing."`
 	MemoryLimit bytesize.Size `default:"256MB" help:"Memory for all but blocks. It bounds connections and buffers."`
 	BlockMemory bytesize.Size `default:"512MiB" help:"Further memory, for blocks that are read ahead and shared between downloads, and for uploads that may have to be sent again. It is taken only while they run."`
-	// EarlyParts halves the time of htslib's uploads, and takes a third off the CLI's large ones and off the peak's fees. It is off because
+	// EarlyParts takes a third off the CLI's large uploads and off the peak's fees. It is off because
 	// a part's 200 then promises nothing, and a few clients ignore the failed Complete that follows an agent's death. Turn it on where tasks
 	// check their uploads, and die with their machine anyway. See journal/early-parts.md.
-	EarlyParts bool `help:"Answer an upload's parts before they are durable. A part's 200 is then no acknowledgement: only the Complete's is, and it fails if the agent has died meanwhile. Send all of an upload's requests through one agent, which lists only the uploads that were begun through it. bcftools view and bcftools annotate 1.16 ignore a failed Complete, and exit with 0."`
+	EarlyParts bool `help:"Answer an upload's parts before they are durable. A part's 200 is then no acknowledgement: only the Complete's is, and it fails if the agent has died meanwhile. Send all of an upload's requests through one agent, which lists only the uploads that were begun through it. Parts of htslib are never early."`
 
 	Cache diskcache.Flags `embed:""`
 

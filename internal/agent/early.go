@@ -10,45 +10,32 @@ package agent
 // Package uploader keeps the upload's later requests in order with such parts.
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"mayfly/internal/agent/uploader"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 )
 
-// handoverLimit is how long a stopping agent keeps its port for the sake of its early parts, whose Completes
-// its successor could not hold back. It is well under successionLimit.
-const handoverLimit = time.Second
-
 // earlyMemory is how many bytes early parts may hold. Of the half of the table that uploads can borrow, it leaves
 // enough for the parts that clients send next: by default twelve of 8 MiB.
 func earlyMemory(c Config) int64 { return int64(c.BlockMemory) / 2 * 5 / 8 }
 
-// mostBegun is more uploads than one machine begins while a long one lasts.
-const mostBegun = 1 << 15
-
 const begunElsewhere = "This upload was not begun through this Mayfly agent since its start, so a part that was answered early may be missing. " +
 	"Begin anew, or ask a gateway for the parts and send those that it lacks."
 
-// begunUploads remembers the hashes of the uploads' ids that were made through this agent.
-type begunUploads struct{ ids *lru.Cache[uint64, struct{}] }
+// errNotStored says that the client has been given a part's refusal.
+var errNotStored = errors.New("the part was refused")
 
-func newBegunUploads() begunUploads {
-	ids, _ := lru.New[uint64, struct{}](mostBegun) // fails only for a size of 0
-	return begunUploads{ids}
-}
-
-// learn looks at a gateway's answer to any write.
-func (b begunUploads) learn(r *http.Request, answer *http.Response) {
+// noteBegun looks at a gateway's answer to any write.
+func (a *Agent) noteBegun(r *http.Request, answer *http.Response) {
 	if r.Method != http.MethodPost || !r.URL.Query().Has("uploads") {
 		return
 	}
@@ -56,16 +43,15 @@ func (b begunUploads) learn(r *http.Request, answer *http.Response) {
 		ID string `xml:"UploadId"`
 	}
 	if xml.Unmarshal(peekDocument(answer), &document) == nil && document.ID != "" {
-		b.ids.Add(xxhash.Sum64String(document.ID), struct{}{})
+		a.uploader.NoteBegun(document.ID)
 	}
 }
 
 // mayLackParts reports whether an agent that is gone may have answered one of the upload's parts early. Some clients complete whatever
 // ListParts shows, and would then publish a short object. So such an upload is not listed. A linked bucket's ids have another form.
-func (b begunUploads) mayLackParts(id string) bool {
+func (a *Agent) mayLackParts(id string) bool {
 	_, isOwn := object.UploadContent(id)
-	_, begunHere := b.ids.Get(xxhash.Sum64String(id))
-	return isOwn && !begunHere
+	return isOwn && !a.uploader.KnowsAllOf(id)
 }
 
 // serveUpload serves a request that names a multipart upload, if parts are answered early.
@@ -78,7 +64,7 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 		err = a.uploader.Send(r.Context(), request.part, func(ctx context.Context, sending *uploader.Sending) error {
 			return a.writePart(w, r.WithContext(ctx), request, sending)
 		})
-	case r.Method == http.MethodGet && a.begun.mayLackParts(id):
+	case r.Method == http.MethodGet && a.mayLackParts(id):
 		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", begunElsewhere) })
 	default:
 		err = a.uploader.Settle(r.Context(), id)
@@ -86,13 +72,13 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 			a.forward(w, r, request)
 		}
 	}
-	lost, isLost := errors.AsType[*uploader.LostPart](err)
+	lost, isLost := errors.AsType[*uploader.LostParts](err)
 	switch {
-	case err == nil:
+	case err == nil, err == errNotStored:
 	case errors.Is(err, http.ErrAbortHandler):
 		panic(http.ErrAbortHandler)
 	case isLost: // SDKs do not retry this status, so the upload stops now, and not at its Complete
-		message := fmt.Sprintf("The Mayfly agent answered a part of this upload early, but %v. Send that part again, or begin anew.", lost)
+		message := fmt.Sprintf("The Mayfly agent answered parts of this upload early, but %v. Send each such part again, or begin anew.", lost)
 		ignoreBody(w, r, func() { refuse(w, r, http.StatusBadRequest, "InvalidPart", message) })
 	default:
 		ignoreBody(w, r, func() {
@@ -101,15 +87,19 @@ func (a *Agent) serveUpload(w http.ResponseWriter, r *http.Request, request requ
 	}
 }
 
-// writePart is write for a part that may be answered early. If it was, the error says why it is not stored.
+// writePart is write for a part that may be answered early. It returns nil only if the part is stored.
 func (a *Agent) writePart(w http.ResponseWriter, r *http.Request, request request, sending *uploader.Sending) error {
-	if r.Header.Get(protocol.AwaitedHeader) == "" {
+	// Some of htslib's programs ignore a failed Complete, and would exit with 0 after an early part was lost.
+	if r.Header.Get(protocol.AwaitedHeader) == "" && !strings.Contains(r.UserAgent(), "htslib") {
 		request = request.with(protocol.EarlyHeader, "1")
 	}
 	u := a.beginWrite(w, r, request)
 	defer u.finish()
 	u.early = sending
 	a.deliver(u)
+	if u.outcome == nil && u.relayed != http.StatusOK {
+		return cmp.Or(u.brokenAnswer, errNotStored)
+	}
 	if u.outcome == nil {
 		return u.brokenAnswer
 	}
@@ -167,30 +157,21 @@ func (u *upload) judgeOutcome() error {
 	return fmt.Errorf("it was refused with %d %s", status, code)
 }
 
-// beginAgain makes the part a new write, as its client's retry would be. If an earlier one has taken effect
-// after all, the same bytes replace it.
+// beginAgain gives the part a new round of tries. It keeps the last try's id, so that a try which has taken effect is not
+// made again over another client's part. The gateway that gave that id had already recalled those before it.
 func (u *upload) beginAgain() {
 	*u.outcome = begunAnswer{}
 	u.tries = 0
-	u.id = ""
+	u.id = u.id[strings.LastIndex(u.id, " ")+1:]
 	u.failed = ""
 	u.held = true
 	u.unrepeatable.Store(false)
 	u.arrived.Store(new(time.Now()))
 }
 
-// afterEarlyParts returns a context that ends a moment after ctx, when the early parts are stored.
-func (a *Agent) afterEarlyParts(ctx context.Context) (context.Context, context.CancelFunc) {
-	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() {
-		a.uploader.Drain(handoverLimit)
-		cancel()
-	})
-	return later, cancel
-}
-
-// finishEarlyParts is for an agent that has stopped serving.
+// finishEarlyParts stores the parts that have been answered early, or gives them up after drainLimit.
 func (a *Agent) finishEarlyParts() {
+	defer close(a.earlyPartsEnded)
 	for _, part := range a.uploader.Drain(drainLimit) {
 		part.Abandon()
 	}

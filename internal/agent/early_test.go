@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -157,15 +158,19 @@ func TestALaterTryOfAnEarlyPartIsLoggedWithTheIDThatItsClientHas(t *testing.T) {
 	id := s.part(1, random(200_000)).isEarly(true).Header.Get("X-Amz-Request-Id")
 	end(object.ErrUnavailable)
 	s.eventually("the try that succeeded names the first", func() bool { return s.count(id+" OK") == 1 })
+	s.eventually("the try that failed says that it was answered", func() bool { return s.count(id+" Service Unavailable") == 1 })
 }
 
-func TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly(t *testing.T) {
+func TestALostPartFailsEveryRequestUntilItIsStoredAndNoLaterPartIsEarly(t *testing.T) {
 	s := newEarlySite(t, options{gateways: 1})
 	data, end := random(200_000), s.holdNextBody(stored)
 	s.part(1, data).isEarly(true)
 	end(object.ErrTooLarge)
 	s.eventually("the agent has given up", func() bool { return strings.Contains(s.log.String(), "is lost") })
-	s.part(1, data).is(400).mentions("part 1 was not stored")
+	s.do("GET "+strings.Replace(s.upload, "bkt", "elsewhere", 1), nil, "As: nobody").is(400)
+	s.part(1, data, "As: bob").is(403)
+	s.part(2, data).is(400).mentions("part 1 was not stored")
+	s.do("GET "+s.upload, nil).is(400).mentions("part 1 was not stored")
 	s.complete(data).is(400).mentions("InvalidPart")
 	s.part(1, data).isEarly(false)
 	s.complete(data).is(200)
@@ -182,6 +187,29 @@ func TestAnEarlyPartDoesNotUndoItsReplacement(t *testing.T) {
 	s.do("GET /bkt/k", nil).is(200).holds(data)
 }
 
+// The part is stored, but its answer is lost, and the agent's one gateway has no other to repeat it at.
+func TestAnEarlyPartThatHasLandedDoesNotLandAgainOverAnothersPart(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 1})
+	g, theirs := s.gateways[0], random(200_000)
+	direct := earlySite{&site{t: t, http: s.http, url: "http://" + g.address}, s.upload}
+	var once sync.Once
+	replaced := make(chan struct{})
+	g.answersWrite.Store(func(data []byte) {
+		if bytes.HasPrefix(data, []byte("HTTP/1.1 200")) {
+			once.Do(func() {
+				defer close(replaced)
+				direct.part(1, theirs).is(200)
+				g.hangUp()
+			})
+		}
+	})
+	end := s.holdNextBody(stored)
+	s.part(1, random(200_000)).isEarly(true)
+	end(nil)
+	<-replaced
+	s.do("GET "+s.upload, nil).is(200).mentions(fmt.Sprintf("%x", md5.Sum(theirs)))
+}
+
 func TestAnAbortDoesNotWaitAndNoEarlyPartRevivesItsUpload(t *testing.T) {
 	s := newEarlySite(t, options{gateways: 1})
 	data, end := random(200_000), s.holdNextBody(stored)
@@ -193,16 +221,19 @@ func TestAnAbortDoesNotWaitAndNoEarlyPartRevivesItsUpload(t *testing.T) {
 }
 
 func TestAPartIsNotEarlyWithoutTheSwitchTheBucketOrMemory(t *testing.T) {
-	notEarly := func(s earlySite, data []byte) {
+	notEarly := func(s earlySite, data []byte, headers ...string) {
 		s.tier.afterBody.Store(new(func(stripe.Blob) error {
 			time.Sleep(momentToOvertake)
 			return nil
 		}))
-		s.part(1, data).isEarly(false)
+		s.part(1, data, headers...).isEarly(false)
 	}
 	t.Run("the switch", func(t *testing.T) {
 		s := newSite(t, options{gateways: 1})
 		notEarly(earlySite{s, s.openUpload("/bkt/k")}, random(200_000))
+	})
+	t.Run("htslib", func(t *testing.T) {
+		notEarly(newEarlySite(t, options{gateways: 1}), random(200_000), "User-Agent: htslib/1.16 libcurl/8")
 	})
 	t.Run("the bucket", func(t *testing.T) {
 		s := newEarlySite(t, options{gateways: 1})
@@ -249,6 +280,42 @@ func TestAStoppingAgentStoresItsEarlyParts(t *testing.T) {
 	time.AfterFunc(momentToOvertake, func() { end(object.ErrUnavailable) })
 	must(t, <-ended)
 	s.complete(data).is(200)
+}
+
+func TestASuccessorHoldsACompleteBackWhileTheOldAgentStoresItsPart(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 1})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	start := func(ctx context.Context, address string) (earlySite, string) {
+		a, err := agent.New(s.config, slog.New(slog.DiscardHandler))
+		must(t, err)
+		l, err := agent.Listen(t.Context(), address, 20*time.Second)
+		must(t, err)
+		running.Go(func() { _ = a.Serve(ctx, l) })
+		through := earlySite{&site{t: t, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, url: "http://" + l.Addr().String()}, s.upload}
+		through.awaitReady(1)
+		return through, l.Addr().String()
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	old, address := start(ctx, "127.0.0.1:0")
+	data, end := random(200_000), s.holdNextBody(stored)
+	old.part(1, data).isEarly(true)
+	stop()
+	successor, _ := start(t.Context(), address)
+	time.AfterFunc(momentToOvertake, func() { end(object.ErrUnavailable) })
+	successor.complete(data).is(200)
+}
+
+func TestAnEarlyAnswerClaimsNoEncryption(t *testing.T) {
+	s := newEarlySite(t, options{gateways: 1, underKMS: true})
+	s.upload = s.openUpload("/bkt/k", "X-Amz-Server-Side-Encryption: aws:kms")
+	data, end := random(200_000), s.holdNextBody(stored)
+	if got := s.part(1, data).isEarly(true).Header.Get("X-Amz-Server-Side-Encryption"); got != "" {
+		t.Errorf("the bucket has seen none of the part, but its answer claims %s", got)
+	}
+	end(nil)
+	s.do("GET "+s.upload, nil).is(200)
 }
 
 func TestOnlyTheLaterPartsOfALargeUploadGetLargeSegments(t *testing.T) {

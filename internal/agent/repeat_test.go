@@ -43,8 +43,8 @@ func (s *site) loseAnswers(meanwhile ...func(direct *site)) {
 	})
 }
 
-func (s *site) openUpload(path string) (target string) {
-	id := regexp.MustCompile(`<UploadId>(.+)</UploadId>`).FindSubmatch(s.do("POST "+path+"?uploads", nil).is(200).body)
+func (s *site) openUpload(path string, headers ...string) (target string) {
+	id := regexp.MustCompile(`<UploadId>(.+)</UploadId>`).FindSubmatch(s.do("POST "+path+"?uploads", nil, headers...).is(200).body)
 	return path + "?uploadId=" + string(id[1])
 }
 

@@ -194,6 +194,7 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []users.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
 		Agents: agents, Linked: links, KMS: defaultKey{inUse: o.underKMS}, AllowWrite: func() error { return nil },
+		DefaultEncryption: func(context.Context) (object.Encryption, error) { return object.Encryption{Algorithm: "aws:kms"}, nil },
 	})
 	must(s.t, err)
 	g.users = server.Users()

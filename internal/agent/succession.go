@@ -5,6 +5,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 
 const (
 	// successorHeader, on a request for ReadyPath, asks an agent that is stopping to free its port. Any other ignores it.
+	// The answer has it too if the port is free, and its body ends once that agent has no early parts left to store.
 	successorHeader = protocol.HeaderPrefix + "Successor"
 	// successionLimit is how long a new agent tries to get its port.
 	successionLimit = 2 * time.Second
@@ -25,41 +27,74 @@ const (
 	briefTransfer = 1 << 20
 )
 
+// inheritedPort was freed by an agent that may still be storing parts which it has answered early.
+type inheritedPort struct {
+	net.Listener
+	predecessor <-chan struct{} // closed when it no longer is
+}
+
 // Listen opens the clients' port. If that is taken, it tries for so long to get it from an agent that is stopping.
 func Listen(ctx context.Context, address string, limit time.Duration) (net.Listener, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	var predecessor <-chan struct{}
 	for {
 		l, err := network.Listen(address)
-		if !errors.Is(err, syscall.EADDRINUSE) || ctx.Err() != nil {
-			return l, err
+		if err == nil {
+			return inheritedPort{l, predecessor}, nil
 		}
-		if freed := askForPort(ctx, address); !freed {
+		if !errors.Is(err, syscall.EADDRINUSE) || ctx.Err() != nil {
+			return nil, err
+		}
+		if ended := askForPort(ctx, address); ended != nil {
+			predecessor = ended
+		} else {
 			sleep.For(ctx, 100*time.Millisecond)
 		}
 	}
 }
 
-func askForPort(ctx context.Context, address string) (freed bool) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+address+ReadyPath, nil)
+// askForPort returns nil unless the port has been freed. The channel is closed when the answer ends.
+func askForPort(ctx context.Context, address string) <-chan struct{} {
+	listening, hangUp := context.WithTimeout(context.WithoutCancel(ctx), 2*drainLimit) // the other agent may be paused
+	defer context.AfterFunc(ctx, hangUp)()
+	r, err := http.NewRequestWithContext(listening, http.MethodGet, "http://"+address+ReadyPath, nil)
 	if err != nil {
-		return false
+		hangUp()
+		return nil
 	}
 	r.Host = "localhost" // see asksReadiness
 	r.Header.Set(successorHeader, "1")
 	answer, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
-	if err != nil {
-		return false
+	if err != nil || answer.Header.Get(successorHeader) == "" {
+		hangUp()
+		return nil
 	}
-	answer.Body.Close()
-	return answer.Header.Get(successorHeader) != ""
+	go func() {
+		defer hangUp()
+		_, _ = io.Copy(io.Discard, answer.Body) // an agent that has died stores nothing more either
+	}()
+	return listening.Done()
 }
 
-// yieldToSuccessor is the other side of askForPort.
-func yieldToSuccessor(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get(successorHeader) != "" && connlimit.YieldPort(r) {
-		w.Header().Set(successorHeader, "1")
+// yieldToSuccessor is the other side of askForPort. It reports whether it has answered.
+func (a *Agent) yieldToSuccessor(w http.ResponseWriter, r *http.Request) bool {
+	if r.Header.Get(successorHeader) == "" || a.serving.Err() == nil {
+		return false
 	}
+	a.beginDrain()
+	for !connlimit.YieldPort(r) { // the drain begins in a moment, and waits for this request
+		if !sleep.For(r.Context(), time.Millisecond) {
+			return false
+		}
+	}
+	w.Header().Set(successorHeader, "1")
+	_ = http.NewResponseController(w).Flush() // a dead connection ends the context
+	select {
+	case <-a.earlyPartsEnded:
+	case <-r.Context().Done():
+	}
+	return true
 }
 
 // tooLateFor reports whether a transfer of that length, or -1 if unknown, must be left to the next agent. It may wait.

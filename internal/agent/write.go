@@ -140,7 +140,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 	}
 	a.buckets.learn(u, response)
 	if a.config.EarlyParts {
-		a.begun.learn(u.r, response)
+		a.noteBegun(u.r, response)
 	}
 	if response.StatusCode/100 == 2 && u.id != earlier { // only a write through the log gets a new id, so the log works
 		a.monitor.noteAcknowledged(c.address)
@@ -181,6 +181,7 @@ func misleads(response *http.Response, earlier string) bool {
 func (u *upload) relay(c *conn, response *http.Response) {
 	u.unrepeatable.Store(true)
 	u.arrived.Store(nil) // an answer that has begun has no deadline
+	u.relayed = response.StatusCode
 	u.passOnHead(response)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		u.refusedAsFull = true
@@ -264,6 +265,8 @@ type upload struct {
 
 	place *stagger.Part // a part's place in the line of its multipart upload; otherwise nil
 
+	// relayed is the status of the gateway's answer that the client has been sent, if any.
+	relayed int
 	// refusedAsFull says that the client has been sent a gateway's 503.
 	refusedAsFull bool
 

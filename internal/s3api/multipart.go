@@ -113,10 +113,11 @@ func (c *ownHandler) putPart(u object.Upload, number int) error {
 		}
 	}
 	if c.header(protocol.EarlyHeader) != "" {
-		c.previewPart(u, &body)
+		c.previewPart(&body)
 	}
 	part, err := c.change.PutPart(c.ctx, c.bucket.BucketRef, c.key, u.ID, number, body)
 	if err != nil {
+		c.noteFailedAfterPreview()
 		return err
 	}
 	c.setEncryption(u.Attributes)
@@ -131,10 +132,10 @@ func describePart(answer http.Header, d object.Digest) {
 	}
 }
 
-// previewPart prepares the answer that an agent may give early, as soon as the body has passed its checks.
-func (c *ownHandler) previewPart(u object.Upload, body *store.Body) {
+// previewPart prepares the answer that an agent may give early, as soon as the body has passed its checks. It names no
+// encryption, since the bucket has confirmed none yet.
+func (c *ownHandler) previewPart(body *store.Body) {
 	body.Unhurried = true
-	c.setEncryption(u.Attributes)
 	answer, finish := c.w.Header().Clone(), body.Finish
 	body.Finish = func() (object.Digest, error) {
 		digest, err := finish()
@@ -143,6 +144,13 @@ func (c *ownHandler) previewPart(u object.Upload, body *store.Body) {
 			c.preview.Store(&answer)
 		}
 		return digest, err
+	}
+}
+
+// noteFailedAfterPreview marks the access log's line of a try whose client may have been told 200 all the same.
+func (c *ownHandler) noteFailedAfterPreview() {
+	if c.preview.Load() != nil && c.served.AnsweredAs == "" {
+		c.served.AnsweredAs = c.served.RequestID
 	}
 }
 

@@ -38,6 +38,7 @@ type Entry struct {
 	ReadID   string `json:"read_id,omitempty"`
 	AgentKey string `json:"agent_key,omitempty"`
 	// AnsweredAs is set when an agent sends a part again that it has answered early: the request id that the client was given.
+	// It is the line's own id if the try failed after the agent could answer it.
 	AnsweredAs string `json:"answered_as,omitempty"`
 
 	Operation  string   `json:"operation"`

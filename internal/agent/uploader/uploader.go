@@ -1,8 +1,10 @@
 // Package uploader lets the writer of a multipart upload go on while its parts are still being stored.
 //
 // A part whose writer has gone on is *released*. The package guarantees that:
-//   - Settle returns nil only when every part that was released before it is durable, or its failure has been reported;
-//   - the first failure of a released part goes to its upload's next Send or Settle, and no later part of that upload is released;
+//   - Settle returns nil only when every part that was released before it is durable, also by the agent before this one;
+//   - once a released part is lost, every call for its upload fails until that part has been stored again, and no later part
+//     of that upload is released;
+//   - KnowsAllOf is true only while no loss of the upload can have been forgotten;
 //   - a released part never lands after a later Send of the same number;
 //   - released parts hold a bounded amount of memory, and none is released while another is overdue.
 //
@@ -10,6 +12,7 @@
 package uploader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +21,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 )
@@ -31,8 +35,8 @@ const (
 	patience = 9 * time.Second
 	// insistFor is about as long as an SDK's tries last, when each is refused after 10 s.
 	insistFor = time.Minute
-	// mostFailed is more uploads than one machine has under way.
-	mostFailed = 1024
+	// mostUploads is more than one machine begins while a long one lasts.
+	mostUploads = 1 << 15
 )
 
 var (
@@ -42,16 +46,26 @@ var (
 	ErrTryAgain = errors.New("the store is unavailable")
 )
 
-// LostPart is the failure of a released part.
-type LostPart struct {
-	Part
-	Cause error
+// LostParts is the failure of an upload's released parts.
+type LostParts struct {
+	Numbers []int // in order
+	Cause   error // of the first loss
 }
 
-func (l *LostPart) Error() string {
-	return fmt.Sprintf("part %d was not stored: %v", l.Number, l.Cause)
+func (l *LostParts) Error() string {
+	if len(l.Numbers) == 1 {
+		return fmt.Sprintf("part %d was not stored: %v", l.Numbers[0], l.Cause)
+	}
+	return fmt.Sprintf("the parts %v were not stored: %v", l.Numbers, l.Cause)
 }
-func (l *LostPart) Unwrap() error { return l.Cause }
+func (l *LostParts) Unwrap() error { return l.Cause }
+
+// history is what an Uploader knows of an upload that was begun through it, or has lost a part.
+type history struct {
+	begunHere bool
+	lost      []int // the parts that have not been stored again, in order
+	cause     error // of the first loss. It stays when none is left
+}
 
 // Part names one part of one upload.
 type Part struct {
@@ -66,15 +80,37 @@ type Uploader struct {
 	mu       sync.Mutex
 	sendings map[string][]*Sending // by upload
 	released []*Sending            // the oldest first
-	// failed has the uploads that have lost a part. The value is nil once that has been reported.
-	failed   *lru.Cache[string, *LostPart]
-	draining bool
+	// histories is keyed by the hash of an upload's id.
+	histories *lru.Cache[uint64, history]
+	draining  bool
+	// predecessor is closed once an earlier agent on this port has no released parts left. It is nil if there was none.
+	predecessor <-chan struct{}
 }
 
 // New returns an Uploader whose released parts may have so many bytes together.
 func New(memory int64) *Uploader {
-	failed, _ := lru.New[string, *LostPart](mostFailed) // fails only for a size of 0
-	return &Uploader{room: semaphore.NewWeighted(memory), sendings: map[string][]*Sending{}, failed: failed}
+	histories, _ := lru.New[uint64, history](mostUploads) // fails only for a size of 0
+	return &Uploader{room: semaphore.NewWeighted(memory), sendings: map[string][]*Sending{}, histories: histories}
+}
+
+// Succeed makes the uploads that were begun elsewhere wait until the channel is closed. Call it before any other method.
+func (u *Uploader) Succeed(predecessor <-chan struct{}) { u.predecessor = predecessor }
+
+// NoteBegun records an upload that has just been created through this agent.
+func (u *Uploader) NoteBegun(upload string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h := u.historyOf(upload)
+	h.begunHere = true
+	u.histories.Add(xxhash.Sum64String(upload), h)
+}
+
+// KnowsAllOf reports whether Settle knows of every part of the upload that was released.
+func (u *Uploader) KnowsAllOf(upload string) bool { return u.historyOf(upload).begunHere }
+
+func (u *Uploader) historyOf(upload string) history {
+	h, _ := u.histories.Get(xxhash.Sum64String(upload))
+	return h
 }
 
 // Sending is one call of Send.
@@ -93,7 +129,8 @@ type Sending struct {
 }
 
 // Send calls store, and returns its error. But if store releases the part, Send returns nil at that moment, and store goes on
-// with a context that no longer follows ctx. Send does not call store if it returns ErrPending or a *LostPart.
+// with a context that no longer follows ctx. Send does not call store if it returns ErrPending or a *LostParts.
+// store may return nil only if the part is durable.
 func (u *Uploader) Send(ctx context.Context, part Part, store func(context.Context, *Sending) error) error {
 	storing, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Sending{
@@ -101,7 +138,11 @@ func (u *Uploader) Send(ctx context.Context, part Part, store func(context.Conte
 		goOn: make(chan struct{}), ended: make(chan struct{}),
 	}
 	u.begin(s)
-	if err := u.settle(ctx, part.Upload, func(earlier *Sending) bool { return earlier.Part == part }); err != nil {
+	err := u.await(ctx, part.Upload, func(earlier *Sending) bool { return earlier.Part == part })
+	if lost := u.lossesOf(part.Upload); lost != nil && !slices.Contains(lost.Numbers, part.Number) {
+		err = lost
+	}
+	if err != nil {
 		u.end(s, err)
 		return err
 	}
@@ -145,11 +186,35 @@ func (u *Uploader) end(s *Sending, err error) (wasReleased bool) {
 		u.released = slices.DeleteFunc(u.released, isThis)
 		u.room.Release(s.charge)
 	}
-	if wasReleased && err != nil {
-		u.failed.ContainsOrAdd(s.Upload, &LostPart{s.Part, err})
-	}
+	u.noteOutcome(s.Part, wasReleased, err)
 	close(s.ended)
 	return wasReleased
+}
+
+// noteOutcome is called with the lock held.
+func (u *Uploader) noteOutcome(part Part, wasReleased bool, err error) {
+	h := u.historyOf(part.Upload)
+	place, wasLost := slices.BinarySearch(h.lost, part.Number)
+	switch {
+	case err == nil && wasLost:
+		h.lost = slices.Delete(h.lost, place, place+1)
+	case err != nil && wasReleased && !wasLost:
+		h.lost = slices.Insert(h.lost, place, part.Number)
+		h.cause = cmp.Or(h.cause, err)
+	default:
+		return
+	}
+	u.histories.Add(xxhash.Sum64String(part.Upload), h)
+}
+
+func (u *Uploader) lossesOf(upload string) *LostParts {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h := u.historyOf(upload)
+	if len(h.lost) == 0 {
+		return nil
+	}
+	return &LostParts{slices.Clone(h.lost), h.cause}
 }
 
 // Release lets Send return, as soon as there is room for a part of that size. It calls answer just before.
@@ -173,7 +238,7 @@ func (u *Uploader) admit(s *Sending, charge int64) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	overdue := len(u.released) > 0 && time.Since(u.released[0].releasedAt) > overdueAfter
-	if overdue || u.draining || s.replaced || u.failed.Contains(s.Upload) {
+	if overdue || u.draining || s.replaced || u.historyOf(s.Upload).cause != nil {
 		return false
 	}
 	if inTime := s.outliveCaller(); !inTime {
@@ -186,22 +251,36 @@ func (u *Uploader) admit(s *Sending, charge int64) bool {
 }
 
 // Settle waits for the parts of an upload that have been released so far. Call it before a Complete, or a listing of the parts.
-// It returns a *LostPart once for each upload that has one, and ErrPending if the wait is too long.
+// It returns a *LostParts while any is lost, and ErrPending if the wait is too long.
 func (u *Uploader) Settle(ctx context.Context, upload string) error {
-	return u.settle(ctx, upload, func(s *Sending) bool { return s.Upload == upload })
-}
-
-func (u *Uploader) settle(ctx context.Context, upload string, awaited func(*Sending) bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, ErrPending)
-	defer cancel()
-	err := awaitEnds(ctx, u.releasedNow(awaited))
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if lost, _ := u.failed.Get(upload); lost != nil {
-		u.failed.Add(upload, nil)
+	err := u.await(ctx, upload, func(s *Sending) bool { return s.Upload == upload })
+	if lost := u.lossesOf(upload); lost != nil {
 		return lost
 	}
 	return err
+}
+
+func (u *Uploader) await(ctx context.Context, upload string, awaited func(*Sending) bool) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, ErrPending)
+	defer cancel()
+	if !u.KnowsAllOf(upload) {
+		if err := u.awaitPredecessor(ctx); err != nil {
+			return err
+		}
+	}
+	return awaitEnds(ctx, u.releasedNow(awaited))
+}
+
+func (u *Uploader) awaitPredecessor(ctx context.Context) error {
+	if u.predecessor == nil {
+		return nil
+	}
+	select {
+	case <-u.predecessor:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (u *Uploader) releasedNow(wanted func(*Sending) bool) []*Sending {
@@ -228,6 +307,7 @@ func (u *Uploader) Drain(limit time.Duration) (unfinished []*Sending) {
 	u.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
+	_ = u.awaitPredecessor(ctx) // a successor waits only for this agent
 	all := func(*Sending) bool { return true }
 	_ = awaitEnds(ctx, u.releasedNow(all)) // what is left is returned
 	return u.releasedNow(all)

@@ -3,6 +3,8 @@ package uploader
 import (
 	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,7 +93,7 @@ func TestAPartThatHasBeenSentAgainIsNotReleased(t *testing.T) {
 	})
 }
 
-func TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases(t *testing.T) {
+func TestAnUploadIsRefusedUntilEveryLostPartIsStoredAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		u := New(8 * mib)
 		for number, outcome := range []error{nil, errRefused, errors.New("a later failure")} {
@@ -100,17 +102,52 @@ func TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases(t *testing.T) {
 			}
 		}
 		time.Sleep(4 * quick)
-		_, err := send(t, u, Part{"a", 3}, quick, nil)
-		if lost, ok := errors.AsType[*LostPart](err); !ok || lost.Number != 1 || !errors.Is(err, errRefused) {
-			t.Errorf("the next part got %v", err)
+		for _, left := range [][]int{{1, 2}, {2}} {
+			_, err := send(t, u, Part{"a", 3}, quick, nil)
+			if lost, ok := errors.AsType[*LostParts](err); !ok || !slices.Equal(lost.Numbers, left) || !errors.Is(err, errRefused) {
+				t.Errorf("the next part got %v, while %v are lost", err, left)
+			}
+			if _, err := send(t, u, Part{"a", left[0]}, quick, ErrTryAgain); !errors.Is(err, ErrTryAgain) {
+				t.Errorf("a failed repair got %v", err)
+			}
+			expectSettled(t, u, "a", 0, errRefused)
+			expectWait(t, u, Part{"a", left[0]}, quick, quick)
 		}
-		expectWait(t, u, Part{"a", 1}, quick, quick)
 		expectSettled(t, u, "a", 0, nil)
+		expectWait(t, u, Part{"a", 3}, quick, quick)
 
 		if _, err := send(t, u, Part{"b", 1}, quick, errRefused); err != nil {
 			t.Errorf("another upload's part got %v", err)
 		}
 		expectSettled(t, u, "b", quick, errRefused)
+	})
+}
+
+func TestAnUploadWhoseLossIsForgottenIsNoLongerKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := New(8 * mib)
+		u.NoteBegun("a")
+		_, _ = send(t, u, Part{"a", 1}, quick, errRefused)
+		expectSettled(t, u, "a", quick, errRefused)
+		for i := range mostUploads {
+			u.NoteBegun(strconv.Itoa(i))
+		}
+		if u.KnowsAllOf("a") || !u.KnowsAllOf("0") {
+			t.Errorf("it knows all of the oldest upload: %v, and of the next: %v", u.KnowsAllOf("a"), u.KnowsAllOf("0"))
+		}
+	})
+}
+
+func TestOnlyUploadsFromElsewhereWaitForThePredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, ended := New(8*mib), make(chan struct{})
+		u.Succeed(ended)
+		time.AfterFunc(patience+time.Second, func() { close(ended) })
+		u.NoteBegun("own")
+		expectSettled(t, u, "own", 0, nil)
+		expectSettled(t, u, "inherited", patience, ErrPending)
+		expectWait(t, u, Part{"inherited", 1}, quick, time.Second)
+		expectSettled(t, u, "inherited", quick, nil)
 	})
 }
 
