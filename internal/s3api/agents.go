@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mayfly/internal/cluster/network/connlimit"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/relay"
@@ -160,7 +161,7 @@ func (c agentCall) proveToEndedKey() {
 }
 
 // checkGrant fails if a ticket rests on an ACL or a link that no longer admits its user. Otherwise it brings t.Grant up
-// to date. The last ACL that the key had with the ticket's content decides, even if that version is gone.
+// to date. The last ACL that the ticket's bytes had decides, even if their version has been renamed or is gone.
 func (c agentCall) checkGrant(t ticket.Ticket) error {
 	if t.Linked != "" {
 		return c.checkLink(t.Origin, t.Linked)
@@ -168,7 +169,8 @@ func (c agentCall) checkGrant(t ticket.Ticket) error {
 	if t.Grant == nil {
 		return nil
 	}
-	now, err := c.store.Grants(c.ctx, t.Origin.Bucket, t.Origin.Key, t.Blobs[0].Content, t.Grant.Entry, acl.WaysToRead(t.Origin.User))
+	granted := catalog.Granted{Bucket: t.Origin.Bucket, Key: t.Origin.Key, Blobs: t.Blobs, Version: t.Grant.Version, Entry: t.Grant.Entry}
+	now, err := c.store.Grants(c.ctx, granted, acl.WaysToRead(t.Origin.User))
 	if err != nil {
 		return err
 	}

@@ -20,3 +20,38 @@ func TestAGuestWhoGotAnObjectBackKeepsItsTicketAfterADelete(t *testing.T) {
 		ada.as("bob").do("POST "+protocol.RenewPath, text).is("200")
 	}
 }
+
+func TestAGuestsTicketFollowsItsVersionThroughARename(t *testing.T) {
+	const bob = "X-Amz-Grant-Read: id=bob"
+	for acl, want := range map[string]string{"X-Amz-Acl: private": "403 AccessDenied", bob: "200"} {
+		_, ada := withBucket(t, servesAgents)
+		text := guestsTicket(ada, bob+", id=ada")
+		ada.rename("k", "moved").is("200")
+		text = ada.as("bob").do("POST "+protocol.RenewPath, text).is("200").header.Get(protocol.TicketHeader)
+		ada.rename("moved", "again").is("200")
+		ada.do("PUT /bkt/again?acl", "", acl).is("200")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is(want)
+		ada.do("DELETE /bkt/again", "").is("204")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is(want)
+	}
+}
+
+func TestAGrantOfAnEditedObjectGivesNoneOfTheBytesThatTheEditRemoved(t *testing.T) {
+	const bob = "X-Amz-Grant-Read: id=bob"
+	for revokes, want := range map[bool]string{true: "403 AccessDenied", false: "200"} {
+		_, ada := withBucket(t, servesAgents)
+		first, _ := ada.uploadSource()
+		ada.do("PUT /bkt/k?acl", "", bob).is("200")
+		text := ada.as("bob").do("GET /bkt/k", "", protocol.HolderHeader+": bob").is("200").header.Get(protocol.TicketHeader)
+		if revokes {
+			ada.do("PUT /bkt/k?acl", "", "X-Amz-Acl: private").is("200")
+		}
+		edit := partCopy{ada, "/bkt/k", "/bkt/k?uploadId=" + ada.do("POST /bkt/k?uploads", "", bob).all("UploadId")}
+		edit.copyParts(1, 1).is("200")
+		edit.send(2, "[withdrawn]")
+		edit.complete(first, "[withdrawn]").is("200")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is(want)
+		ada.do("DELETE /bkt/k", "").is("204")
+		ada.as("bob").do("POST "+protocol.RenewPath, text).is(want)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"mayfly/internal/s3api/lifecycle"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 // ownSource reads the objects of one of the store's own buckets.
@@ -73,7 +74,7 @@ func (c *ownSource) grantFor(reading *store.Reading) *ticket.Grant {
 		return nil
 	}
 	named := acl.Decode(reading.Version.ACL, reading.Bucket.Owner).Allows(c.caller.User.Name, acl.Read, false)
-	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named}
+	return &ticket.Grant{Entry: reading.Entry, ByGroup: !named, Version: stripe.NameOf(reading.Version.Blobs)}
 }
 
 func (c *ownSource) find() (_ object.Bucket, err error) {

@@ -24,6 +24,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
+- [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
 - [A mount's open files shut every task out of its agent](open-files-shut-an-agent.md)
 - [Objects under the bucket's default KMS key were kept on agents' disks](default-kms-key-on-agents-disks.md)

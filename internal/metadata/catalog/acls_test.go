@@ -6,6 +6,7 @@ import (
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/catalog/memkv"
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 func TestAChangedACLIsRememberedAfterItsKeyIsDeleted(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAChangedACLIsRememberedAfterItsKeyIsDeleted(t *testing.T) {
 	_, err := c.Apply(t.Context(), head, log.entries)
 	must(t, err)
 	for since, unchanged := range map[uint64]bool{2: false, 3: true} {
-		if got, err := c.Grants(t.Context(), bucket.Name, "k", v.Content, since, nil); err != nil || got.Entry != 4 || got.Unchanged != unchanged {
+		if got, err := c.Grants(t.Context(), catalog.Granted{Bucket: bucket.Name, Key: "k", Blobs: []stripe.Blob{{Content: v.Content}}, Entry: since}, nil); err != nil || got.Entry != 4 || got.Unchanged != unchanged {
 			t.Errorf("since entry %d: got %+v, %v", since, got, err)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"mayfly/internal/base/seal"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/store"
+	"mayfly/internal/stripe"
 )
 
 // ErrInvalid means that a ticket is forged, damaged, expired or somebody else's.
@@ -49,6 +50,8 @@ type Ticket struct {
 type Grant struct {
 	Entry   uint64 // of the log
 	ByGroup bool   // the ACL did not name that user
+	// Version is the stripe.NameOf all the blobs of the version that the ACL was of.
+	Version stripe.ContentID
 }
 
 // Prolong puts the ticket's end off until a time, or as far as its bound allows.
