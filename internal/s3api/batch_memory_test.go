@@ -110,3 +110,17 @@ func TestInAnOutageABatchThatHasWaitedForRoomIsRefusedInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyOfABatchTakesOnlyOneShortETag(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	c.do("PUT /bkt/k", "bytes").is("200")
+	batch := func(etag string) answer {
+		return c.do("POST /bkt?delete", "<Delete><Object><Key>k</Key><ETag>"+etag+"</ETag></Object></Delete>").is("200")
+	}
+	batch(strings.Repeat("x", 1000)).says("Code: InvalidArgument")
+	batch(etagOf("bytes") + ",,,").says("Code: InvalidArgument")
+	c.do("HEAD /bkt/k", "").is("200")
+	batch(etagOf("bytes")).says("Code: ")
+	c.do("HEAD /bkt/k", "").is("404")
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	batchKeysBudget = 64_000
 	// fewKeys fit in a request's own price, so such a batch waits for no other.
 	fewKeys = 16
+	// maxBatchCondition has room for any one ETag. A list takes many times its text once it is parsed.
+	maxBatchCondition = 100
 )
 
 // deleteCondition reads the conditions of a delete. One that cannot be read is
@@ -83,10 +86,13 @@ func (o objectToDelete) deletion() (object.Deletion, error) {
 		if condition == nil {
 			continue
 		}
-		if *condition == "" {
+		if *condition == "" || len(*condition) > maxBatchCondition {
 			return object.Deletion{}, apierr.InvalidArgument("Object", "", "The condition cannot be read")
 		}
 		given[i] = *condition
+	}
+	if strings.Contains(given[0], ",") {
+		return object.Deletion{}, apierr.InvalidArgument("ETag", given[0], "An object of a batch can name only one ETag")
 	}
 	asked, err := deleteCondition(given[0], given[1], given[2])
 	return object.Deletion{Key: o.Key, If: asked}, cmp.Or(err, refuseElements(o.Others), checkKey(o.Key), checkVersionID(cmp.Or(o.VersionID, nullVersion)))
