@@ -42,7 +42,7 @@ func (c *linkedHandler) renameObject(route) error {
 	stop := c.keepAlive(time.Now())
 	answer, err := c.move(request)
 	if errors.Is(err, object.ErrNoSuchKey) || errors.Is(err, object.ErrPreconditionFailed) {
-		answer, err = c.finishEarlierMove(*request.Moves, err)
+		err = c.finishEarlierMove(*request.Moves, err)
 	}
 	stop()
 	if err != nil {
@@ -149,18 +149,19 @@ func (c *linkedHandler) metadataOfMoved(source *linked.Object) map[string]string
 }
 
 // finishEarlierMove is for a rename whose condition has failed. If that is because an earlier attempt has made the copy, it
-// deletes the source, unless that has been done or the source has been written since.
-func (c *linkedHandler) finishEarlierMove(moved linked.Moved, refusal error) (http.Header, error) {
+// deletes the source, unless that has been done or the source has been written since. It tells nothing of the target, since a later
+// writer may have carried the token over to other bytes.
+func (c *linkedHandler) finishEarlierMove(moved linked.Moved, refusal error) error {
 	target, err := c.link.LookAfresh(c.ctx, c.key)
 	if errors.Is(err, object.ErrNoSuchKey) || err == nil && target.Header.Get(renameTokenHeader) != c.header(renameTokenHeader) {
-		return nil, refusal
+		return refusal
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_, err = c.link.Change(c.ctx, moved.Deletion(), linked.DocumentBody(nil), c.client())
 	if err != nil && !errors.Is(err, object.ErrPreconditionFailed) {
-		return nil, err
+		return err
 	}
-	return http.Header{"Etag": {target.Header.Get("ETag")}, protocol.VersionHeader: {target.Version.ID()}}, nil
+	return nil
 }
