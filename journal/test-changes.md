@@ -2504,3 +2504,10 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `TestTheFirstFailureGoesToTheNextCallAndEndsTheReleases`, `TestALostPartFailsTheNextRequestAndNoLaterPartIsEarly` | They demanded that one loss be reported once, which was [the bug](bugs/lost-early-parts-are-reported-once.md). Under new names they demand a refusal until each lost part is stored, and still that no later part is early. The lost part itself may now be sent again at once | not yet |
+
+## Two dates that are no longer believed
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It demanded 304 for the own date of a version that had replaced another, which [can hide a write](bugs/download-time-hides-a-write-of-its-second.md). It now demands 200 there. Its other answers are unchanged | not yet |
+| `demandJudged` in `internal/store` | It demanded that a rebuilt catalog believe a time before its rebuild, and failed once [that was doubted](bugs/lost-versions-date-passes-after-a-restore.md). A rebuild cannot tell that nothing was lost. It now demands that the rebuilt catalog tells its time, and the same answers as before from the record alone. `TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost` demands the doubt | not yet |

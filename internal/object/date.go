@@ -55,8 +55,20 @@ const fastestClient = 15 * time.Minute
 //	12:00:07  a client downloads the old one, and notes the time
 //	12:00:09  the commit takes effect
 func (v *Version) mayMeanDownload(at, now time.Time) bool {
-	alone := v.First && at.Unix() >= v.Written().Unix()
+	alone := v.First && at.Unix() >= v.Written().Unix() && !v.mayHaveLostSuccessor(at)
 	return !alone && at.Unix() > v.Modified.Unix() && at.Sub(now) <= fastestClient
+}
+
+// mayHaveLostSuccessor reports whether the key may have held a later version at some time, which a restore or a salvage has
+// taken away since. Either ends in a rebuild, and not every restore is noticed, so each rebuild counts as one.
+func (v *Version) mayHaveLostSuccessor(at time.Time) bool {
+	return v.Written().Unix() <= v.Rebuilt.Unix() && at.Unix() <= v.Rebuilt.Unix()
+}
+
+// MayHideDownload reports whether a date is v's own, and may also be the time at which a client downloaded the version
+// that v replaced in that second. A link's versions have their Rival to say so.
+func (v *Version) MayHideDownload(date time.Time) bool {
+	return date.Unix() == v.Modified.Unix() && !v.First && v.LinkedID == ""
 }
 
 // Judge is Check for a condition with ModifiedSince or UnmodifiedSince, which may hold a time from the client's own clock.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mayfly/internal/metadata/catalog"
 )
 
 func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) {
@@ -23,7 +25,11 @@ func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) 
 		before, asOnS3, uncertain := answers{"200", failed, "200"}, answers{"304", "200", failed}, answers{"200", refused, refused}
 		for key, later := range map[string]answers{"first": asOnS3, "replaced": uncertain, "again": uncertain} {
 			own, _ := http.ParseTime(c.do("HEAD /bkt/"+key, "").header.Get("Last-Modified"))
-			for after, want := range map[time.Duration]answers{-time.Second: before, 0: asOnS3, time.Second: later, time.Hour: asOnS3} {
+			itsOwn := asOnS3
+			if key != "first" { // a client may have downloaded the version before in that very second
+				itsOwn.modified = "200"
+			}
+			for after, want := range map[time.Duration]answers{-time.Second: before, 0: itsOwn, time.Second: later, time.Hour: asOnS3} {
 				date := own.Add(after).Format(http.TimeFormat)
 				c.do("GET /bkt/"+key, "", "If-Modified-Since: "+date).is(want.modified)
 				c.do("GET /bkt/"+key, "", "If-Unmodified-Since: "+date).is(want.unmodified)
@@ -35,6 +41,32 @@ func TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing(t *testing.T) 
 					c.do("PUT /bkt/copy", "", source, rewrites, "X-Amz-Copy-Source-If-Unmodified-Since: "+date).is(want.unmodified)
 				}
 			}
+		}
+	})
+}
+
+func TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := withBucket(t)
+		now := func() string { time.Sleep(2 * time.Second); return time.Now().UTC().Format(http.TimeFormat) }
+		c.do("PUT /bkt/k", "old").is("200")
+		own, lost := c.do("HEAD /bkt/k", "").header.Get("Last-Modified"), now()
+		c.do("GET /bkt/k", "", "If-Modified-Since: "+lost).is("304")
+
+		now()
+		records := catalog.New(s.kv)
+		snapshot, err := records.Snapshot(t.Context())
+		must(t, err)
+		rebuilt := snapshot.Head
+		rebuilt.Opening = catalog.NewOpening(rebuilt.Number)
+		must(t, records.Move(t.Context(), snapshot.Head, rebuilt))
+
+		later := now()
+		for date, want := range map[string][2]string{lost: {"200", "501 NotImplemented"}, own: {"304", "200"}, later: {"304", "200"}} {
+			c.do("GET /bkt/k", "", "If-Modified-Since: "+date).is(want[0])
+			c.do("GET /bkt/k", "", "If-Unmodified-Since: "+date).is(want[1])
+			c.do("PUT /bkt/copy", "", "X-Amz-Copy-Source: bkt/k", "X-Amz-Copy-Source-If-Unmodified-Since: "+date).is(want[1])
+			c.rename("k", "k", "X-Amz-Rename-Source-If-Unmodified-Since: "+date).is(want[1])
 		}
 	})
 }

@@ -86,6 +86,10 @@ func demandJudged(t *testing.T, s *scene, key string, outcomes map[time.Time]err
 	for _, c := range []*catalog.Catalog{s.Catalog, rebuilt} {
 		found, err := c.Lookup(t.Context(), s.full, key)
 		must(t, err)
+		if told := found.Version.Rebuilt; (told.Unix() == time.Now().Unix()) != (c == rebuilt) {
+			t.Errorf("a catalog says that it was rebuilt at %v", told)
+		}
+		found.Version.Rebuilt = time.Time{} // the record itself must be judged alike, whatever doubt a rebuild adds
 		for since, want := range outcomes {
 			unmodified := object.Condition{UnmodifiedSince: since}.Judge(found.Version, time.Now())
 			modified := object.Condition{ModifiedSince: since}.Judge(found.Version, time.Now())

@@ -22,9 +22,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A guest's download ended if another guest lost the object just before it was replaced](another-guests-loss-ends-a-download.md)
 - [A backup that was copied over a store opened in its place](backup-copied-over-a-store.md)
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
+- [The time of a download hid an overwrite of that second](download-time-hides-a-write-of-its-second.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
+- [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)
+- [After a restore, the date of a lost version passed for the restored one](lost-versions-date-passes-after-a-restore.md)
 - [Writes were acknowledged beyond an entry that only a copy of the bucket had](only-the-gateway-searched-for-gaps.md)
 - [A mount's open files shut every task out of its agent](open-files-shut-an-agent.md)
 - [Objects under the bucket's default KMS key were kept on agents' disks](default-kms-key-on-agents-disks.md)

@@ -120,6 +120,14 @@ func (s *state) date(bucket, key string, old, next *object.Version) {
 	s.dated = next.Written()
 }
 
+// judgeDates is Condition.Judge for a version that the judge has loaded, or nil.
+func (s *state) judgeDates(c object.Condition, v *object.Version, now time.Time) error {
+	if v != nil {
+		v.Rebuilt = s.head.Opening.Time()
+	}
+	return c.Judge(v, now)
+}
+
 func (s *state) deletions(bucket, key string) deletions {
 	if d := load(s, deletedKey(bucket, key), codeDeletions); d != nil {
 		return *d

@@ -73,14 +73,14 @@ func (o Rename) move(s *state) error {
 	if err != nil {
 		return err
 	}
-	if err := o.FromIf.Judge(source, o.Time); err != nil {
+	if err := s.judgeDates(o.FromIf, source, o.Time); err != nil {
 		return err
 	}
 	old := load(s, versionKey(o.Bucket.Name, o.To), codeVersion)
 	if old == nil && !o.ToIf.ModifiedSince.IsZero() {
 		return object.ErrPreconditionFailed
 	}
-	if err := o.ToIf.Judge(old, o.Time); err != nil || o.From == o.To {
+	if err := s.judgeDates(o.ToIf, old, o.Time); err != nil || o.From == o.To {
 		return err
 	}
 	moved := *source

@@ -198,6 +198,9 @@ func (c *Catalog) Lookup(ctx context.Context, b object.BucketRef, key string) (F
 		return Found{}, err
 	}
 	v, err := parseVersion(key, values[0])
+	if v != nil {
+		v.Rebuilt = s.Head.Opening.Time()
+	}
 	return Found{Bucket: s.bucket, Version: v, Entry: s.Head.Number}, err
 }
 

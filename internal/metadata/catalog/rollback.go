@@ -3,6 +3,8 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
@@ -19,7 +21,22 @@ var ErrEarlierState = errors.New("the bucket has gone back to an earlier state t
 // Opening tells one rebuilt catalog from every other, even of the same epoch.
 type Opening struct {
 	Number uint64 // the last entry that the rebuild applied
-	Nonce  uint64
+	Nonce  uint64 // the time in Unix seconds, and then 32 random bits
+}
+
+// NewOpening returns that of a catalog which has just been rebuilt up to an entry.
+func NewOpening(number uint64) Opening {
+	return Opening{Number: number, Nonce: uint64(time.Now().Unix())<<32 | uint64(rand.Uint32())}
+}
+
+// Time is when the rebuild ended. It is zero for a new store, which had nothing to lose. The nonce of an earlier release
+// is all random: a time in the past does no harm, and one that is far ahead is ignored.
+func (o Opening) Time() time.Time {
+	at := time.Unix(int64(o.Nonce>>32), 0)
+	if o.Number == 0 || o.Nonce>>32 == 0 || time.Until(at) > 24*time.Hour {
+		return time.Time{}
+	}
+	return at
 }
 
 func codeOpening(c *codec.Coder, o *Opening) {

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -264,7 +263,7 @@ func (r recovery) unlessAppended(ctx context.Context, missing uint64, loss error
 func (r recovery) open(ctx context.Context, head catalog.Head) error {
 	ready := head
 	ready.Ready = true
-	ready.Opening = catalog.Opening{Number: head.Number, Nonce: rand.Uint64()}
+	ready.Opening = catalog.NewOpening(head.Number)
 	return r.catalog.Move(ctx, head, ready)
 }
 
