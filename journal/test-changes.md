@@ -2511,3 +2511,9 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | --- | --- | --- |
 | `TestATimeAfterAnObjectsDateIsBelievedOnlyIfItReplacedNothing` | It demanded 304 for the own date of a version that had replaced another, which [can hide a write](bugs/download-time-hides-a-write-of-its-second.md). It now demands 200 there. Its other answers are unchanged | not yet |
 | `demandJudged` in `internal/store` | It demanded that a rebuilt catalog believe a time before its rebuild, and failed once [that was doubted](bugs/lost-versions-date-passes-after-a-restore.md). A rebuild cannot tell that nothing was lost. It now demands that the rebuilt catalog tells its time, and the same answers as before from the record alone. `TestATimeBeforeARebuildMayBeTheDateOfAVersionThatWasLost` demands the doubt | not yet |
+
+## A large ticket
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestResumedReadsHoldNoneOfTheBudgetForDocuments` | It padded a ticket with line breaks, which a sealed record may no longer have, so its first read was refused. It now seals a ticket of that size, to within 100 bytes. Its 65 reads and its limit are unchanged | not yet |

@@ -75,12 +75,19 @@ func TestATicketEndsWithTheKeyThatSignedItsRead(t *testing.T) {
 	}
 }
 
-// Base64 ignores line breaks, so any ticket can be padded. The budget has room for 64 of these.
+// The budget has room for 64 of the largest tickets.
 func TestResumedReadsHoldNoneOfTheBudgetForDocuments(t *testing.T) {
 	s := newSite(t)
 	c := s.gateway(servesAgents)
-	text := ticketForBob(c)
-	text += strings.Repeat("\n", protocol.MaxTicket-len(text))
+	sealer, text := ticket.Sealer{Secret: "secret"}, ticketForBob(c)
+	padded, err := sealer.Open(text, "bob", time.Now())
+	must(t, err)
+	padded.Origin.Subject = strings.Repeat("x", (protocol.MaxTicket-len(text))*3/4-8) // base64 adds a third
+	text, err = sealer.Seal(padded, "bob")
+	must(t, err)
+	if len(text) < protocol.MaxTicket-100 {
+		t.Fatalf("the ticket has only %d bytes", len(text))
+	}
 	opened := make(chan struct{}, 65)
 	s.tier.open.Store(new(opener(func(ctx context.Context, _ bool) (store.Stream, error) {
 		opened <- struct{}{}
