@@ -2517,3 +2517,9 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `TestResumedReadsHoldNoneOfTheBudgetForDocuments` | It padded a ticket with line breaks, which a sealed record may no longer have, so its first read was refused. It now seals a ticket of that size, to within 100 bytes. Its 65 reads and its limit are unchanged | not yet |
+## The mount's spy loses interim answers too
+
+| test | change | checked |
+| --- | --- | --- |
+| `lostAnswers` and `closeFails` in `test/mount` | Their spy lost an answer by handing it to a recorder, which takes [the agent's new interim answer](bugs/mount-repeats-a-change.md) for the final one, and then breaks the connection. It now discards both. The faults and the demands are the same | not yet |
+| the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id | not yet |

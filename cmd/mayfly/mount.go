@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -59,7 +60,7 @@ func (c *mountCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if c.Cache.CacheDir != "" && isWithin(c.Cache.CacheDir, c.Dir) {
 		return errors.New("--cache-dir must not be inside the mounted folder")
 	}
-	isAgent, err := isAgent(ctx, endpoint)
+	isAgent, direct, err := probeAgent(ctx, endpoint)
 	if err != nil {
 		return err
 	}
@@ -71,7 +72,7 @@ func (c *mountCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		return mount.Run(ctx, c.Config, remote.New(found, name), prefix, logger)
+		return mount.Run(ctx, c.Config, remote.New(found, name, direct), prefix, logger)
 	}
 
 	l, err := network.Listen("127.0.0.1:0")
@@ -90,7 +91,7 @@ func (c *mountCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := c.checkKey(ctx, found, name); err != nil {
 		return errors.Join(err, stop())
 	}
-	bucket := remote.New(found, name)
+	bucket := remote.New(found, name, true)
 	bucket.ReadHeld = own.ReadHeld
 	return errors.Join(mount.Run(ctx, c.Config, bucket, prefix, logger), stop())
 }
@@ -127,22 +128,25 @@ func (c *mountCommand) checkKey(ctx context.Context, found aws.Config, bucket st
 	return nil
 }
 
-// isAgent tells an agent from a gateway.
-func isAgent(ctx context.Context, endpoint *url.URL) (bool, error) {
+// probeAgent tells an agent from a gateway. An agent is reached directly if it sees the probe's own address.
+func probeAgent(ctx context.Context, endpoint *url.URL) (isAgent, direct bool, _ error) {
 	if endpoint.Scheme == "https" {
-		return false, nil
+		return false, false, nil
 	}
+	var from string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { from = c.Conn.LocalAddr().String() }})
 	r, err := http.NewRequestWithContext(ctx, http.MethodHead, endpoint.JoinPath(agent.ReadyPath).String(), nil)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	r.Host = "localhost" // any other name might be a bucket's
 	answer, err := (&http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Do(r)
 	if err != nil {
-		return false, fmt.Errorf("--endpoint: %w", err)
+		return false, false, fmt.Errorf("--endpoint: %w", err)
 	}
 	answer.Body.Close()
-	return answer.Header.Get(protocol.HoldHeader) != "", nil
+	seen := answer.Header.Get(protocol.HoldHeader)
+	return seen != "", seen == from, nil
 }
 
 // startAgent runs an agent in this process, until stop. It lends no rights: the mount signs its own requests.

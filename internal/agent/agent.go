@@ -217,7 +217,7 @@ func (a *Agent) Serve(ctx context.Context, l net.Listener) error {
 func (a *Agent) handle(w http.ResponseWriter, r *http.Request) {
 	if asksReadiness(r) {
 		if !a.yieldToSuccessor(w, r) {
-			ignoreBody(w, r, func() { a.tellReadiness(w) })
+			ignoreBody(w, r, func() { a.tellReadiness(w, r) })
 		}
 		return
 	}
@@ -263,8 +263,8 @@ func asksReadiness(r *http.Request) bool {
 	return r.URL.Path == ReadyPath && !mayNameBucket && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 }
 
-func (a *Agent) tellReadiness(w http.ResponseWriter) {
-	w.Header().Set(protocol.HoldHeader, "1")
+func (a *Agent) tellReadiness(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(protocol.HoldHeader, r.RemoteAddr)
 	view := a.monitor.view()
 	if !view.AnyReady() {
 		w.WriteHeader(http.StatusServiceUnavailable)

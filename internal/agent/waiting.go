@@ -73,6 +73,7 @@ func (u *upload) sendProbe() error {
 func (u *upload) replyWaiting(c *conn) error {
 	u.awaitSender() // a gateway asks only once it has had the whole body
 	if u.outcome == nil {
+		u.tellTries()
 		if err := u.askClient(); err != nil {
 			u.unrepeatable.Store(true)
 			return fmt.Errorf("the client may have given up: %w", err)

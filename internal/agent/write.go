@@ -44,6 +44,7 @@ var errAbandoned = errors.New("it has stopped answering, or has lost touch with 
 func (a *Agent) write(w http.ResponseWriter, r *http.Request, request request) {
 	u := a.beginWrite(w, r, request)
 	defer u.finish()
+	u.takeTries()
 	if _, isOwn := object.UploadContent(request.part.Upload); isOwn { // a linked bucket's parts already arrive at that bucket's pace
 		u.place = a.arrivals.Enter(r, request.part.Upload)
 		defer u.place.Leave()
@@ -183,6 +184,7 @@ func (u *upload) relay(c *conn, response *http.Response) {
 	u.arrived.Store(nil) // an answer that has begun has no deadline
 	u.relayed = response.StatusCode
 	u.passOnHead(response)
+	u.withdrawTries(response)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		u.refusedAsFull = true
 		blamed := c.address

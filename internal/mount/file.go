@@ -6,26 +6,30 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
-	"mayfly/internal/mount/ahead"
 	"mayfly/internal/mount/draft"
 	"mayfly/internal/mount/remote"
 )
+
+const firstEpoch = 1
 
 var errReplaced = fmt.Errorf("%w: the file has been replaced or deleted", syscall.ESTALE)
 
 // file is the inode of a regular file or a symbolic link: one version, and those that this mount makes of it.
 //
-// Locks are taken in this order: changing, the lock of its name, tree.mu, mu.
+// Locks are taken in this order: changing, settled, the lock of its name, tree.mu, mu.
 type file struct {
 	inode
 	tree *tree
 
 	// changing is held throughout each change and each publishing, so that what is published is a state that the file had.
 	changing sync.Mutex
+	// settled keeps readers away from a new size that will be taken back unless it can be published.
+	settled sync.RWMutex
 
 	mu sync.Mutex
 	// These three change only under the name's lock too. So whoever holds that, and finds that the key has another
@@ -37,7 +41,8 @@ type file struct {
 	attributes remote.Attributes
 	users      int
 	*session        // nil unless it has users
-	discarded  bool // the kernel's pages may have changes that were never published
+	discarded  bool // it has changes that will never be published, and so serves only those who have it open
+	reverted   bool // the kernel's pages may have changes that have been taken back
 }
 
 // session is what a file has while it is open.
@@ -46,21 +51,35 @@ type session struct {
 	base    *remote.Open // has the inherited bytes; nil until they are needed
 	scratch *os.File     // has the local ones; nil until there are some
 
+	writers                 int   // open descriptors that can write, and their mappings
 	newBytes, newAttributes bool  // since it was last published
 	dated                   bool  // a program has set the time since the last write
-	untried                 bool  // it has changed since the last attempt to publish it
+	untried                 bool  // a program has changed it through a descriptor since the last attempt to publish it
 	failure                 error // of that attempt
 	spoilt                  error // why bytes that were written to a mapping have been lost
+
+	// epoch counts from 1, and grows whenever the file takes on another's version. overtaken says that the draft has
+	// changes from an earlier epoch, or from a descriptor that was opened in one.
+	epoch     uint64
+	overtaken bool
+
+	// doubts are the failed writes of the draft, any of which may have taken effect. abandoned are those of changes that
+	// have been taken back.
+	doubts, abandoned []remote.Write
+	// released ends once a close that has failed is known to have been the last, or not to have been. It may be nil.
+	released     context.Context
+	noteReleased context.CancelFunc
 
 	// These need only changing.
 	upload        *upload
 	askedForParts bool
-	doubts        []string // the IDs of failed writes, any of which may have taken effect
 }
 
 func (s *session) changed() bool { return s != nil && (s.newBytes || s.newAttributes) }
 
 func (f *file) stat() (remote.Attributes, int64) {
+	f.settled.RLock()
+	defer f.settled.RUnlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.session == nil {
@@ -70,21 +89,74 @@ func (f *file) stat() (remote.Attributes, int64) {
 }
 
 // standsFor reports whether a lookup that has found a version should lead to this file. It needs the name's lock.
-// A file that could not be published serves only those who have it open.
+//
+// The kernel's pages and locks belong to the inode, so the file keeps its name for as long as it shows the version's
+// bytes. If that version is another's, whatever was opened for writing before it can no longer be published.
 func (f *file) standsFor(v remote.Version) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.discarded || f.session != nil && (f.failure != nil || f.spoilt != nil) || v.ETag != f.published.ETag {
+	isOpen := f.session != nil
+	switch {
+	case f.discarded, !v.Exists() && !f.changed(), isOpen && f.isStale() && !f.shows(v):
 		return false
-	}
-	if v.Exists() && v.Mode&syscall.S_IFMT != f.attributes.Mode&syscall.S_IFMT {
+	case v.ID == f.published.ID, isOpen && made(f.doubts, v):
+	case isOpen && f.writers == 0 && !f.changed() && made(f.abandoned, v):
+		f.published = v
+		f.revert()
+	case !f.shows(v):
 		return false
+	case isOpen:
+		f.overtaken = f.changed()
+		f.epoch++
 	}
 	f.published = v
 	if !f.changed() {
 		f.attributes = v.Attributes
 	}
 	return true
+}
+
+// shows reports whether the file has a version's bytes. It needs mu.
+func (f *file) shows(v remote.Version) bool {
+	switch {
+	case !v.Exists() || v.Mode&syscall.S_IFMT != f.attributes.Mode&syscall.S_IFMT:
+		return false
+	case f.session != nil && f.draft.Size() == 0 && f.published.Size == 0: // as is a lock file that two machines create
+		return v.Size == 0
+	}
+	return v.ETag == f.published.ETag && (f.session == nil || !f.newBytes)
+}
+
+// isStale reports whether the draft is known to rest on a version that has been replaced. It needs mu.
+func (s *session) isStale() bool { return s.overtaken || errors.Is(s.failure, syscall.ESTALE) }
+
+// made reports whether one of some writes has made a version.
+func made(writes []remote.Write, v remote.Version) bool {
+	return slices.ContainsFunc(writes, func(w remote.Write) bool { return w.Made(v) })
+}
+
+// revert gives an open file the bytes and attributes of its published version again. It needs mu.
+func (f *file) revert() {
+	f.draft = draft.New(f.published.Size)
+	if f.published.Exists() {
+		f.attributes = f.published.Attributes
+	}
+	f.reverted = true
+	if f.scratch != nil {
+		f.scratch.Close()
+		f.scratch = nil
+	}
+	if f.base != nil && f.base.ETag != f.published.ETag {
+		f.base.Close()
+		f.base = nil
+	}
+}
+
+// keepsPages reports whether the kernel may go on using the pages that it has of the file.
+func (f *file) keepsPages() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.reverted
 }
 
 // use begins or joins the file's session. If it succeeds, leave must follow.
@@ -95,7 +167,7 @@ func (f *file) use() error {
 		return errReplaced
 	}
 	if f.users++; f.session == nil {
-		f.session = &session{draft: draft.New(f.published.Size)}
+		f.session = &session{draft: draft.New(f.published.Size), epoch: firstEpoch}
 	}
 	return nil
 }
@@ -106,7 +178,7 @@ func (f *file) leave() {
 	if f.users--; f.users > 0 {
 		return
 	}
-	f.discarded = f.changed()
+	f.discarded = f.discarded || f.changed()
 	f.upload.abandon()
 	if f.base != nil {
 		f.base.Close()
@@ -141,88 +213,6 @@ func (f *file) version() remote.Version {
 	return f.published
 }
 
-// openBase sees to it that the inherited bytes can be read, from another base than one that has failed.
-func (f *file) openBase(ctx context.Context, failed *remote.Open) error {
-	key, unlock := f.lockName()
-	defer unlock()
-	f.mu.Lock()
-	needed := f.base == failed && f.draft.Inherited(draft.Range{To: draft.MostBytes}) != nil
-	f.mu.Unlock()
-	if !needed {
-		return nil
-	}
-	open, err := f.tree.bucket.Open(ctx, key)
-	if err != nil {
-		return err
-	}
-	if !f.takeBase(open, failed) {
-		return errReplaced
-	}
-	return nil
-}
-
-// takeBase closes the new base if it is of no use, and reports whether it is of the right version.
-func (f *file) takeBase(open, failed *remote.Open) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	right := open.Exists() && open.ETag == f.published.ETag
-	if right && f.base == failed {
-		f.base, open = open, failed
-	}
-	if open != nil {
-		open.Close()
-	}
-	return right
-}
-
-// read returns the file's bytes from an offset on, as many as p could hold. There are fewer only at its end.
-func (f *file) read(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
-	f.mu.Lock()
-	p = p[:max(0, min(int64(len(p)), f.draft.Size()-offset))]
-	inherited := f.draft.Inherited(draft.Range{From: offset, To: offset + int64(len(p))})
-	local := localBytes{f.scratch}
-	f.mu.Unlock()
-
-	if len(inherited) == 1 && inherited[0].To-inherited[0].From == int64(len(p)) {
-		return f.readInherited(ctx, p, offset)
-	}
-	if _, err := local.ReadAt(p, offset); err != nil {
-		return ahead.Bytes{}, err
-	}
-	for _, run := range inherited {
-		into := p[run.From-offset : run.To-offset]
-		got, err := f.readInherited(ctx, into, run.From)
-		if err != nil {
-			return ahead.Bytes{}, err
-		}
-		copy(into, got.Data)
-		got.Done()
-	}
-	return ahead.Bytes{Data: p}, nil
-}
-
-// readInherited turns to the published version if the one that was opened is gone, as after the agent's restart.
-func (f *file) readInherited(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
-	current := func() *remote.Open {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		return f.base
-	}
-	base := current()
-	if base != nil {
-		if got, err := base.Read(ctx, p, offset); err == nil || !errors.Is(err, syscall.ESTALE) && current() == base {
-			return got, err
-		}
-	}
-	if err := f.openBase(ctx, base); err != nil {
-		return ahead.Bytes{}, err
-	}
-	if base = current(); base == nil {
-		return ahead.Bytes{}, errReplaced
-	}
-	return base.Read(ctx, p, offset)
-}
-
 // localBytes reads a scratch file, which may be nil, as if zeros followed it.
 type localBytes struct{ scratch *os.File }
 
@@ -241,7 +231,7 @@ func (f *file) needScratch() error {
 	if f.scratch != nil {
 		return nil
 	}
-	scratch, err := f.tree.newScratch()
+	scratch, err := f.tree.scratch.newFile()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.scratch = scratch
@@ -265,7 +255,7 @@ func (f *file) writeScratch(p []byte, offset int64) (written int, _ error) {
 
 // write may write fewer bytes than it is given, and the program then learns why from its next call. But if they come
 // from a mapping, the program has long gone on. The file is then not what it wrote, and is never published again.
-func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (int, error) {
+func (f *file) write(ctx context.Context, p []byte, offset int64, opened uint64, mapped bool) (int, error) {
 	if offset > draft.MostBytes-int64(len(p)) {
 		return 0, syscall.EFBIG
 	}
@@ -274,9 +264,11 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (
 	f.adoptParts(ctx)
 	n, err := f.writeScratch(p, offset)
 	f.mu.Lock()
+	f.overtaken = f.overtaken || n > 0 && opened != f.epoch
 	if err != nil && mapped {
 		f.spoilt = err
 		f.newBytes = true
+		f.untried = true
 	}
 	if n == 0 {
 		f.mu.Unlock()
@@ -284,7 +276,8 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (
 	}
 	finished := f.draft.Write(draft.Range{From: offset, To: offset + int64(n)})
 	f.noteNewBytes()
-	wanted := !f.unlinked && f.failure == nil
+	f.untried = true
+	wanted := !f.unlinked && !f.overtaken && f.failure == nil
 	needsUpload := f.upload != nil || len(finished) > 0 || f.draft.KeepsParts()
 	f.mu.Unlock()
 	if wanted && needsUpload {
@@ -299,64 +292,5 @@ func (f *file) write(ctx context.Context, p []byte, offset int64, mapped bool) (
 func (f *file) noteNewBytes() {
 	f.attributes.Modified = time.Now()
 	f.newBytes = true
-	f.untried = true
 	f.dated = false
-}
-
-// edit is a change of a file's size or attributes. What is nil stays.
-type edit struct {
-	size        *int64
-	permissions *uint32
-	modified    *time.Time
-	// byDescriptor says that a close will follow.
-	byDescriptor bool
-}
-
-// edit publishes the change at once, unless a close is still to come that will.
-func (f *file) edit(ctx context.Context, e edit) error {
-	if err := f.use(); err != nil {
-		return err
-	}
-	defer f.leave()
-	f.changing.Lock()
-	defer f.changing.Unlock()
-	if e.size != nil && *e.size > 0 {
-		f.adoptParts(ctx)
-	}
-	later, err := f.apply(e)
-	if err != nil || later {
-		return err
-	}
-	return f.publishLocked(ctx)
-}
-
-func (f *file) apply(e edit) (later bool, _ error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	later = e.byDescriptor || f.changed()
-	if e.size != nil {
-		if *e.size > draft.MostBytes {
-			return false, syscall.EFBIG
-		}
-		if f.scratch != nil && *e.size < f.draft.Size() {
-			if err := f.scratch.Truncate(*e.size); err != nil {
-				return false, err
-			}
-		}
-		f.draft.Truncate(*e.size)
-		f.noteNewBytes()
-	}
-	before := f.attributes
-	if e.permissions != nil {
-		f.attributes.Mode = f.attributes.Mode&syscall.S_IFMT | *e.permissions
-	}
-	if e.modified != nil && e.size == nil {
-		f.attributes.Modified = *e.modified
-		f.dated = true
-	}
-	if f.attributes != before {
-		f.newAttributes = true
-		f.untried = true
-	}
-	return later, nil
 }

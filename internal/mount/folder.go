@@ -12,6 +12,9 @@ import (
 	"mayfly/internal/mount/remote"
 )
 
+// mostMarkers is how many versions of its marker a change of a folder's attributes tries, while others keep changing them.
+const mostMarkers = 20
+
 // folder is the inode of a prefix. It exists while some key begins with that prefix, if only its marker: the empty
 // object whose key is the prefix itself, and which has its attributes.
 type folder struct {
@@ -37,20 +40,25 @@ func (t *tree) lookupFolder(ctx context.Context, prefix string) (node, error) {
 	if len(prefix) > longestKey {
 		return nil, syscall.ENOENT
 	}
-	first, err := t.bucket.Entries(ctx, prefix, 1)
+	marker, err := t.findMarker(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
-	if len(first) == 0 {
-		return nil, syscall.ENOENT
-	}
-	var marker remote.Version
-	if first[0].Key == prefix {
-		if marker, err = t.bucket.Head(ctx, prefix); err != nil {
-			return nil, err
-		}
-	}
 	return t.foundFolder(prefix, marker), nil
+}
+
+// findMarker returns a folder's marker, which may be absent. It fails with ENOENT if the folder is.
+func (t *tree) findMarker(ctx context.Context, prefix string) (remote.Version, error) {
+	first, err := t.bucket.Entries(ctx, prefix, 1)
+	switch {
+	case err != nil:
+		return remote.Version{}, err
+	case len(first) == 0:
+		return remote.Version{}, syscall.ENOENT
+	case first[0].Key != prefix:
+		return remote.Version{}, nil
+	}
+	return t.bucket.Head(ctx, prefix)
 }
 
 func (t *tree) foundFolder(prefix string, marker remote.Version) *folder {
@@ -102,7 +110,25 @@ func (d *folder) keep(ctx context.Context) {
 	}
 }
 
+// edit reads the marker anew if another machine has changed it. The kernel may not look the folder up for a long time,
+// as when it is a program's working folder.
 func (d *folder) edit(ctx context.Context, e edit) (err error) {
+	for range mostMarkers {
+		if err = d.tryToEdit(ctx, e); !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+		marker, err := d.tree.findMarker(ctx, d.prefix)
+		if err != nil {
+			return err
+		}
+		if d.setMarker(marker); marker.Exists() && e == (edit{}) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (d *folder) tryToEdit(ctx context.Context, e edit) (err error) {
 	d.mu.Lock()
 	w := remote.NewWrite(d.prefix, d.marker, d.attributes)
 	if e.permissions != nil {
@@ -123,7 +149,9 @@ func (d *folder) edit(ctx context.Context, e edit) (err error) {
 	case w.Over.Exists():
 		marker, err = d.tree.bucket.SetAttributes(ctx, w)
 	default:
-		marker, err = d.tree.bucket.Put(ctx, w, strings.NewReader(""), 0)
+		if _, err = d.tree.findMarker(ctx, d.prefix); err == nil { // a folder that has been removed must not come back
+			marker, err = d.tree.bucket.Put(ctx, w, strings.NewReader(""), 0)
+		}
 	}
 	if err == nil {
 		d.setMarker(marker)
@@ -131,7 +159,7 @@ func (d *folder) edit(ctx context.Context, e edit) (err error) {
 	return err
 }
 
-func (t *tree) rmdir(ctx context.Context, prefix string) error {
+func (t *tree) rmdir(ctx context.Context, in *folder, prefix string) error {
 	if len(t.unpublished(prefix)) > 0 {
 		return syscall.ENOTEMPTY
 	}
@@ -142,6 +170,7 @@ func (t *tree) rmdir(ctx context.Context, prefix string) error {
 	if slices.ContainsFunc(first, func(e remote.Entry) bool { return e.Key != prefix }) {
 		return syscall.ENOTEMPTY
 	}
+	in.keep(ctx)
 	marker, err := t.bucket.Head(ctx, prefix)
 	if err == nil && marker.Exists() {
 		err = t.bucket.Delete(ctx, prefix, marker)
@@ -161,7 +190,7 @@ func (t *tree) unpublished(prefix string) (keys []string) {
 	defer t.mu.Unlock()
 	for key, f := range t.files[prefix] {
 		f.mu.Lock()
-		if !f.published.Exists() && f.session != nil && f.failure == nil {
+		if !f.published.Exists() && f.changed() && !f.discarded && !f.isStale() {
 			keys = append(keys, key)
 		}
 		f.mu.Unlock()

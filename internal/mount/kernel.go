@@ -27,10 +27,13 @@ const (
 	attributeLife = time.Hour
 	// mostIO is the longest request that Linux sends.
 	mostIO = 1 << 20
-	// writer is the handle of a descriptor that can write. Nothing else about a descriptor matters.
-	writer = 1
+	// reader is the handle of a descriptor that cannot write. That of any other is the epoch in which it was opened.
+	reader = 0
 
 	renameNoReplace = 1
+
+	// These are the size that the mount reports.
+	block, blocks = 4096, 1 << 38
 )
 
 type kernel struct {
@@ -129,7 +132,7 @@ func (k *kernel) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOu
 	var e edit
 	if size, ok := in.GetSize(); ok {
 		e.size = new(int64(size))
-		_, e.byDescriptor = in.GetFh()
+		e.opened, _ = in.GetFh()
 	}
 	if permissions, ok := in.GetMode(); ok {
 		e.permissions = &permissions
@@ -155,9 +158,9 @@ func (k *kernel) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name stri
 
 func (k *kernel) Readlink(_ <-chan struct{}, in *fuse.InHeader) (target []byte, _ fuse.Status) {
 	f := k.file(in.NodeId)
-	err := k.tree.open(k.ctx, f, false)
+	_, err := k.tree.open(k.ctx, f, access{})
 	if err == nil {
-		defer f.leave()
+		defer k.tree.release(k.ctx, f, false)
 		var got ahead.Bytes
 		got, err = f.read(k.ctx, make([]byte, remote.LongestLink), 0)
 		target = got.Data // nothing is lent of so short a file
@@ -178,7 +181,7 @@ func (k *kernel) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.
 }
 
 func (k *kernel) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return k.named("rmdir", in.NodeId, name, func(_ *folder, key string) error { return k.tree.rmdir(k.ctx, key+"/") })
+	return k.named("rmdir", in.NodeId, name, func(in *folder, key string) error { return k.tree.rmdir(k.ctx, in, key+"/") })
 }
 
 func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName string) fuse.Status {
@@ -195,20 +198,26 @@ func (k *kernel) Rename(_ <-chan struct{}, in *fuse.RenameIn, name, newName stri
 }
 
 func (k *kernel) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	out.OpenOut = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
+	out.OpenOut = fuse.OpenOut{Fh: firstEpoch, OpenFlags: fuse.FOPEN_KEEP_CACHE} // its close must publish it, whatever its flags
 	return k.entered("create", &in.InHeader, name, &out.EntryOut, func(key string) (node, error) { return k.tree.create(k.ctx, key, in.Mode&0o7777) })
 }
 
 func (k *kernel) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	*out = fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	*out = fuse.OpenOut{OpenFlags: fuse.FOPEN_NOFLUSH}
 	f := k.file(in.NodeId)
-	if in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0 {
-		*out = fuse.OpenOut{Fh: writer, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	a := access{write: in.Flags&(syscall.O_WRONLY|syscall.O_RDWR|syscall.O_TRUNC) != 0, truncate: in.Flags&syscall.O_TRUNC != 0}
+	if a.write {
+		out.OpenFlags = 0
 		if err := k.tree.checkMayWrite(k.ctx, f.name()); err != nil {
 			return k.status("open", f.name(), err)
 		}
 	}
-	return k.status("open", f.name(), k.tree.open(k.ctx, f, in.Flags&syscall.O_TRUNC != 0))
+	var err error
+	out.Fh, err = k.tree.open(k.ctx, f, a)
+	if f.keepsPages() {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	return k.status("open", f.name(), err)
 }
 
 func (k *kernel) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -233,17 +242,17 @@ func (r readResult) Done()     { r.lent.Done() }
 
 func (k *kernel) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	f := k.file(in.NodeId)
-	n, err := f.write(k.ctx, data, int64(in.Offset), in.WriteFlags&fuse.WRITE_CACHE != 0)
+	n, err := f.write(k.ctx, data, int64(in.Offset), in.Fh, in.WriteFlags&fuse.WRITE_CACHE != 0)
 	return uint32(n), k.status("write", f.name(), err)
 }
 
 // Flush is sent by every close. The kernel has first written the file's dirty pages.
 func (k *kernel) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh != writer {
+	if in.Fh == reader {
 		return fuse.OK
 	}
 	f := k.file(in.NodeId)
-	return k.status("close", f.name(), f.publish(k.ctx))
+	return k.status("close", f.name(), f.close(k.ctx))
 }
 
 func (k *kernel) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -253,11 +262,7 @@ func (k *kernel) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 
 // Release is sent some time after a descriptor's last close and its last munmap. Nobody waits for it.
 func (k *kernel) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f := k.file(in.NodeId)
-	defer f.leave()
-	if in.Fh == writer {
-		k.status("munmap", f.name(), f.publishUntried(k.ctx))
-	}
+	k.tree.release(k.ctx, k.file(in.NodeId), in.Fh != reader)
 }
 
 func (k *kernel) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -288,7 +293,6 @@ func (k *kernel) ReleaseDir(in *fuse.ReleaseIn) { k.listings.Delete(in.Fh) }
 
 // StatFs reports a pebibyte that is always free, since tools check for room before they begin.
 func (*kernel) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	const block, blocks = 4096, 1 << 38
 	*out = fuse.StatfsOut{Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: blocks, Ffree: blocks, Bsize: block, Frsize: block, NameLen: 255}
 	return fuse.OK
 }

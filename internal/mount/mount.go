@@ -1,8 +1,8 @@
 // Package mount is `mayfly mount`: a prefix of a bucket as a folder, through FUSE.
 //
 // It guarantees that:
-//   - each lookup of a file asks the store, and each version has its own inode (tree.go);
-//   - an open file keeps its version, which the agent holds for it (file.go, agent/hold.go);
+//   - each lookup of a file asks the store, and no inode ever has two versions' bytes (tree.go);
+//   - an open file keeps its version, which the agent holds for it (read.go, agent/hold.go);
 //   - a close or fsync returns once the file is durable, and the store only ever has states that were published so.
 //     Each replaces the version that it was made from, or fails with ESTALE (publish.go).
 //
@@ -12,15 +12,13 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,7 +33,6 @@ const (
 	choreLimit = 5 * time.Second
 	// mostBackground bounds the kernel's read-ahead and writeback requests under way, for all files together.
 	mostBackground = 256
-	detachFlag     = 2 // Linux's MNT_DETACH
 )
 
 // Config is the flags of `mayfly mount` that concern the folder.
@@ -56,20 +53,12 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	if err != nil {
 		return err
 	}
-	if c.ScratchDir == "" {
-		c.ScratchDir = os.TempDir()
-	}
-	scratch, err := os.OpenRoot(c.ScratchDir) // before the mount can hide it
+	scratch, err := openScratchDir(cmp.Or(c.ScratchDir, os.TempDir()), dir)
 	if err != nil {
-		return fmt.Errorf("--scratch-dir: %w", err)
+		return err
 	}
-	defer scratch.Close()
+	defer scratch.close()
 	t := newTree(bucket, prefix, scratch, logger)
-	trial, err := t.newScratch()
-	if err != nil {
-		return fmt.Errorf("--scratch-dir %s: %w", c.ScratchDir, err)
-	}
-	trial.Close()
 	if _, err := bucket.Entries(ctx, prefix, 1); err != nil {
 		return fmt.Errorf("cannot list the bucket: %w", err)
 	}
@@ -81,7 +70,9 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 		return fmt.Errorf("cannot mount %s, which takes /dev/fuse, and root or the program fusermount3: %w", dir, err)
 	}
 	ended := inBackground(server.Serve)
-	if err := server.WaitMount(); err != nil {
+	err = server.WaitMount()
+	device, deviceErr := deviceOf(dir)
+	if err = cmp.Or(err, deviceErr); err != nil {
 		return errors.Join(fmt.Errorf("cannot use the mount on %s: %w", dir, err), detach(dir))
 	}
 	logger.Info("mounted", "dir", dir)
@@ -89,7 +80,7 @@ func Run(ctx context.Context, c Config, bucket *remote.Bucket, prefix string, lo
 	select {
 	case <-ended:
 	case <-ctx.Done():
-		if err := detach(dir); err != nil {
+		if err := detachOwn(dir, device); err != nil {
 			return fmt.Errorf("cannot unmount %s: %w", dir, err)
 		}
 		if !endsWithin(drainLimit, ended) {
@@ -112,34 +103,6 @@ func (c Config) options(logger *slog.Logger) *fuse.MountOptions {
 		o.Options = []string{"default_permissions"}
 	}
 	return o
-}
-
-// prepare returns the absolute path of a folder, from which it has cleared away a mount whose process is dead.
-func prepare(dir string) (string, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return "", err
-	}
-	if errors.Is(syscall.Statfs(dir, new(syscall.Statfs_t)), syscall.ENOTCONN) {
-		if err := detach(dir); err != nil {
-			return "", fmt.Errorf("cannot clear a dead mount from %s: %w", dir, err)
-		}
-	}
-	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
-		return "", fmt.Errorf("%s is not a folder", dir)
-	}
-	return dir, nil
-}
-
-// detach takes a mount out of the namespace at once. Those who have its files open keep them.
-func detach(dir string) error {
-	if err := syscall.Unmount(dir, detachFlag); !errors.Is(err, syscall.EPERM) {
-		return err
-	}
-	if said, err := exec.Command("fusermount3", "-u", "-z", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, said)
-	}
-	return nil
 }
 
 func inBackground(work func()) <-chan struct{} {

@@ -8,7 +8,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -24,31 +23,20 @@ func (f *file) publish(ctx context.Context) error {
 	return f.publishLocked(ctx)
 }
 
-// publishUntried publishes what was written after the last close, through a mapping. What a close has failed to publish
-// is not tried again behind the back of a program that has been told so.
-func (f *file) publishUntried(ctx context.Context) error {
-	f.changing.Lock()
-	defer f.changing.Unlock()
-	if !f.untried {
-		return nil
-	}
-	return f.publishLocked(ctx)
-}
-
 func (f *file) publishLocked(ctx context.Context) error {
 	if !f.changed() {
 		return nil
 	}
 	err := f.failure
-	if !errors.Is(err, syscall.ESTALE) || len(f.doubts) > 0 {
+	if !errors.Is(err, syscall.ESTALE) {
 		err = f.tryToPublish(ctx)
-	}
-	if remote.PartsLost(err) { // the scratch file still has them
-		err = f.tryToPublish(ctx)
-	}
-	if errors.Is(err, syscall.ESTALE) && len(f.doubts) > 0 {
-		if err = f.resolveDoubts(ctx); err == nil {
+		if remote.PartsLost(err) { // the scratch file still has them
 			err = f.tryToPublish(ctx)
+		}
+		if errors.Is(err, syscall.ESTALE) && len(f.doubts) > 0 {
+			if err = f.resolveDoubts(ctx); err == nil {
+				err = f.tryToPublish(ctx)
+			}
 		}
 	}
 	f.mu.Lock()
@@ -70,14 +58,32 @@ func (f *file) resolveDoubts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ours := slices.Contains(f.doubts, latest.WriteID)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ours := made(f.doubts, latest)
 	f.doubts = nil
 	if !ours {
 		return errReplaced
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.published = latest
+	return nil
+}
+
+// checkStillNew is for a new file that a failed write may have created. If somebody has deleted that since, the key is
+// absent again, and no condition would keep the next write from bringing the file back.
+func (f *file) checkStillNew(ctx context.Context) error {
+	if f.version().Exists() {
+		return nil
+	}
+	for _, w := range f.doubts {
+		created, err := f.tree.bucket.MayHaveTakenEffect(ctx, w)
+		if err != nil {
+			return err
+		}
+		if created {
+			return f.resolveDoubts(ctx)
+		}
+	}
 	return nil
 }
 
@@ -93,9 +99,18 @@ func (f *file) isUnlinked() bool {
 	return f.unlinked
 }
 
+func (f *file) isOvertaken() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.overtaken
+}
+
 func (f *file) tryToPublish(ctx context.Context) error {
 	if f.isUnlinked() || f.spoilt != nil {
 		return f.spoilt
+	}
+	if err := f.checkStillNew(ctx); err != nil {
+		return err
 	}
 	if f.newBytes {
 		err := f.publishBytes(ctx)
@@ -167,7 +182,7 @@ func (f *file) fetch(ctx context.Context, wanted draft.Range) error {
 	for _, run := range runs {
 		buffer := make([]byte, min(run.To-run.From, draft.FirstPart))
 		for at := run.From; at < run.To; at += int64(len(buffer)) {
-			got, err := f.readInherited(ctx, buffer[:min(run.To-at, int64(len(buffer)))], at)
+			got, err := f.readUnsettled(ctx, buffer[:min(run.To-at, int64(len(buffer)))], at)
 			if err != nil {
 				return err
 			}
@@ -191,22 +206,27 @@ func (f *file) commit(w remote.Write, send func() (remote.Version, error)) error
 	if f.isUnlinked() {
 		return nil
 	}
+	if f.isOvertaken() {
+		return errReplaced
+	}
 	v, err := send()
+	if err == nil {
+		f.tree.name(key, f) // a new file loses its name while another machine has a file there
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if err != nil {
 		if !errors.Is(err, syscall.ESTALE) {
-			f.doubts = append(f.doubts, w.ID)
+			f.doubts = append(f.doubts, w)
 		}
 		return err
 	}
-	f.tree.name(key, f) // it may have lost its name by an earlier failure
-
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.published = v
 	f.draft.Publish()
 	f.newBytes = false
 	f.failure = nil
 	f.doubts = nil
+	f.abandoned = nil
 	// An upload's attributes were fixed when it began. Only those that a program has set since are worth another request.
 	f.newAttributes = f.attributes.Mode != w.Mode || f.dated && !f.attributes.Modified.Equal(w.Modified)
 	if !f.newAttributes {

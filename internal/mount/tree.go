@@ -4,16 +4,16 @@ package mount
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 	"unicode/utf8"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/expirable"
 
 	"mayfly/internal/mount/remote"
@@ -27,6 +27,11 @@ const (
 	// writableFor is how long the store is not asked again whether files of a folder may be written.
 	writableFor  = time.Minute
 	mostWritable = 1024
+	// failedFor is how long lookups share the failure of one that has waited out an outage. The kernel sends those of
+	// one name in turn, so that each would otherwise begin its own wait only then.
+	failedFor  = 500 * time.Millisecond
+	mostFailed = 1024
+	mostLost   = 1 << 16
 )
 
 // node is a *file or a *folder.
@@ -49,11 +54,13 @@ func (i *inode) counts() *inode { return i }
 type tree struct {
 	bucket    *remote.Bucket
 	logger    *slog.Logger
-	scratch   *os.Root
+	scratch   *scratchDir
 	began     time.Time
 	names     nameLocks
 	raced     *expirable.LRU[string, struct{}]
 	writable  *expirable.LRU[string, struct{}] // by the folder's prefix
+	failed    *lru.Cache[string, failedLookup]
+	lost      *lru.Cache[string, error] // failures to publish that no program has been told of
 	partSlots chan struct{}
 	chores    sync.WaitGroup
 
@@ -64,26 +71,23 @@ type tree struct {
 	files   map[string]map[string]*file // by their folder's prefix, and then by key
 }
 
+type failedLookup struct {
+	at  time.Time
+	err error
+}
+
 // newTree returns a tree whose root has the id 1.
-func newTree(bucket *remote.Bucket, prefix string, scratch *os.Root, logger *slog.Logger) *tree {
+func newTree(bucket *remote.Bucket, prefix string, scratch *scratchDir, logger *slog.Logger) *tree {
 	t := &tree{
 		bucket: bucket, logger: logger, scratch: scratch, began: time.Now(),
 		raced: expirable.NewLRU[string, struct{}](mostRaced, nil, racedFor), partSlots: make(chan struct{}, mostPartsUnderWay),
 		writable: expirable.NewLRU[string, struct{}](mostWritable, nil, writableFor),
 		nodes:    map[uint64]node{}, folders: map[string]*folder{}, files: map[string]map[string]*file{},
 	}
+	t.failed, _ = lru.New[string, failedLookup](mostFailed) // these fail only for a size of 0
+	t.lost, _ = lru.New[string, error](mostLost)
 	t.foundFolder(prefix, remote.Version{}).isRoot = true
 	return t
-}
-
-// newScratch returns a file that has no name, so that none is left behind.
-func (t *tree) newScratch() (*os.File, error) {
-	name := "mayfly-mount-" + rand.Text()
-	scratch, err := t.scratch.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return scratch, t.scratch.Remove(name)
 }
 
 func (t *tree) node(id uint64) node {
@@ -175,10 +179,21 @@ func (t *tree) lookup(ctx context.Context, key string) (node, error) {
 	return t.lookupFolder(ctx, key+"/")
 }
 
-func (t *tree) lookupFile(ctx context.Context, key string) (*file, error) {
+func (t *tree) lookupFile(ctx context.Context, key string) (_ *file, err error) {
 	arrived := time.Now()
+	if f := t.named(key); f != nil {
+		f.awaitRelease()
+	}
 	l, unlock := t.names.take(key)
 	defer unlock()
+	if outage, known := t.failed.Get(key); known && time.Since(outage.at) < failedFor {
+		return nil, outage.err
+	}
+	defer func() {
+		if remote.IsOutage(err) {
+			t.failed.Add(key, failedLookup{time.Now(), err})
+		}
+	}()
 	if _, raced := t.raced.Get(key); !raced {
 		// Lookups that have queued behind one another share the first answer that was asked for after they came.
 		if f := t.named(key); f != nil && l.asked.After(arrived) {
@@ -224,27 +239,48 @@ func (t *tree) foundFile(key string, v remote.Version) *file {
 	return f
 }
 
-// open makes the caller a user of a file that has just been looked up.
+// access is what a descriptor is opened for.
+type access struct{ write, truncate bool }
+
+// open makes the caller a user of a file that has just been looked up. If it succeeds, release must follow. It returns
+// the epoch of a writer, and otherwise 0.
 //
 // If the key has been replaced since then, it fails with ESTALE, and the kernel looks the name up once more. A key that
 // is replaced all the time could lose that race again. So for a while its lookups open the version that they find.
-func (t *tree) open(ctx context.Context, f *file, truncate bool) error {
-	if err := f.use(); err != nil {
-		return err
+func (t *tree) open(ctx context.Context, f *file, a access) (epoch uint64, err error) {
+	if lost, known := t.lost.Peek(f.name()); known && t.lost.Remove(f.name()) {
+		return 0, fmt.Errorf("%w: bytes that were written to a mapping of the file have been lost: %v", syscall.EIO, lost)
 	}
-	var err error
-	if truncate {
-		err = f.edit(ctx, edit{size: new(int64(0)), byDescriptor: true})
+	if err := f.use(); err != nil {
+		return 0, err
+	}
+	if a.write {
+		epoch = f.addWriter()
+	}
+	if a.truncate {
+		err = f.edit(ctx, edit{size: new(int64(0)), byOpen: true})
 	} else {
-		err = f.openBase(ctx, nil)
+		err = f.openToRead(ctx)
 	}
 	if errors.Is(err, syscall.ESTALE) {
 		t.raced.Add(f.name(), struct{}{})
 	}
 	if err != nil {
-		f.leave()
+		t.release(ctx, f, a.write)
 	}
-	return err
+	return epoch, err
+}
+
+// release ends a descriptor. No program waits for that, so the file's next open reports a failure.
+func (t *tree) release(ctx context.Context, f *file, isWriter bool) {
+	defer f.leave()
+	if !isWriter {
+		return
+	}
+	if err := f.removeWriter(ctx); err != nil {
+		t.logger.Warn("a call failed", "call", "munmap", "key", f.name(), "error", err)
+		t.lost.Add(f.name(), err)
+	}
 }
 
 // checkMayWrite tells a program that the mount's key lacks the right before it does its work, and not at its close.
@@ -259,7 +295,7 @@ func (t *tree) checkMayWrite(ctx context.Context, key string) error {
 	return nil
 }
 
-// create returns a new file, of which the caller is a user. Only this mount has it until it is published.
+// create returns a new file, of which the caller is a writer. Only this mount has it until it is published.
 func (t *tree) create(ctx context.Context, key string, permissions uint32) (node, error) {
 	if err := t.checkMayWrite(ctx, key); err != nil {
 		return nil, err
@@ -267,6 +303,7 @@ func (t *tree) create(ctx context.Context, key string, permissions uint32) (node
 	defer t.names.lock(key)()
 	f := &file{tree: t, key: key, attributes: remote.Attributes{Mode: syscall.S_IFREG | permissions}}
 	_ = f.use() // it is new
+	f.addWriter()
 	f.noteNewBytes()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -317,6 +354,7 @@ func (t *tree) unlink(ctx context.Context, in *folder, key string) error {
 
 // detach takes a name from its file, if it has one. It needs the name's lock.
 func (t *tree) detach(key string) {
+	t.lost.Remove(key)
 	if f := t.named(key); f != nil {
 		t.name(key, nil)
 		f.mu.Lock()
@@ -327,6 +365,9 @@ func (t *tree) detach(key string) {
 
 // rename moves a key that has just been looked up.
 func (t *tree) rename(ctx context.Context, in *folder, from, to string, replace bool) error {
+	if from == to { // the kernel has found two inodes, because another machine has replaced the key between its lookups
+		return nil
+	}
 	f := t.named(from)
 	if f == nil && t.knowsFolder(from+"/") {
 		return syscall.EXDEV // its keys cannot be moved at once

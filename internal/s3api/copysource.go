@@ -118,7 +118,7 @@ func (c *call) copyOrder(from copied) (order object.Copy, err error) {
 	return order, c.checkKeep()
 }
 
-// keeps reports whether a copy onto itself is to keep the object's encryption, grants and storage class.
+// keeps reports whether a write is to keep the object's encryption, grants and storage class.
 func (c *call) keeps() bool {
 	asked := c.header(protocol.KeepHeader)
 	return asked != "" && !switchesOff("x-amz-mayfly-keep", asked)
@@ -128,10 +128,14 @@ func (c *call) checkKeep() error {
 	if bucket, key, _ := parseCopySource(c.header(copySourceHeader)); bucket != c.bucketName || key != c.key {
 		return apierr.InvalidRequest("Only a copy onto itself can keep an object's encryption, grants and storage class.")
 	}
+	return c.checkNamesNothingKept()
+}
+
+func (c *call) checkNamesNothingKept() error {
 	kept := namesIn("x-amz-server-side-encryption* x-amz-acl x-amz-grant-* x-amz-storage-class")
 	for name := range c.r.Header {
 		if kept.has(strings.ToLower(name)) {
-			return apierr.InvalidRequest("A copy that keeps an object's encryption, grants and storage class cannot have " + name + ".")
+			return apierr.InvalidRequest("A write that keeps an object's encryption, grants and storage class cannot have " + name + ".")
 		}
 	}
 	return nil

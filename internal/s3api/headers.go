@@ -51,7 +51,10 @@ func (c *ownHandler) attributes() (a object.Attributes, err error) {
 	}
 	asked := object.Encryption{Algorithm: c.header(object.EncryptionHeader), KeyID: c.header(object.EncryptionKeyHeader)}
 	encryption, err := c.encryption.Settle(c.ctx, asked)
-	return a.WithEncryption(encryption), err
+	if err != nil {
+		return a, err
+	}
+	return c.inherit(a.WithEncryption(encryption))
 }
 
 // classOf spells a storage class for a document. A header is left out for STANDARD instead.

@@ -32,6 +32,9 @@ func (c *linkedHandler) keyState() (linked.KeyState, error) {
 
 // createUpload notes what the key holds, in case the upload turns out to copy it.
 func (c *linkedHandler) createUpload() error {
+	if err := c.inherit(); err != nil {
+		return err
+	}
 	held, err := c.keyState()
 	if _, refused := errors.AsType[linked.Refusal](err); err != nil && !refused { // if so, it cannot be copied either
 		return err

@@ -26,6 +26,9 @@ func (c *linkedHandler) putOrCopyObject() error {
 	if c.isCopy() {
 		return c.copyObject()
 	}
+	if err := c.inherit(); err != nil {
+		return err
+	}
 	return c.relayChange(c.passBody(c.client()))
 }
 

@@ -633,3 +633,11 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The S3 server of the guide to hosts never synced](guides-server-never-syncs.md)
 - [Slow readers of an appended or copied object took a gateway past its memory limit](readers-of-an-append-pass-the-memory-limit.md)
 - [An upload whose Create had got 200 was lost](answered-upload-is-lost.md)
+- [A mount repeated a change that had taken effect](mount-repeats-a-change.md)
+- [A mount published a file that nobody had closed](mount-publishes-an-open-file.md)
+- [A mount's close undid another machine's change that had kept the bytes](mount-knows-a-version-by-its-etag.md)
+- [Changes on a mount dropped an object's KMS key, grants and tags](mount-drops-an-objects-properties.md)
+- [SIGTERM to an old mount unmounted its successor](old-mount-unmounts-its-successor.md)
+- [A change that a mount could not publish stayed in the open file, or cost it its locks](mount-keeps-a-failed-change.md)
+- [A folder on a mount vanished with its last subfolder](mounts-folder-vanishes.md)
+- [Calls on a mount hung or failed without need, and one open was not authorised](mount-hangs-and-failures.md)

@@ -27,10 +27,14 @@ import (
 
 // spy stands between a mount and the cluster's agent.
 type spy struct {
-	url     string
-	sent    atomic.Int64 // bytes of the PUTs that have been answered
-	changes atomic.Int64 // requests that would take effect
-	forgets atomic.Bool  // it answers as an agent that has been restarted, and holds no version
+	url         string
+	sent        atomic.Int64           // bytes of the PUTs that have been answered
+	changes     atomic.Int64           // requests that would take effect
+	forgets     atomic.Bool            // it answers as an agent that has been restarted, and holds no version
+	failing     atomic.Pointer[string] // ranges of the hold with this id get 503
+	held        atomic.Pointer[string] // the id of the latest hold
+	beforeRange atomic.Pointer[func()] // is called once, before a range is passed on
+	deniesGets  atomic.Bool
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
 }
@@ -39,6 +43,25 @@ type mishap struct {
 	passedOn bool
 	status   int
 	code     string
+
+	meanwhile func() // is called before the answer
+	// breaks has the connection break in place of an answer. Unless the agent's interim answers are heard, they are lost too.
+	breaks, heard bool
+}
+
+// lostAnswer loses an agent's final answer. It passes the interim ones on, if it has a client.
+type lostAnswer struct {
+	header http.Header
+	client http.ResponseWriter
+}
+
+func (a lostAnswer) Header() http.Header       { return a.header }
+func (lostAnswer) Write(p []byte) (int, error) { return len(p), nil }
+
+func (a lostAnswer) WriteHeader(status int) {
+	if status < http.StatusOK && a.client != nil {
+		a.client.WriteHeader(status)
+	}
 }
 
 func (p *place) startSpy() *spy {
@@ -47,9 +70,28 @@ func (p *place) startSpy() *spy {
 	s, proxy := &spy{}, httputil.NewSingleHostReverseProxy(target)
 	proxy.FlushInterval = -1
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		if id := answer.Header.Get(protocol.HeldHeader); id != "" {
+			s.held.Store(&id)
+		}
+		return nil
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") != "" {
+			if call := s.beforeRange.Swap(nil); call != nil {
+				(*call)()
+			}
+		}
 		if s.forgets.Load() && r.Header.Get(protocol.HeldHeader) != "" {
 			w.WriteHeader(http.StatusGone)
+			return
+		}
+		if id := s.failing.Load(); id != nil && *id == r.Header.Get(protocol.HeldHeader) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if s.deniesGets.Load() && r.Method == http.MethodGet {
+			w.WriteHeader(http.StatusForbidden)
 			return
 		}
 		var m *mishap
@@ -64,8 +106,16 @@ func (p *place) startSpy() *spy {
 			}
 			return
 		}
-		if m.passedOn {
-			proxy.ServeHTTP(httptest.NewRecorder(), r)
+		if m.heard {
+			proxy.ServeHTTP(lostAnswer{w.Header(), w}, r)
+		} else if m.passedOn {
+			proxy.ServeHTTP(lostAnswer{header: http.Header{}}, r)
+		}
+		if m.meanwhile != nil {
+			m.meanwhile()
+		}
+		if m.breaks {
+			panic(http.ErrAbortHandler)
 		}
 		_, _ = io.Copy(io.Discard, r.Body) // whatever is left
 		w.WriteHeader(m.status)

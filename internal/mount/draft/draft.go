@@ -88,6 +88,11 @@ func (d *Draft) Adopt(sizes []int64) {
 	}
 }
 
+// Clone returns a copy that shares nothing with the draft.
+func (d *Draft) Clone() *Draft {
+	return &Draft{size: d.size, inherited: slices.Clone(d.inherited), parts: slices.Clone(d.parts), uneven: d.uneven}
+}
+
 // Uneven reports whether Adopt has taken effect.
 func (d *Draft) Uneven() bool { return d.uneven }
 

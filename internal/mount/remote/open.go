@@ -29,21 +29,22 @@ type Open struct {
 
 // Open opens a key's latest version. If the key is absent, so is the result's Version.
 func (b *Bucket) Open(ctx context.Context, key string) (*Open, error) {
-	open, _, err := insist(ctx, func() (*Open, error) { return b.tryOpen(ctx, key) })
+	open, err := insist(ctx, func() (*Open, error) { return b.OpenAtOnce(ctx, key) })
 	if errors.Is(err, syscall.ENOENT) {
 		return &Open{}, nil
 	}
 	return open, err
 }
 
-func (b *Bucket) tryOpen(ctx context.Context, key string) (*Open, error) {
-	o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, telling(protocol.HoldHeader))
+// OpenAtOnce is one try of Open. It fails if the key is absent.
+func (b *Bucket) OpenAtOnce(ctx context.Context, key string) (*Open, error) {
+	o, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: &key}, telling(protocol.HoldHeader, "1"))
 	if err != nil {
 		return nil, err
 	}
-	h := headers{o.Metadata, o.ContentType, o.ContentEncoding, o.ContentLanguage, o.ContentDisposition, o.CacheControl}
-	open := &Open{Version: h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified))}
-	if id := headerOf(o.ResultMetadata, protocol.HeldHeader); id != "" {
+	header := headerOf(o.ResultMetadata)
+	open := &Open{Version: versionOf(key, header, o.Metadata, aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified))}
+	if id := header.Get(protocol.HeldHeader); id != "" {
 		open.hold = o.Body
 		open.ranges = ahead.New(ctx, open.Size, b.heldSource(id))
 		return open, nil
@@ -92,12 +93,19 @@ func (b *Bucket) askHeld(ctx context.Context, id string, from, to int64) (io.Rea
 	return nil, fmt.Errorf("the agent answered %s", answer.Status)
 }
 
-// Read is ahead.Reader.Read.
-func (o *Open) Read(ctx context.Context, p []byte, offset int64) (ahead.Bytes, error) {
+// Read is ahead.Reader.Read. After each failure but the first, which may be that of one range alone, it gives up if
+// superseded reports that the caller has another Open of these bytes.
+func (o *Open) Read(ctx context.Context, p []byte, offset int64, superseded func() bool) (ahead.Bytes, error) {
 	if o.ranges == nil {
 		return ahead.Bytes{Data: o.whole[offset:][:len(p)]}, nil
 	}
-	got, _, err := insist(ctx, func() (ahead.Bytes, error) { return o.ranges.Read(p, offset) })
+	tries := 0
+	got, err := insist(ctx, func() (ahead.Bytes, error) {
+		if tries++; tries > 2 && superseded() {
+			return ahead.Bytes{}, object.ErrChanged
+		}
+		return o.ranges.Read(p, offset)
+	})
 	return got, staleIfAbsent(err)
 }
 

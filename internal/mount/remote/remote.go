@@ -1,7 +1,7 @@
 // Package remote is a mount's client of its agent. It speaks S3, and keeps files' attributes in objects' metadata.
 //
 // It guarantees that:
-//   - a call is repeated for a while if it fails in a way that may pass, and a change still takes effect only once;
+//   - a call is repeated for a while if it fails in a way that may pass, and a change still takes effect only once (once.go);
 //   - every write names the version that it replaces, and fails with ESTALE if the key has another;
 //   - all the bytes of an Open are of one version;
 //   - every error wraps the errno that a program should get.
@@ -29,12 +29,16 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"mayfly/internal/base/awsconfig"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/object"
+	"mayfly/internal/protocol"
 )
 
 const (
 	// patience is how long a call is repeated after its first failure. It outlasts an election and an agent's restart.
 	patience = 30 * time.Second
+	// lockPatience takes its place for a change that gets SlowDown. It outlasts a dead gateway's lock on a linked key.
+	lockPatience = 75 * time.Second
 	// answerLimit is longer than an agent ever takes to begin an answer.
 	answerLimit = 2 * time.Minute
 	mostIdle    = 128
@@ -50,14 +54,16 @@ type Bucket struct {
 
 	name     string
 	endpoint string
+	direct   bool
 	http     *http.Client
 	client   *s3.Client
 	ranges   *openRanges
 }
 
-// New returns the bucket of that name at the agent that config has as its endpoint.
-func New(config aws.Config, name string) *Bucket {
-	b := &Bucket{name: name, endpoint: *config.BaseEndpoint, ranges: newOpenRanges()}
+// New returns the bucket of that name at the agent that config has as its endpoint. direct says that no proxy lies in
+// between, so that whatever the agent's TCP has had acknowledged has reached this process.
+func New(config aws.Config, name string, direct bool) *Bucket {
+	b := &Bucket{name: name, endpoint: *config.BaseEndpoint, direct: direct, ranges: newOpenRanges()}
 	b.http = &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: mostIdle, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: answerLimit, WriteBufferSize: 64 << 10,
 	}}
@@ -65,6 +71,7 @@ func New(config aws.Config, name string) *Bucket {
 		BaseEndpoint: config.BaseEndpoint, Region: config.Region, Credentials: config.Credentials, UsePathStyle: true,
 		HTTPClient: b.http, HTTPSignerV4: &awsconfig.Signer{}, Retryer: aws.NopRetryer{}, Logger: logging.Nop{},
 		ContinueHeaderThresholdBytes: -1,
+		APIOptions:                   []func(*middleware.Stack) error{smithyhttp.SetHeaderValue(protocol.AskVersionHeader, "1")},
 		// A CRC guards each body that is sent, at a tenth of the cost of signing it. Gateways check all that they send.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
@@ -72,23 +79,34 @@ func New(config aws.Config, name string) *Bucket {
 	return b
 }
 
+type option = func(*s3.Options)
+
 func unsignedBody(o *s3.Options) {
 	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 }
 
 // telling sets one of the agent's own headers, once a request has been signed.
-func telling(header string) func(*s3.Options) {
+func telling(header, value string) option {
 	return func(o *s3.Options) {
 		client := o.HTTPClient
 		o.HTTPClient = smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
-			r.Header.Set(header, "1")
+			r.Header.Set(header, value)
 			return client.Do(r)
 		})
 	}
 }
 
-func headerOf(answer middleware.Metadata, name string) string {
-	return awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response).Header.Get(name)
+// sending sets headers that the signature covers.
+func sending(header http.Header) option {
+	return func(o *s3.Options) {
+		for name := range header {
+			o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(name, header.Get(name)))
+		}
+	}
+}
+
+func headerOf(answer middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(answer).(*smithyhttp.Response).Header
 }
 
 // Entry is a key or a common prefix of a listing.
@@ -110,7 +128,7 @@ func (b *Bucket) Entries(ctx context.Context, prefix string, few int32) (entries
 		}
 	}
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && (few == 0 || len(entries) < int(few)); {
-		page, _, err := insist(ctx, func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
+		page, err := insist(ctx, func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
 		if err != nil {
 			return nil, err
 		}
@@ -124,26 +142,29 @@ func (b *Bucket) Entries(ctx context.Context, prefix string, few int32) (entries
 	return entries, nil
 }
 
-// insist calls try until it succeeds, fails for good, or patience ends. repeated says that an earlier try failed, and
-// so may have taken effect.
-func insist[T any](ctx context.Context, try func() (T, error)) (result T, repeated bool, err error) {
-	result, err = try()
-	if _, mayPass := judge(err); mayPass {
-		repeated = true
-		pauses := &backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 2 * time.Second}
-		result, err = backoff.Retry(ctx, func() (T, error) {
-			result, err := try()
-			if _, mayPass := judge(err); err != nil && !mayPass {
-				err = backoff.Permanent(err)
-			}
-			return result, err
-		}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(patience))
+// insist calls try until it succeeds, fails for good, or patience ends.
+func insist[T any](ctx context.Context, try func() (T, error)) (T, error) {
+	return insistFor(ctx, func(error) time.Duration { return patience }, try)
+}
+
+// insistFor is insist with a patience that depends on the latest failure.
+func insistFor[T any](ctx context.Context, patience func(error) time.Duration, try func() (T, error)) (T, error) {
+	pauses := &backoff.ExponentialBackOff{InitialInterval: 50 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 2 * time.Second}
+	result, err := try()
+	for failed := time.Now(); err != nil; result, err = try() {
+		errno, mayPass := judge(err)
+		pause := pauses.NextBackOff()
+		if !mayPass || time.Since(failed)+pause > patience(err) || !sleep.For(ctx, pause) {
+			return result, fmt.Errorf("%w: %w", errno, err)
+		}
 	}
-	if err != nil {
-		errno, _ := judge(err)
-		err = fmt.Errorf("%w: %w", errno, err)
-	}
-	return result, repeated, err
+	return result, nil
+}
+
+// IsOutage reports whether a call has failed only after all its patience.
+func IsOutage(err error) bool {
+	_, mayPass := judge(err)
+	return mayPass
 }
 
 // judge returns the errno of a failure, and whether it may pass.
@@ -154,6 +175,8 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 		return 0, false
 	case errors.Is(err, object.ErrChanged):
 		return syscall.ESTALE, false
+	case errors.Is(err, errInDoubt):
+		return syscall.EIO, false
 	case !refused:
 		return syscall.EIO, !errors.Is(err, context.Canceled)
 	}
@@ -164,6 +187,8 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 		return syscall.ESTALE, false
 	case "QuotaExceeded":
 		return syscall.EDQUOT, false
+	case "MetadataTooLarge":
+		return syscall.ENOSPC, false
 	case "NotImplemented":
 		return syscall.EOPNOTSUPP, false
 	case "BadDigest": // the file has been written to while a part was being sent early
@@ -180,8 +205,14 @@ func judge(err error) (_ syscall.Errno, mayPass bool) {
 // PartsLost reports whether an upload has failed for want of parts that it had taken. An agent that answers early can
 // lose some, and a lifecycle rule can abort it.
 func PartsLost(err error) bool {
-	refusal, refused := errors.AsType[smithy.APIError](err)
-	return refused && (refusal.ErrorCode() == "InvalidPart" || refusal.ErrorCode() == "NoSuchUpload")
+	return codeOf(err) == "InvalidPart" || codeOf(err) == "NoSuchUpload"
+}
+
+func codeOf(err error) string {
+	if refusal, refused := errors.AsType[smithy.APIError](err); refused {
+		return refusal.ErrorCode()
+	}
+	return ""
 }
 
 func statusOf(err error) int {

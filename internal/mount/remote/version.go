@@ -1,10 +1,10 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
+	"net/http"
 	"strconv"
 	"strings"
 	"syscall"
@@ -17,15 +17,16 @@ import (
 	"mayfly/internal/protocol"
 )
 
-// These are the names in an object's metadata. The first two are s3fs's.
+// These are s3fs's names in an object's metadata.
 const (
-	modeName  = "mode"
-	timeName  = "mtime"
-	writeName = "mayfly-write"
+	modeName = "mode"
+	timeName = "mtime"
 )
 
 // LongestLink is the longest target of a symbolic link.
 const LongestLink = 4095
+
+const defaultMode = syscall.S_IFREG | 0o644
 
 // Attributes are what a file has besides its bytes.
 type Attributes struct {
@@ -35,27 +36,23 @@ type Attributes struct {
 
 // Version is one state of a key. The zero Version is its absence.
 type Version struct {
+	// ID is new at each change, even one that leaves the bytes and their ETag as they were. Every condition names it.
+	ID   string
 	ETag string
 	Size int64
 	Attributes
 	// WriteID is the ID of the Write that made it, if a mount did.
 	WriteID string
 
-	headers headers
+	properties properties
 }
 
 // Exists reports whether the key has an object.
 func (v Version) Exists() bool { return v.ETag != "" }
 
-// headers are what an object's writer said about its bytes.
-type headers struct {
-	metadata                                                   map[string]string
-	contentType, encoding, language, disposition, cacheControl *string
-}
-
 // Head returns a key's latest version.
 func (b *Bucket) Head(ctx context.Context, key string) (Version, error) {
-	o, _, err := insist(ctx, func() (*s3.HeadObjectOutput, error) {
+	o, err := insist(ctx, func() (*s3.HeadObjectOutput, error) {
 		return b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
 	})
 	if errors.Is(err, syscall.ENOENT) {
@@ -64,8 +61,7 @@ func (b *Bucket) Head(ctx context.Context, key string) (Version, error) {
 	if err != nil {
 		return Version{}, err
 	}
-	h := headers{o.Metadata, o.ContentType, o.ContentEncoding, o.ContentLanguage, o.ContentDisposition, o.CacheControl}
-	return h.version(key, aws.ToString(o.ETag), aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified)), nil
+	return versionOf(key, headerOf(o.ResultMetadata), o.Metadata, aws.ToInt64(o.ContentLength), aws.ToTime(o.LastModified)), nil
 }
 
 // PartSizes returns those of a version, in a bucket that takes short parts. It returns none in any other case, which only
@@ -73,8 +69,8 @@ func (b *Bucket) Head(ctx context.Context, key string) (Version, error) {
 func (b *Bucket) PartSizes(ctx context.Context, key string, v Version) (sizes []int64) {
 	input := &s3.GetObjectAttributesInput{Bucket: &b.name, Key: &key, ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesEtag, types.ObjectAttributesObjectParts}}
 	for {
-		o, _, err := insist(ctx, func() (*s3.GetObjectAttributesOutput, error) { return b.client.GetObjectAttributes(ctx, input) })
-		if err != nil || headerOf(o.ResultMetadata, protocol.ShortPartsHeader) == "" || aws.ToString(o.ETag) != strings.Trim(v.ETag, `"`) || o.ObjectParts == nil {
+		o, err := insist(ctx, func() (*s3.GetObjectAttributesOutput, error) { return b.client.GetObjectAttributes(ctx, input) })
+		if err != nil || headerOf(o.ResultMetadata).Get(protocol.ShortPartsHeader) == "" || aws.ToString(o.ETag) != strings.Trim(v.ETag, `"`) || o.ObjectParts == nil {
 			return nil
 		}
 		for _, part := range o.ObjectParts.Parts {
@@ -87,34 +83,26 @@ func (b *Bucket) PartSizes(ctx context.Context, key string, v Version) (sizes []
 	}
 }
 
-// version reads the attributes. Whatever cannot be read has its default.
-func (h headers) version(key, etag string, size int64, stored time.Time) Version {
-	v := Version{ETag: etag, Size: size, WriteID: h.metadata[writeName], headers: h, Attributes: Attributes{syscall.S_IFREG | 0o644, stored}}
+// versionOf reads the answer to a HEAD or a GET. An attribute that cannot be read has its default.
+func versionOf(key string, header http.Header, metadata map[string]string, size int64, stored time.Time) Version {
+	v := Version{
+		ID: cmp.Or(header.Get(protocol.VersionHeader), header.Get("ETag")), ETag: header.Get("ETag"), Size: size,
+		Attributes: Attributes{defaultMode, stored}, WriteID: metadata[protocol.WriteName], properties: propertiesOf(header, metadata),
+	}
 	if strings.HasSuffix(key, "/") {
 		v.Mode = syscall.S_IFDIR | 0o755
 	}
-	if mode, err := strconv.ParseUint(h.metadata[modeName], 10, 16); err == nil {
+	if mode, err := strconv.ParseUint(metadata[modeName], 10, 16); err == nil {
 		v.Mode = v.Mode&syscall.S_IFMT | uint32(mode)&0o7777
 		if mode&syscall.S_IFMT == syscall.S_IFLNK && v.Mode&syscall.S_IFREG != 0 && 0 < size && size <= LongestLink {
 			v.Mode = syscall.S_IFLNK | 0o777
 		}
 	}
-	whole, fraction, _ := strings.Cut(h.metadata[timeName], ".")
+	whole, fraction, _ := strings.Cut(metadata[timeName], ".")
 	seconds, wholeErr := strconv.ParseInt(whole, 10, 64)
 	nanoseconds, fractionErr := strconv.ParseUint((fraction + "000000000")[:9], 10, 64)
 	if wholeErr == nil && fractionErr == nil {
 		v.Modified = time.Unix(seconds, int64(nanoseconds))
 	}
 	return v
-}
-
-// with returns the headers with a write's own entries in their metadata.
-func (h headers) with(w Write) headers {
-	metadata := map[string]string{}
-	maps.Copy(metadata, h.metadata)
-	metadata[modeName] = strconv.FormatUint(uint64(w.Mode), 10)
-	metadata[timeName] = fmt.Sprintf("%d.%09d", w.Modified.Unix(), w.Modified.Nanosecond())
-	metadata[writeName] = w.ID
-	h.metadata = metadata
-	return h
 }

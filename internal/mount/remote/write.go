@@ -2,12 +2,13 @@ package remote
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -15,17 +16,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/encoding/httpbinding"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
-	"golang.org/x/sync/errgroup"
+	"github.com/aws/smithy-go/middleware"
 
 	"mayfly/internal/protocol"
 )
 
-// One UploadPartCopy with partCountHeader copies up to mostKept whole parts. See docs/guide/s3-compatibility.md#appends.
-const (
-	partCountHeader = "X-Amz-Mayfly-Part-Count"
-	mostKept        = 256
-)
+// mostTargets is how many versions of its target a linked rename tries to replace, while others keep writing there.
+const mostTargets = 20
 
 // Write is one attempt at a new version of a key.
 type Write struct {
@@ -33,36 +30,83 @@ type Write struct {
 	// Over is the version that the key must have.
 	Over Version
 	Attributes
-	// ID is stored with the version. By it a repeat that is refused learns that an earlier try took effect.
+	// ID is stored in the version's metadata. It shows that the write has taken effect, but not that the version is the
+	// write's own, since other clients carry metadata over to their versions.
 	ID string
+
+	tries *tries
+	etag  *string // that the version would have. It is set when the write fails
 }
 
 // NewWrite returns a Write with an ID of its own.
-func NewWrite(key string, over Version, a Attributes) Write { return Write{key, over, a, rand.Text()} }
+func NewWrite(key string, over Version, a Attributes) Write {
+	return Write{key, over, a, rand.Text(), &tries{}, new("")}
+}
+
+// Made reports whether a version is that of a write which has seemed to fail.
+func (w Write) Made(v Version) bool {
+	return v.isLike(Version{ETag: *w.etag, Attributes: w.Attributes, WriteID: w.ID})
+}
+
+func (v Version) isLike(made Version) bool {
+	return made.WriteID != "" && v.WriteID == made.WriteID && v.ETag == made.ETag && v.Mode == made.Mode && v.Modified.Equal(made.Modified)
+}
 
 func (w Write) conditions() (ifMatch, ifNoneMatch *string) {
 	if w.Over.Exists() {
-		return &w.Over.ETag, nil
+		return &w.Over.ID, nil
 	}
 	return nil, new("*")
 }
 
-// newHeaders are those of new bytes. The old ones' encoding and metadata, such as a checksum, might be untrue of them.
-func (w Write) newHeaders() headers { return headers{contentType: w.Over.headers.contentType}.with(w) }
+// change describes the write. A version never comes back, but a key's absence does, so only a version guards it.
+func (w Write) change() change {
+	return change{key: w.Key, tries: w.tries, guarded: w.Over.Exists(), shows: func(v Version) bool { return v.WriteID == w.ID }}
+}
 
-// commit sends the request that makes a write take effect, and which returns the new ETag.
-func (b *Bucket) commit(ctx context.Context, w Write, h headers, size int64, send func() (*string, error)) (Version, error) {
-	etag, repeated, err := insist(ctx, send)
-	if err == nil {
-		return Version{ETag: aws.ToString(etag), Size: size, Attributes: w.Attributes, WriteID: w.ID, headers: h}, nil
+// made is what the answer to a write says of the new version. The id can be missing.
+type made struct{ etag, id string }
+
+func madeOf(etag *string, answer middleware.Metadata) made {
+	return made{aws.ToString(etag), headerOf(answer).Get(protocol.VersionHeader)}
+}
+
+// contents are those of the version that a write makes.
+type contents struct {
+	properties
+	size int64
+	etag func() string // as far as it can be foreseen, which it cannot under a linked bucket's KMS key
+}
+
+// commit sends the request that makes a write take effect.
+func (b *Bucket) commit(ctx context.Context, w Write, c change, of contents, send func(option) (made, error)) (Version, error) {
+	var m made
+	err := b.once(ctx, c, func(listen option) (err error) {
+		m, err = send(listen)
+		return err
+	})
+	if m.etag == "" {
+		m.etag = of.etag()
 	}
-	if _, mayPass := judge(err); repeated && !mayPass {
-		latest, err := b.Head(ctx, w.Key)
-		if err != nil || latest.WriteID == w.ID {
-			return latest, err
-		}
+	if err != nil {
+		*w.etag = m.etag
+		return Version{}, staleIfAbsent(err)
 	}
-	return Version{}, staleIfAbsent(err)
+	return b.identify(ctx, w.Key, Version{ID: m.id, ETag: m.etag, Size: of.size, Attributes: w.Attributes, WriteID: w.ID, properties: of.properties}), nil
+}
+
+// identify completes a version that this mount has just made, if no answer has told its id. If the key no longer shows
+// it, it gets an id that matches nothing, so that whatever is made from it fails with ESTALE.
+func (b *Bucket) identify(ctx context.Context, key string, v Version) Version {
+	if v.ID != "" {
+		return v
+	}
+	latest, _ := b.Head(ctx, key) // the change itself has succeeded
+	if latest.isLike(v) {
+		return latest
+	}
+	v.ID = noETag
+	return v
 }
 
 // CheckMayWrite fails if the store says that the mount's key may not write under a key. It asks by sending a part to an
@@ -77,213 +121,119 @@ func (b *Bucket) CheckMayWrite(ctx context.Context, key string) error {
 
 // Put publishes a short file.
 func (b *Bucket) Put(ctx context.Context, w Write, body io.ReaderAt, size int64) (Version, error) {
-	h := w.newHeaders()
-	return b.commit(ctx, w, h, size, func() (*string, error) {
-		input := &s3.PutObjectInput{Bucket: &b.name, Key: &w.Key, Metadata: h.metadata, ContentType: h.contentType, Body: io.NewSectionReader(body, 0, size)}
+	p := w.forNewBytes()
+	etag := func() string {
+		sum := md5.New()
+		_, _ = io.Copy(sum, io.NewSectionReader(body, 0, size)) // a wrong ETag only makes the version pass for another's
+		return fmt.Sprintf(`"%x"`, sum.Sum(nil))
+	}
+	return b.commit(ctx, w, w.change(), contents{p, size, etag}, func(listen option) (made, error) {
+		input := &s3.PutObjectInput{Bucket: &b.name, Key: &w.Key, Metadata: p.metadata, ContentType: p.contentType, Body: io.NewSectionReader(body, 0, size)}
 		input.IfMatch, input.IfNoneMatch = w.conditions()
-		o, err := b.client.PutObject(ctx, input, unsignedBody)
+		o, err := b.client.PutObject(ctx, input, unsignedBody, sending(p.header), w.inheriting(), listen)
 		if err != nil {
-			return nil, err
+			return made{}, err
 		}
-		return o.ETag, nil
+		return madeOf(o.ETag, o.ResultMetadata), nil
 	})
 }
 
-// SetAttributes publishes the same bytes and headers with other attributes.
+// SetAttributes publishes the same bytes and properties with other attributes.
 func (b *Bucket) SetAttributes(ctx context.Context, w Write) (Version, error) {
-	return b.copy(ctx, w, w.Key, w.Over, true)
+	p := w.Over.properties.with(w)
+	input := &s3.CopyObjectInput{
+		Bucket: &b.name, Key: &w.Key, CopySource: b.source(w.Key), CopySourceIfMatch: &w.Over.ID, IfMatch: &w.Over.ID,
+		MetadataDirective: types.MetadataDirectiveReplace, Metadata: p.metadata, ContentType: p.contentType,
+	}
+	return b.commit(ctx, w, w.change(), w.Over.copiedWith(p), func(listen option) (made, error) {
+		o, err := b.client.CopyObject(ctx, input, sending(p.header), sending(http.Header{protocol.KeepHeader: {"true"}}), listen)
+		if err != nil {
+			return made{}, err
+		}
+		return madeOf(o.CopyObjectResult.ETag, o.ResultMetadata), nil
+	})
 }
 
-// copy copies a version of some key. Unless it is conditional, it replaces whatever the write's key has.
-func (b *Bucket) copy(ctx context.Context, w Write, from string, source Version, conditional bool) (Version, error) {
-	h := source.headers.with(w)
-	input := &s3.CopyObjectInput{
-		Bucket: &b.name, Key: &w.Key, CopySource: b.source(from), CopySourceIfMatch: &source.ETag,
-		MetadataDirective: types.MetadataDirectiveReplace, Metadata: h.metadata, ContentType: h.contentType, ContentEncoding: h.encoding,
-		ContentLanguage: h.language, ContentDisposition: h.disposition, CacheControl: h.cacheControl,
-	}
-	if conditional {
-		input.IfMatch, input.IfNoneMatch = w.conditions()
-	}
-	return b.commit(ctx, w, h, source.Size, func() (*string, error) {
-		o, err := b.client.CopyObject(ctx, input)
-		if err != nil {
-			return nil, err
-		}
-		return o.CopyObjectResult.ETag, nil
-	})
+func (v Version) copiedWith(p properties) contents {
+	return contents{p, v.Size, func() string { return v.ETag }}
 }
 
 func (b *Bucket) source(key string) *string {
 	return new("/" + url.PathEscape(b.name) + "/" + httpbinding.EscapePath(key, false))
 }
 
-// Delete removes a key that has lately had that version.
+// Delete removes a key that has lately had that version. It names the version only after a try that may have taken
+// effect, since a key that is replaced all the time could not be removed otherwise.
 func (b *Bucket) Delete(ctx context.Context, key string, seen Version) error {
-	return b.delete(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: &key}, seen)
-}
-
-func (b *Bucket) delete(ctx context.Context, input *s3.DeleteObjectInput, seen Version) error {
-	_, _, err := insist(ctx, func() (*s3.DeleteObjectOutput, error) {
-		defer func() { input.IfMatch = &seen.ETag }() // a repeat must not delete what was written after the first try
-		return b.client.DeleteObject(ctx, input)
+	// A folder's marker has nothing that a later one could have inherited, so it is enough that the one seen is gone.
+	gone := func(v Version) bool { return !v.Exists() || strings.HasSuffix(key, "/") }
+	c := change{key: key, tries: &tries{}, guarded: true, deletes: true, shows: gone}
+	return b.once(ctx, c, func(listen option) error {
+		input := &s3.DeleteObjectInput{Bucket: &b.name, Key: &key}
+		if c.tries.hasUnnamed() {
+			input.IfMatch = &seen.ID
+		}
+		_, err := b.client.DeleteObject(ctx, input, listen)
+		return err
 	})
-	if errors.Is(staleIfAbsent(err), syscall.ESTALE) {
-		return nil // that version is gone
-	}
-	return err
 }
 
 // Rename moves a version to another key, and returns it as it is there. If replace is false, that key must be absent.
 func (b *Bucket) Rename(ctx context.Context, from, to string, moved Version, replace bool) (Version, error) {
-	input := &s3.RenameObjectInput{Bucket: &b.name, Key: &to, RenameSource: b.source(from), SourceIfMatch: &moved.ETag, ClientToken: new(rand.Text())}
+	input := &s3.RenameObjectInput{Bucket: &b.name, Key: &to, RenameSource: b.source(from), SourceIfMatch: &moved.ID, ClientToken: new(rand.Text())}
 	if !replace {
 		input.DestinationIfNoneMatch = new("*")
 	}
-	_, repeated, err := insist(ctx, func() (*s3.RenameObjectOutput, error) { return b.client.RenameObject(ctx, input) })
-	err = staleIfAbsent(err)
-	if repeated && errors.Is(err, syscall.ESTALE) {
-		latest, err := b.Head(ctx, to)
-		if err != nil || latest.ETag == moved.ETag && latest.WriteID == moved.WriteID {
-			return latest, err
+	// The log remembers the token, and so answers a repeat as it did the try that took effect.
+	o, err := insist(ctx, func() (*s3.RenameObjectOutput, error) { return b.client.RenameObject(ctx, input) })
+	if errors.Is(err, syscall.EOPNOTSUPP) {
+		return b.renameLinked(ctx, from, to, moved, replace)
+	}
+	if err != nil {
+		return Version{}, staleIfAbsent(err)
+	}
+	renamed := moved
+	renamed.ID = headerOf(o.ResultMetadata).Get(protocol.VersionHeader)
+	return b.identify(ctx, to, renamed), nil
+}
+
+// renameLinked has a gateway copy and delete under the locks of both keys. Nothing there remembers a token, so it names
+// the target's version too, or a repeat could replace what was written after the first try's copy.
+func (b *Bucket) renameLinked(ctx context.Context, from, to string, moved Version, replace bool) (_ Version, err error) {
+	var target Version
+	for tried := range mostTargets {
+		refused := target
+		if replace {
+			var headErr error
+			if target, headErr = b.Head(ctx, to); headErr != nil {
+				return Version{}, headErr
+			}
+		}
+		if tried > 0 && target.ID == refused.ID { // then it is the source that has changed
+			break
+		}
+		var renamed Version
+		if renamed, err = b.renameOver(ctx, from, moved, NewWrite(to, target, moved.Attributes)); !errors.Is(err, syscall.ESTALE) {
+			return renamed, err
 		}
 	}
-	if !errors.Is(err, syscall.EOPNOTSUPP) {
-		return moved, err
-	}
-
-	// A linked bucket has no rename.
-	copied, err := b.copy(ctx, NewWrite(to, Version{}, moved.Attributes), from, moved, !replace)
-	if err != nil {
-		return copied, err
-	}
-	return copied, b.delete(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: &from, IfMatch: &moved.ETag}, moved)
+	return Version{}, err
 }
 
-// Upload is a Write in parts.
-type Upload struct {
-	Write
-	bucket *Bucket
-	id     *string
-}
-
-// Begin starts an upload. Its attributes cannot change afterwards.
-func (b *Bucket) Begin(ctx context.Context, w Write) (*Upload, error) {
-	h := w.newHeaders()
-	o, _, err := insist(ctx, func() (*s3.CreateMultipartUploadOutput, error) {
-		return b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: &w.Key, Metadata: h.metadata, ContentType: h.contentType})
-	})
-	if err != nil {
-		return nil, err
+func (b *Bucket) renameOver(ctx context.Context, from string, moved Version, w Write) (Version, error) {
+	input := &s3.RenameObjectInput{Bucket: &b.name, Key: &w.Key, RenameSource: b.source(from), SourceIfMatch: &moved.ID}
+	input.DestinationIfMatch, input.DestinationIfNoneMatch = w.conditions()
+	entries := http.Header{}
+	for name, value := range w.entries() {
+		entries.Set("X-Amz-Meta-"+name, value)
 	}
-	return &Upload{w, b, o.UploadId}, nil
-}
-
-// Send stores the bytes [from, to) of a file as a part, and returns its ETag. A part that is not awaited is stored more
-// cheaply, and may be answered before it is durable. Complete then waits for it.
-func (u *Upload) Send(ctx context.Context, number int32, file io.ReaderAt, from, to int64, awaited bool) (string, error) {
-	options := []func(*s3.Options){unsignedBody}
-	if awaited {
-		options = append(options, telling(protocol.AwaitedHeader))
-	}
-	o, _, err := insist(ctx, func() (*s3.UploadPartOutput, error) {
-		input := &s3.UploadPartInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, PartNumber: &number, Body: io.NewSectionReader(file, from, to-from)}
-		return u.bucket.client.UploadPart(ctx, input, options...)
-	})
-	if err != nil {
-		return "", err
-	}
-	return aws.ToString(o.ETag), nil
-}
-
-// Keep makes a part of the bytes [from, to) of the version that is being replaced, and returns its ETag.
-func (u *Upload) Keep(ctx context.Context, number int32, from, to int64) (string, error) {
-	return u.copyPart(ctx, number, new(rangeOf(from, to)))
-}
-
-func (u *Upload) copyPart(ctx context.Context, number int32, bytes *string, options ...func(*s3.Options)) (string, error) {
-	o, _, err := insist(ctx, func() (*s3.UploadPartCopyOutput, error) {
-		return u.bucket.client.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
-			Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, PartNumber: &number,
-			CopySource: u.bucket.source(u.Key), CopySourceIfMatch: &u.Over.ETag, CopySourceRange: bytes,
-		}, options...)
-	})
-	if err != nil {
-		return "", staleIfAbsent(err)
-	}
-	return aws.ToString(o.CopyPartResult.ETag), nil
-}
-
-// KeptPart is a part that an upload has of the version that it replaces.
-type KeptPart struct {
-	Number   int32
-	From, To int64
-}
-
-// KeepAll gives the upload all the parts of the version that is being replaced, and returns their ETags. Later parts are
-// then stored beside that version's bytes, which the Complete neither reads nor stores again.
-//
-// It returns none unless the version was uploaded in parts, and the store can share them. Keep still works then.
-func (u *Upload) KeepAll(ctx context.Context) (map[KeptPart]string, error) {
-	_, suffix, _ := strings.Cut(strings.Trim(u.Over.ETag, `"`), "-")
-	count, _ := strconv.Atoi(suffix) // 0 after a PUT
-	if count == 0 {
-		return nil, nil
-	}
-	copies, copying := errgroup.WithContext(ctx)
-	for done := 0; done < count; done += mostKept {
-		howMany := smithyhttp.SetHeaderValue(partCountHeader, strconv.Itoa(min(mostKept, count-done)))
-		copies.Go(func() error {
-			_, err := u.copyPart(copying, int32(done+1), nil, s3.WithAPIOptions(howMany))
-			return err
-		})
-	}
-	if err := copies.Wait(); err != nil {
-		return nil, err
-	}
-	etags, last := map[KeptPart]string{}, KeptPart{}
-	for pages := s3.NewListPartsPaginator(u.bucket.client, &s3.ListPartsInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id}); pages.HasMorePages(); {
-		page, _, err := insist(ctx, func() (*s3.ListPartsOutput, error) { return pages.NextPage(ctx) })
+	c := w.change()
+	c.guarded = true // by the source's version
+	return b.commit(ctx, w, c, moved.copiedWith(moved.properties.with(w)), func(listen option) (made, error) {
+		o, err := b.client.RenameObject(ctx, input, sending(entries), listen)
 		if err != nil {
-			return nil, err
+			return made{}, err
 		}
-		for _, part := range page.Parts {
-			last = KeptPart{aws.ToInt32(part.PartNumber), last.To, last.To + aws.ToInt64(part.Size)}
-			etags[last] = aws.ToString(part.ETag)
-		}
-	}
-	if last.To != u.Over.Size { // then the offsets are not those of the version
-		return nil, nil
-	}
-	return etags, nil
-}
-
-func rangeOf(from, to int64) string { return fmt.Sprintf("bytes=%d-%d", from, to-1) }
-
-// Complete publishes the parts that have those ETags, and are numbered from 1. They may be short if PartSizes has answered.
-func (u *Upload) Complete(ctx context.Context, etags []string, size int64, short bool) (Version, error) {
-	var options []func(*s3.Options)
-	if short {
-		options = append(options, s3.WithAPIOptions(smithyhttp.SetHeaderValue(protocol.ShortPartsHeader, "true")))
-	}
-	input := &s3.CompleteMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{}, MpuObjectSize: &size}
-	input.IfMatch, input.IfNoneMatch = u.conditions()
-	for i := range etags {
-		input.MultipartUpload.Parts = append(input.MultipartUpload.Parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etags[i]})
-	}
-	return u.bucket.commit(ctx, u.Write, u.newHeaders(), size, func() (*string, error) {
-		o, err := u.bucket.client.CompleteMultipartUpload(ctx, input, options...)
-		if err != nil {
-			return nil, err
-		}
-		return o.ETag, nil
+		return madeOf(new(headerOf(o.ResultMetadata).Get("ETag")), o.ResultMetadata), nil
 	})
-}
-
-// Abort frees the upload's parts.
-func (u *Upload) Abort(ctx context.Context) error {
-	_, _, err := insist(ctx, func() (*s3.AbortMultipartUploadOutput, error) {
-		return u.bucket.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &u.bucket.name, Key: &u.Key, UploadId: u.id})
-	})
-	return err
 }

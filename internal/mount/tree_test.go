@@ -1,0 +1,96 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"mayfly/internal/mount/remote"
+	"mayfly/internal/protocol"
+)
+
+// treeAt returns a tree whose agent is a stand-in. It keeps no connection open, so that a test may use a fake clock.
+func treeAt(t *testing.T, agent http.HandlerFunc) *tree {
+	server := httptest.NewUnstartedServer(agent)
+	server.Config.SetKeepAlivesEnabled(false)
+	server.Start()
+	t.Cleanup(server.Close)
+	config := aws.Config{BaseEndpoint: &server.URL, Region: "us-east-1", Credentials: credentials.NewStaticCredentialsProvider("key", "secret", "")}
+	return newTree(remote.New(config, "bucket", true), "", nil, slog.New(slog.DiscardHandler))
+}
+
+func refuse(w http.ResponseWriter, code string) {
+	w.Header().Set(protocol.TriesHeader, protocol.NoTry)
+	w.WriteHeader(http.StatusServiceUnavailable)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+}
+
+// The kernel sends the lookups of one name in turn.
+func TestLookupsOfOneNameWaitOutAnOutageTogether(t *testing.T) {
+	var healed atomic.Bool
+	tree := treeAt(t, func(w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Set("ETag", `"1"`); !healed.Load() {
+			refuse(w, "ServiceUnavailable")
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		for range 8 {
+			if _, err := tree.lookup(t.Context(), "reference"); !errors.Is(err, syscall.EIO) {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took < 25*time.Second || took > 35*time.Second {
+			t.Errorf("the lookups took %v", took)
+		}
+		healed.Store(true)
+		time.Sleep(time.Second)
+		if _, err := tree.lookup(t.Context(), "reference"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAChangeOutwaitsTheLockOfADeadGateway(t *testing.T) {
+	var unlocked atomic.Bool
+	tree := treeAt(t, func(w http.ResponseWriter, _ *http.Request) {
+		if w.Header().Set("ETag", `"1"`); !unlocked.Load() {
+			refuse(w, "SlowDown")
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Minute, func() { unlocked.Store(true) })
+		if _, err := tree.mkdir(t.Context(), "d/", 0o755); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The kernel asks for this if the key is replaced between its two lookups.
+func TestARenameOntoItselfDoesNothing(t *testing.T) {
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("ETag", `"1"`); r.Method != http.MethodHead {
+			t.Errorf("the mount sent a %s", r.Method)
+		}
+	})
+	if _, err := tree.lookup(t.Context(), "status"); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if !endsWithin(time.Minute, inBackground(func() { err = tree.rename(t.Context(), tree.node(1).(*folder), "status", "status", true) })) {
+		t.Fatal("the rename hangs")
+	}
+	if err != nil || tree.named("status").isUnlinked() {
+		t.Error("the file has lost its name:", err)
+	}
+}

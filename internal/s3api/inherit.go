@@ -1,0 +1,85 @@
+package s3api
+
+// This file lets new bytes keep the tags, grants, storage class and encryption of the version that they replace, as a
+// file does when it is written to. A PUT, or the start of an upload, names that version's id in protocol.KeepHeader.
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"mayfly/internal/linked"
+	"mayfly/internal/object"
+	"mayfly/internal/protocol"
+	"mayfly/internal/s3api/acl"
+	"mayfly/internal/s3api/apierr"
+)
+
+func (c *call) inherits() bool { return c.keeps() && !c.isCopy() }
+
+// checkInheritance fails unless the key holds the version that the request names, and the caller could set what that has.
+func (c *call) checkInheritance(held object.Version, hasTags, hasGrants bool) error {
+	if c.header("X-Amz-Tagging") != "" {
+		return apierr.InvalidRequest("A write that keeps an object's tags cannot have X-Amz-Tagging.")
+	}
+	if err := c.checkNamesNothingKept(); err != nil {
+		return err
+	}
+	switch {
+	case held.ID() != c.header(protocol.KeepHeader):
+		return object.ErrPreconditionFailed
+	case hasTags && !c.mayMoveTags(c.key), hasGrants && !c.mayMoveACL():
+		return apierr.AccessDenied()
+	}
+	return nil
+}
+
+// inherit leaves the encryption alone, since an own bucket has only that of the backing bucket.
+func (c *ownHandler) inherit(a object.Attributes) (object.Attributes, error) {
+	if !c.inherits() || c.tookEffectEarlier() {
+		return a, nil
+	}
+	held, err := c.lookUp(acl.Read)
+	if err != nil {
+		return a, err
+	}
+	a.Tags = held.Tags
+	a.ACL = held.ACL
+	a.StorageClass = held.StorageClass
+	return a, c.checkInheritance(held, len(held.Tags) > 0, held.ACL != "")
+}
+
+func (c *linkedHandler) inherit() error {
+	if !c.inherits() {
+		return nil
+	}
+	var grants http.Header
+	var asking errgroup.Group
+	asking.Go(func() (err error) {
+		grants, err = c.link.Grants(c.ctx, c.key)
+		return err
+	})
+	held, err := c.link.LookAfresh(c.ctx, c.key)
+	if grantsErr := asking.Wait(); err != nil || grantsErr != nil {
+		return cmp.Or(err, grantsErr)
+	}
+	hasTags := held.Header.Get(linked.TagCount) != ""
+	if err := c.checkInheritance(held.Version, hasTags, len(grants) > 0); err != nil {
+		return err
+	}
+	if hasTags {
+		tags, err := tagsOfVersion(c.ctx, c.link, c.key, held)
+		if err != nil {
+			return err
+		}
+		setTags(c.passed.Header, tags)
+	}
+	maps.Copy(c.passed.Header, held.Placement())
+	maps.Copy(c.passed.Header, grants)
+	if class := c.passed.Header.Get(classHeader); class == "GLACIER" || class == "DEEP_ARCHIVE" { // nobody could read the new bytes
+		c.passed.Header.Del(classHeader)
+	}
+	return nil
+}
