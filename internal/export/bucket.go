@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -29,12 +28,9 @@ import (
 )
 
 const (
-	// originName is the metadata that keeps an object's date and ETag in the store, and so tells a later export that it is there.
-	originName = "mayfly-origin"
-	// These are S3's limits on the bytes of a key, and of all names and values of metadata.
-	longestKey   = 1024
-	mostMetadata = 2 << 10
-	usualPart    = 8 << 20
+	// longestKey is S3's limit, in bytes.
+	longestKey = 1024
+	usualPart  = 8 << 20
 )
 
 // Bucket is a Target that gives each object the key PREFIX/KEY.
@@ -46,6 +42,8 @@ type Bucket struct {
 	reader       backing.Bucket // the same bucket, whose downloads end if they stall
 	uplink       *backing.Uplink
 	name, prefix string
+	// replaceable hands Create the ETag of each object that Has has found out of date, and safe to replace.
+	replaceable sync.Map
 }
 
 // OpenBucket takes a bucket as Flags.Open returned it, and its name. It refuses a store or a backup, which users' keys could spoil.
@@ -66,11 +64,6 @@ func OpenBucket(ctx context.Context, bare backing.Bucket, name, prefix string) (
 		prefix += "/"
 	}
 	return &Bucket{client: backing.ClientOf(bare), reader: bucket, uplink: backing.NewUplink(), name: name, prefix: prefix}, nil
-}
-
-// originOf includes the stamp, which changes with an object's tags too.
-func originOf(v object.Version) string {
-	return fmt.Sprintf("%s %s %d", v.Modified.UTC().Format(time.RFC3339), v.ETag, v.Stamp)
 }
 
 func send[T any](ctx context.Context, verb, key string, request func() (T, error)) (out T, err error) {
@@ -102,13 +95,10 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	if b.client.Options().BaseEndpoint != nil && !isPlainPath(v.Key) {
 		return false, fmt.Errorf(`%w: only S3 itself is trusted with ".", ".." or an empty name in a key`, ErrKey)
 	}
-	found, err := send(ctx, "head", key, func() (*s3.HeadObjectOutput, error) {
-		found, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
-		if answer, is := errors.AsType[*smithyhttp.ResponseError](err); is && answer.HTTPStatusCode() == http.StatusNotFound {
-			return nil, nil
-		}
-		return found, err
-	})
+	if strings.HasPrefix(v.Key, originFolder) {
+		return false, fmt.Errorf("%w: an export keeps notes of its own under that name", ErrKey)
+	}
+	found, err := b.head(ctx, key)
 	switch {
 	case found == nil && err == nil, errors.Is(err, backing.ErrRejected) && b.Overwrite: // it is absent, or we may only write
 		return false, nil
@@ -117,14 +107,41 @@ func (b *Bucket) Has(ctx context.Context, v object.Version) (bool, error) {
 	case err != nil:
 		return false, err
 	}
-	origin, isExported := found.Metadata[originName]
-	if isExported || b.Overwrite {
-		return origin == originOf(v) && b.holds(ctx, key, found, v), ctx.Err()
+	from, err := b.originOfFound(ctx, key, found)
+	if err != nil {
+		return false, err
 	}
-	if b.holds(ctx, key, found, v) {
+	old, isKnown := from.version(aws.ToInt64(found.ContentLength))
+	isOutdated := isKnown && !from.names(v)
+	switch {
+	case b.Overwrite:
+		return from.names(v) && b.holds(ctx, key, found, v), ctx.Err()
+	case isOutdated && b.holds(ctx, key, found, old):
+	case !isKnown && lacksMetadata(found, v), !b.holds(ctx, key, found, v):
+		return false, cmp.Or(ctx.Err(), errOccupied)
+	case !isOutdated:
 		return true, nil
 	}
-	return false, cmp.Or(ctx.Err(), errOccupied)
+	b.replaceable.Store(key, found.ETag) // the bytes are an export's, or the version's own
+	return false, nil
+}
+
+// lacksMetadata reports whether an object without an origin may be an export's all the same, and out of date. An export that
+// is killed leaves such objects, if their metadata has no room for the origin.
+func lacksMetadata(found *s3.HeadObjectOutput, v object.Version) bool {
+	metadata, hasOrigin := metadataOf(v)
+	return !hasOrigin && !hasMetadata(found, metadata)
+}
+
+// head returns nil for a key that is absent.
+func (b *Bucket) head(ctx context.Context, key string) (*s3.HeadObjectOutput, error) {
+	return send(ctx, "head", key, func() (*s3.HeadObjectOutput, error) {
+		found, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: &key})
+		if answer, is := errors.AsType[*smithyhttp.ResponseError](err); is && answer.HTTPStatusCode() == http.StatusNotFound {
+			return nil, nil
+		}
+		return found, err
+	})
 }
 
 // holds reports whether an object has a version's bytes.
@@ -167,13 +184,21 @@ func (*Bucket) LeastPart(v object.Version) int64 { return max(usualPart, v.Size/
 
 // Create implements Target.
 func (b *Bucket) Create(_ context.Context, v object.Version) (Writer, error) {
-	return &objectWriter{Bucket: b, key: b.prefix + v.Key, version: v}, nil
+	w := &objectWriter{Bucket: b, key: b.prefix + v.Key, version: v}
+	if etag, replaces := b.replaceable.LoadAndDelete(w.key); replaces {
+		w.ifMatch = etag.(*string)
+	} else if !b.Overwrite {
+		w.ifNoneMatch = new("*")
+	}
+	return w, nil
 }
 
 type objectWriter struct {
 	*Bucket
 	key     string
 	version object.Version
+	// These keep it from replacing what somebody has written since Has looked.
+	ifMatch, ifNoneMatch *string
 
 	mu     sync.Mutex
 	upload *string // nil if the object is one part
@@ -193,7 +218,8 @@ func (w *objectWriter) withAttributes(o *s3.Options) {
 	if v.StorageClass != "" && o.BaseEndpoint == nil { // most other servers refuse S3's classes
 		set("X-Amz-Storage-Class", v.StorageClass)
 	}
-	for name, value := range metadataOf(v) {
+	metadata, _ := metadataOf(v)
+	for name, value := range metadata {
 		set("X-Amz-Meta-"+name, value)
 	}
 	tags := url.Values{}
@@ -203,21 +229,6 @@ func (w *objectWriter) withAttributes(o *s3.Options) {
 	if len(tags) > 0 {
 		set("X-Amz-Tagging", strings.ReplaceAll(tags.Encode(), "+", "%20"))
 	}
-}
-
-// metadataOf leaves the origin out if there is no room for it. A later version then needs --overwrite.
-func metadataOf(v object.Version) map[string]string {
-	all := map[string]string{}
-	maps.Copy(all, v.Metadata)
-	all[originName] = originOf(v)
-	size := 0
-	for name, value := range all {
-		size += len(name) + len(value)
-	}
-	if size > mostMetadata {
-		return v.Metadata
-	}
-	return all
 }
 
 // unsigned saves hashing the body for the signature, which covers its checksum.
@@ -230,10 +241,12 @@ func (w *objectWriter) Write(ctx context.Context, p Part) error {
 	checksum := backing.ChecksumOf(data)
 	if p.Size == w.version.Size {
 		_, err := send(ctx, "put", w.key, inTurn(ctx, w.uplink, len(data), func() (*s3.PutObjectOutput, error) {
-			in := &s3.PutObjectInput{Bucket: &w.name, Key: &w.key, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum}
+			in := &s3.PutObjectInput{
+				Bucket: &w.name, Key: &w.key, Body: bytes.NewReader(data), ChecksumCRC32C: &checksum, IfMatch: w.ifMatch, IfNoneMatch: w.ifNoneMatch,
+			}
 			return w.client.PutObject(ctx, in, unsigned, w.withAttributes)
 		}))
-		return err
+		return w.outcome(ctx, err)
 	}
 	if err := w.begin(ctx); err != nil {
 		return err
@@ -269,20 +282,51 @@ func (w *objectWriter) begin(ctx context.Context) error {
 }
 
 func (w *objectWriter) Finish(ctx context.Context) error {
-	if w.upload == nil {
-		return nil
-	}
-	slices.SortFunc(w.parts, func(a, b types.CompletedPart) int { return cmp.Compare(*a.PartNumber, *b.PartNumber) })
-	_, err := send(ctx, "complete", w.key, func() (*s3.CompleteMultipartUploadOutput, error) {
-		in := &s3.CompleteMultipartUploadInput{Bucket: &w.name, Key: &w.key, UploadId: w.upload, MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts}}
-		return w.client.CompleteMultipartUpload(ctx, in)
-	})
-	if err != nil {
-		if made, _ := w.Has(ctx, w.version); made { // by a try whose answer was lost
-			return nil
+	if w.upload != nil {
+		if err := w.complete(ctx); err != nil {
+			return err
 		}
 	}
+	return w.keepOriginApart(ctx)
+}
+
+func (w *objectWriter) complete(ctx context.Context) error {
+	slices.SortFunc(w.parts, func(a, b types.CompletedPart) int { return cmp.Compare(*a.PartNumber, *b.PartNumber) })
+	_, err := send(ctx, "complete", w.key, func() (*s3.CompleteMultipartUploadOutput, error) {
+		return w.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &w.name, Key: &w.key, UploadId: w.upload, MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts},
+			IfMatch: w.ifMatch, IfNoneMatch: w.ifNoneMatch,
+		})
+	})
+	return w.outcome(ctx, err)
+}
+
+// outcome judges the answer to the request that makes the object. A failure may follow a try that made it, and whose answer was lost.
+func (w *objectWriter) outcome(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	metadata, _ := metadataOf(w.version)
+	if found, _ := w.head(ctx, w.key); found != nil && hasMetadata(found, metadata) && w.holds(ctx, w.key, found, w.version) {
+		return nil
+	}
+	switch {
+	case errors.Is(err, backing.ErrExists):
+		return errOccupied
+	case errors.Is(err, backing.ErrNotFound):
+		return fmt.Errorf("%w: somebody has deleted its object at the destination meanwhile", ErrKey)
+	case errors.Is(err, backing.ErrRejected) && !w.Overwrite:
+		return fmt.Errorf("%w (a server that takes no conditional writes needs --overwrite)", err)
+	}
 	return err
+}
+
+// hasMetadata goes by the origin if there is one, since servers respell other text.
+func hasMetadata(found *s3.HeadObjectOutput, metadata map[string]string) bool {
+	if from, has := metadata[originName]; has {
+		return found.Metadata[originName] == from
+	}
+	return maps.Equal(metadata, found.Metadata)
 }
 
 func (w *objectWriter) Abort(ctx context.Context) {

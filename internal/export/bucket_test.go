@@ -76,7 +76,7 @@ func TestAnObjectKeepsItsContentTypeAlsoIfThatIsTheDefault(t *testing.T) {
 func expectHas(t *testing.T, v object.Version, cases map[[2]string]bool) {
 	for found, want := range cases {
 		b := plainBucket(t, func(w http.ResponseWriter, r *http.Request) bool {
-			w.Header().Set("X-Amz-Meta-"+originName, originOf(v))
+			w.Header().Set("X-Amz-Meta-"+originName, string(originOf(v)))
 			w.Header().Set("ETag", `"`+found[1]+`"`)
 			if found[1] == "kms" {
 				w.Header().Set(object.EncryptionHeader, "aws:kms")

@@ -26,6 +26,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/buffer"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
 )
@@ -103,16 +104,27 @@ type export struct {
 	failuresInARow int
 }
 
-// Run returns nil, or ErrPresumed, once every object has been written or reported.
+// Run returns nil, ErrPresumed or ErrNoOneState once every object has been written or reported.
 func Run(ctx context.Context, cfg Config) error {
 	e := &export{Config: cfg, reads: semaphore.NewWeighted(parallelReads), memory: semaphore.NewWeighted(memoryLimit)}
 	e.buffers.Limit = memoryLimit / 2
 	objects, ctx := errgroup.WithContext(ctx)
 	objects.SetLimit(parallelObjects)
+	var lap sync.WaitGroup
 	keys := lookahead{visit: func(v object.Version, hasKeysBelow bool) {
-		objects.Go(func() error { return e.note(ctx, v.Key, e.object(ctx, v, hasKeysBelow)) })
+		lap.Add(1)
+		objects.Go(func() error {
+			defer lap.Done()
+			return e.note(ctx, v.Key, e.object(ctx, v, hasKeysBelow))
+		})
 	}}
-	err := List(ctx, cfg, func(v object.Version) error {
+	last := ""
+	err := list(ctx, cfg, newLaps(cfg.Bucket, catalog.VersionRecords(cfg.Bucket, cfg.Prefix)), func(v object.Version) error {
+		if v.Key <= last { // a later lap has begun, and may have a newer version of a key that is still being written
+			keys.reach("")
+			lap.Wait()
+		}
+		last = v.Key
 		keys.add(v)
 		return ctx.Err()
 	})
@@ -121,7 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 			err = e.note(ctx, key, errUndecided)
 		}
 	}
-	if err == nil || errors.Is(err, ErrPresumed) {
+	if err == nil || errors.Is(err, ErrPresumed) || errors.Is(err, ErrNoOneState) {
 		keys.reach("")
 	}
 	if stopped := objects.Wait(); stopped != nil {

@@ -65,13 +65,13 @@ func (e UndecidedError) Error() string { return fmt.Sprintf("each of %q %v", e.K
 
 // Buckets visits the store's buckets, by name. Here and below, store is a bucket as Flags.Open returned it.
 func Buckets(ctx context.Context, store backing.Bucket, visit func(object.Bucket) error) error {
-	return scan(ctx, store, catalog.BucketRecords(), catalog.AsBuckets(visit), unheard())
+	return scan(ctx, store, &onePass{catalog.BucketRecords()}, catalog.AsBuckets(visit), unheard())
 }
 
 // Objects visits those whose keys start with prefix, in order. Beside a running store it visits
 // every key that exists throughout, with a version that the key had during the call.
 func Objects(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error) error {
-	return objectsOf(ctx, store, bucket, prefix, visit, unheard())
+	return objectsOf(ctx, store, bucket, &onePass{catalog.VersionRecords(bucket, prefix)}, visit, unheard())
 }
 
 // doubts hears what Config.Presumed and Config.Missing are told.
@@ -84,8 +84,12 @@ var ErrPresumed = errors.New("the versions of some keys are only presumed: run t
 
 // List is Objects for what Run would export, and like that fails if a version is presumed.
 func List(ctx context.Context, cfg Config, visit func(object.Version) error) error {
+	return list(ctx, cfg, &onePass{catalog.VersionRecords(cfg.Bucket, cfg.Prefix)}, visit)
+}
+
+func list(ctx context.Context, cfg Config, way course, visit func(object.Version) error) error {
 	var doubt error
-	err := objectsOf(ctx, cfg.Store, cfg.Bucket, cfg.Prefix, visit, doubts{missing: cfg.Missing, presumed: func(key string) {
+	err := objectsOf(ctx, cfg.Store, cfg.Bucket, way, visit, doubts{missing: cfg.Missing, presumed: func(key string) {
 		cfg.Presumed(key)
 		if !cfg.AcceptPresumed {
 			doubt = ErrPresumed
@@ -94,9 +98,9 @@ func List(ctx context.Context, cfg Config, visit func(object.Version) error) err
 	return cmp.Or(err, doubt)
 }
 
-func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string, visit func(object.Version) error, told doubts) error {
+func objectsOf(ctx context.Context, store backing.Bucket, bucket string, way course, visit func(object.Version) error, told doubts) error {
 	exists := false
-	err := scan(ctx, store, catalog.VersionRecords(bucket, prefix), catalog.AsVersions(bucket, func(v object.Version) error {
+	err := scan(ctx, store, way, catalog.AsVersions(bucket, func(v object.Version) error {
 		exists = true
 		return visit(v)
 	}), told)
@@ -113,7 +117,8 @@ func objectsOf(ctx context.Context, store backing.Bucket, bucket, prefix string,
 	return err
 }
 
-func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(catalog.Pair) error, told doubts) error {
+func scan(ctx context.Context, bare backing.Bucket, way course, visit func(catalog.Pair) error, told doubts) error {
+	r := way.rest()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // which closes the view
 	store := backing.WithLongRetry(bare)
@@ -140,7 +145,7 @@ func scan(ctx context.Context, bare backing.Bucket, r catalog.Range, visit func(
 	if err != nil {
 		return err
 	}
-	return source{View: view, isBackup: !isStore && view.Tables().Base().Backup, doubts: told}.scan(ctx, r, visit)
+	return source{View: view, isBackup: !isStore && view.Tables().Base().Backup, doubts: told}.scan(ctx, way, visit)
 }
 
 // source is a store or a backup of the present format.
@@ -150,7 +155,7 @@ type source struct {
 	doubts
 }
 
-func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pair) error) error {
+func (s source) scan(ctx context.Context, way course, visit func(catalog.Pair) error) error {
 	cancelled, err := s.Cancelled(ctx)
 	if err != nil {
 		return err
@@ -158,12 +163,15 @@ func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pa
 	for _, in := range cancelled {
 		s.presumed(in.Key)
 	}
-	if err := s.nameMissing(ctx, r); err != nil {
+	if err := s.nameMissing(ctx, way.rest()); err != nil {
 		return err
 	}
 	var leftOut []string
-	for r.From < r.To {
+	for r := way.rest(); r.From < r.To; r = way.rest() {
 		page, end, err := s.nextPage(ctx, r)
+		if err == nil {
+			page, err = way.take(page, end, s.Tables().Base())
+		}
 		undecided := s.undecided()
 		for i := 0; i < len(page) && err == nil; i++ {
 			key, isUndecided := undecided[page[i].Key]
@@ -179,7 +187,6 @@ func (s source) scan(ctx context.Context, r catalog.Range, visit func(catalog.Pa
 		if err != nil {
 			return err
 		}
-		r.From = end
 	}
 	if leftOut != nil {
 		return UndecidedError{leftOut}

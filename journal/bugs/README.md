@@ -641,3 +641,5 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A change that a mount could not publish stayed in the open file, or cost it its locks](mount-keeps-a-failed-change.md)
 - [A folder on a mount vanished with its last subfolder](mounts-folder-vanishes.md)
 - [Calls on a mount hung or failed without need, and one open was not authorised](mount-hangs-and-failures.md)
+- [An export of a running store missed an object that was renamed meanwhile](export-misses-a-renamed-object.md)
+- [An export to a bucket replaced other people's objects, and forgot some of its own](export-replaces-anothers-object.md)

@@ -1,0 +1,126 @@
+package export
+
+// This file tells the objects that an export has written from all others, which it must not replace.
+//
+// Each object has an origin, which describes the version that it was written from. Other tools keep an object's metadata when
+// they change its bytes, so an origin counts only while the bytes are those that it describes.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"mayfly/internal/backing"
+	"mayfly/internal/object"
+)
+
+const (
+	// originName is the metadata that holds an object's origin.
+	originName = "mayfly-origin"
+	// originFolder holds, under the export's prefix, the origins for which their objects' metadata has no room.
+	originFolder = ".mayfly-origins/"
+	// mostMetadata is S3's limit on the bytes of all names and values.
+	mostMetadata = 2 << 10
+)
+
+// An origin has a version's date, its ETag, and its stamp, which changes with its tags too. If it has parts, their sizes
+// follow, without which the ETag cannot be checked. A run of equal ones is written COUNTxSIZE.
+type origin string
+
+func originOf(v object.Version) origin {
+	text := fmt.Appendf(nil, "%s %s %d", v.Modified.UTC().Format(time.RFC3339), v.ETag, v.Stamp)
+	count := 0
+	for i, p := range v.Parts {
+		count++
+		if i+1 == len(v.Parts) || v.Parts[i+1].Size != p.Size {
+			text = fmt.Appendf(text, " %dx%d", count, p.Size)
+			count = 0
+		}
+	}
+	return origin(text)
+}
+
+// names reports whether it is a version's. Release 62376a93 left the sizes out.
+func (o origin) names(v object.Version) bool {
+	v.Parts = nil
+	return strings.HasPrefix(string(o)+" ", string(originOf(v))+" ")
+}
+
+// version returns what it says of the bytes of an object that has that size now, or false if it cannot describe them.
+func (o origin) version(size int64) (v object.Version, _ bool) {
+	fields := strings.Fields(string(o))
+	if len(fields) < 3 {
+		return v, false
+	}
+	v.ETag = fields[1]
+	if len(fields) == 3 {
+		v.Size = size
+		return v, true
+	}
+	for _, run := range fields[3:] {
+		before, after, _ := strings.Cut(run, "x")
+		count, badCount := strconv.Atoi(before)
+		each, badSize := strconv.ParseInt(after, 10, 64)
+		if badCount != nil || badSize != nil || count > object.MaxParts-len(v.Parts) {
+			return v, false
+		}
+		for range count {
+			v.Parts = append(v.Parts, object.Part{Size: each})
+			v.Size += each
+		}
+	}
+	return v, true
+}
+
+// metadataOf returns what to give a version's object, and whether its origin is in that.
+func metadataOf(v object.Version) (_ map[string]string, hasOrigin bool) {
+	all := map[string]string{}
+	maps.Copy(all, v.Metadata)
+	all[originName] = string(originOf(v))
+	size := 0
+	for name, value := range all {
+		size += len(name) + len(value)
+	}
+	if size > mostMetadata {
+		delete(all, originName) // one that the version has of its own is of some other export
+		return all, false
+	}
+	return all, true
+}
+
+func (b *Bucket) originKey(key string) string {
+	return fmt.Sprintf("%s%s%x", b.prefix, originFolder, sha256.Sum256([]byte(key)))
+}
+
+// originOfFound returns "" for an object that has none.
+func (b *Bucket) originOfFound(ctx context.Context, key string, found *s3.HeadObjectOutput) (origin, error) {
+	if own, has := found.Metadata[originName]; has {
+		return origin(own), nil
+	}
+	apart, err := b.reader.Get(ctx, b.originKey(key))
+	if errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrRejected) {
+		return "", nil
+	}
+	return origin(apart), err
+}
+
+// keepOriginApart is called once the object is written, so that no origin names a version whose metadata is not there yet.
+func (w *objectWriter) keepOriginApart(ctx context.Context) error {
+	if _, hasOrigin := metadataOf(w.version); hasOrigin {
+		return nil
+	}
+	key, text := w.originKey(w.key), []byte(originOf(w.version))
+	_, err := send(ctx, "put", key, func() (*s3.PutObjectOutput, error) {
+		in := &s3.PutObjectInput{Bucket: &w.name, Key: &key, Body: bytes.NewReader(text), ChecksumCRC32C: new(backing.ChecksumOf(text))}
+		return w.client.PutObject(ctx, in, unsigned)
+	})
+	return err
+}
