@@ -2523,3 +2523,11 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | --- | --- | --- |
 | `lostAnswers` and `closeFails` in `test/mount` | Their spy lost an answer by handing it to a recorder, which takes [the agent's new interim answer](bugs/mount-repeats-a-change.md) for the final one, and then breaks the connection. It now discards both. The faults and the demands are the same | not yet |
 | the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id | not yet |
+
+## An export's own objects, and the test of a sidecar
+
+| test | change | checked |
+| --- | --- | --- |
+| `expectHas` in `internal/export` | It demanded that other bytes under an export's metadata be replaced without an error, [which was the bug](bugs/export-replaces-anothers-object.md). It now demands a refusal, and the old answer with `Overwrite` | not yet |
+| `TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest` | Its mock gave every request the object's head. It now answers 404 for the origin that an export looks for beside an object. It demands the same | not yet |
+| `TestAMemberExitsIfItsBucketIsOnVersitygwWithASidecar` | It stays on versitygw 1.8, while the other tests [moved to 1.12](bugs/guides-server-never-syncs.md), on which it fails. It demands the same | not yet |

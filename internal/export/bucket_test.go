@@ -2,6 +2,7 @@ package export
 
 import (
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -84,8 +85,12 @@ func expectHas(t *testing.T, v object.Version, cases map[[2]string]bool) {
 			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(found[0]))
 			return true
 		})
-		if has, err := b.Has(t.Context(), v); err != nil || has != want {
+		if has, err := b.Has(t.Context(), v); has != want || errors.Is(err, errOccupied) == want {
 			t.Errorf("with the bytes and ETag %q: %v, %v", found, has, err)
+		}
+		b.Overwrite = true
+		if has, err := b.Has(t.Context(), v); err != nil || has != want {
+			t.Errorf("with the bytes and ETag %q, and Overwrite: %v, %v", found, has, err)
 		}
 	}
 }
@@ -111,7 +116,11 @@ func TestAnObjectThatNoExportHasWrittenIsReplacedOnlyOnRequest(t *testing.T) {
 		etag           string
 		has, isRefused bool
 	}{{200, "theirs", false, true}, {403, "", false, true}, {200, "ours", true, false}, {404, "", false, false}} {
-		b := plainBucket(t, func(w http.ResponseWriter, _ *http.Request) bool {
+		b := plainBucket(t, func(w http.ResponseWriter, r *http.Request) bool {
+			if strings.Contains(r.URL.Path, originFolder) {
+				http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+				return true
+			}
 			w.Header().Set("ETag", `"`+c.etag+`"`)
 			w.Header().Set("Content-Length", "1")
 			w.WriteHeader(c.status)
