@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/metadata/catalog"
@@ -297,15 +296,15 @@ func (all inventory) minutesSent() stripe.Minutes {
 
 func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(parallelCopies)
-	room := semaphore.NewWeighted(bytesAtOnce)
+	room := newWindow()
 	begun := 0
 	var mu sync.Mutex
 	for l := range all.lacking {
 		if l.listed != listed {
 			continue
 		}
-		if room.Acquire(copying, l.Size) != nil {
+		leave, err := room.enter(copying, l.Size)
+		if err != nil {
 			break
 		}
 		begun++
@@ -313,7 +312,7 @@ func (r *run) supplyAll(ctx context.Context, all inventory, listed bool) error {
 			copies.Go(func() error { return r.target.checkStillOurs(copying) })
 		}
 		copies.Go(func() error {
-			defer room.Release(l.Size)
+			defer leave()
 			err := r.supply(copying, l)
 			if errors.Is(err, backing.ErrNotFound) || errors.Is(err, backing.ErrSpoilt) {
 				return nil // it stays lacking

@@ -12,6 +12,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"path"
@@ -151,7 +152,7 @@ func (r *run) checkOutside(ctx context.Context, store *rebuild.View) error {
 		return err
 	}
 	found, err := store.Lookup(ctx, b.BucketRef, r.target.recordKey())
-	if found.Version != nil && slices.Equal(found.Version.Inline, r.target.record) {
+	if found.Version != nil && found.Version.ETag == fmt.Sprintf("%x", md5.Sum(r.target.record)) {
 		return fmt.Errorf("%w: it is a bucket of the store itself, and would be lost with it", ErrRefused)
 	}
 	return err

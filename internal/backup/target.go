@@ -49,12 +49,15 @@ type runRecord struct {
 	Reached uint64 `json:"reached"`
 	// Nonce tells a run's own record from that of a rival for its number.
 	Nonce string `json:"nonce"`
+	// Round is absent from the records of release 62376a93, whose turn was the run's number.
+	Round *round `json:"round,omitempty"`
 }
 
 // target is the bucket of a backup, as one run sees it.
 type target struct {
 	backing.Bucket
 	run, reached uint64
+	turn         uint64 // see turns.go
 	record       []byte
 }
 
@@ -91,8 +94,13 @@ func (r *run) claim(ctx context.Context) (target, error) {
 	if err != nil {
 		return target{}, err
 	}
-	t := target{Bucket: bucket, run: last + 1, reached: max(reached, earlier.Reached)}
-	t.record, _ = json.Marshal(runRecord{of, t.reached, rand.Text()}) // only numbers and strings
+	finished, err := history.NewestMark(ctx, bucket)
+	if err != nil {
+		return target{}, err
+	}
+	own := cmp.Or(earlier.Round, &round{Turn: last + 1}).next(finished.Number, r.Recheck)
+	t := target{Bucket: bucket, run: last + 1, reached: max(reached, earlier.Reached), turn: own.Turn}
+	t.record, _ = json.Marshal(runRecord{of, t.reached, rand.Text(), &own}) // only numbers and strings
 	err = history.Create(ctx, bucket, t.recordKey(), t.record, history.MaxHedgeDelay)
 	if errors.Is(err, history.ErrTaken) {
 		err = errOvertaken

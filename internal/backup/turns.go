@@ -24,6 +24,23 @@ const (
 	None
 )
 
+// round is a run's place in the round of turns.
+type round struct {
+	Turn uint64 `json:"turn"`
+	// Reads says that the run reads at least the segments of its turn.
+	Reads bool `json:"reads"`
+	// After is the number of the backup that was finished when the run began.
+	After uint64 `json:"after"`
+}
+
+// next returns the place of the following run. The turn moves on only once a run has read its share and finished.
+func (p round) next(finished uint64, recheck Recheck) round {
+	if p.Reads && finished > p.After {
+		p.Turn++
+	}
+	return round{Turn: p.Turn, Reads: recheck != None, After: finished}
+}
+
 // turn reports whether a segment is to be read, although the last backup vouches for it.
 type turn func(key string) bool
 
@@ -41,5 +58,5 @@ func (r *run) turnIn(all inventory) turn {
 	for turns < mostTurns && segments > int(turns)*r.fewSegments {
 		turns *= 2
 	}
-	return func(key string) bool { return uint64(crc32.ChecksumIEEE([]byte(key)))%turns == r.target.run%turns }
+	return func(key string) bool { return uint64(crc32.ChecksumIEEE([]byte(key)))%turns == r.target.turn%turns }
 }

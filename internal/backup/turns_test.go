@@ -82,3 +82,26 @@ func TestARunThatFindsRotInItsShareMendsAll(t *testing.T) {
 		expectOneOf(t, to, s.written)
 	})
 }
+
+func TestRunsThatReadNothingOrDoNotFinishUseUpNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, to := backedUpSite(t)
+		times := map[string]int{}
+		for i := range mostTurns {
+			s.repeat(to, None)
+			if i%3 == 0 { // a run that is killed as soon as it has its number
+				_, err := (&run{Config: s.config(to)}).claim(t.Context())
+				must(t, err)
+			}
+			read, _ := s.repeat(to, InTurn)
+			for key := range read {
+				times[key]++
+			}
+		}
+		for _, key := range segmentsIn(to) {
+			if times[key] != 1 {
+				t.Errorf("%s is read %d times", key, times[key])
+			}
+		}
+	})
+}

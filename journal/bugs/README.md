@@ -643,3 +643,6 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Calls on a mount hung or failed without need, and one open was not authorised](mount-hangs-and-failures.md)
 - [An export of a running store missed an object that was renamed meanwhile](export-misses-a-renamed-object.md)
 - [An export to a bucket replaced other people's objects, and forgot some of its own](export-replaces-anothers-object.md)
+- [Backups that alternated with `--trust-target` never read some segments](trusting-runs-hide-rot.md)
+- [A store under KMS could be backed up into one of its own buckets](kms-store-backs-up-into-itself.md)
+- [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)

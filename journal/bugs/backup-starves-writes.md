@@ -1,0 +1,12 @@
+# A backup took nearly all of a slow bucket's bandwidth
+
+**State:** fixed. **Found by:** a tester of the operator's tools. At a bucket of 15 MB/s, a lone client's PUTs of 10 MiB waited 27 s and got 503 beside a repeated backup. Without it they took under 3 s.
+
+**Cause.** A backup kept up to 1,024 requests under way, and slowed down only at a SlowDown. Bandwidth is shared between connections, so each of a gateway's few got a thousandth of it.
+
+**Fix.** The copies have a window, which begins at two. It widens by one for each copy that ends briskly, and narrows by one for each that takes over a second and over twice the quickest of its size.
+A fixed limit of time alone would have shut the window at a distant bucket, where a copy is slow however few there are. `backing.Uplink` aims at 9 s, which leaves a gateway too little.
+
+**Cost.** Each pass takes about ten round trips to reach its full width. That was not timed. Backups of tiny segments, which end within the second, still keep many connections.
+
+**Tests.** `TestABackupKeepsFewConnectionsToABucketWhoseBandwidthIsFull` and `TestABackupWidensAtABucketThatIsOnlyFarAway`.
