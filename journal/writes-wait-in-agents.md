@@ -41,7 +41,9 @@ One gateway has one core, and each step lasts 8 s. No read failed. A cell lists 
 The gateway makes 21 to 34 of the 30 writes a second. **If it makes fewer for long enough, the difference still fails**, once 4 s of them wait.
 
 The last three rows gain by one more change, which the first two runs from idle to four times had without rule 3. A gateway that has not measured its capacity assumed 1.5 GB/s a core, which holds for a cache with nothing else to do.
-It now assumes a third of that once work has waited, since the capacity here is 38 requests of 10 MB a second. No other divisor was tried. **So the goal of 386 ms holds in a step too.**
+It now assumes a third of that once work has waited, since the capacity here is 38 requests of 10 MB a second. No other divisor was tried. With it the goal of 386 ms held in a step too.
+**That change is [set aside as a trial](trials/a-third-of-the-capacity.patch).** It was the suspect when small reads at a fifth of the peak had a p99 of 120 ms, against 73 before, and that was never settled. The last three rows were measured with it.
+Two tidyings of the read path went with it: one scanned a list under a lock for each GET, and one kept cold seeks from using cores that a gateway gets later.
 
 ## A flood of writes
 

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +37,7 @@ var errNoPlan = errors.New("the gateway gave no plan for those bytes")
 type allSeries struct {
 	mu     sync.Mutex
 	recent *simplelru.LRU[seriesKey, *series]
+	ahead  map[string]int // how many of each path are being read ahead
 }
 
 type seriesKey struct {
@@ -59,13 +59,13 @@ type byteRange struct{ from, to int64 }
 
 func newAllSeries() *allSeries {
 	recent, _ := simplelru.NewLRU[seriesKey, *series](mostSeries, nil) // fails only for a size of 0
-	return &allSeries{recent: recent}
+	return &allSeries{recent: recent, ahead: map[string]int{}}
 }
 
 func (all *allSeries) areReadAhead(path string) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return slices.ContainsFunc(all.recent.Values(), func(s *series) bool { return s.wanted != nil && s.path == path })
+	return all.ahead[path] > 0
 }
 
 // noteRange is told of each planned download. contentRange is that of its answer.
@@ -93,6 +93,7 @@ func (d *download) noteRange(host, contentRange string) {
 	}
 	if s.wanted == nil {
 		s.wanted = make(chan byteRange, 1)
+		d.series.ahead[s.path]++
 		go d.Agent.readAhead(s, s.wanted)
 	}
 	select {
@@ -125,6 +126,9 @@ func (a *Agent) readAhead(s *series, guesses <-chan byteRange) {
 	defer a.series.mu.Unlock()
 	s.wanted = nil
 	s.failed = err != nil
+	if a.series.ahead[s.path]--; a.series.ahead[s.path] == 0 {
+		delete(a.series.ahead, s.path)
+	}
 }
 
 // fill starts on the wanted bytes, and returns the stretch to go on with.

@@ -143,11 +143,7 @@ func (s *Shedder) Spills(user string, large bool) bool {
 
 // bestRate is about the most bytes a second that the gateway could send.
 func (s *Shedder) bestRate() float64 {
-	perCore := 1.5e9 // from a cache, by journal/overload.md
-	// Once work has had to wait, the cores are probably shared with fetches and writes. See journal/writes-wait-in-agents.md.
-	if s.fullness >= 0.1 {
-		perCore /= 3
-	}
+	const perCore = 1.5e9 // from a cache, by journal/overload.md
 	return min(perCore*float64(s.cores.Capacity()), cmp.Or(s.shared.LinkRate, math.MaxFloat64))
 }
 

@@ -19,12 +19,9 @@ package reading
 import (
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/twin"
@@ -79,9 +76,7 @@ type Reader struct {
 	// usualUnhurriedAnswer is the same for a fetch that they may put off.
 	usualWake, usualAnswer, usualUnhurriedAnswer average
 
-	coldSkims *semaphore.Weighted // see beginColdSkim
-
-	slowStreams                             atomic.Int64
+	slowStreams, coldSkims                  atomic.Int64
 	fromBucket                              [misses]atomic.Int64
 	served, fromMemory, fromPeers, bypassed atomic.Int64
 	decoded, corrupt, late                  atomic.Int64
@@ -92,7 +87,6 @@ func New(shared *limits.Shared, cfg Config) *Reader {
 	r := &Reader{
 		cfg: cfg, shared: shared,
 		pieces:     newPieceTable(shared.Buffers, 0, cfg.CacheSize),
-		coldSkims:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/threadsPerColdSkim))),
 		bucketLine: newBucketLine(&portion{}, cfg.ReadsAreThrottled, cfg.Lateness),
 	}
 	r.twins.Pairs = cfg.Twins

@@ -13,6 +13,7 @@ package reading
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"mayfly/internal/base/sleep"
@@ -59,13 +60,14 @@ func (s *Stream) beginColdSkim() (end func()) {
 	if !s.skim || s.start == 0 || !s.pauseEnds.IsZero() {
 		return func() {}
 	}
-	s.skimsCold = s.reader.coldSkims.TryAcquire(1)
+	s.skimsCold = s.reader.coldSkims.Add(1) <= int64(max(1, runtime.GOMAXPROCS(0)/threadsPerColdSkim))
 	if !s.skimsCold {
+		s.reader.coldSkims.Add(-1)
 		return func() {}
 	}
 	return func() {
 		s.skimsCold = false
-		s.reader.coldSkims.Release(1)
+		s.reader.coldSkims.Add(-1)
 	}
 }
 

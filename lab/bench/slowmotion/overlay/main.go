@@ -38,7 +38,6 @@ func edits(runtime string) []overlay.Edit {
 		overlay.Replace("internal/base/turns/cores.go", "used.Stime.Nano())", "used.Stime.Nano()) / FACTOR"),
 		// A slowed core stands for several.
 		overlay.Replace("internal/backing/inturn.go", "getsPerCore = ", "getsPerCore = FACTOR * "),
-		overlay.Replace("internal/datapath/limits/shed.go", "perCore := ", "perCore := FACTOR * "),
 		overlay.Replace("lab/bench/slowmotion/slowmotion.go", "const Factor = 1\n", "const Factor = FACTOR\n"),
 	}
 }
