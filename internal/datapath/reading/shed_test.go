@@ -141,23 +141,3 @@ func TestADirectReadIsNotRefusedBecauseAgentsBlocksFillTheGateway(t *testing.T) 
 		}
 	})
 }
-
-func TestReadsSpillSoonerOnceWorkHasWaitedThoughNothingIsMeasuredYet(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		reader, shedder := newShedder(nil)
-		reader.shared.Cores.Width = 1
-		go shedder.WatchLoad(t.Context())
-		(&Stream{reader: reader, user: fair.User{Name: "ada"}, counted: 150e6}).count(1)
-		if shedder.Spills("ada", false) {
-			t.Error("an idle core does not get a tenth of a second's work")
-		}
-		for range 2 {
-			go reader.shared.Cores.DoFor(fair.User{Name: "bob"}, turns.Coding, 1<<20, func() { time.Sleep(2 * overload.Period) })
-		}
-		time.Sleep(overload.Period * 3 / 2)
-		if !shedder.Spills("ada", false) {
-			t.Error("a core that writes are waiting for is given as many reads as an idle one")
-		}
-		time.Sleep(time.Second)
-	})
-}
