@@ -69,6 +69,13 @@ func (f fixture) promised() upload {
 	return upload{f, promisedID}
 }
 
+// plant changes records behind the log's back.
+func (f fixture) plant(records ...catalog.Pair) {
+	head, _, err := f.KV.Get(f.t.Context(), catalog.HeadKey)
+	f.want(err, nil)
+	f.want(f.KV.Write(f.t.Context(), catalog.Batch{If: catalog.Pair{Key: catalog.HeadKey, Value: head[0]}, Writes: records}), nil)
+}
+
 func (f fixture) pendingPromises() int {
 	pairs, _, err := f.KV.Scan(f.t.Context(), catalog.Query{Range: catalog.Range{From: "$", To: "%"}, Limit: 10})
 	f.want(err, nil)
@@ -80,9 +87,7 @@ func TestANewLeaderLogsThePromisesOfTheLastRelease(t *testing.T) {
 		ctx, u := f.t.Context(), f.promised()
 		key, _ := hex.DecodeString(promiseKey)
 		record, _ := hex.DecodeString(promiseBeforeTheID + hex.EncodeToString([]byte(u.id)) + promiseAfterTheID)
-		head, _, err := f.KV.Get(ctx, catalog.HeadKey)
-		f.want(err, nil)
-		f.want(f.KV.Write(ctx, catalog.Batch{If: catalog.Pair{Key: catalog.HeadKey, Value: head[0]}, Writes: []catalog.Pair{{Key: string(key), Value: record}}}), nil)
+		f.plant(catalog.Pair{Key: string(key), Value: record})
 
 		storetest.StartLog(f.t, f.Catalog, f.Backing)
 		time.Sleep(100 * time.Millisecond)

@@ -120,6 +120,9 @@ func (j *Judge) sweep(s *state, entry uint64) {
 	s.forgetOutlived(entry)
 	s.forgetLongMissing()
 	if entry > CommandLife {
+		if j.swept == 0 { // release 62376a93 has left receipts for made-up ids beyond the log's end
+			s.clear(Range{receiptsAt(entry), under(receiptKeys).To})
+		}
 		s.clear(Range{receiptsAt(j.swept), receiptsAt(entry - CommandLife)})
 		j.swept = entry - CommandLife
 	}
@@ -203,7 +206,11 @@ func (s *state) judge(h preparedCommand) Result {
 	return result
 }
 
-func (s *state) expired(id CommandID) bool { return id.Seen+CommandLife <= s.head.Number }
+// expired is also true of an id that has seen more than the log holds. A client can make one up for a Recall, and no sweep
+// would reach its receipt.
+func (s *state) expired(id CommandID) bool {
+	return id.Seen > s.head.Number || id.Seen+CommandLife <= s.head.Number
+}
 
 func (s *state) stageOrPerform(h preparedCommand) Result {
 	if h.Stage {
