@@ -10,6 +10,8 @@ import (
 
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
+	"mayfly/internal/s3api/apierr"
+	"mayfly/internal/s3api/auth"
 	"mayfly/internal/s3api/payload"
 	"mayfly/internal/s3api/syntax"
 	"mayfly/internal/store"
@@ -19,6 +21,9 @@ func (c *ownHandler) createUpload() (err error) {
 	u := object.Upload{Key: c.key, Initiator: c.caller.User.Name}
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
+	}
+	if strings.Contains(c.key, "\x00") { // which ends the key in the name of an upload's record, so listings would be out of order
+		return apierr.InvalidArgument("key", auth.Escape(c.key, "/"), "The key of an upload in parts must not contain a NUL.")
 	}
 	u.Attributes, err = c.attributes()
 	if err != nil {

@@ -217,3 +217,9 @@ func TestANulInAKeyDoesNotConfuseAListingOfUploads(t *testing.T) {
 		c.do("GET /bkt?uploads&encoding-type=url&"+query, "").says("Key: u%00x")
 	}
 }
+
+func TestNoUploadIsBegunWhoseKeyHasANUL(t *testing.T) {
+	_, c := withBucket(t)
+	c.do("POST /bkt/a%00b?uploads", "").is("400 InvalidArgument")
+	c.do("POST /bkt/a%01b?uploads", "").is("200")
+}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,5 +39,33 @@ func TestAnUploadIsReachedOnlyByItsOwnKeyAndId(t *testing.T) {
 		victim.completes(nil, part)
 		f.holds("k", large(1))
 		f.released()
+	})
+}
+
+// Earlier releases began such uploads.
+func TestAnUploadWhoseKeyHasANULHidesNoOtherFromAListing(t *testing.T) {
+	run(t, func(f fixture) {
+		keys := []string{"a", "a\x00/b", "a\x00z", "b"}
+		for _, key := range keys {
+			_, err := f.CreateUpload(f.t.Context(), f.b, object.Upload{Key: key})
+			f.want(err, nil)
+		}
+		for delimiter, want := range map[string][]string{"": keys, "/": {"a", "a\x00/", "a\x00z", "b"}} {
+			var got []string
+			for q, more := (object.Query{Delimiter: delimiter, Limit: 1}), true; more && len(got) < 10; {
+				page, err := f.Uploads(f.t.Context(), f.b, q)
+				f.want(err, nil)
+				for _, u := range page.Items {
+					got = append(got, u.Key)
+				}
+				got = append(got, page.Prefixes...)
+				q.After = page.Next
+				q.AfterUpload = page.NextUpload
+				more = page.Truncated
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				f.t.Errorf("the pages have %q, want %q", got, want)
+			}
+		}
 	})
 }

@@ -74,8 +74,9 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
 		name, upload := l.name(p.Key[len(l.base):])
-		// The range is only a bound for uploads, whose names run on into their ids.
-		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name <= q.After {
+		// The range is only a bound for uploads, whose names run on into their ids. One with a NUL, which an earlier
+		// release may have begun, can even come before a lesser name, so only the marker's own name is passed over.
+		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name == q.After {
 			continue
 		}
 		group, grouped := commonPrefix(name, q)
