@@ -151,17 +151,18 @@ func (v *Version) wantedSums(etag, checksum, algorithm string) (_, _ string, kno
 	return etag, checksum, etag != "" && checksum != "" && algorithm == v.Checksum.Algorithm
 }
 
-// PartsToBorrow returns count of v's parts, whose numbers ascend by one from first, with their offsets and sums.
+// PartsToBorrow returns count of v's parts, from the one at place first, with their offsets and sums. Clients know a version's
+// parts by their places, from 1, whatever numbers they were uploaded under.
 // It returns nil if v lacks one of them, or its sums.
 func (v *Version) PartsToBorrow(first, count int, algorithm string) (parts []Part) {
 	offset := int64(0)
 	for i, p := range v.Parts {
-		if p.Number == first+len(parts) {
+		if i+1 >= first {
 			etag, checksum, known := v.sumsOfPart(i, algorithm)
 			if !known || p.Size == 0 {
 				return nil
 			}
-			parts = append(parts, Part{Number: p.Number, Offset: offset, Size: p.Size, Digest: Digest{ETag: etag, Checksum: Checksum{Value: checksum}}})
+			parts = append(parts, Part{Number: i + 1, Offset: offset, Size: p.Size, Digest: Digest{ETag: etag, Checksum: Checksum{Value: checksum}}})
 		}
 		if len(parts) == count {
 			return parts

@@ -109,3 +109,20 @@ func TestALinkedBucketCopiesNoPartsTogether(t *testing.T) {
 	upload := "/refs/k?uploadId=" + c.do("POST /refs/k?uploads", "").is("200").all("UploadId")
 	c.do("PUT "+upload+"&partNumber=1", "", "X-Amz-Copy-Source: refs/k", "X-Amz-Copy-Source-If-Match: "+etag, "X-Amz-Mayfly-Part-Count: 1").is("501 NotImplemented")
 }
+
+func TestWholePartsAreCopiedByTheirPlacesWhateverNumbersTheyWereUploadedUnder(t *testing.T) {
+	t.Parallel()
+	_, c := withBucket(t)
+	first, second := strings.Repeat("a", object.MinPartSize), strings.Repeat("b", object.MinPartSize)
+	p := partCopy{c, "/bkt/k", c.begin()}
+	p.send(1, first)
+	p.send(3, second)
+	p.send(4, "end")
+	c.do("POST "+p.upload, chosen(1, first, 3, second, 4, "end")).is("200")
+
+	edit := c.keepParts(3, 1)
+	edit.copyParts(4, 1).is("501 NotImplemented")
+	edit.copyParts(1, 2).is("200")
+	edit.complete(first, second, "end").is("200")
+	c.do("GET /bkt/k", "").holds(first + second + "end")
+}
