@@ -431,3 +431,23 @@ func TestASlowRepeatIsAwaitedWhileOtherWritesSucceed(t *testing.T) {
 	})
 	s.do("PUT /bkt/k", data).is(200)
 }
+
+func TestTheRepeatOfACompleteHasTimeToStoreItsCopiedParts(t *testing.T) {
+	s := newSite(t, options{gateways: 2, stallLimit: 4 * time.Minute})
+	data := random(20_000)
+	s.do("PUT /bkt/source", data).is(200)
+	var begun struct{ UploadId string }
+	if err := xml.Unmarshal(s.do("POST /bkt/k?uploads", nil).is(200).body, &begun); err != nil {
+		t.Fatal(err)
+	}
+	upload := "/bkt/k?uploadId=" + begun.UploadId
+	s.do("PUT "+upload+"&partNumber=1", nil, "X-Amz-Copy-Source: bkt/source", "X-Amz-Copy-Source-Range: bytes=0-9999").is(200)
+
+	home := s.homeOf("/bkt/k")
+	s.tier.hold.Lock()
+	defer time.AfterFunc(time.Second, home.kill).Stop()
+	time.AfterFunc(11*time.Second, s.tier.hold.Unlock)
+	parts := fmt.Appendf(nil, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%x</ETag></Part></CompleteMultipartUpload>", md5.Sum(data[:10_000]))
+	s.do("POST "+upload, parts).is(200).isDocument("CompleteMultipartUploadResult")
+	s.do("GET /bkt/k", nil).is(200).holds(data[:10_000])
+}

@@ -120,7 +120,7 @@ func (a *Agent) tryWrite(u *upload, c *conn, request request) (answered bool) {
 		c.close()
 		// The repeat of a copy has to move all the bytes again, however long that takes. But if the first try
 		// was refused, the bucket may be gone, and the deadline stays.
-		if !isRepeat && isCopy(u.r) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !isRepeat && mayCopy(u.r) && !errors.Is(err, os.ErrDeadlineExceeded) {
 			u.arrived.Store(nil)
 		}
 		if u.mayRepeat(c.address, a.monitor.view()) {
@@ -464,7 +464,10 @@ func (u *upload) discardRest() {
 	}
 }
 
-// isCopy also knows a presigned copy, whose source may be in its URL.
-func isCopy(r *http.Request) bool {
+// mayCopy knows a presigned copy, whose source may be in its URL, and a Complete, which may have to store the parts that were copied.
+func mayCopy(r *http.Request) bool {
+	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+		return true
+	}
 	return r.Header.Get("X-Amz-Copy-Source") != "" || strings.Contains(strings.ToLower("&"+r.URL.RawQuery), "&x-amz-copy-source=")
 }

@@ -4,6 +4,7 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -174,11 +175,11 @@ func (c *ownHandler) storeBorrowedParts(id string) error {
 	var stored atomic.Int64
 	defer func() { c.served.BytesStored += stored.Load() }()
 	defer c.keepAlive(c.start)()
-	return c.store.Repay(c.ctx, c.bucket.BucketRef, c.key, id, func(u object.Upload, part object.Part, loan *store.Reading) (store.Body, func(), error) {
+	return c.store.Repay(c.ctx, c.bucket.BucketRef, c.key, id, func(ctx context.Context, u object.Upload, part object.Part, loan *store.Reading) (store.Body, func(), error) {
 		if err := c.source().checkKMS(loan.Version, spanOf(part)); err != nil {
 			return store.Body{}, nil, err
 		}
-		stream, err := c.openForWrite(c.ctx, loan, spanOf(part), store.Intent{Stored: true})
+		stream, err := c.openForWrite(ctx, loan, spanOf(part), store.Intent{Stored: true})
 		if err != nil {
 			return store.Body{}, nil, err
 		}

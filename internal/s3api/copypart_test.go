@@ -166,3 +166,27 @@ func TestACompleteOfLostBorrowedBytesReplacesNothing(t *testing.T) {
 	copying.complete(body).is("503 ServiceUnavailable")
 	c.do("GET /bkt/k", "").holds("kept")
 }
+
+func TestALoanThatIsBeingRepaidTakesNoRoomFromItsOwnParts(t *testing.T) {
+	t.Parallel()
+	s, c := withBucket(t)
+	const size = object.MinPartSize
+	header := strings.Repeat("h", size)
+	c.do("PUT /bkt/header", header).is("200")
+	must(t, s.store.SetQuota(t.Context(), catalog.SetQuota{Holder: catalog.Holder{Bucket: "bkt"}, Quota: catalog.Quota{Bytes: new(int64(3*size + 1000))}}))
+
+	greedy := c.beginCopy("/bkt/greedy")
+	greedy.copyRange(1, "bkt/header", 0, size).is("200")
+	for number := 2; number <= 4; number++ {
+		greedy.copyRange(number, "bkt/header", 1, size-1).is("200")
+	}
+	rest := header[1:]
+	greedy.do("POST "+greedy.upload, chosen(1, header, 2, rest, 3, rest, 4, rest), "X-Amz-Mayfly-Short-Parts: true").is("403 QuotaExceeded")
+	greedy.do("DELETE "+greedy.upload, "").is("204")
+
+	joined, body := c.beginCopy("/bkt/joined"), strings.Repeat("b", size)
+	joined.copyRange(1, "bkt/header", 0, size).is("200")
+	joined.send(2, body)
+	joined.complete(header, body).is("200")
+	c.do("GET /bkt/joined", "").holds(header + body)
+}

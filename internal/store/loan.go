@@ -28,7 +28,7 @@ func (w *Write) BorrowParts(ctx context.Context, b object.BucketRef, key, id str
 }
 
 // BodyOfBorrowed opens a part's bytes, which are at its Offset in the source, to be stored in its upload's own content.
-type BodyOfBorrowed func(u object.Upload, part object.Part, source *Reading) (_ Body, release func(), _ error)
+type BodyOfBorrowed func(ctx context.Context, u object.Upload, part object.Part, source *Reading) (_ Body, release func(), _ error)
 
 // Repay stores the bytes of the parts that need an upload's loan, and ends that. No client can tell the difference, so this is
 // no client's write. It may be interrupted, or run on several gateways at once. If parts are borrowed meanwhile, the loan remains.
@@ -57,7 +57,7 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 				from = s.Resume(Excerpt{Blobs: []stripe.Blob{part.Blob}})
 				defer from.Close()
 			}
-			body, release, err := open(u, part, from)
+			body, release, err := open(wanted, u, part, from)
 			if err != nil {
 				return err
 			}

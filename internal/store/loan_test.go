@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -10,9 +11,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
+	"mayfly/internal/store"
 	"mayfly/internal/store/storetest"
 	"mayfly/internal/stripe"
 )
@@ -173,5 +177,25 @@ func TestBytesAreReleasedOnceAndOnlyWhenNoVersionOrLoanHasThem(t *testing.T) {
 			l := &lenders{Rig: storetest.NewIn(t, direct), t: t}
 			l.play(l.step)
 		})
+	})
+}
+
+func TestThePartsThatWaitToBeRepaidFailWithTheFirst(t *testing.T) {
+	run(t, func(f fixture) {
+		f.write("source", large(1))
+		u := f.upload()
+		for number := 1; number <= 25; number++ {
+			_, err := f.Borrow(f.t.Context(), f.b, "k", u.id, "source", object.Part{Number: number, Size: 100})
+			f.want(err, nil)
+		}
+		const patience = 7 * time.Second
+		began := time.Now()
+		err := f.Repay(f.t.Context(), f.b, "k", u.id, func(ctx context.Context, _ object.Upload, _ object.Part, _ *store.Reading) (store.Body, func(), error) {
+			sleep.For(ctx, patience)
+			return store.Body{}, nil, object.ErrUnavailable
+		})
+		if f.want(err, object.ErrUnavailable); time.Since(began) > patience {
+			f.t.Errorf("it took %v of the test's own clock to fail", time.Since(began))
+		}
 	})
 }

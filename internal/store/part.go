@@ -32,7 +32,7 @@ func (w *Write) PutPart(ctx context.Context, b object.BucketRef, key, id string,
 		return object.Part{}, object.ErrNoSuchUpload
 	}
 	began, err := w.store.catalog.RecentEntry(ctx, beganWithin)
-	if err == nil {
+	if err == nil && !body.repays { // whose room only the judge can tell, since it depends on the loan
 		err = w.store.tryQuotaForBody(ctx, catalog.TryQuota{Bucket: b, Key: key, Upload: id, Part: number, Size: body.Size})
 	}
 	if err != nil {

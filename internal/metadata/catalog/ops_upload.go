@@ -165,11 +165,15 @@ func (o PutPart) apply(s *state) error {
 		err = object.ErrCondemned // the loan has ended, so no version could have this blob
 	}
 	old := load(s, partKey(content, o.Part.Number), codePartRecord)
+	var leaving Amount
 	if err == nil && o.Repays {
 		err = takeOver(&o.Part, old, content)
+		if loan := load(s, partKey(content, object.LoanNumber), codePartRecord); loan != nil {
+			leaving = amountOfParts(*loan) // it ends as soon as its parts are stored
+		}
 	}
 	if err == nil {
-		err = s.checkQuotas(o.Bucket.Name, growthBy(o.Part, old))
+		err = s.checkQuotasWithout(leaving, o.Bucket.Name, growthBy(o.Part, old))
 	}
 	if err != nil {
 		s.release(BlobsOf(o.Part))

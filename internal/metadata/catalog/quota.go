@@ -179,12 +179,17 @@ func (s *state) count(bucket string, change Amount) {
 
 // checkQuotas refuses a change for which the bucket or its owner has no room.
 func (s *state) checkQuotas(bucket string, growth Amount) error {
+	return s.checkQuotasWithout(Amount{}, bucket, growth)
+}
+
+// checkQuotasWithout is checkQuotas, as if something that the bucket stores had left already.
+func (s *state) checkQuotasWithout(leaving Amount, bucket string, growth Amount) error {
 	for _, h := range s.holders(bucket) {
 		a := s.account(h)
 		if a.Quota == (Quota{}) {
 			continue
 		}
-		a.Used = a.Used.plus(s.intents.reservedIn(h))
+		a.Used = a.Used.plus(s.intents.reservedIn(h)).minus(leaving)
 		if err := a.refusal(growth); err != nil {
 			return err
 		}

@@ -363,7 +363,7 @@ func (g Gateway) CompleteWith(ctx context.Context, b object.BucketRef, key, id s
 
 // RepayAll is Repay, for parts without checksums.
 func (g Gateway) RepayAll(ctx context.Context, b object.BucketRef, key, id string) error {
-	return g.Repay(ctx, b, key, id, func(_ object.Upload, p object.Part, source *store.Reading) (store.Body, func(), error) {
+	return g.Repay(ctx, b, key, id, func(ctx context.Context, _ object.Upload, p object.Part, source *store.Reading) (store.Body, func(), error) {
 		data, err := ReadRange(ctx, source, p.Offset, p.Size)
 		return Body(data), func() {}, err
 	})
