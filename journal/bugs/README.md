@@ -75,6 +75,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [256 operator's commands at once shut the admin port to its probes](commands-crowd-out-probes.md)
 - [Just after an election, a write that had taken effect could get 503](commit-behind-an-election-is-not-found.md)
 - [A right Complete got InvalidPart while a part was being sent again](complete-beside-a-repeated-part.md)
+- [A Complete that stores its copied parts failed in three ways](complete-of-copied-parts-fails.md)
 - [Completing an upload right behind its last part can take four trips to the bucket, and not one](complete-overtakes-a-confirmation.md)
 - [A condition by date matched a later version](condition-by-date-takes-a-later-version.md)
 - [At the bucket's rate limits, the leader's look for segments made cold reads fail](confirmations-crowd-out-reads.md)
@@ -210,7 +211,9 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [At a bucket that is seconds late, a crowd of cold reads that fills the gateway's memory can fail](late-bucket-fails-a-crowd-that-fills-memory.md)
 - [If the bucket's GETs are 1.5 s late, half of 400 cold readers get SlowDown](late-bucket-refuses-cold-reads.md)
 - [A rename moved another key than it named](rename-drops-a-leading-slash.md)
+- [A rename happened twice for one client token](rename-happens-twice.md)
 - [A rename replaced a sound object with one under a disabled KMS key](rename-ignores-a-disabled-key.md)
+- [Renames took a full catalog past its limit](renames-pass-the-disk-limit.md)
 - [A repeated Complete in a link said that nothing was changed, although it had taken effect](repeated-linked-complete-denies-its-effect.md)
 - [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
@@ -363,10 +366,12 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Many listings at once take a gateway or a member past any memory limit](listings-exhaust-memory.md)
 - [A crowd that listed one prefix held up every other listing of its bucket](listings-wait-behind-a-crowd.md)
 - [A copy of a running store opened with objects that had no bytes, and `status` found no problem](live-copy-opens-with-holes.md)
+- [A salvage, and the search for a restore, overlooked loans](loans-were-not-counted.md)
 - [A PUT of a linked key that was locked crashed its gateway](locked-key-crashes-gateways.md)
 - [A copy that has moved bytes for 10 s is not repeated when its gateway fails](long-copy-is-not-repeated.md)
 - [The look for a backup in a linked bucket erred both ways](look-for-a-backup-errs.md)
 - [After both objects of an entry are lost, writes are refused for a whole scan](lost-entry-refuses-writes-for-a-scan.md)
+- [Made-up ids of earlier tries filled the catalog for good](made-up-repeats-fill-the-catalog.md)
 - [A change of a linked key that the bucket refused could abort another client's upload](malformed-change-aborts-an-upload.md)
 - [After an interrupted upgrade, `fsck` missed the copy of a manifest](manifest-without-its-copy.md)
 - [Slow readers of an object of many parts take a gateway or an agent past its memory limit](many-parts-exhaust-memory.md)
@@ -422,6 +427,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [One gateway's wrong clock expired fresh objects, and hid a new version from If-Modified-Since](one-wrong-clock.md)
 - [A linked Complete made an object of a part that it had not chosen, under KMS](other-bytes-pass-for-a-twin.md)
 - [Functions that ran other code for a moment left memory empty for 15 minutes](other-code-rests-every-slot.md)
+- [`x-amz-mayfly-part-count` copied other parts than it was asked for](part-count-copies-other-parts.md)
 - [A pause of an agent broke its downloads](pause-of-an-agent-ends-its-searches.md)
 - [A paused backup deleted bytes that the next one needed](paused-backup-deletes-a-kept-version.md)
 - [A paused export took a version that was replaced before it began](paused-export-takes-an-old-version.md)
@@ -600,6 +606,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A gateway without the bucket kept the upkeep](upkeep-without-the-bucket.md)
 - [An upload got 503 after its last byte if it outlasted the key that its agent had signed it with](upload-outlasts-its-agents-key.md)
 - [An upload beside a flood shows no progress for over 30 s](upload-silent-while-read-back.md)
+- [An upload whose key had a NUL hid another from a listing](upload-with-a-nul-hides-another.md)
 - [Beside 64 uploads, a listing through an agent broke off at its gateway's death](uploads-leave-listings-unprotected.md)
 - [`usage` billed copies as storage](usage-bills-copies-as-storage.md)
 - [A Version 2 URL for one prefix listed the whole bucket](version-2-url-lists-everything.md)

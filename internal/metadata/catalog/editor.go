@@ -78,9 +78,26 @@ func (e *Editor) SetBucket(ctx context.Context, b object.Bucket) error {
 	return e.write(ctx, sorted(s.writes))
 }
 
-// Finish drops all that was under way: open uploads, intents, the queue of releases, receipts, tokens and fences. Then it counts what is left.
+// KeepTokens notes the client tokens of an entry that is not applied. Its renames may have been acknowledged.
+func (e *Editor) KeepTokens(ctx context.Context, entry Entry) error {
+	s := e.state(ctx)
+	for _, p := range entry.writesIn(under(tokenKeys)) {
+		slot, err := parseSlot(p.Key, p.Value)
+		s.check(err)
+		for _, token := range slot {
+			s.raiseRank(place{p.Key, token.name}, token.rank)
+		}
+	}
+	if s.err != nil {
+		return s.err
+	}
+	return e.write(ctx, sorted(s.writes))
+}
+
+// Finish drops all that was under way: open uploads, intents, the queue of releases, receipts and fences. Then it counts what is left.
+// Renames' tokens stay, since a client may repeat a rename at any time.
 func (e *Editor) Finish(ctx context.Context) error {
-	ended := []Range{under(uploadKeys), under(partKeys), under(releaseKeys), under(receiptKeys), under(tokenKeys), under(beganKeys), under(intentKeys)}
+	ended := []Range{under(uploadKeys), under(partKeys), under(releaseKeys), under(receiptKeys), under(beganKeys), under(intentKeys)}
 	head := e.head
 	head.Parts = 0
 	if err := e.catalog.kv.Write(ctx, Batch{If: e.head.guard(), Clears: ended, Writes: []Pair{{headKey, head.record()}}}); err != nil {
@@ -152,16 +169,16 @@ func (e *Editor) recount(ctx context.Context) error {
 // contentsAtOnce is how many content ids countCopies holds at a time, which takes 256 MiB.
 const contentsAtOnce = 16 << 20
 
-// countCopies visits, for each content that has several versions, their number beyond the first. It scans the
+// countCopies visits, for each content that has several versions or loans, their number beyond the first. It scans the
 // versions, of which there are about so many, once for each piece of the contents, which bounds its memory.
 func countCopies(ctx context.Context, s *Snapshot, versions int, visit func(piece map[stripe.ContentID]int) error) error {
 	pieces := 1 + versions/contentsAtOnce
 	seed := maphash.MakeSeed()
 	for piece := range uint64(pieces) {
 		var contents []stripe.ContentID
-		err := visitAll(ctx, s, versionKeys, skimVersion, func(v object.Version) error {
-			if len(v.Blobs) > 0 && maphash.Comparable(seed, v.Content)%uint64(pieces) == piece {
-				contents = append(contents, v.Content)
+		_, err := s.keepersIn(ctx, stripe.AllMinutes(), func(k keeper) error {
+			if k.sharesThem && len(k.blobs) > 0 && maphash.Comparable(seed, k.blobs[0].Content)%uint64(pieces) == piece {
+				contents = append(contents, k.blobs[0].Content)
 			}
 			return nil
 		})

@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"mayfly/internal/metadata/catalog/codec"
 	"mayfly/internal/object"
 )
+
+// hiddenTokenKeys is beyond every slot of tokenKeys.
+const hiddenTokenKeys = tokenKeys + "\xff"
 
 // Rename moves a version to another key of its bucket, in one step. It is never staged, since it notes a deletion in a
 // record that other keys share.
@@ -35,6 +39,7 @@ func (o Rename) scope() scope {
 	sc.undoes = append(sc.undoes, source.undoes...)
 	sc.makes = append(sc.makes, source.makes...)
 	sc.regrants = regrant{key: versionKey(o.Bucket.Name, o.To), source: versionKey(o.Bucket.Name, o.From)}
+	sc.grows = len(o.To) > len(o.From)
 	return sc
 }
 
@@ -46,6 +51,12 @@ func (o Rename) dated(now time.Time) Op {
 // tokenPlace is in a table like those of origin.go, which has the requests of the last half a million tokens.
 func (o Rename) tokenPlace() place { return placeOf(tokenKeys, o.Token.Name, "") }
 
+// hiddenPlace is in a second such table. Anybody who guesses a token can work out its tokenPlace, and push it out with 32
+// renames. This place depends on the store's id, which no client knows. The first table outlasts that id, as in a backup.
+func (o Rename) hiddenPlace(store uint64) place {
+	return placeOf(hiddenTokenKeys, o.Token.Name, ordered(store))
+}
+
 func (o Rename) apply(s *state) error {
 	if _, err := s.bucket(o.Bucket); err != nil {
 		return err
@@ -53,15 +64,16 @@ func (o Rename) apply(s *state) error {
 	if o.Token == (object.ClientToken{}) {
 		return o.move(s)
 	}
-	token := o.tokenPlace()
+	token, hidden := o.tokenPlace(), o.hiddenPlace(s.head.Store)
 	request := o.Token.Request | 1 // a rank of 0 stands for none
-	switch token.rankIn(s.slotOf(token)) {
+	switch cmp.Or(hidden.rankIn(s.slotOf(hidden)), token.rankIn(s.slotOf(token))) {
 	case request:
 		return nil
 	case 0:
 		err := o.move(s)
 		if err == nil {
 			s.raiseRank(token, request)
+			s.raiseRank(hidden, request)
 		}
 		return err
 	}

@@ -124,8 +124,21 @@ func (s *Snapshot) BlobsIn(ctx context.Context, minutes stripe.Minutes, visit fu
 // LiveBlobsIn is BlobsIn for those of versions and open uploads alone. It returns how many versions and parts there are, in all minutes.
 func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visit func(stripe.Blob) error) (records int64, _ error) {
 	all := eachIn(minutes, visit)
+	return s.keepersIn(ctx, minutes, func(k keeper) error { return all(k.blobs) })
+}
+
+// keeper is a record that keeps bytes from the collector: a version, a part or a loan.
+type keeper struct {
+	blobs []stripe.Blob // of one content
+	// sharesThem is false for a part, whose blob no other record has. The others are counted in their content's shares.
+	sharesThem bool
+}
+
+// keepersIn is the one walk of all that keeps bytes. The sweep, a backup, fsck and every count of shares rest on it.
+// It may leave out those of other minutes, and returns how many versions, parts and loans there are in all.
+func (s *Snapshot) keepersIn(ctx context.Context, minutes stripe.Minutes, visit func(keeper) error) (records int64, _ error) {
 	for rest := under(versionKeys); rest.From < rest.To; {
-		examined, err := s.siftPage(ctx, &rest, Filter{Minutes: minutes}, func(v object.Version) error { return all(v.Blobs) })
+		examined, err := s.siftPage(ctx, &rest, Filter{Minutes: minutes}, func(v object.Version) error { return visit(keeper{v.Blobs, true}) })
 		if err != nil {
 			s.Leave(ctx, rest)
 			return 0, err
@@ -134,7 +147,7 @@ func (s *Snapshot) LiveBlobsIn(ctx context.Context, minutes stripe.Minutes, visi
 	}
 	err := visitAll(ctx, s, partKeys, codePartRecord, func(p object.Part) error {
 		records++
-		return all(BlobsKeptBy(p))
+		return visit(keeper{BlobsKeptBy(p), p.Number == object.LoanNumber})
 	})
 	return records, err
 }

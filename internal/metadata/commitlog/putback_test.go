@@ -541,3 +541,25 @@ func TestMediumLooksForSegmentsDoNotKeepASmallOneOut(t *testing.T) {
 	})
 	must(t, err)
 }
+
+func TestABucketThatWasPutBackIsKnownByTheBytesOfALoanToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ctx := storetest.New(t), t.Context()
+		grow(t, r, 5)
+		b, err := r.Bucket(ctx, "b")
+		must(t, err)
+		putBack := r.Backing.Snapshot()
+		source, err := r.Put(ctx, b.BucketRef, "source", object.Attributes{}, object.Condition{}, storetest.Body(make([]byte, 2*object.MaxInline)))
+		must(t, err)
+		id, err := r.CreateUpload(ctx, b.BucketRef, object.Upload{Key: "later"})
+		must(t, err)
+		_, err = r.Borrow(ctx, b.BucketRef, "later", id, "source", object.Part{Number: 1, Size: source.Size})
+		must(t, err)
+		must(t, r.Delete(ctx, b.BucketRef, "source", object.Condition{}))
+		putBack()
+
+		if err := r.Upkeep.CheckNotPutBack(ctx); !errors.Is(err, object.ErrUnavailable) {
+			t.Errorf("the check gives %v", err)
+		}
+	})
+}

@@ -143,13 +143,13 @@ func (k *Keeper) stillHolds(ctx context.Context, v versionAt) (bool, error) {
 	return found.Version != nil && stripe.NameOf(found.Version.Blobs) == v.blobs, err
 }
 
-// partIsGone is false for a part that has been replaced.
+// partIsGone looks for the bytes of an upload's parts and of its loan. It is false for those that the upload has given up since.
 func (k *Keeper) partIsGone(ctx context.Context, before *catalog.Snapshot, b object.BucketRef, u object.Upload) (bool, error) {
-	parts, err := before.Parts(ctx, u, 0, object.MaxParts)
+	parts, err := before.PartsAndLoan(ctx, u)
 	if err != nil {
 		return false, err
 	}
-	gone, err := backing.Lacking(ctx, k.cfg.Bucket, catalog.BlobsOf(parts...), headsPerLook)
+	gone, err := backing.Lacking(ctx, k.cfg.Bucket, catalog.BlobsKeptBy(parts...), headsPerLook)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -158,8 +158,8 @@ func (k *Keeper) partIsGone(ctx context.Context, before *catalog.Snapshot, b obj
 		return false, fmt.Errorf("an upload of %q has just ended, and may have made a version without bytes", b.Name+"/"+u.Key)
 	}
 	if err == nil {
-		parts, err = now.Parts(ctx, u, 0, object.MaxParts)
+		parts, err = now.PartsAndLoan(ctx, u)
 	}
-	stillNamed := func(p object.Part) bool { return slices.Contains(gone, p.Blob) }
-	return err == nil && slices.ContainsFunc(parts, stillNamed), err
+	isGone := func(b stripe.Blob) bool { return slices.Contains(gone, b) }
+	return err == nil && slices.ContainsFunc(catalog.BlobsKeptBy(parts...), isGone), err
 }

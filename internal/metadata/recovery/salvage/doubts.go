@@ -112,7 +112,7 @@ func (r *salvager) suspectIntents(ctx context.Context) error {
 func (r *salvager) distrust(ctx context.Context, e catalog.Entry) error {
 	buckets, bucketsErr := e.BucketChanges()
 	versions, versionsErr := e.VersionChanges()
-	if err := cmp.Or(catalog.CheckLevel(e.Totals.Level), bucketsErr, versionsErr, r.noteQuotas(ctx, e)); err != nil {
+	if err := cmp.Or(catalog.CheckLevel(e.Totals.Level), bucketsErr, versionsErr, r.noteQuotas(ctx, e), r.KeepTokens(ctx, e)); err != nil {
 		return err
 	}
 	for _, ref := range e.Buckets {
