@@ -132,3 +132,33 @@ func TestAnUpgradeKeepsAnUploadThatWasAnsweredAndNeverLogged(t *testing.T) {
 func TestABackupOfTheFirstReleaseOfFormatEightOpensAndCanBeBroughtUpToDate(t *testing.T) {
 	expectBackupsToOpen(t, firstOfFormatEight)
 }
+
+// That release let an Abort in one bucket take the parts of an upload in another, and count them off its own.
+func TestFsckFindsAndCorrectsTheCountsThatAnAbortHasSpoilt(t *testing.T) {
+	t.Parallel()
+	u := &upgrade{site: newSite(t), running: map[int]func(){}}
+	u.startBucket("mayfly")
+	u.startAll(released(t, firstOfFormatEight))
+	e, ctx := u.client(9000), t.Context()
+	e.makeBucket(t)
+	victim := beginUpload(t, e, "victim")
+	victim.send(t, e, randomBytes(50_000))
+	_, err := e.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("theirs")})
+	must(t, err)
+	own, err := e.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: new("theirs"), Key: new("k\x00" + victim.id + ".")})
+	must(t, err)
+	_, err = e.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: new("theirs"), Key: new("k"), UploadId: new(victim.id + ".\x00" + *own.UploadId)})
+	must(t, err)
+	u.asTheGuideSays()
+
+	const fault = `the account of bucket "theirs" is off by +0 objects and -50000 bytes`
+	for _, run := range []struct {
+		flags        string
+		names, fails bool
+	}{{"", true, true}, {" --repair", true, false}, {"", false, false}} {
+		output, err := u.command("mayfly", "fsck"+run.flags+siteBucket+siteCatalog).CombinedOutput()
+		if strings.Contains(string(output), fault) != run.names || (err != nil) != run.fails {
+			t.Fatalf("fsck%s ends with %v: %s", run.flags, err, output)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/bytesize"
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/metadata/commitlog"
 	"mayfly/internal/metadata/commitlog/upkeep"
 	"mayfly/internal/metadata/gc"
@@ -18,12 +21,12 @@ import (
 type fsckCommand struct {
 	durableFlags
 	MinAge time.Duration `default:"1m" help:"Younger segments that the catalog does not know count as writes in flight, not as leaks. The sweep waits for the default."`
-	// SkipRebuild saves reading the checkpoint three times. It is off because only that step proves that the bucket
+	// SkipRebuild saves reading the catalog five times. It is off because only that step proves that the bucket
 	// alone is enough. Turn it on to check just the segments. See journal/lost-history.md.
-	SkipRebuild bool `xor:"history" help:"Leave out the trial rebuild, which downloads the catalog three times."`
+	SkipRebuild bool `xor:"history" help:"Leave out the trial rebuild and the check of the counts, which download the catalog five times."`
 	// Repair gains a log that can be rebuilt from again, with nothing lost. It is off so that a check changes nothing. Turn it on when fsck has
 	// reported a fault in the log or a checkpoint, while the catalog still runs. Nothing was measured. See journal/lost-history.md.
-	Repair bool `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog."`
+	Repair bool `xor:"history" help:"If the log or the checkpoint has a fault, write a new checkpoint from the catalog. Also correct any count that is wrong."`
 	// Read gains the finding of segments whose bytes have changed. It is off because it downloads the whole store. Turn it on once after an
 	// upgrade on a server other than S3, and after any doubt about its disks. Its time was not measured. See
 	// journal/bugs/fsck-passes-spoilt-segments.md.
@@ -37,6 +40,9 @@ type findings struct {
 	// History is nil with --skip-rebuild.
 	History  *rebuild.Proof `json:"history"`
 	Repaired bool           `json:"repaired"`
+	// Miscounts are the counts that disagree with the records, and Recounted those that --repair has corrected.
+	Miscounts []string `json:"miscounts,omitempty"`
+	Recounted []string `json:"recounted,omitempty"`
 	// OldVersions is nil if the bucket would not tell, and OldVersionsError then says why.
 	OldVersions      *backing.OldVersions `json:"old_versions"`
 	OldVersionsError string               `json:"old_versions_error,omitempty"`
@@ -47,7 +53,8 @@ func (*fsckCommand) Help() string {
 
 First it reads the catalog from the bucket alone, and compares that with
 the live one, record by record. It fails if they differ, or if any object of the log
-or the checkpoint is missing or damaged.
+or the checkpoint is missing or damaged. It also fails if a count disagrees with
+the records: what a bucket or a user stores, or how many copies share some bytes.
 
 Then it lists the whole bucket. It checks that segments exist and have the right
 size, and with --read that they have the right bytes. It fails if any does not.
@@ -70,6 +77,9 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 		if err := c.checkHistory(ctx, s, &found); err != nil {
 			return err
 		}
+		if err := c.checkCounts(ctx, s, &found); err != nil {
+			return err
+		}
 	}
 	audit := gc.Audit
 	if c.Read {
@@ -87,6 +97,7 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 	}
 	text := func(w io.Writer) {
 		printHistory(w, found)
+		printCounts(w, found)
 		printAudit(w, found.Report)
 		printOldVersions(w, found)
 	}
@@ -98,6 +109,8 @@ func (c *fsckCommand) check(ctx context.Context, s durableStore, out io.Writer) 
 		return fmt.Errorf("%d objects or uploads have segments that are missing from the bucket, or spoilt", found.DamagedCount)
 	case found.History != nil && len(found.History.Faults) > 0:
 		return fmt.Errorf("do not restart the catalog before mayfly fsck --repair has mended this: %s", strings.Join(found.History.Faults, "; "))
+	case len(found.Miscounts) > 0:
+		return fmt.Errorf("some counts are wrong, which mayfly fsck --repair corrects unless records are lost: %s", found.Miscounts[0])
 	case len(found.Unread) > 0:
 		return fmt.Errorf("%d objects or uploads could not be read, and may be sound: run this again once the bucket is well", len(found.Unread))
 	}
@@ -110,18 +123,64 @@ func (c *fsckCommand) checkHistory(ctx context.Context, s durableStore, found *f
 	if err != nil || len(proof.Faults) == 0 || !c.Repair {
 		return err
 	}
-	if err := s.prove(ctx); err != nil {
+	log, err := logOf(ctx, s)
+	if err != nil {
 		return err
 	}
-	// The bucket has been proved to be the catalog's, and the members append only to one that they have vetted.
-	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
-	log := commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members})
 	if err := upkeep.New(upkeep.Config{Catalog: s.catalog, Log: log, Bucket: s.bucket}).Repair(ctx, proof.Faults...); err != nil {
 		return fmt.Errorf("repair: %w", err)
 	}
 	found.Repaired = true
 	proof, err = rebuild.Prove(ctx, s.catalog, s.bucket)
 	return err
+}
+
+// checkCounts goes on until a count finds nothing, since one commit may not have room for all that is wrong.
+func (c *fsckCommand) checkCounts(ctx context.Context, s durableStore, found *findings) error {
+	for {
+		snapshot, err := s.catalog.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		lacking, err := snapshot.Recount(ctx)
+		if errors.Is(err, catalog.ErrRecordsLost) {
+			found.Miscounts = []string{err.Error()}
+			return nil
+		}
+		if found.Miscounts = lacking.Faults(); err != nil || len(found.Miscounts) == 0 || !c.Repair {
+			return err
+		}
+		log, err := logOf(ctx, s)
+		if err != nil {
+			return err
+		}
+		results, err := log.CommitAll(ctx, lacking.Mends())
+		for _, result := range results {
+			err = cmp.Or(err, result.Err())
+		}
+		if err != nil {
+			return fmt.Errorf("correct the counts, which needs members of this release and no other repair beside it: %w", err)
+		}
+		found.Recounted = append(found.Recounted, found.Miscounts...)
+	}
+}
+
+func logOf(ctx context.Context, s durableStore) (*commitlog.Log, error) {
+	if err := s.prove(ctx); err != nil {
+		return nil, err
+	}
+	// The bucket has been proved to be the catalog's, and the members append only to one that they have vetted.
+	members := commitlog.RemoteMembers{Client: s.etcd, Vetted: func() bool { return true }}
+	return commitlog.New(commitlog.Config{Catalog: s.catalog, Bucket: s.bucket, Members: members}), nil
+}
+
+func printCounts(w io.Writer, found findings) {
+	for _, fault := range found.Recounted {
+		fmt.Fprintf(w, "Corrected\t%s\n", fault)
+	}
+	for _, fault := range found.Miscounts {
+		fmt.Fprintf(w, "Miscounted\t%s\n", fault)
+	}
 }
 
 func printHistory(w io.Writer, found findings) {

@@ -46,6 +46,7 @@ func (l *lenders) play(step func(*rand.Rand)) {
 			clients.Go(func() {
 				for range 3 {
 					step(r)
+					l.expectRightCounts()
 				}
 			})
 		}
@@ -58,6 +59,15 @@ func (l *lenders) play(step func(*rand.Rand)) {
 	l.must(l.DeleteBucket(ctx, l.bucket)) // and its uploads
 	if live := l.check(ever); live > 0 || l.whole.Load() < 3 || l.repaid.Load() < 3 {
 		l.t.Errorf("%d blobs are left, after %d Completes that shared and %d that repaid", live, l.whole.Load(), l.repaid.Load())
+	}
+}
+
+// expectRightCounts runs beside the other clients, and while intents are unsettled.
+func (l *lenders) expectRightCounts() {
+	snapshot, err := l.Catalog.Snapshot(l.t.Context())
+	l.must(err)
+	if lacking, err := snapshot.Recount(l.t.Context()); err != nil || len(lacking.Faults()) > 0 {
+		l.t.Errorf("a recount finds %q: %v", lacking.Faults(), err)
 	}
 }
 

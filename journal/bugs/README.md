@@ -653,3 +653,4 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Backups that alternated with `--trust-target` never read some segments](trusting-runs-hide-rot.md)
 - [A store under KMS could be backed up into one of its own buckets](kms-store-backs-up-into-itself.md)
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
+- [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)

@@ -54,6 +54,7 @@ type scope struct {
 }
 
 // opKinds numbers the ops on the wire. Nodes of one format must agree on them, so a new kind needs a new format.
+// The last two are an exception: only `mayfly fsck --repair` sends them, and a leader that lacks them refuses its request.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
 	Put{}, Copy{}, SetObject{}, Delete{},
@@ -63,6 +64,7 @@ var opKinds = [...]Op{
 	Claim{}, Withdraw{}, Recall{},
 	SetQuota{}, TryQuota{},
 	Rename{}, BorrowParts{}, EndLoan{},
+	Recount{}, DropParts{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.

@@ -79,6 +79,8 @@ func everyOp() (commands []Command) {
 		SetQuota{Holder{"b", "u"}, Quota{new(int64(0)), new(int64(1 << 50))}}, TryQuota{ref, "k", id, 2, 300},
 		Rename{ref, object.Rename{From: "from", To: "to", FromIf: when, ToIf: when, Token: object.ClientToken{Name: 1 << 63, Request: 5}}, at},
 		BorrowParts{ref, "k", id, []object.Part{part}, Lender{ref, "from", v.Content}}, EndLoan{ref, "k", id},
+		Recount{Head: Amount{1, -2}, Parts: 3, Accounts: []Account{{Holder: Holder{"b", "u"}, Used: Amount{-4, 5}}}, Copies: []stripe.ContentID{v.Content}, Last: "6"},
+		DropParts{v.Content},
 	} {
 		fence := &Fence{Began: 7, Wanted: 300, Origin: Origin{Call: 1 << 63, Attempt: 2, Signer: 3, Signed: 1_800_000_000, Guest: true}}
 		commands = append(commands, Command{ID: CommandID{Seen: 8, Nonce: [12]byte{byte(i)}}, Op: op, Fence: fence, DatedAfter: 6,

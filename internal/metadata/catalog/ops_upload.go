@@ -57,9 +57,14 @@ const fewParts = 100
 
 // closeUpload is given all of the upload's parts, with its loan. It ends that, and leaves the parts' own blobs to its caller.
 func (s *state) closeUpload(bucket, key, id string, content stripe.ContentID, parts []object.Part) {
-	s.head.Parts -= int64(len(parts))
 	s.count(bucket, Amount{}.minus(amountOfParts(parts...)))
 	s.put(uploadKey(bucket, key, id), nil)
+	s.forgetParts(content, parts)
+}
+
+// forgetParts is the share of closeUpload that needs no upload's record.
+func (s *state) forgetParts(content stripe.ContentID, parts []object.Part) {
+	s.head.Parts -= int64(len(parts))
 	if loan, _ := object.SplitLoan(parts); loan != nil {
 		s.drop(loan.Loan)
 	}
