@@ -102,7 +102,7 @@ var plantedUploadBugs = []plantedBug{
 	{"resolve a part that was swept", "../../catalog/ops_garbage.go",
 		"sc.changes = append(sc.changes, tombstoneKey(a.Content, a.Attempt))", "_ = a"},
 	{"sweep a part", "../../catalog/sift.go",
-		"return all(BlobsKeptBy(p))", "return nil"},
+		"return visit(keeper{BlobsKeptBy(p), p.Number == object.LoanNumber})", "return nil"},
 }
 
 var plantedCheckpointBugs = []plantedBug{
