@@ -8,6 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
 
+	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api/apierr"
@@ -22,8 +23,8 @@ func (c *ownHandler) createUpload() (err error) {
 	if u.Initiator == "" {
 		return s3err.GetAPIError(s3err.ErrAnonymousCreateMp)
 	}
-	if strings.Contains(c.key, "\x00") { // which ends the key in the name of an upload's record, so listings would be out of order
-		return apierr.InvalidArgument("key", auth.Escape(c.key, "/"), "The key of an upload in parts must not contain a NUL.")
+	if !catalog.ListsInOrder(c.key) {
+		return apierr.InvalidArgument("key", auth.Escape(c.key, "/"), "In the key of an upload in parts, a NUL must be followed by a character that sorts after 0.")
 	}
 	u.Attributes, err = c.attributes()
 	if err != nil {

@@ -218,8 +218,15 @@ func TestANulInAKeyDoesNotConfuseAListingOfUploads(t *testing.T) {
 	}
 }
 
-func TestNoUploadIsBegunWhoseKeyHasANUL(t *testing.T) {
+func TestNoUploadIsBegunWhoseKeyHasANULThatWouldDisorderAListing(t *testing.T) {
 	_, c := withBucket(t)
-	c.do("POST /bkt/a%00b?uploads", "").is("400 InvalidArgument")
-	c.do("POST /bkt/a%01b?uploads", "").is("200")
+	for _, key := range []string{"a%00", "a%00/b", "a%000", "a%00b%00%00c"} {
+		c.do("POST /bkt/"+key+"?uploads", "").is("400 InvalidArgument")
+	}
+	for _, key := range []string{"a%01", "a%001%001", "a%001", "a"} {
+		c.do("POST /bkt/"+key+"?uploads", "").is("200")
+	}
+	if got, want := c.do("GET /bkt?uploads&encoding-type=url", "").all("Key"), "a a%001 a%001%001 a%01"; got != want {
+		t.Errorf("the keys are %q, want %q", got, want)
+	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"mayfly/internal/metadata/catalog/codec"
@@ -47,6 +48,12 @@ func (c *Catalog) ListUploads(ctx context.Context, b object.BucketRef, q object.
 	}.page(ctx, c, b, q)
 }
 
+// ListsInOrder reports whether an upload of a key sorts after the uploads of all lesser keys. A record's name has a NUL
+// between the key and the id, and every id begins with a 0. So after a NUL of its own, a key must go on with more than that.
+func ListsInOrder(key string) bool {
+	return !slices.ContainsFunc(strings.Split(key, "\x00")[1:], func(rest string) bool { return rest < "1" })
+}
+
 // listing is what differs between listing keys and listing uploads.
 type listing[T any] struct {
 	base  string // of every catalog key in the bucket
@@ -71,12 +78,13 @@ func (l listing[T]) page(ctx context.Context, c *Catalog, b object.BucketRef, q 
 	if err != nil || limit <= 0 {
 		return page, err
 	}
+	// The last page may have ended with a group of uploads that an earlier release has begun, and that sort before a lesser key's.
+	cameEarly := q.Delimiter != "" && strings.HasSuffix(q.After, q.Delimiter) && !ListsInOrder(q.After+"1")
 	var last, lastUpload string
 	for p, ok := keys.next(ctx); ok; p, ok = keys.next(ctx) {
 		name, upload := l.name(p.Key[len(l.base):])
-		// The range is only a bound for uploads, whose names run on into their ids. One with a NUL, which an earlier
-		// release may have begun, can even come before a lesser name, so only the marker's own name is passed over.
-		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name == q.After {
+		// The range is only a bound for uploads, whose names run on into their ids.
+		if !strings.HasPrefix(name, q.Prefix) || q.AfterUpload == "" && name <= q.After && !cameEarly {
 			continue
 		}
 		group, grouped := commonPrefix(name, q)
