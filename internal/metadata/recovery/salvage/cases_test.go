@@ -240,6 +240,17 @@ func TestSalvageKeepsCORSRules(t *testing.T) {
 	}
 }
 
+func TestSalvageNamesTheCORSRulesThatALostEntryMayHaveRemoved(t *testing.T) {
+	s := newScript(t)
+	s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{CORS: &[]object.CORSRule{{Origins: []string{"*"}, Methods: []string{"GET"}}}}})
+	lost := s.commit("", catalog.SetBucket{Bucket: s.bucket, Settings: object.Settings{CORS: &[]object.CORSRule{}}})
+	s.mark()
+	salvaged, _ := s.salvage(lost)
+	if !strings.Contains(strings.Join(salvaged.Dropped, "\n"), `CORS rules of "a"`) {
+		t.Errorf("a removed rule is back, and the report has only %q", salvaged.Dropped)
+	}
+}
+
 func TestSalvageRevivesNoLifecycleRule(t *testing.T) {
 	s := newScript(t)
 	rules := []object.Rule{{ExpireAfterDays: 1, Source: "the rule"}}

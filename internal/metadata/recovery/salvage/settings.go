@@ -48,6 +48,9 @@ func (r *salvager) dropSettingsOf(b *object.Bucket) (dropped []string) {
 	} else if b.ACL != "" {
 		dropped = append(dropped, fmt.Sprintf("the ACL of %q", b.Name))
 	}
+	if len(b.CORS) > 0 { // they stay, since they give nobody a right
+		dropped = append(dropped, fmt.Sprintf("any lost change of the CORS rules of %q, so check the %d that it has", b.Name, len(b.CORS)))
+	}
 	b.Lifecycle = nil
 	b.ACL = ""
 	return dropped
