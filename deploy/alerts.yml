@@ -166,6 +166,19 @@ groups:
         annotations:
           summary: The bucket lacks the bytes of some of the newest objects. It may be a copy that was made while the store ran.
 
+      - alert: MayflyKeysMissing
+        expr: max(mayfly_problem{problem="keys-missing"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A rebuild found no bytes for the first write of some keys. If members lost their disks too, those writes may have been acknowledged.
+
+      - alert: MayflyGarbageStays
+        expr: max by (problem) (mayfly_problem{problem=~"garbage-stays|garbage-awaits-gateway"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Deleted and replaced bytes stay in the bucket, and are billed. `mayfly status` says why.
+
       - alert: MayflySweepStopped
         expr: max(mayfly_sweep_held_segments) > 0
         labels: {severity: critical}

@@ -654,3 +654,19 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A store under KMS could be backed up into one of its own buckets](kms-store-backs-up-into-itself.md)
 - [A backup took nearly all of a slow bucket's bandwidth](backup-starves-writes.md)
 - [Counts that a bug had spoilt stayed wrong, and `fsck` passed](counts-stay-wrong.md)
+- [A backup can copy rotten bytes, if its server repeats a checksum that it has stored](backup-trusts-a-stored-checksum.md)
+- [If a gateway starts while the bucket's clock is minutes ahead, `aws s3 sync` can skip an edit](start-in-a-leap-hides-edits.md)
+- [Two `mayfly expire` commands at once can lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
+- [`mayfly expire` previews an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
+- [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
+- [The admin port does not limit guesses at its password](logins-are-not-rate-limited.md)
+- [A host can join a gateway under another host's id](host-joins-under-anothers-id.md)
+- [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](requests-hold-more-than-their-price.md)
+- [On hosts, `mayfly evict` fails for 15 minutes after a gateway's restart](evict-fails-on-hosts-after-a-restart.md)
+- [On hosts, one shard can take all the room, and pins can take all the memory](shares-ignore-the-hosts-room.md)
+- [If a host answers but its instances cannot reach the gateways, their slots stay with it](slots-stay-with-useless-instances.md)
+- [Three or four dead hosts of 14 can send reads to the bucket](dead-hosts-need-the-bucket.md)
+- [The bytes that an append has left out, or an aborted append has added, stay in the bucket while the file has any reader](appends-garbage-stays-while-read.md)
+- [An edit in place that adds or leaves out the first part stores the whole object anew](new-first-part-stores-the-whole-object.md)
+- [Warming a copy of a pinned object ends or shortens the object's pin](warming-a-copy-ends-a-pin.md)
+- [A salvage brought back a removed CORS rule, and did not say so](salvage-revives-a-cors-rule.md)

@@ -35,3 +35,13 @@ Both held when run alone.
 ## On format 8
 
 [The 503s after a salvage](salvage-ends-before-the-members-notice.md), and the segments that stayed in [a tester's runs](../runs/aimed-faults-of-format-8.md), have been traced since. That record also has stalled writes.
+
+## From the testers of 62376a93
+
+None of these has a reproduction yet.
+
+- Downloads stayed on a full gateway for a minute after 8 s of a slow bucket, at a tenth of their speed. The suspect is `leaveBucket` in `agent/spilled.go`.
+- Members grew to 2.3 GB, and commits slowed fourfold, under a steady loop of copies and aborts. The suspect is the range clears of `closeUpload`. A million keys took 2.9 GB.
+- Reads once waited 31 to 37 s for a byte, at small gateways under a storm and a throttled bucket.
+- Slow downloads of a deleted key broke in every run of the recorder, up to 27 of 96, and [were excused](../runs/promises-under-load.md).
+- A mount's call hung for 100 s, and a Complete got 503 when listings took 4 s.

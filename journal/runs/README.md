@@ -72,3 +72,4 @@ Each of these records what was measured, checked or read at one commit. None des
 | [promises-at-b37724ed](promises-at-b37724ed.md) | How did the promises, the soak, the planted bugs, the upgrades and the outside reproductions fare after the last change? |
 | [results-of-earlier-builds](results-of-earlier-builds.md) | What did the page of results say when it had the figures of some fifteen builds? |
 | [figures-of-the-last-build](figures-of-the-last-build.md) | Which runs of the last build did the hypervisor spoil, and what did they give? |
+| [promises-of-62376a93](promises-of-62376a93.md) | What did 62376a93 promise, row by row? |

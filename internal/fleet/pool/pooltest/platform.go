@@ -33,6 +33,8 @@ type Platform struct {
 	rng *rand.Rand
 	// HostOf, if set, puts the copies on hosts.
 	HostOf func(wire.Slot) wire.HostID
+	// Room, if set, is the most copies that the hosts can run.
+	Room int
 
 	boots wire.Boot
 	slots map[wire.Slot][]*Copy
@@ -197,6 +199,9 @@ func (p *Platform) Perform(a pool.Action) pool.Result {
 func (p *Platform) claim(a pool.Action) pool.Result {
 	if p.Down {
 		return pool.Result{Outcome: pool.PlatformDown}
+	}
+	if p.Room > 0 && len(p.slots[a.Instance.Slot]) == 0 && len(p.Copies()) >= p.Room {
+		return pool.Result{Outcome: pool.Failed}
 	}
 	switch c := p.land(a.Instance.Slot); {
 	case c.Refused:
