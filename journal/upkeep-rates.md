@@ -104,7 +104,7 @@ The backup ran with 1,024 copies at once, with its two catalogs scanned side by 
 | copying, and reading the share | 11.7 | 0.6 | 0.9 | the changes, and a 32nd of the store |
 | in all | 20.4 | 12.6 | 11.9 | |
 
-The copies ran at 8,540 a second, so each takes 120 ms. That is why 512 at once had made only 4,250, which was below the old pace. Scanning side by side saves one scan, or 0.9 s here.
+The copies ran at 8,540 a second, so each takes 120 ms. That is why 512 at once had made only 4,250, which was below the old pace. Scanning side by side saved one scan, or 0.9 s here, and [was taken out again](bugs/second-backup-lists-every-blob.md).
 
 **The pace stays at 5,000.** A new bucket allows 5,500 reads, so a higher pace could make the store's own reads wait until the backup has slowed down. [A trial](trials/reads-beside-a-backup.py) was to show by how much.
 With 60,000 objects it was stopped at its limit of 150 s, during its first backup, which had the pace of 5,000 and passed its bytes through the client. Filling the store took an unknown part of that time. So it shows nothing, and the higher pace was taken back. On three cores, with 20,000 objects and 20 reads a second, the setup took over a minute. The backup then took 16.3 s, and 16.4 with the earlier 512 copies at once. No read failed, and their p99s were 175 and 123 ms, for 78 with no backup.

@@ -99,41 +99,22 @@ func (r *run) openVoucher(ctx context.Context, pieces []piece) (*voucher, error)
 	return &voucher{last, manifest.Modified}, nil
 }
 
-// named returns the blobs that the last finished backup names. Any other that the target holds was left by a
+// vouch notes the blobs that the last finished backup names. Any other that the target holds was left by a
 // run that did not finish, and that may have ended between a copy and its check.
-func (v *voucher) named(ctx context.Context, p piece) (blobs []catalog.Attempt, _ error) {
+func (v *voucher) vouch(ctx context.Context, all inventory, p piece) error {
 	if v.draft == nil {
-		return nil, nil
+		return nil
 	}
 	_, err := v.visit(ctx, p, func(b stripe.Blob) error {
-		blobs = append(blobs, catalog.Attempt{Content: b.Content, Attempt: b.Attempt})
+		if w := all[catalog.Attempt{Content: b.Content, Attempt: b.Attempt}]; w != nil {
+			w.vouched = v.finished
+		}
 		return nil
 	})
 	if err != nil {
 		v.close()
 	}
-	return blobs, err
-}
-
-// vouchedInventory scans the draft and the last backup side by side.
-func (r *run) vouchedInventory(ctx context.Context, d *draft, last *voucher, p piece) (inventory, error) {
-	var vouched []catalog.Attempt
-	var beside errgroup.Group
-	beside.Go(func() (err error) {
-		vouched, err = last.named(ctx, p)
-		return r.unlessDamage(err)
-	})
-	all, err := d.inventory(ctx, p)
-	if err == nil {
-		err = r.checkRecords(d)
-	}
-	err = cmp.Or(err, beside.Wait())
-	for _, blob := range vouched {
-		if w := all[blob]; w != nil {
-			w.vouched = last.finished
-		}
-	}
-	return all, err
+	return err
 }
 
 func (v *voucher) close() {
@@ -226,7 +207,13 @@ func (r *run) copySegments(ctx context.Context, d *draft) (err error) {
 	defer last.close()
 	missing := map[string]bool{}
 	for _, p := range d.pieces {
-		all, err := r.vouchedInventory(ctx, d, last, p)
+		all, err := d.inventory(ctx, p)
+		if err == nil {
+			err = r.checkRecords(d)
+		}
+		if err == nil {
+			err = r.unlessDamage(last.vouch(ctx, all, p))
+		}
 		if err != nil {
 			return err
 		}
