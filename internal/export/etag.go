@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"crypto/md5"
 	"fmt"
 	"io"
@@ -11,6 +12,10 @@ import (
 // hasBytesOf reports whether a file or an object, which has a version's size, has its ETag too. Whoever
 // has changed its bytes since an earlier export may have kept its date and its metadata. One that cannot be read has not.
 func hasBytesOf(v object.Version, found io.Reader) bool {
+	if len(v.Inline) > 0 {
+		data, err := io.ReadAll(io.LimitReader(found, v.Size))
+		return err == nil && bytes.Equal(data, v.Inline)
+	}
 	if len(v.Parts) == 0 {
 		return fmt.Sprintf("%x", md5Of(found, v.Size)) == v.ETag
 	}

@@ -206,7 +206,7 @@ func (f *Folder) readsAs(ctx context.Context, v object.Version) bool {
 	}
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	return hasBytesOf(v, file)
+	return !isOfOtherBlobs(file, v) && hasBytesOf(v, file)
 }
 
 // HasFolders implements Target.
@@ -265,7 +265,7 @@ func (w *fileWriter) Finish(context.Context) error {
 	if err := w.folder.root.Chtimes(w.name, time.Time{}, dateOf(w.version)); err != nil {
 		return err
 	}
-	mark(w.file)
+	mark(w.file, w.version)
 	if err := w.file.Close(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mayfly/internal/object"
+	"mayfly/internal/stripe"
 )
 
 var errOccupied = fmt.Errorf("%w: its name holds other bytes, which no export wrote, or which were changed since: move them away, or pass --overwrite", ErrKey)
@@ -18,13 +19,35 @@ var errOccupied = fmt.Errorf("%w: its name holds other bytes, which no export wr
 // markName is the extended attribute in which an export notes the size and date that it gave a file.
 const markName = "user.mayfly.exported"
 
+// blobsName is the one in which it notes the blobs that the file was written from.
+const blobsName = "user.mayfly.blobs"
+
 func markOf(info fs.FileInfo) string { return fmt.Sprint(info.Size(), info.ModTime().UnixNano()) }
 
 // mark gives up quietly where the file system has no extended attributes. A later export may then need --overwrite.
-func mark(file *os.File) {
+func mark(file *os.File, v object.Version) {
 	if info, err := file.Stat(); err == nil {
+		_ = unix.Fsetxattr(int(file.Fd()), blobsName, []byte(stripe.NameOf(v.Blobs).String()), 0)
 		_ = unix.Fsetxattr(int(file.Fd()), markName, []byte(markOf(info)), 0)
 	}
+}
+
+// attributeOf returns "" if a file lacks it.
+func attributeOf(file *os.File, name string) string {
+	value := make([]byte, 64)
+	n, err := unix.Fgetxattr(int(file.Fd()), name, value)
+	if err != nil {
+		return ""
+	}
+	return string(value[:n])
+}
+
+// isOfOtherBlobs reports whether a file is as an export has left it, and was not written from a version's blobs. Its ETag
+// would not always show that, since other bytes can be made to have the same MD5.
+func isOfOtherBlobs(file *os.File, v object.Version) bool {
+	info, err := file.Stat()
+	blobs := attributeOf(file, blobsName)
+	return err == nil && attributeOf(file, markName) == markOf(info) && blobs != "" && blobs != stripe.NameOf(v.Blobs).String()
 }
 
 // checkOwn fails unless the file with a version's name is as some export has left it.
@@ -37,8 +60,7 @@ func (f *Folder) checkOwn(v object.Version, info fs.FileInfo) error {
 		return errors.Join(errOccupied, err)
 	}
 	defer file.Close()
-	marked := make([]byte, 64)
-	if n, err := unix.Fgetxattr(int(file.Fd()), markName, marked); err == nil && string(marked[:n]) == markOf(info) {
+	if attributeOf(file, markName) == markOf(info) {
 		return nil
 	}
 	// Earlier releases left no mark. But the date stands for the ETag, which is the MD5 of an object in one part.

@@ -670,3 +670,5 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An edit in place that adds or leaves out the first part stores the whole object anew](new-first-part-stores-the-whole-object.md)
 - [Warming a copy of a pinned object ends or shortens the object's pin](warming-a-copy-ends-a-pin.md)
 - [A salvage brought back a removed CORS rule, and did not say so](salvage-revives-a-cors-rule.md)
+- [A repeated export kept a file whose successor collided with it in MD5](export-keeps-an-md5-twin.md)
+- [A repeated backup kept a list of every blob that the last one named](second-backup-lists-every-blob.md)
