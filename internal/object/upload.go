@@ -103,7 +103,8 @@ func NewUploadID(initiated time.Time, content stripe.ContentID) string {
 	return fmt.Sprintf("%0*x%s", uploadTimeDigits, initiated.UnixMilli(), content)
 }
 
-// UploadTime returns the time that NewUploadID was given.
+// UploadTime returns the time that NewUploadID was given, from which the upload's age counts. It is after Initiated if
+// the bucket's clock was far behind the gateway's.
 func UploadTime(id string) time.Time {
 	milliseconds, _ := strconv.ParseInt(id[:min(len(id), uploadTimeDigits)], 16, 64)
 	return time.UnixMilli(milliseconds)

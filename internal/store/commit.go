@@ -36,6 +36,7 @@ type commit struct {
 	first catalog.CommandID
 	fence catalog.Fence
 	dated time.Time
+	aged  time.Time
 	sent  bool // some try may have reached the log
 }
 
@@ -61,11 +62,15 @@ func (c *commit) draft(ctx context.Context, ops []catalog.Op, places ...int) ([]
 	}
 	if !c.sent {
 		c.dated = c.store.now()
+		c.aged = ageFrom(c.dated)
 	}
 	c.fence.Wanted = position
 	c.fence.Origin = c.currentOrigin()
 	for i := range commands {
 		commands[i].Date(c.fence.Began, c.dated)
+		if c.aged.After(c.dated) {
+			commands[i].AgeFrom(c.aged)
+		}
 		commands[i].First = c.first.Plus(places[i])
 		if !c.sent {
 			commands[i].ID = commands[i].First

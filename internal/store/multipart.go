@@ -20,7 +20,7 @@ func (w *Write) CreateUpload(ctx context.Context, b object.BucketRef, u object.U
 		return "", err
 	}
 	u.Initiated = w.store.now()
-	u.ID = object.NewUploadID(u.Initiated, newContent(ctx))
+	u.ID = object.NewUploadID(ageFrom(u.Initiated), newContent(ctx))
 	return u.ID, w.commit(ctx, catalog.CreateUpload{Bucket: b, Upload: u})
 }
 

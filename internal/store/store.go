@@ -93,6 +93,17 @@ func New(cfg Config) *Store {
 // now is as precise as the catalog, so that a writer is told the time that readers will see.
 func (s *Store) now() time.Time { return time.UnixMilli(s.clock.Steady().UnixMilli()).UTC() }
 
+// mostLag is how far the bucket's clock may be behind this machine's before either is taken for wrong.
+const mostLag = time.Minute
+
+// ageFrom returns when the age of something begins that has just been given a date. See catalog/age.go.
+func ageFrom(date time.Time) time.Time {
+	if own := time.UnixMilli(time.Now().UnixMilli()).UTC(); own.Sub(date) > mostLag {
+		return own
+	}
+	return date
+}
+
 // CreateBucket makes a bucket with b's name, owner and settings.
 func (w *Write) CreateBucket(ctx context.Context, b object.Bucket) error {
 	if w.TookEffectEarlier() {

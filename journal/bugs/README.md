@@ -216,6 +216,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Renames took a full catalog past its limit](renames-pass-the-disk-limit.md)
 - [A repeated Complete in a link said that nothing was changed, although it had taken effect](repeated-linked-complete-denies-its-effect.md)
 - [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
+- [A bucket's clock that was behind when a gateway started had fresh objects expired](slow-bucket-clock-expires-fresh-objects.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
 - [A late checkpoint deleted tables that rebuilt members were still downloading](late-checkpoint-takes-the-rebuilt-tables.md)
 - [A copy that was given up took a later source, and a DeleteBucket took a bucket that was emptied since](late-copy-and-late-delete-bucket.md)

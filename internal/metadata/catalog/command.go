@@ -54,7 +54,7 @@ type scope struct {
 }
 
 // opKinds numbers the ops on the wire. Nodes of one format must agree on them, so a new kind needs a new format.
-// The last two are an exception: only `mayfly fsck --repair` sends them, and a leader that lacks them refuses its request.
+// The last three are an exception. Only a repair or a wrong clock calls for them, and a leader that lacks them refuses the request.
 var opKinds = [...]Op{
 	CreateBucket{}, SetBucket{}, DeleteBucket{},
 	Put{}, Copy{}, SetObject{}, Delete{},
@@ -64,7 +64,7 @@ var opKinds = [...]Op{
 	Claim{}, Withdraw{}, Recall{},
 	SetQuota{}, TryQuota{},
 	Rename{}, BorrowParts{}, EndLoan{},
-	Recount{}, DropParts{},
+	Recount{}, DropParts{}, agedCopy{},
 }
 
 // Grows reports whether op can make the catalog larger for good. A full catalog refuses those.
@@ -194,7 +194,7 @@ type Result struct {
 	// receipt may be gone, or needs records that are lost: it does nothing now, but may have taken effect before.
 	Expired bool
 	Copied  *Copied
-	// Modified is the Written time of the version that the command made, if any.
+	// Modified is the date of the version that a PUT or a copy made, or the Written time of any other.
 	Modified time.Time
 	// Entry is the one in which the command was first given this result.
 	Entry uint64

@@ -40,7 +40,7 @@ func (c calendar) expires(rules []object.Rule, v object.Version) bool {
 
 func (c calendar) aborts(rules []object.Rule, u object.Upload) bool {
 	return slices.ContainsFunc(rules, func(r object.Rule) bool {
-		return r.Aborts(u) && c.passed(u.Initiated, r.AbortAfterDays)
+		return r.Aborts(u) && c.passed(u.Initiated, r.AbortAfterDays) && c.passed(object.UploadTime(u.ID), r.AbortAfterDays)
 	})
 }
 
