@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/stripe"
@@ -45,7 +46,7 @@ func (s *Store) Repay(ctx context.Context, b object.BucketRef, key, id string, o
 	found()
 
 	content, _ := object.UploadContent(u.ID)
-	repaying, wanted := errgroup.WithContext(ctx)
+	repaying, wanted := errgroup.WithContext(trace.NewContext(ctx, nil)) // the request's trace is for one goroutine
 	repaying.SetLimit(repaidAtOnce)
 	for _, part := range parts {
 		if !part.IsOwed(content) || wanted.Err() != nil {

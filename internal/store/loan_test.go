@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mayfly/internal/base/sleep"
+	"mayfly/internal/datapath/trace"
 	"mayfly/internal/metadata/catalog"
 	"mayfly/internal/object"
 	"mayfly/internal/store"
@@ -200,7 +201,10 @@ func TestThePartsThatWaitToBeRepaidFailWithTheFirst(t *testing.T) {
 		}
 		const patience = 7 * time.Second
 		began := time.Now()
-		err := f.Repay(f.t.Context(), f.b, "k", u.id, func(ctx context.Context, _ object.Upload, _ object.Part, _ *store.Reading) (store.Body, func(), error) {
+		err := f.Repay(trace.NewContext(f.t.Context(), new(trace.Read)), f.b, "k", u.id, func(ctx context.Context, _ object.Upload, _ object.Part, _ *store.Reading) (store.Body, func(), error) {
+			if trace.FromContext(ctx) != nil {
+				f.t.Error("parallel streams share one trace")
+			}
 			sleep.For(ctx, patience)
 			return store.Body{}, nil, object.ErrUnavailable
 		})

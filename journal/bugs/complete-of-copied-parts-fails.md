@@ -8,6 +8,8 @@
 | In an outage, one of over ten parts was refused only after 15 s | The eleventh part had been waiting for its turn, and then opened its source under the request's context, which had not ended | It uses the context that the first failure ends | `TestThePartsThatWaitToBeRepaidFailWithTheFirst` in `store` |
 | It got QuotaExceeded although its object fitted | The loan counted beside the parts that were about to end it | Such a part is judged as if its own loan had ended | `TestALoanThatIsBeingRepaidTakesNoRoomFromItsOwnParts` in `s3api` |
 
+A tester also read that the parallel streams raced on the request's trace. They now have none, which the second test checks too.
+
 To exempt those parts from the quota would have been simpler, but one range can be borrowed 10,000 times.
 
 **Cost.** An account can pass its quota by the size of one loan, until that upload ends or its parts are stored. If a Complete's gateway dies during an outage of the bucket, its 503 waits for the second gateway's, as a copy's does.
