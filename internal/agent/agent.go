@@ -53,7 +53,7 @@ import (
 // ReadyPath answers 200 to anyone while some gateway is ready, and otherwise 503.
 const ReadyPath = "/_mayfly/ready"
 
-// See journal/strangers.md for maxHeaderBytes. See journal/agent.md for mostRenewals.
+// See journal/strangers.md for maxHeaderBytes.
 const (
 	headerLimit = 30 * time.Second
 	idleLimit   = 2 * time.Minute // longer than SDKs keep an idle connection, so that they close first
@@ -62,10 +62,6 @@ const (
 	// maxHeaderBytes allows a head of 16 KiB, since net/http adds 4. That is S3's 8 KiB of
 	// headers and a long target. Every connection may hold a few copies of it.
 	maxHeaderBytes = 12 << 10
-
-	// mostRenewals may run at once. Each needs connections, and a crowd of downloads
-	// that began together would otherwise open two more apiece.
-	mostRenewals = 16
 )
 
 // Agent serves local clients.
@@ -95,7 +91,7 @@ type Agent struct {
 	held          sync.Map            // of *download, by id. See hold.go.
 	holds         *semaphore.Weighted // open files must leave connections for their own reads, and for other tasks
 	cores         turns.Line          // in which large writes to clients take turns
-	renewals      *semaphore.Weighted
+	renewals      renewals
 	connections   int // the most that clients may have
 	// trustedUsers are the Unix users whose programs may be sent a web identity's token over plain loopback. They could
 	// read its file anyway.
@@ -150,7 +146,7 @@ func New(c Config, logger *slog.Logger) (*Agent, error) {
 		config: c, logger: logger, signer: signer, pool: newPool(signer, secure),
 		buffers: newBuffers(memory.buffers), table: table, bucket: spill.New(table), cache: cache, lastFound: newLastFound(), crowd: crowd{memory: memory},
 		inlet: newInlet(c.NetworkGbit), series: newAllSeries(), buckets: newBucketKinds(), uploader: uploader.New(earlyMemory(c)),
-		connections: int(memory.connections), renewals: semaphore.NewWeighted(mostRenewals), holds: semaphore.NewWeighted(int64(memory.connections) / 2),
+		connections: int(memory.connections), renewals: newRenewals(), holds: semaphore.NewWeighted(int64(memory.connections) / 2),
 		earlyPartsEnded: make(chan struct{}),
 		trustedUsers:    []int{os.Geteuid(), 0},
 		complaints:      rate.Sometimes{Interval: time.Second},

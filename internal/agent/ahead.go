@@ -159,6 +159,9 @@ func (a *Agent) openStretch(s *series, from int64) (*stretch, error) {
 	r := request{method: http.MethodGet, host: s.host, header: http.Header{payloadHeader: {unsignedPayload}}}
 	r.header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, from+stretchRanges*s.step-1))
 	r.header.Set("User-Agent", "mayfly-agent read-ahead")
+	if a.cache != nil {
+		r.header.Set(protocol.KeptHeader, a.keptAt(s.path, from).String())
+	}
 	r.toSign = &url.URL{Path: s.path}
 	found, err := a.askFirst(a.serving, askingForPlan(r), route.KeyOf(s.path, uint64(from/protocol.UsualBlock)))
 	if err != nil {

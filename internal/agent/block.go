@@ -212,6 +212,9 @@ func (b *block) askGateways(insist bool, extra http.Header) (*answer, error) {
 		}
 		maps.Copy(r.header, extra)
 		found, err := b.fetch(ctx, address, r, mayTurnAway)
+		if err == nil && found.StatusCode/100 == 2 {
+			b.lease.confirm()
+		}
 		if err != nil || found.holds(length) || extra != nil && found.refers() || offer != "" && found.spills() || found.crowded() || found.gone() || found.refused() {
 			return found, err
 		}

@@ -1,6 +1,9 @@
 package agent_test
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +13,8 @@ import (
 
 	"mayfly/internal/agent"
 	"mayfly/internal/agent/blocks"
+	"mayfly/internal/protocol"
+	"mayfly/internal/s3api/kms"
 	"mayfly/internal/store/storetest"
 )
 
@@ -135,6 +140,65 @@ func TestAnObjectUnderTheBucketsDefaultKMSKeyStaysOffTheDisk(t *testing.T) {
 		if answer.Header.Get(agent.CacheHeader) != "" {
 			t.Fatal("it came from the disk")
 		}
+	}
+}
+
+// newKey is one gateway's view of a bucket whose default has just become a KMS key.
+type newKey struct {
+	storetest.NoKMS
+	seen  atomic.Bool
+	noted *atomic.Bool // in the catalog
+}
+
+func (k *newKey) InUse() bool { return k.seen.Load() }
+
+func (k *newKey) ShareUse(context.Context) error {
+	if k.seen.Load() {
+		k.noted.Store(true)
+	}
+	k.seen.Store(k.noted.Load())
+	return nil
+}
+
+func TestTheFirstObjectUnderAKMSKeyStaysOffTheDiskAtAGatewayThatHasSeenNone(t *testing.T) {
+	var noted atomic.Bool
+	keys := []*newKey{{noted: &noted}, {noted: &noted}}
+	s := startSite(t, options{gateways: 2, cache: true, kms: func(gateway int) kms.Bucket { return keys[gateway] }})
+	keys[1].seen.Store(true)
+	data := random(200_000)
+	s.do("PUT http://"+s.gateways[1].address+"/bkt/k", data).is(200)
+	s.gateways[1].kill()
+	for range 3 {
+		answer := s.do("GET /bkt/k", nil).is(200)
+		answer.holds(data)
+		if answer.Header.Get(agent.CacheHeader) != "" {
+			t.Fatal("it came from the disk")
+		}
+	}
+}
+
+// Each renewal at the silent gateway lasts for 2 s, and there are far more of them than may run at once.
+func TestRenewalsAtASilentGatewayHoldUpNoReadFromTheDisk(t *testing.T) {
+	const size = 2 << 20
+	s := startSite(t, options{gateways: 2, cache: true})
+	data := s.putLong("/bkt/k", size)
+	s.comesFromDisk(func() { s.expect(s.open("GET /bkt/k"), 200, data) })
+	silent := s.gateways[0]
+	if silent == s.homeOf("/bkt/k") {
+		silent = s.gateways[1]
+	}
+	silent.pause()
+	var id string
+	for range 200 {
+		held := s.hold("GET /bkt/k")
+		defer held.Body.Close()
+		id = cmp.Or(held.Header.Get(protocol.HeldHeader), id)
+	}
+	time.Sleep(blocks.Life + time.Second) // until the last one's ticket must be confirmed anew
+	began := time.Now()
+	s.expect(s.open("GET /", protocol.HeldHeader+": "+id, fmt.Sprint("Range: bytes=0-", size-1)), 206, data)
+	if took := time.Since(began); took > 8*time.Second {
+		t.Errorf("the read took %v", took)
 	}
 }
 

@@ -233,6 +233,10 @@ func (d *download) topUp() {
 		p := &piece{key: route.KeyOfFirst(d.path, d.plan), end: end, waited: d.waited}
 		start := d.place.Offset // of the body, in the object
 		p.claim = d.reader.Claim(start+d.asked, start+end, ahead, d.fetchAt(p.key, float64(d.asked-d.sent)/float64(max(window, end-d.sent))))
+		if p.claim != nil && !p.claim.Own && !d.lease.isGood(d.ctx) { // no gateway has judged this ticket for those bytes
+			p.claim.Release()
+			p.claim = nil
+		}
 		switch {
 		case p.claim != nil:
 			p.end = p.claim.To - start

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
+	"mayfly/internal/agent/blocks"
 	"mayfly/internal/protocol"
 )
 
@@ -60,4 +62,21 @@ func TestAHeldVersionOutlivesItsKeyAndItsGatewayUntilItsClientHangsUp(t *testing
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusGone
 	})
+}
+
+func TestARevokedHoldGetsNoBytesThatAnotherTaskHasFetched(t *testing.T) {
+	s := newSite(t, options{gateways: 1, mayKeep: true})
+	const size = 2 << 20
+	data := s.putLong("/bkt/k", size)
+	s.do("PUT /bkt/k?acl", nil, "X-Amz-Grant-Read: id=bob").is(200)
+	held := s.hold("GET /bkt/k", "As: bob")
+	defer held.Body.Close()
+	read := func() *http.Response {
+		s.expect(s.open("GET /bkt/k"), 200, data)
+		return s.open("GET /", protocol.HeldHeader+": "+held.Header.Get(protocol.HeldHeader), fmt.Sprint("Range: bytes=0-", size-1))
+	}
+	s.expect(read(), 206, data)
+	s.do("PUT /bkt/k?acl", nil, "X-Amz-Acl: private").is(200)
+	time.Sleep(2 * blocks.Life)
+	s.finish(read()).is(503)
 }

@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
 	"mayfly/internal/agent/blocks"
 	"mayfly/internal/agent/route"
 	"mayfly/internal/base/owntime"
@@ -14,7 +17,7 @@ import (
 	"mayfly/internal/protocol"
 )
 
-// See journal/agent.md for leaseHolders.
+// See journal/agent.md for leaseHolders and mostRenewals.
 const (
 	// The first renewal must come before the collector can miss the first gateway,
 	// which takes at least 1.7 s from its death. Later ones are well within a lease of 30 s.
@@ -22,9 +25,13 @@ const (
 	laterRenewal = 8 * time.Second
 	// leaseHolders is how many gateways keep a download's bytes from being collected.
 	leaseHolders = 2
-	// rightsLast is how long a gateway's word that a ticket is good lets its bytes come from the disk.
+	// rightsLast is how long a gateway's word that a ticket is good lets its bytes come from the disk, or from another download.
 	// So a revocation ends such a download as soon as one whose blocks come from gateways.
 	rightsLast = blocks.Life
+	// mostRenewals may run at once at one gateway. Each needs a connection, and a crowd of downloads that began together
+	// would otherwise open two more apiece.
+	mostRenewals = 16
+	mostGateways = 1024
 )
 
 // lease is the right to a GET's bytes. Renewing it keeps its ticket good, and those bytes in the bucket.
@@ -70,7 +77,8 @@ func (l *lease) keepUntil(ctx context.Context) {
 	})
 }
 
-// isGood reports whether a gateway has accepted the ticket within rightsLast, and renews the lease if none has.
+// isGood reports whether a gateway has accepted the ticket within rightsLast, and renews the lease if none has. Bytes
+// that no gateway has sent for this very ticket may be served only if it is true.
 func (l *lease) isGood(ctx context.Context) bool {
 	l.checking.Lock()
 	defer l.checking.Unlock()
@@ -89,20 +97,21 @@ func (l *lease) isGood(ctx context.Context) bool {
 
 // renew asks the first few gateways at once. It returns true as soon as so many have agreed, or all that there are.
 func (l *lease) renew(ctx context.Context, needed int) bool {
-	if l.renewals.Acquire(ctx, 1) != nil {
-		return false
-	}
 	ranked := l.monitor.view().Rank(l.key)
 	holders := ranked[:min(leaseHolders, len(ranked))]
 	agreements := make(chan struct{}, len(holders))
+	waiting, stopWaiting := context.WithTimeout(ctx, laterRenewal)
+	defer stopWaiting()
 	go func() {
-		defer l.renewals.Release(1)
 		defer close(agreements)
-		ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
-		defer cancel()
 		var calls sync.WaitGroup
 		for _, g := range holders {
 			calls.Go(func() {
+				turns := l.renewals.at(g.Address)
+				if turns.Acquire(waiting, 1) != nil {
+					return
+				}
+				defer turns.Release(1)
 				if l.renewAt(ctx, g.Address) == nil {
 					agreements <- struct{}{}
 				}
@@ -120,6 +129,8 @@ func (l *lease) renew(ctx context.Context, needed int) bool {
 }
 
 func (l *lease) renewAt(ctx context.Context, address string) error {
+	ctx, cancel := owntime.WithTimeout(ctx, probeLimit)
+	defer cancel()
 	r := l.request(ctx, address, protocol.RenewPath)
 	r.header.Set(protocol.ProlongHeader, "1")
 	header, _, err := l.pool.call(ctx, address, r)
@@ -130,6 +141,28 @@ func (l *lease) renewAt(ctx context.Context, address string) error {
 	if prolonged := header.Get(protocol.TicketHeader); prolonged != "" {
 		l.ticket.Store(&prolonged)
 	}
-	l.confirmed.Store(new(time.Now()))
+	l.confirm()
 	return nil
+}
+
+// confirm records that a gateway has just accepted the ticket.
+func (l *lease) confirm() { l.confirmed.Store(new(time.Now())) }
+
+// renewals bounds the renewals under way at each gateway. With one bound for all, those at a silent gateway would hold
+// up the others, and with them every read from the disk.
+type renewals struct {
+	turns *lru.Cache[string, *semaphore.Weighted]
+}
+
+func newRenewals() renewals {
+	turns, _ := lru.New[string, *semaphore.Weighted](mostGateways) // fails only for a size of 0
+	return renewals{turns}
+}
+
+func (r renewals) at(address string) *semaphore.Weighted {
+	fresh := semaphore.NewWeighted(mostRenewals)
+	if known, found, _ := r.turns.PeekOrAdd(address, fresh); found {
+		return known
+	}
+	return fresh
 }

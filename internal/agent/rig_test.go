@@ -29,6 +29,7 @@ import (
 	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 	"mayfly/internal/s3api"
+	"mayfly/internal/s3api/kms"
 	"mayfly/internal/s3api/ticket"
 	"mayfly/internal/s3api/users"
 	"mayfly/internal/store"
@@ -74,6 +75,7 @@ type gateway struct {
 
 type options struct {
 	underKMS   bool
+	kms        func(gateway int) kms.Bucket // takes the place of underKMS
 	gateways   int
 	tls, trust bool
 	stallLimit time.Duration // of the gateways
@@ -190,10 +192,14 @@ func (s *site) startGateway(rig *storetest.Rig, secure *tls.Config, o options) *
 	if o.linked {
 		links = s.link(g.store)
 	}
+	var keys kms.Bucket = defaultKey{inUse: o.underKMS}
+	if o.kms != nil {
+		keys = o.kms(len(s.gateways))
+	}
 	server, err := s3api.New(s3api.Config{
 		Store: g.store, Logger: slog.New(slog.DiscardHandler), TLS: secure, Observe: g.observe, StallLimit: o.stallLimit,
 		Users:  []users.User{{Name: "ada", AccessKey: "ada", SecretKey: "ada-secret"}, {Name: "bob", AccessKey: "bob", SecretKey: "bob-secret"}},
-		Agents: agents, Linked: links, KMS: defaultKey{inUse: o.underKMS}, AllowWrite: func() error { return nil },
+		Agents: agents, Linked: links, KMS: keys, AllowWrite: func() error { return nil },
 		DefaultEncryption: func(context.Context) (object.Encryption, error) { return object.Encryption{Algorithm: "aws:kms"}, nil },
 	})
 	must(s.t, err)

@@ -261,6 +261,7 @@ func (g *gateway) buildStore() {
 		Catalog: g.catalog, CommitLog: g.commits, Memory: g.memory, Clock: g.clock, Secret: g.config.Links.ClusterSecret,
 		Tier: store.MemoryTier{Writer: g.tier.Writer, Reader: g.tier.Reader, Witnesses: g.witnesses()},
 	})
+	g.kms.store = g.store
 	g.collector = gc.New(gc.Config{
 		Catalog: g.catalog, CommitLog: g.commits, Upkeep: g.upkeep, Bucket: g.bucket, Roster: g.roster, Peers: g.peerClient, Server: g.peerServer,
 		Self: g.roster.Self(), Leases: g.store, InUse: g.inUse, Abandoned: g.store.Abandoned(), Clock: g.clock,

@@ -3,12 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"mayfly/internal/backing"
 	"mayfly/internal/base/sleep"
 	"mayfly/internal/metadata/catalog"
+	"mayfly/internal/object"
+	"mayfly/internal/store"
 )
 
 const (
@@ -27,10 +30,34 @@ const (
 // uses. So the first gateway that sees any key notes that in the catalog, for good.
 type kmsUse struct {
 	bare, bucket backing.Bucket
+	store        *store.Store
 	noted        atomic.Bool
 }
 
 func (k *kmsUse) InUse() bool { return k.noted.Load() || backing.SawKMS(k.bare) }
+
+func (k *kmsUse) ShareUse(ctx context.Context) error {
+	if k.noted.Load() {
+		return nil
+	}
+	_, err := k.shareNote(ctx)
+	return err
+}
+
+// shareNote returns the catalog's note, and first writes it if this gateway has seen a key.
+func (k *kmsUse) shareNote(ctx context.Context) (note string, err error) {
+	note, err = k.store.LinkedSource(ctx, catalog.KMSNote)
+	if err == nil && note == "" && backing.SawKMS(k.bare) {
+		unwritten := k.store.ReplaceNote(ctx, catalog.KMSNote, "", tinyInSegments) // another gateway may have been first
+		if note, err = k.store.LinkedSource(ctx, catalog.KMSNote); note == "" {
+			err = fmt.Errorf("%w: noting that KMS is in use: %v", object.ErrUnavailable, errors.Join(unwritten, err))
+		}
+	}
+	if note != "" {
+		k.noted.Store(true)
+	}
+	return note, err
+}
 
 func (k *kmsUse) TryRead(ctx context.Context, segments ...string) error {
 	err := backing.TryRead(ctx, k.bucket, segments...)
@@ -55,13 +82,8 @@ func (g *gateway) shareKMSUse(ctx context.Context) error {
 }
 
 func (g *gateway) tryKMSNote(ctx context.Context) (done bool) {
-	note, _ := g.store.LinkedSource(ctx, catalog.KMSNote)
-	if note == "" && (!backing.SawKMS(g.kms.bare) || g.store.ReplaceNote(ctx, catalog.KMSNote, "", tinyInSegments) != nil) {
-		return false
-	}
-	g.kms.noted.Store(true)
-	if note != tinyInLog {
-		return true
+	if note, _ := g.kms.shareNote(ctx); note != tinyInLog {
+		return note != ""
 	}
 	err := g.kms.bucket.Create(ctx, tinyWitness, []byte("witness"))
 	return err == nil || errors.Is(err, backing.ErrExists)

@@ -32,7 +32,7 @@ func TestAGatewayLearnsOfAKMSKeyThatTheBucketNoLongerUses(t *testing.T) {
 		if _, err := backing.DefaultEncryption(t.Context(), bucket); err != nil {
 			t.Fatal(err)
 		}
-		return &gateway{store: rig.Store, kms: &kmsUse{bare: bucket}}
+		return &gateway{store: rig.Store, kms: &kmsUse{bare: bucket, store: rig.Store}}
 	}
 	before, after := start("aws:kms"), start("AES256")
 	if !before.kms.InUse() || after.kms.InUse() {
@@ -63,7 +63,7 @@ func (b retiredKey) GetRange(ctx context.Context, key string, offset, length int
 func TestTinyObjectsOfAnEarlierReleaseStayWithTheKeyOfTheUpgrade(t *testing.T) {
 	for note, want := range map[string]error{"in use": object.ErrKeyRefused, tinyInSegments: nil} {
 		rig := storetest.New(t)
-		upgraded := &gateway{store: rig.Store, kms: &kmsUse{bucket: rig.Backing}}
+		upgraded := &gateway{store: rig.Store, kms: &kmsUse{bucket: rig.Backing, store: rig.Store}}
 		if err := errors.Join(rig.ReplaceNote(t.Context(), catalog.KMSNote, "", note), upgraded.shareKMSUse(t.Context())); err != nil {
 			t.Fatal(err)
 		}

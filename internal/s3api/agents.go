@@ -216,6 +216,12 @@ func (c agentCall) renewTicket() error {
 	if err != nil {
 		return err
 	}
+	// The agent serves bytes from its disk and from other downloads on the strength of this answer.
+	reading := c.store.Resume(t.Excerpt)
+	defer reading.Close()
+	if err := c.checkTicketKMS(&t, reading.Version, kms.Span{}); err != nil {
+		return err
+	}
 	if c.header(protocol.ProlongHeader) != "" {
 		t.Prolong(c.clock.Later().Add(protocol.LeastTicketLife))
 	}

@@ -36,8 +36,9 @@ type source interface {
 	resolve(key string) (*store.Reading, error)
 	// checkKMS is called before a version's bytes are served or copied. wanted is empty until it is known which.
 	checkKMS(v object.Version, wanted span) error
-	// mayUseKMS reports whether a version's bytes may be under a KMS key in their bucket.
-	mayUseKMS(v object.Version) bool
+	// mayUseKMS reports whether a version's bytes may be under a KMS key in their bucket. Unless forDisk is set, it may
+	// miss a key that the bucket has only just begun to use.
+	mayUseKMS(v object.Version, forDisk bool) bool
 	// grantFor returns what a ticket for a reading must say of the ACL that admitted the caller, if one did.
 	grantFor(reading *store.Reading) *ticket.Grant
 }

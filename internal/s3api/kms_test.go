@@ -31,6 +31,8 @@ type oneKey struct {
 
 func (*oneKey) InUse() bool { return true }
 
+func (*oneKey) ShareUse(context.Context) error { return nil }
+
 func (k *oneKey) TryRead(context.Context, ...string) error {
 	k.asked.Add(1)
 	return k.answer
@@ -47,6 +49,8 @@ type twoKeys struct {
 }
 
 func (*twoKeys) InUse() bool { return true }
+
+func (*twoKeys) ShareUse(context.Context) error { return nil }
 
 func (k *twoKeys) KeyOf(_ context.Context, segment string) (string, error) {
 	if _, old := k.old.Load(segment); !old {
@@ -186,6 +190,16 @@ func TestNoOldBytesAreServedOrCopiedOnceTheirKeyIsRefused(t *testing.T) {
 			later.do("PUT "+upload+"&partNumber=2", "", "X-Amz-Copy-Source: bkt/"+name).is(want)
 		}
 		s.gateway(underKey, minutesLater(t)).do("POST "+upload, chosen(1, large)).is(wantOfWrite)
+	}
+}
+
+// An agent serves bytes from its disk for as long as their ticket is renewed.
+func TestNoTicketIsRenewedOnceItsKeyIsRefused(t *testing.T) {
+	for answer, want := range map[error]string{nil: "200", object.ErrUnavailable: "200", object.ErrKeyRefused: denied} {
+		underKey := func(c *s3api.Config) { c.KMS = &oneKey{answer: answer} }
+		s := newSite(t)
+		text := ticketForBob(s.gateway(servesAgents, underKey))
+		s.gateway(servesAgents, underKey, minutesLater(t)).as("bob").do("POST "+protocol.RenewPath, text).is(want)
 	}
 }
 

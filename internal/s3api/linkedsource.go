@@ -37,7 +37,7 @@ func (c *linkedSource) checkKMS(v object.Version, _ span) error {
 	return c.kms.CheckLinked(c.ctx, c.link, v)
 }
 
-func (*linkedSource) mayUseKMS(v object.Version) bool { return v.Encryption().UsesKMS() }
+func (*linkedSource) mayUseKMS(v object.Version, _ bool) bool { return v.Encryption().UsesKMS() }
 
 func (*linkedSource) grantFor(*store.Reading) *ticket.Grant { return nil }
 

@@ -41,8 +41,10 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (defe
 	if kept := c.header(protocol.KeptHeader); planned || kept != "" {
 		place := protocol.Place{
 			Object: reading.ID(), Offset: part.offset, MayKeep: c.config.Agents.MayKeep, MayVanish: reading.MayVanish, OwnKey: ownKey,
-			Content: protocol.ContentTag(reading.Version.Blobs[0].Content), UnderKMS: from.mayUseKMS(reading.Version),
+			Content: protocol.ContentTag(reading.Version.Blobs[0].Content),
 		}
+		isNewToDisk := kept != "" && !protocol.ParseKept(kept).Serves(place, 1, false)
+		place.UnderKMS = from.mayUseKMS(reading.Version, isNewToDisk)
 		c.set(protocol.PlaceHeader, place.String())
 		onAgentsDisk = !planned && protocol.ParseKept(kept).Serves(place, part.length, c.skims(part))
 	}

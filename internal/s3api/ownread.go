@@ -57,8 +57,8 @@ func (c *ownSource) resolveFor(key string, p acl.Permission) (*store.Reading, er
 
 // mayUseKMS reports whether a version's bytes may be under a KMS key. The version names one only if its writer did, so
 // the backing bucket's default encryption counts too.
-func (c *ownSource) mayUseKMS(v object.Version) bool {
-	return c.kms.InUse() || v.Encryption().UsesKMS()
+func (c *ownSource) mayUseKMS(v object.Version, forDisk bool) bool {
+	return c.kms.InUse() || v.Encryption().UsesKMS() || forDisk && c.kms.MayHaveUsed(c.ctx)
 }
 
 func (c *ownSource) checkKMS(v object.Version, wanted span) error {

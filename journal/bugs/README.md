@@ -12,6 +12,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [An agent kept sending linked writes to the one gateway that could not serve the link](agent-keeps-to-a-gateway-without-its-link.md)
 - [Over HTTPS, an agent whose first gateway was gone never got a key again](agent-over-https-keeps-to-a-dead-gateway.md)
 - [An agent gave its client 400 or 403 for a fault of its own](agent-passes-on-its-own-refusal.md)
+- [An agent served bytes that no gateway had judged for their reader](agent-serves-bytes-that-nobody-judged.md)
 - [An agent whose key had ended never got another through a balancer](agent-stranded-behind-a-balancer.md)
 - [An agent answered 200 to a PUT of the key `_mayfly/ready`, and stored nothing](agent-swallows-a-key.md)
 - [An agent waits without a limit for a write's answer that a proxy holds back](agent-waits-for-a-held-answer.md)

@@ -27,7 +27,6 @@ import (
 
 	"mayfly/internal/base/bytesize"
 	"mayfly/internal/base/owntime"
-	"mayfly/internal/base/sleep"
 )
 
 const (
@@ -81,6 +80,8 @@ type Cache struct {
 
 	reading, writing lane
 
+	evicted chan struct{} // has Run survey the folder at once
+
 	mu    sync.Mutex
 	index *index
 }
@@ -113,7 +114,7 @@ func open(f Flags, d disk, logger *slog.Logger) (*Cache, error) {
 	if f.CacheSize < leastSize {
 		return nil, errors.New("--cache-size must be at least 16MiB")
 	}
-	c := &Cache{logger: logger, disk: d, kms: f.CacheKMS, index: newIndex(int64(f.CacheSize))}
+	c := &Cache{logger: logger, disk: d, kms: f.CacheKMS, evicted: make(chan struct{}, 1), index: newIndex(int64(f.CacheSize))}
 	c.reading.open("reads", readBuffers)
 	c.writing.open("writes", writeBuffers)
 	first := make(chan error, 1)
@@ -131,7 +132,13 @@ func open(f Flags, d disk, logger *slog.Logger) (*Cache, error) {
 
 // Run looks after the folder until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
-	for sleep.For(ctx, surveyEvery) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.evicted:
+		case <-time.After(surveyEvery):
+		}
 		_ = c.survey() // it has told the log
 	}
 }
@@ -215,4 +222,8 @@ func (c *Cache) removeUnwanted() {
 // Evict removes what was stored of some contents. Each is given with the time of its eviction, and later bytes stay.
 func (c *Cache) Evict(contents map[uint64]time.Time) {
 	c.change(func(x *index) { x.evict(contents) })
+	select {
+	case c.evicted <- struct{}{}: // an agent that has ended may have left files that the index lacks
+	default:
+	}
 }

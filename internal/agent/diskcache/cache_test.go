@@ -344,6 +344,23 @@ func TestAnEvictionRemovesOnlyEarlierBytesOfItsContent(t *testing.T) {
 	})
 }
 
+func TestAnEvictionRemovesFilesThatAnEndedProcessHasLeft(t *testing.T) {
+	onMachine(t, 64*mib, func(m *machine) {
+		running := m.Cache
+		m.start()
+		f := newFile(1, mib)
+		m.read(f)
+		m.Cache = running
+		time.Sleep(time.Second)
+		m.Evict(map[uint64]time.Time{f.Content: time.Now()})
+		if paths, _ := m.files(); len(paths) != 0 {
+			t.Errorf("the folder has %q", paths)
+		}
+		time.Sleep(surveyEvery)
+		m.fetches(f, mib)
+	})
+}
+
 func TestTwoProcessesShareAFolderWithinItsSize(t *testing.T) {
 	onMachine(t, 16*mib, func(m *machine) {
 		first := m.Cache

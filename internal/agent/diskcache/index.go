@@ -50,6 +50,10 @@ type index struct {
 	// ghosts has, for runs that were dropped or never stored for lack of room, when they were last read.
 	ghosts *simplelru.LRU[runName, time.Time]
 
+	// lastEviction is the time of the latest. Another process's files from before it are not adopted, whatever their
+	// content. That costs at most what was stored since the last survey, and saves remembering each eviction.
+	lastEviction time.Time
+
 	unwanted []string // files that are to be removed
 	removing bool     // the Cache is at that
 }
@@ -222,6 +226,11 @@ func (x *index) all() (all []*run) {
 }
 
 func (x *index) evict(contents map[uint64]time.Time) {
+	for _, evicted := range contents {
+		if evicted.After(x.lastEviction) {
+			x.lastEviction = evicted
+		}
+	}
 	for _, r := range x.all() {
 		if evicted, named := contents[r.Content]; named && r.stored.Before(evicted) {
 			x.drop(r)
@@ -262,7 +271,7 @@ func (x *index) adopt(found []*run, now time.Time) {
 		if r.reused {
 			lastRead = r.used
 		}
-		if r.size > 0 && missing == r.size && x.makeRoom(x.charge(r.size), r, lastRead, now) {
+		if r.size > 0 && missing == r.size && r.stored.After(x.lastEviction) && x.makeRoom(x.charge(r.size), r, lastRead, now) {
 			x.insert(r)
 		} else {
 			x.unwanted = append(x.unwanted, r.file())

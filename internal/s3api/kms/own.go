@@ -19,6 +19,8 @@ import (
 type Bucket interface {
 	// InUse reports whether the bucket may hold anything under such a key. It must answer from memory.
 	InUse() bool
+	// ShareUse tells the other gateways if InUse is true, and otherwise makes it true if any has told.
+	ShareUse(ctx context.Context) error
 	// TryRead reads a byte of each segment from the bucket. Without any, it tries the keys of the objects that are in the log.
 	TryRead(ctx context.Context, segments ...string) error
 	// KeyOf is a KeyOf.
@@ -41,6 +43,12 @@ func NewGuard(bucket Bucket, clock *clock.Clock) *Guard {
 
 // InUse reports whether the store's own bucket may hold anything under a KMS key.
 func (g *Guard) InUse() bool { return g.bucket.InUse() }
+
+// MayHaveUsed is InUse for bytes that another gateway may have stored just now, as the first under a key. It reads the
+// catalog, and is true if that fails.
+func (g *Guard) MayHaveUsed(ctx context.Context) bool {
+	return g.InUse() || g.bucket.ShareUse(ctx) != nil || g.InUse()
+}
 
 // Span is some of a version's bytes. It is empty while it is not known which are wanted.
 type Span struct{ Offset, Length int64 }
@@ -102,8 +110,14 @@ func (g *Guard) RequireParts(ctx context.Context, parts []object.Part) error {
 }
 
 // RequireBody does the same for a body that took so long that the key of its first bytes may have been disabled. Its
-// client is told to send it again, which stores it under today's key.
+// client is told to send it again, which stores it under today's key. No body takes effect before other gateways can
+// know that it may be under a key (MayHaveUsed).
 func (g *Guard) RequireBody(ctx context.Context, blob stripe.Blob, began time.Time) error {
+	if g.InUse() {
+		if err := g.bucket.ShareUse(ctx); err != nil {
+			return err
+		}
+	}
 	if time.Since(began) < Bound {
 		return nil
 	}

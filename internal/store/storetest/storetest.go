@@ -314,6 +314,9 @@ type NoKMS struct{}
 // InUse is always false.
 func (NoKMS) InUse() bool { return false }
 
+// ShareUse has nothing to share.
+func (NoKMS) ShareUse(context.Context) error { return nil }
+
 // KeyOf finds no key.
 func (NoKMS) KeyOf(context.Context, string) (string, error) { return "", nil }
 
