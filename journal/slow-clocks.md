@@ -4,7 +4,9 @@ Stands
 
 ## The rule of today
 
-A write that looks late is refused, unless it carries proof that it was sent after a refusal of ours. It then counts as sent at the time of that refusal, and not at its arrival, so a proof that is itself held up undoes nothing later.
+A write that looks late is refused, unless it carries proof that it was sent after a refusal of ours. The proof names the date of the write for which it was refused. The attempt passes only while no later date has been recorded, and is itself recorded a second later. So a proof that is held up undoes nothing later.
+
+My first proof named the time of the refusal. That is a time of the store's clock, and the slow client's own later writes are recorded by its clock, so a proof that was held up undid them. A tester found [the same mistake in a Complete](bugs/late-complete-of-a-slow-clock.md).
 
 | option | outcome |
 | --- | --- |

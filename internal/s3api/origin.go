@@ -37,7 +37,9 @@ func (c *call) newWrite(client store.Client) *store.Write {
 	o.Signed = uint64(signed)
 	w := c.store.NewWrite(client, o, arrived)
 	w.NoteSentAt(time.Unix(signed, 0).Add(dateSlack(c.r.UserAgent())))
-	w.NoteSentAt(heardAt(c.sdkField("ttl"), arrived))
+	if date, echoes := dateInStamp(c.sdkField("ttl"), arrived); echoes {
+		w.NoteHeard(date)
+	}
 	return w
 }
 

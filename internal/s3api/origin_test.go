@@ -171,13 +171,17 @@ func TestClientsWhoseDatesAreEarlyByHabitAreNotRefused(t *testing.T) {
 	}
 }
 
-func TestACompleteIsNoOlderThanThePartsThatItNames(t *testing.T) {
-	_, c := withBucket(t)
-	upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
-	c.do("PUT /bkt/k", "meanwhile").is("200")
-	c.do("PUT "+upload+"&partNumber=1", "part").is("200")
-	parts := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etagOf("part") + "</ETag></Part></CompleteMultipartUpload>"
-	c.sendAlone(c.signedAt(time.Now().Add(-time.Minute), "POST "+upload, parts)).is("200")
+// Its part is dated by the store's clock, which says nothing about the order of two dates of the client's.
+func TestACompleteByASlowClockUndoesNoLaterCallOfThatClock(t *testing.T) {
+	for agent, want := range map[string]string{"Botocore/1.43": "503 ServiceUnavailable", "htslib/1.16": "200"} {
+		_, c := withBucket(t)
+		upload := "/bkt/k?uploadId=" + c.do("POST /bkt/k?uploads", "").is("200").all("UploadId")
+		signed := time.Now().Add(-time.Minute)
+		c.sendAlone(c.signedAt(signed, "PUT "+upload+"&partNumber=1", "part")).is("200")
+		c.sendAlone(c.signedAt(signed.Add(6*time.Second), "PUT /bkt/k", "later")).is("200")
+		parts := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etagOf("part") + "</ETag></Part></CompleteMultipartUpload>"
+		c.sendAlone(c.signedAt(signed, "POST "+upload, parts, "User-Agent: "+agent)).is(want) // htslib uses one date for a minute
+	}
 }
 
 func TestALateCopyThatMovesBytesTakesNoLaterSource(t *testing.T) {

@@ -31,6 +31,7 @@ func TestNoLagPaceOrTTLMakesALateCallPassForASlowClock(t *testing.T) {
 			conn := c.dial()
 			in := bufio.NewReader(conn)
 			for number := 1; number <= 25; number++ {
+				time.Sleep(2 * time.Second)
 				r := c.attemptAt(time.Now().Add(-5*time.Minute), number, time.Now().Add(time.Minute))
 				if !oneConnection {
 					c.sendAlone(r).is("503 ServiceUnavailable")
@@ -50,9 +51,8 @@ func (c client) attemptAt(date time.Time, number int, ttl time.Time) *http.Reque
 		fmt.Sprintf("Amz-Sdk-Request: ttl=%s; attempt=%d; max=5", ttl.UTC().Format("20060102T150405Z"), number))
 }
 
-// refusedOnce returns the Date of the refusal that a slow clock's first attempt gets.
-func (c client) refusedOnce() time.Time {
-	c.do("PUT /bkt/k", "on time").is("200")
+// refused returns the Date of the refusal that a slow clock's first attempt gets.
+func (c client) refused() time.Time {
 	refusal := c.sendAlone(c.attemptAt(time.Now().Add(-5*time.Minute), 1, time.Time{})).is("503 ServiceUnavailable")
 	date, err := http.ParseTime(refusal.header.Get("Date"))
 	must(c.t, err)
@@ -63,7 +63,8 @@ func TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal(t *testing.T) {
 	for _, readTimeout := range []time.Duration{time.Second, time.Minute, 10 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			_, c := withBucket(t)
-			heard := c.refusedOnce()
+			c.do("PUT /bkt/k", "on time").is("200")
+			heard := c.refused()
 			time.Sleep(20 * time.Second) // botocore's longest backoff
 			c.sendAlone(c.attemptAt(time.Now().Add(-5*time.Minute), 2, heard.Add(readTimeout))).is("200")
 			c.do("GET /bkt/k", "").holds("behind")
@@ -71,16 +72,32 @@ func TestASlowClockSucceedsAtTheAttemptThatEchoesItsRefusal(t *testing.T) {
 	}
 }
 
-func TestAnEchoThatIsHeldUpUndoesNoCallAfterItsRefusal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, c := withBucket(t)
-		heard := c.refusedOnce()
-		held := c.attemptAt(time.Now().Add(-5*time.Minute), 2, heard.Add(time.Minute))
-		time.Sleep(2 * time.Second)
-		c.do("DELETE /bkt/k", "").is("204")
-		c.sendAlone(held).is("503 ServiceUnavailable")
-		c.do("GET /bkt/k", "").is("404 NoSuchKey")
-	})
+func TestAnEchoThatIsHeldUpUndoesNoLaterCall(t *testing.T) {
+	const behind = 5 * time.Minute
+	for name, later := range map[string]func(c client, heard time.Time){
+		"by a right clock": func(c client, _ time.Time) { c.do("PUT /bkt/k", "later").is("200") },
+		"with the same echo": func(c client, heard time.Time) {
+			c.sendAlone(c.signedAt(time.Now().Add(-behind), "PUT /bkt/k", "later", "Amz-Sdk-Request: ttl="+heard.Format("20060102T150405Z"))).is("200")
+		},
+		"by the same clock, once that has passed the other write": func(c client, _ time.Time) {
+			time.Sleep(behind - time.Minute)
+			c.sendAlone(c.signedAt(time.Now().Add(-behind), "PUT /bkt/k", "later")).is("200")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, c := withBucket(t)
+				c.do("PUT /bkt/k", "on time").is("200")
+				time.Sleep(time.Minute)
+				heard := c.refused()
+				held := c.attemptAt(time.Now().Add(-behind), 2, heard.Add(time.Minute))
+				time.Sleep(2 * time.Second)
+				later(c, heard)
+				c.sendAlone(held).is("503 ServiceUnavailable")
+				c.do("GET /bkt/k", "").holds("later")
+			})
+		})
+	}
 }
 
 // Such a client repeats at once, as AWS's SDK for Java does, and so only the delay of its refusals lets its date advance.

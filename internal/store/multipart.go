@@ -105,7 +105,6 @@ func (w *Write) completeFrom(ctx context.Context, b object.BucketRef, key string
 	for _, p := range parts {
 		v.Size += p.Size
 		ranges = append(ranges, p.Copied)
-		w.NoteSentAt(p.Modified) // its client has been told this part's ETag
 	}
 	if err := object.CheckCopiedRanges(ranges); err != nil {
 		return object.Version{}, err

@@ -36,8 +36,10 @@ type Write struct {
 	origin catalog.Origin
 	// sent is the date of the request's signature, or a later time that NoteSentAt gave. Both are in Unix seconds.
 	sent, arrived int64
-	sources       []catalog.Op // ops whose subjects are what it copies
-	dateChecked   bool
+	// heard is the date of a write which the request is known to follow, and lateFor that of one for which it was refused.
+	heard, lateFor int64
+	sources        []catalog.Op // ops whose subjects are what it copies
+	dateChecked    bool
 }
 
 // NewWrite begins a request that arrived at the given time. Its changes fail with object.ErrSuperseded
@@ -123,6 +125,23 @@ func (w *Write) NoteSentAt(sent time.Time) {
 	w.sent = max(w.sent, sent.Unix())
 }
 
+// NoteHeard says that the request was sent after its client had been refused for a write with that date (LateFor). It is
+// then late only for a write with a later date. It is recorded as later itself, or it could be undone by a request that
+// has the same proof and is held up.
+func (w *Write) NoteHeard(date time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.heard = date.Unix()
+	w.origin.Signed = max(w.origin.Signed, uint64(min(w.heard+1, w.arrived)))
+}
+
+// LateFor returns the date of the write for which the request has been refused as late, if it has been.
+func (w *Write) LateFor() (date time.Time, refused bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Unix(w.lateFor, 0), w.lateFor != 0
+}
+
 // NoteSource says that the request copies a key's bytes, and so must not come after a later write of that.
 func (w *Write) NoteSource(b object.BucketRef, key string) {
 	w.mu.Lock()
@@ -162,12 +181,16 @@ func (w *Write) checkDate(ctx context.Context, ops ...catalog.Op) error {
 	}
 	w.dateChecked = true
 	ops = slices.DeleteFunc(slices.Concat(ops, w.sources), func(op catalog.Op) bool { return op == nil })
-	gap := uint64(catalog.ClearlyLater)
+	sent, gap := w.sent, int64(catalog.ClearlyLater)
 	if w.arrived-w.sent >= clearlyLate {
 		gap = 1
 	}
-	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(w.sent)}, gap, ops)
-	if later {
+	if w.heard >= sent+gap {
+		sent, gap = w.heard, 1
+	}
+	later, err := w.store.catalog.SignedLater(ctx, catalog.Origin{Signer: w.origin.Signer, Signed: uint64(sent)}, uint64(gap), ops)
+	if later != 0 {
+		w.lateFor = int64(later)
 		return object.ErrSuperseded
 	}
 	return err

@@ -25,6 +25,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup took spoilt bytes, and deleted the last sound version](backup-copies-spoilt-bytes.md)
 - [The time of a download hid an overwrite of that second](download-time-hides-a-write-of-its-second.md)
 - [Batches that had been given up kept the leader's queue full](given-up-batches-fill-the-queue.md)
+- [A Complete that was held up undid a later call, if its client's clock was behind](late-complete-of-a-slow-clock.md)
 - [A lost early part was reported once, to whoever asked](lost-early-parts-are-reported-once.md)
 - [A guest's ticket outlived its revocation after a rename, and an edit in place revived one](guest-ticket-outlives-a-rename.md)
 - [Lists of ETags in a DeleteObjects took a gateway past its memory limit](lists-of-etags-in-a-batch-fill-memory.md)

@@ -10,7 +10,7 @@ And a client whose lag was steady had its writes recorded by their arrival, whic
 **Fix.** htslib's dates are not compared, and the Go SDK's get a second more. A Complete counts as no older than the parts that it names. A gateway whose clock differs from the bucket's takes the bucket's for `Date` and for a request's arrival.
 A write is always recorded by its own date. Also, a copy that moves bytes is now compared with its source's date, as a plain copy was.
 
-**Test.** `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused`, `TestACompleteIsNoOlderThanThePartsThatItNames` and `TestALateCopyThatMovesBytesTakesNoLaterSource` in `internal/s3api`, and
+**Test.** `TestClientsWhoseDatesAreEarlyByHabitAreNotRefused`, `TestACompleteByASlowClockUndoesNoLaterCallOfThatClock` and `TestALateCopyThatMovesBytesTakesNoLaterSource` in `internal/s3api`, and
 `TestThePromisesHoldWhileClocksAreWrong` in `test`, which fail without the fix.
 
 **Cost.** A write of htslib's that is held up behind a live socket is not recognised.

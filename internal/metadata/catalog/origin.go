@@ -190,12 +190,12 @@ func (c *Catalog) Superseded(ctx context.Context, o Origin) (bool, error) {
 	return p.rankIn(slots[0]) > o.Attempt, err
 }
 
-// SignedLater reports whether ops could undo a write that the same signer signed at least gap seconds later.
-// A request that is older than all that the catalog remembers could.
-func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (bool, error) {
+// SignedLater returns the date of a write that ops could undo, if the same signer signed it at least gap seconds later,
+// and otherwise 0. A request that is older than all that the catalog remembers could undo one.
+func (c *Catalog) SignedLater(ctx context.Context, o Origin, gap uint64, ops []Op) (date uint64, _ error) {
 	var places []place
 	for _, op := range ops {
 		places = append(places, o.datePlaces(op.scope().undoes)...)
 	}
-	return c.anyDateFrom(ctx, places, o.Signed+gap)
+	return c.latestDateFrom(ctx, places, o.Signed+gap)
 }

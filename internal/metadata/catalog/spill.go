@@ -94,43 +94,48 @@ func (s *state) clearSpills(now uint64) (start uint64) {
 	return start
 }
 
-// anyDateFrom reports whether any of the names may have been noted with that date, or a later one.
-func (c *Catalog) anyDateFrom(ctx context.Context, places []place, date uint64) (bool, error) {
+// latestDateFrom returns 0 unless any of the names may have been noted with that date or a later one. It then returns the
+// latest such date that it has found.
+func (c *Catalog) latestDateFrom(ctx context.Context, places []place, date uint64) (found uint64, _ error) {
 	slots, err := c.readSlots(ctx, places)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	var spills []place
 	for i, p := range places {
 		floor, dates := splitFloor(slots[i])
+		found = max(found, floor, p.rankIn(dates))
 		latest := p.latestPossibleIn(dates)
-		if max(floor, p.rankIn(dates)) >= date || latest >= date+spillLife {
-			return true, nil
+		if latest >= date+spillLife {
+			found = max(found, latest)
+			continue
 		}
 		for at := date; at <= latest; at += spillSpan - at%spillSpan {
 			spills = append(spills, p.spilledAround(at))
 		}
 	}
-	if len(spills) == 0 {
-		return false, nil
+	if found < date && len(spills) > 0 {
+		found, err = c.latestSpill(ctx, spills)
 	}
-	return c.anySpillFrom(ctx, spills, date)
+	if found < date {
+		return 0, err
+	}
+	return found, err
 }
 
-func (c *Catalog) anySpillFrom(ctx context.Context, spills []place, date uint64) (bool, error) {
+// latestSpill counts a name that may have been cleared as noted just before the spills that are kept.
+func (c *Catalog) latestSpill(ctx context.Context, spills []place) (found uint64, _ error) {
 	slots, err := c.readSlots(ctx, spills)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	for i, p := range spills {
-		if p.rankIn(slots[i]) >= date {
-			return true, nil
-		}
+		found = max(found, p.rankIn(slots[i]))
 	}
 	_, records, err := c.read(ctx, spillStartKey) // last, so that it covers whatever was cleared before the reads above
 	if err != nil || records[0] == nil {
-		return false, err
+		return found, err
 	}
 	start, err := codec.Decode(records[0], codec.Number[uint64])
-	return date < start, err
+	return max(found, max(start, 1)-1), err
 }
