@@ -270,7 +270,9 @@ func (s *shard) evict(ctx context.Context, st stripe.Stripe) (struct{}, error) {
 	})
 	for deadline := time.Now().Add(evictionWait); ; {
 		var gone bool
-		s.with(func(p *pool.Pool, now time.Duration) { gone = p.Evicted(now, st) && !s.pinMayBeOnRecord(st.ID) })
+		s.with(func(p *pool.Pool, now time.Duration) {
+			gone = p.Evicted(now, st) && p.IsOnRecord(s.recorded) && !s.pinMayBeOnRecord(st.ID)
+		})
 		if gone {
 			return struct{}{}, nil
 		}

@@ -37,8 +37,9 @@ type shard struct {
 
 	mu         sync.Mutex
 	pool       *pool.Pool
-	recovering time.Time // when it last was
-	flagged    time.Time // since when the catalog has said so; zero if it does not
+	recovering time.Time    // when it last was
+	flagged    time.Time    // since when the catalog has said so; zero if it does not
+	recorded   pool.Handoff // what this owner last saved; empty while a save is in doubt
 	// recordedPins has the pins that the catalog's record may name. Until this owner has saved one, it has those inherited.
 	recordedPins pinEnds
 	savedPins    bool
@@ -131,6 +132,7 @@ func (s *shard) record() {
 		if !deposed && recovering == flagged && reflect.DeepEqual(saved, &handoff) {
 			continue
 		}
+		s.noteRecord(pool.Handoff{})
 		sharers, err := s.k.shardRecords.save(s.ctx, s.index, s.claim, handoff, recovering)
 		if err != nil {
 			saved = nil
@@ -140,6 +142,7 @@ func (s *shard) record() {
 			continue
 		}
 		saved = &handoff
+		s.noteRecord(handoff)
 		s.with(func(p *pool.Pool, now time.Duration) {
 			s.flagged = (time.Time{})
 			if recovering {
@@ -153,6 +156,12 @@ func (s *shard) record() {
 			}
 		})
 	}
+}
+
+func (s *shard) noteRecord(handoff pool.Handoff) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recorded = handoff
 }
 
 // share passes on how many shards were recovering, if this one was counted among

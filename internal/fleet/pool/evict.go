@@ -5,10 +5,14 @@ package pool
 // operator has evicted them so that they can no longer be read. Such an eviction is complete only when:
 //
 //  1. every instance that was due to drop a chunk of the stripe has confirmed that it has;
-//  2. no inventory is awaited, since one may show more chunks; and
-//  3. the strays are too few to make up the stripe. A stray is a copy that was released or fell silent
-//     with chunks in it, until the platform has had time to reclaim it. It is adopted again if it can be.
-//     An owner that was not told of every such copy takes each slot that it has not seen to hold one.
+//  2. no inventory is awaited, since one may show more chunks;
+//  3. the strays have been adopted again, or are too few to make up the stripe. A stray is a copy that was released or
+//     fell silent with chunks in it, until the platform has had time to reclaim it. An owner that was not told of
+//     every such copy takes each slot that it has not seen to hold one; and
+//  4. the shard's record says Handoff.Evicted, and names no stray (IsOnRecord).
+//
+// One stray is enough to serve a short range, and a slot that has been adopted on another host may still have one. So the
+// third step alone is not enough. Because of the fourth, no owner takes stripes from a copy that has not confirmed the drops.
 
 import (
 	"slices"
@@ -24,6 +28,7 @@ const evictionPause = time.Second
 func (p *Pool) Evict(now time.Duration, id stripe.ID) {
 	p.now = now
 	p.evictingUntil = now + evictionPause
+	p.distrustUntil = now + p.cfg.Quarantine
 	if e := p.stripes[id]; e != nil {
 		p.remove(e)
 	}
@@ -36,6 +41,7 @@ func (p *Pool) Evict(now time.Duration, id stripe.ID) {
 func (p *Pool) Evicted(now time.Duration, s stripe.Stripe) bool {
 	p.now = now
 	p.evictingUntil = now + evictionPause
+	p.distrustUntil = now + p.cfg.Quarantine
 	if e := p.stripes[s.ID]; e != nil && e.fromInventory {
 		p.remove(e)
 	}
@@ -43,10 +49,16 @@ func (p *Pool) Evicted(now time.Duration, s stripe.Stripe) bool {
 	for in := range p.instances {
 		p.purge(in, s.ID)
 		owes := slices.ContainsFunc(in.purges, func(c stripe.ChunkID) bool { return c.Stripe == s.ID })
-		confirmed = confirmed && !owes && !in.inherited
+		confirmed = confirmed && !owes && !in.inherited && !in.distrusted
 	}
 	strays := p.recallStrays()
 	return confirmed && strays < int(s.Data) && p.starting() == 0
+}
+
+// IsOnRecord reports whether an owner that began from a saved handoff would take no evicted stripe from a stray.
+func (p *Pool) IsOnRecord(saved Handoff) bool {
+	current := p.Handoff().Instances
+	return saved.Evicted && !slices.ContainsFunc(saved.Instances, func(k Known) bool { return !slices.Contains(current, k) })
 }
 
 // purge has an instance called at the next tick, if it is due to drop a chunk of the stripe.

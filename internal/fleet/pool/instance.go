@@ -70,6 +70,7 @@ type instance struct {
 
 	health     health
 	inherited  bool // its inventory is awaited
+	distrusted bool // it may hold evicted chunks, until it has confirmed its drops
 	needsAudit bool
 	checking   bool
 	checkedAt  time.Duration
@@ -161,12 +162,13 @@ func (p *Pool) adopted(a Action, r Result) {
 		p.counters.Adopted++
 		in := &instance{id: a.Instance, capacity: clampCapacity(r.Capacity), young: true, checkedAt: p.now}
 		in.id.Boot = r.Boot
+		in.distrusted = p.now < p.distrustUntil && len(r.Inventory) > 0
 		in.nextCheck.until = p.now + p.jitter(p.cfg.ProbeEvery)
 		s.instance = in
 		s.retry = backoff{}
 		p.platform = backoff{}
 		p.mergeInventory(in, r.Inventory)
-		if len(in.drops) > 0 { // it had been given up, and may be full of what is now elsewhere
+		if len(in.drops) > 0 || in.distrusted { // it had been given up, and may be full of what is now elsewhere
 			in.nextCheck.until = p.now
 		}
 		p.resize()
@@ -189,7 +191,7 @@ func (p *Pool) mergeInventory(in *instance, inventory []stripe.Chunk) {
 	// An instance may lie, and cannot hold more than a chunk to a block.
 	most := int(in.capacity / wire.BlockSize)
 	for _, c := range inventory[:min(len(inventory), most)] {
-		p.merge(in, c, !s.visited && len(p.stripes) < maxStripes)
+		p.merge(in, c, !s.visited && !in.distrusted && len(p.stripes) < maxStripes)
 	}
 	in.drops = in.drops[:min(len(in.drops), most)]
 	s.visited = true
@@ -306,7 +308,8 @@ func (p *Pool) answered(in *instance, a Action, r Result) {
 		p.mergeInventory(in, r.Inventory)
 	}
 	in.purged(a.Drop)
-	if len(in.purges) > 0 {
+	in.distrusted = in.distrusted && (in.needsAudit || len(in.drops)+len(in.purges) > 0)
+	if len(in.purges) > 0 || in.distrusted {
 		in.nextCheck.until = p.now
 	}
 	if r.Duplicated {

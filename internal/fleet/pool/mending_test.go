@@ -68,6 +68,29 @@ func TestAnEvictionIsCompleteOnlyWhenNoInstanceHoldsTheStripe(t *testing.T) {
 	}
 }
 
+func TestNoLaterOwnerTakesAnEvictedStripeFromAStray(t *testing.T) {
+	w := filled(t, pool.Fleet{MaxInstances: 14, InstanceMemory: 64 << 20}, 2)
+	evicted, other := w.known[0], w.known[1]
+	before := w.pool.Handoff()
+	for _, c := range w.platform.Copies()[:4] {
+		c.Paused = true
+	}
+	if !w.evict(evicted) || w.holding(evicted) == 0 {
+		t.Fatalf("the eviction is incomplete, or has left no stray: %d hold the stripe", w.holding(evicted))
+	}
+	saved := w.pool.Handoff()
+	if w.pool.IsOnRecord(before) || !w.pool.IsOnRecord(saved) {
+		t.Error("a record from before the eviction is enough, or one from after it is not")
+	}
+	saved.Complete = false
+	w.pauseAll(false)
+	w.takeOver(saved, 2)
+	w.advance(time.Minute)
+	if w.holding(evicted) > 0 || w.holding(other) < 10 {
+		t.Errorf("%d instances hold the evicted stripe, and %d the other", w.holding(evicted), w.holding(other))
+	}
+}
+
 func TestARestoreThatAnEvictionOvertakesPlacesNothing(t *testing.T) {
 	w := filled(t, pool.Fleet{MaxInstances: 32, InstanceMemory: 64 << 20}, 3)
 	s := w.known[0]

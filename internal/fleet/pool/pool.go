@@ -63,6 +63,8 @@ type Pool struct {
 	nextSlide time.Duration
 	// evictingUntil is in the future while an eviction waits.
 	evictingUntil time.Duration
+	// distrustUntil is in the future while a stray may hold what an operator has evicted.
+	distrustUntil time.Duration
 	// evictedAt is when a stripe last had to make room for another.
 	evictedAt time.Duration
 	nextUnpin time.Duration
@@ -81,6 +83,8 @@ type Handoff struct {
 	// Idle is roughly how long the shard has gone unused, so that a change of
 	// owner does not restart the window.
 	Idle time.Duration
+	// Evicted says that a copy which is not among Instances may hold stripes that an operator has evicted.
+	Evicted bool `json:",omitempty" cbor:",omitempty"`
 	// Complete says that no other copy can hold chunks. A saved handoff may be behind, and so never says it.
 	Complete bool `json:"-"`
 	// Pins are saved apart, since they are many and change seldom. Pool.Handoff leaves them out.
@@ -91,6 +95,7 @@ type Handoff struct {
 func (l Handoff) Merge(other Handoff) Handoff {
 	l.Instances = slices.Clone(l.Instances)
 	l.Complete = false
+	l.Evicted = l.Evicted || other.Evicted
 	for _, known := range other.Instances {
 		if !slices.ContainsFunc(l.Instances, func(k Known) bool { return k.Index == known.Index }) {
 			l.Instances = append(l.Instances, known)
@@ -122,6 +127,9 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 	if !handoff.Complete {
 		p.suspectStrays()
 	}
+	if handoff.Evicted {
+		p.distrustUntil = cfg.Quarantine
+	}
 	for _, k := range handoff.Instances {
 		if k.Index >= 0 && k.Index < cfg.Slots {
 			p.inherit(k)
@@ -135,8 +143,12 @@ func New(cfg Config, term wire.Generation, handoff Handoff, seed uint64) *Pool {
 
 // Handoff returns what a successor would need now.
 func (p *Pool) Handoff() Handoff {
-	l := Handoff{Complete: !p.mayHaveStrays()}
+	l := Handoff{Complete: !p.mayHaveStrays(), Evicted: p.now < p.distrustUntil}
 	for in := range p.instances {
+		if in.distrusted {
+			l.Complete = false
+			continue
+		}
 		l.Instances = append(l.Instances, Known{Index: in.id.Slot.Index(), Boot: in.id.Boot, Capacity: in.capacity})
 	}
 	if len(l.Instances) > 0 {
