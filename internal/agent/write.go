@@ -28,6 +28,8 @@ const (
 	// A request may have to wait for a connection, or for parts that were answered early (early.go). After noticeableHold, the agent
 	// tells the gateway of that wait, which it could otherwise take for the client's own delay. Signatures are dated in whole seconds.
 	noticeableHold = 500 * time.Millisecond
+	// awaitedAtOnce is what a gateway demands of a sender within its stall limit.
+	awaitedAtOnce = 4 << 10
 	// While over askFirstAbove requests are under way, a body of leastAskedFor or more is sent only once its gateway asks for it. That
 	// costs a round trip, but a write that waits or is refused then fills no buffers. See journal/writes-wait-in-agents.md.
 	askFirstAbove, leastAskedFor = 32, 1 << 20
@@ -400,6 +402,9 @@ func (u *upload) copyBody(to io.Writer, buffer []byte) error {
 // Read reads the client's body, within the stall limit.
 func (u *upload) Read(p []byte) (int, error) {
 	_ = u.control.SetReadDeadline(time.Now().Add(stallLimit)) // a dead connection fails the read
+	if u.r.ContentLength < 0 {                                // net/http would wait for the end of an HTTP chunk, while the gateway saw no progress
+		p = p[:min(len(p), max(network.Queued(u.client()), awaitedAtOnce))]
+	}
 	n, err := u.r.Body.Read(p)
 	if err == io.EOF {
 		u.ended = true

@@ -263,3 +263,25 @@ func TestABusyAgentSendsALargeBodyOnlyWhenItIsAskedFor(t *testing.T) {
 		t.Errorf("the agent asked first for %d of 2 bodies", asked.Load())
 	}
 }
+
+// One HTTP chunk takes longer than the gateway waits for progress.
+func TestASlowUploadInOneHTTPChunkReachesItsGatewayAsItComes(t *testing.T) {
+	s := newSite(t, options{gateways: 1})
+	const step = 8 << 10
+	data := random(16 * step)
+	var passed atomic.Int64
+	s.gateways[0].relayed.Store(func(relayed []byte) {
+		if bytes.Contains(relayed, data[:32]) {
+			passed.Add(1)
+		}
+	})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	must(t, err)
+	defer conn.Close()
+	r := s.request("PUT /bkt/k", nil, "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER", fmt.Sprint("X-Amz-Decoded-Content-Length: ", len(data)),
+		"X-Amz-Trailer: x-amz-checksum-crc32")
+	fmt.Fprintf(conn, "PUT /bkt/k HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n", r.Host)
+	must(t, r.Header.Write(conn))
+	fmt.Fprintf(conn, "\r\n%x\r\n%x\r\n%s", len(data), len(data), data[:step])
+	s.eventually("the gateway has the chunk's start", func() bool { return passed.Load() > 0 })
+}

@@ -360,6 +360,8 @@ func (c *change) try(ctx context.Context) (*http.Response, error) {
 	case x.refusal.Code == "RequestTimeTooSkewed" && !c.tooOld: // once is bad luck, and twice is a fault of the link
 		c.tooOld = true
 		return nil, errOvertaken
+	case x.refusal.Status == http.StatusBadRequest && x.refusal.Code == "RequestTimeout": // S3 waits 20 s for a body's next bytes, and our clients may take longer
+		return nil, errOvertaken
 	case pinned && (x.cutOff() || c.lostRace(err)):
 		return nil, errOvertaken
 	case err == nil:

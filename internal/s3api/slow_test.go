@@ -2,11 +2,18 @@ package s3api_test
 
 import (
 	"bufio"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
+	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mayfly/internal/datapath/spool"
@@ -85,4 +92,52 @@ func TestAReaderMayPauseForLongerThanASender(t *testing.T) {
 	sendHead(t, conn, c.request("GET /bkt/k", ""))
 	time.Sleep(2500 * time.Millisecond)
 	receive(t, bufio.NewReader(conn)).is("200").holds(data)
+}
+
+// One HTTP chunk takes far longer than the stall limit.
+func TestASenderIsJudgedByWhatArrivesAndNotByItsHTTPChunks(t *testing.T) {
+	for step, want := range map[int]string{200: "200", 100: "400 RequestTimeout"} {
+		synctest.Test(t, func(t *testing.T) {
+			_, c := withBucket(t)
+			data := strings.Repeat("x", 64<<10)
+			sum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(data))))
+			body := fmt.Sprintf("%x\r\n%s\r\n0\r\nx-amz-checksum-crc32:%s\r\n\r\n", len(data), data, sum)
+			r := c.request("PUT /bkt/k", "", "X-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+				fmt.Sprint("X-Amz-Decoded-Content-Length: ", len(data)), "X-Amz-Trailer: x-amz-checksum-crc32")
+			conn := c.dial()
+			must(t, conn.SetDeadline(time.Time{}))
+			fmt.Fprintf(conn, "PUT /bkt/k HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n", r.Host)
+			must(t, r.Header.Write(conn))
+			sent := make(chan struct{})
+			go func() {
+				defer close(sent)
+				for piece := range slices.Chunk(fmt.Appendf(nil, "\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body), step) {
+					if _, err := conn.Write(piece); err != nil {
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			}()
+			receive(t, bufio.NewReader(conn)).is(want)
+			<-sent
+		})
+	}
+}
+
+func TestALinkedWriteOutlastsTheBucketsPatienceWithItsClient(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var puts atomic.Int64
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || puts.Add(1) > 1 {
+			return false
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusBadRequest)
+		_, _ = io.WriteString(w, "<Error><Code>RequestTimeout</Code></Error>")
+		return true
+	})
+	data := strings.Repeat("x", 2<<20)
+	c.do("PUT /refs/k", data).is("200")
+	c.direct.do("GET /refs/k", "").holds(data)
 }

@@ -22,3 +22,11 @@ func skipPacing(conn syscall.RawConn) error {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // optional
 	})
 }
+
+// Queued returns how many bytes could be read from a socket without waiting, or 0 if that is unknown.
+func Queued(conn syscall.Conn) (bytes int) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	}
+	return bytes
+}

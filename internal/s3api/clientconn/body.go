@@ -15,13 +15,8 @@ import (
 	"mayfly/internal/s3api/apierr"
 )
 
-const (
-	// minProgress is what a sender must deliver within the stall limit, so
-	// that a trickle cannot hold an upload's buffers for days.
-	minProgress = 4 << 10
-	// smallUpload is how much of a body is read without waiting for the cores.
-	smallUpload = 1 << 20
-)
+// smallUpload is how much of a body is read without waiting for the cores.
+const smallUpload = 1 << 20
 
 // Body is a request's raw body. It fails with RequestTimeout when the
 // client stalls; time in which we were not reading does not count.
@@ -31,11 +26,10 @@ type Body struct {
 	// Clock runs while a read waits for the client.
 	Clock admission.SenderClock
 
-	body   io.Reader
-	socket net.Conn
-	total  int64
-	mark   int64         // total when the client last made progress
-	waited time.Duration // since then
+	body     io.Reader
+	socket   net.Conn
+	total    int64
+	progress *progress
 
 	clientTook time.Duration
 	err        error
@@ -47,7 +41,9 @@ func NewBody(w http.ResponseWriter, r *http.Request, stallLimit time.Duration) B
 	if r.ContentLength == 0 {
 		err = io.EOF
 	}
-	return Body{Control: http.NewResponseController(w), StallLimit: stallLimit, body: r.Body, socket: Of(r).Socket(), err: err}
+	conn := Of(r)
+	conn.senderProgress().reset()
+	return Body{Control: http.NewResponseController(w), StallLimit: stallLimit, body: r.Body, socket: conn.Socket(), progress: conn.senderProgress(), err: err}
 }
 
 // Err returns nil while there may be more to read, and io.EOF once the body has been read whole.
@@ -62,20 +58,14 @@ func (b *Body) ClientTook() time.Duration { return b.clientTook }
 // Read implements io.Reader. Its errors, but for io.EOF, are S3's.
 func (b *Body) Read(p []byte) (int, error) {
 	if b.err != nil {
-		// After the body's end a deadline would hit net/http's watch for a hang-up.
 		return 0, b.err
 	}
 	start := time.Now()
-	_ = b.Control.SetReadDeadline(start.Add(b.StallLimit - b.waited)) // a dead connection fails the read
+	b.progress.beginWait(b.StallLimit)
 	n, err := b.timedRead(p)
+	b.progress.endWait(err == io.EOF)
 	b.total += int64(n)
-	took := time.Since(start)
-	b.waited += took
-	b.clientTook += took
-	if b.total-b.mark >= minProgress {
-		b.mark = b.total
-		b.waited = 0
-	}
+	b.clientTook += time.Since(start)
 	switch {
 	case err == nil || err == io.EOF:
 		b.err = err

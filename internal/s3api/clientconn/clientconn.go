@@ -46,6 +46,8 @@ type Conn interface {
 	Socket() net.Conn
 	// SendAhead sends the next bytes of an answer whose status is not known yet.
 	SendAhead(*http.Request) error
+
+	senderProgress() *progress
 }
 
 type connKey struct{}

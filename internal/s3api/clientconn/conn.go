@@ -41,14 +41,15 @@ func (l watchedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	network.LimitUnread(c)
-	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads}, nil
+	return &watchedConn{Conn: c, stall: l.stall, downloads: l.downloads, progress: progress{socket: c}}, nil
 }
 
 // watchedConn is a Conn without TLS, whose writes fail once the client has stalled.
 type watchedConn struct {
 	net.Conn
 	clientState
-	stall time.Duration
+	stall    time.Duration
+	progress progress
 
 	downloads *atomic.Int64 // on all connections
 	crowded   atomic.Bool   // the socket has its limit for a crowd
@@ -58,7 +59,13 @@ type watchedConn struct {
 // Writing lets a full server find the readers that have stalled.
 func (c *watchedConn) Writing() *connlimit.Silence { return &c.writing }
 
-func (c *watchedConn) Read(p []byte) (int, error) { return c.read(c.Conn, p) }
+func (c *watchedConn) Read(p []byte) (int, error) {
+	n, err := c.read(c.Conn, p)
+	c.progress.add(n)
+	return n, err
+}
+
+func (c *watchedConn) senderProgress() *progress { return &c.progress }
 
 func (c *watchedConn) Socket() net.Conn { return c.Conn }
 

@@ -58,6 +58,8 @@ func (c *secureConn) Write(p []byte) (int, error) { return c.headStart.WriteRest
 
 func (c *secureConn) Socket() net.Conn { return c.NetConn().(Conn).Socket() }
 
+func (c *secureConn) senderProgress() *progress { return c.NetConn().(Conn).senderProgress() }
+
 // handshake keeps no error, because crypto/tls returns it again from every read and write.
 func (c *secureConn) handshake() {
 	err := c.Handshake()

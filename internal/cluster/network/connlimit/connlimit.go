@@ -1,8 +1,8 @@
 // Package connlimit bounds what an HTTP server's connections hold before they have made a request.
 //
 // It guarantees that:
-//   - there are never more connections than the limit, nor do they hold more than their memory (memory.go).
-//     Those that are idle in a crowd hold next to none (park.go);
+//   - there are never more connections than the limit or than the process has descriptors to spare for,
+//     nor do they hold more than their memory (memory.go). Those that are idle in a crowd hold next to none (park.go);
 //   - a connection with no request under way never keeps a newcomer out. When the server is
 //     full, the one that has waited longest for a request is closed to make room;
 //   - nor does one whose request has been dismissed, and there are never more than 1,024 of those;
@@ -20,10 +20,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -31,6 +33,8 @@ import (
 const (
 	maxDismissed = 1024
 	maxHeadLines = 256
+	// ownDescriptors is more than a gateway has open to its instances, its peers and the bucket.
+	ownDescriptors = 3 << 10
 	// net/http reads ahead into a buffer of readAheadBuffer bytes. What it has there when a
 	// request ends is the start of the next head, and has not been counted. Filling only
 	// readAheadLimit bytes at a time keeps those lines few. Large reads bypass that buffer.
@@ -70,7 +74,7 @@ func Serve(server *http.Server, inner net.Listener, limit int) error {
 }
 
 func prepare(server *http.Server, inner net.Listener, limit int) *listener {
-	l := &listener{Listener: inner, limit: limit, open: map[*conn]bool{}, portClosed: make(chan struct{})}
+	l := &listener{Listener: inner, limit: min(limit, descriptorsForClients()), open: map[*conn]bool{}, portClosed: make(chan struct{})}
 	handler := server.Handler
 	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -94,6 +98,17 @@ func prepare(server *http.Server, inner net.Listener, limit int) *listener {
 		}
 	}
 	return l
+}
+
+// descriptorsForClients leaves the process some for its files and its own connections. Without a free descriptor a
+// newcomer could not even be accepted, so no idle connection would make room for it.
+func descriptorsForClients() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt
+	}
+	allowed := int(min(files.Cur, math.MaxInt32))
+	return allowed - min(allowed/2, ownDescriptors)
 }
 
 type listener struct {
