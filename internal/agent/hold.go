@@ -84,7 +84,7 @@ func (d *download) sendHeld(client net.Conn) (int64, error) {
 	from := d.sent
 	end, err := d.sendBody(client)
 	name := strings.TrimPrefix(d.path, "/")
-	t := timing.Request{Kind: timing.Read, Name: name[:min(len(name), timing.MaxName)], Piece: from + 1, ClientTook: d.waited}
+	t := timing.Request{Kind: timing.Read, Name: timing.Cut(name), Piece: from + 1, ClientTook: d.waited}
 	d.timings.add(t.Ended(d.began, http.StatusOK, end-from, 0))
 	return end - from, err
 }

@@ -65,6 +65,9 @@ func (r request) encode() []byte {
 // Reading them changed their case, and clients mind: htslib looks for "ETag", and
 // boto3 keeps the case of x-amz-meta-* names.
 func copyHeaders(w http.ResponseWriter, answer *http.Response) {
+	if timed, ok := w.(*timedAnswer); ok {
+		timed.toStranger = answer.Header.Get(protocol.StrangerHeader) != ""
+	}
 	header := w.Header()
 	header["Content-Type"] = nil // or net/http would guess one
 	for name, values := range answer.Header {

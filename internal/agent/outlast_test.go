@@ -28,6 +28,7 @@ type linkedKey struct {
 	bucket *httptest.Server // all gateways link the same
 	data   atomic.Pointer[pattern]
 	gets   atomic.Int64 // that the bucket has had
+	unseen atomic.Bool  // the other gateways say at once that they do not know the key
 	// onOpen, if set, sees the offset of each read from memory first.
 	onOpen atomic.Pointer[func(offset int64)]
 	// onPresigned, if set, sees each presigned GET first.
@@ -130,7 +131,12 @@ func (s *site) link(inside *store.Store) *linked.Set {
 		Spool: &spool.Disk{Dir: s.t.TempDir(), Limit: 1 << 30}, Shape: func(size int64) stripe.Shape { return s.tier.PartShape(1, size) },
 		Note: inside.LinkedSource, SetNote: inside.SetLinkedSource, ReplaceNote: inside.ReplaceNote,
 		// Another gateway is silent, so memory may have any key's bytes, and no first read is passed on.
-		AskOthers: func(ctx context.Context, _ stripe.ContentID) string { <-ctx.Done(); return "" },
+		AskOthers: func(ctx context.Context, _ stripe.ContentID) string {
+			if !key.unseen.Load() {
+				<-ctx.Done()
+			}
+			return ""
+		},
 		// There are no locks here, so a change gets an answer, but never takes effect.
 		Join: func(context.Context, []string, string, func() bool) (linked.Hold, error) { return nil, object.ErrBusy },
 	})

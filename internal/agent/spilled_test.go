@@ -42,6 +42,8 @@ func (s *site) spillBucket() *segmentServer {
 
 func (*segmentServer) IsFull(string, time.Duration) bool { return true }
 
+func (*segmentServer) NotePass(int64) {}
+
 func (b *segmentServer) Presign(_ context.Context, key, byteRange string, _ time.Duration) (string, error) {
 	return b.url + "/" + key + "?" + byteRange, nil
 }
@@ -259,4 +261,12 @@ func TestASpilledReadThatNobodyElseSecuresOutwaitsASlowBucketAndAnOverwrite(t *t
 	key.put(900_001)
 	s.expect(response, 200, data)
 	s.eventually("it was spilled", func() bool { return s.count("SpillRead See Other") == 1 })
+}
+
+func TestTheFirstReadOfALinkedKeySpillsToo(t *testing.T) {
+	s := newSite(t, options{gateways: 1, linked: true, spills: true})
+	s.tier.linked.unseen.Store(true)
+	data := s.tier.linked.put(3 << 20)
+	s.expect(s.open("GET /refs/k"), 200, data)
+	s.eventually("it was spilled", func() bool { return s.count("SpillRead See Other") > 0 })
 }

@@ -48,6 +48,7 @@ func (t *timings) take() []timing.Request {
 type timedAnswer struct {
 	http.ResponseWriter
 	status     int
+	toStranger bool
 	sent       int64
 	received   atomic.Int64
 	clientTook atomic.Int64 // nanoseconds
@@ -65,7 +66,7 @@ func (a *Agent) timeRequest(w http.ResponseWriter, r *http.Request) (http.Respon
 		t = t.Ended(start, answer.status, answer.sent, answer.received.Load())
 		t.ClientTook = time.Duration(answer.clientTook.Load())
 		// A hold lasts for as long as a mount has the file open, and nobody waits for that.
-		if t.Kind != timing.None && !(asksToHold(r) && t.Kind == timing.Read) {
+		if t.Kind != timing.None && !answer.toStranger && !(asksToHold(r) && t.Kind == timing.Read) {
 			a.timings.add(t)
 		}
 	}

@@ -68,6 +68,8 @@ func (g spiller) IsFull(user string, slack time.Duration) bool {
 	return g.tier.Shedder.Spills(user, slack > 0) && g.reachesBucket()
 }
 
+func (g spiller) NotePass(bytes int64) { g.tier.Shedder.NotePass(bytes) }
+
 func (g spiller) Presign(ctx context.Context, key, byteRange string, life time.Duration) (string, error) {
 	return backing.PresignRange(ctx, g.way.Bare, key, byteRange, life)
 }

@@ -29,16 +29,21 @@ func (g *gateway) noteServed(s s3api.Served) {
 		return
 	}
 	client, _, _ := net.SplitHostPort(s.Remote) // any text will do
-	n := worth.Note{Client: client, Timing: s.Timing, Bucket: s.Bucket, Key: s.Key, Sent: s.Sent, Work: audit.EntryOf("", s).Work()}
-	if s.IsRead() && s.Status/100 == 2 { // a tiny object is in the catalog, and passes through no stream
-		n.Sent[trace.FromGateway] += max(0, s.BytesOut-s.Sent.Total())
-	} else {
-		n.Sent = trace.Sources{trace.FromBucket: s.BytesSpilled}
-	}
+	n := worth.Note{Client: client, Timing: s.Timing, Name: timing.Cut(s.Bucket + "/" + s.Key), Sent: sourcesOf(s), Work: audit.EntryOf("", s).Work()}
 	if s.Zone != "" && g.config.Zone != "" && s.Zone != g.config.Zone {
 		n.CrossingBytes = s.BytesIn + s.BytesOut
 	}
 	g.book.Note(n)
+}
+
+func sourcesOf(s s3api.Served) trace.Sources {
+	if !s.IsRead() || s.Status/100 != 2 {
+		return trace.Sources{trace.FromBucket: s.BytesSpilled}
+	}
+	sent := s.Sent
+	sent[trace.FromBucket] += s.BytesPassed
+	sent[trace.FromGateway] += max(0, s.BytesOut-sent.Total()) // a tiny object is in the catalog, and passes through no stream
+	return sent
 }
 
 func (g *gateway) noteTimed(agent string, t timing.Request) {

@@ -154,6 +154,8 @@ const (
 	// LateHeader comes with the 503 of a write that looks late. The Date of that answer must reach the client, whose next
 	// attempt shows by it that the client is still there.
 	LateHeader = HeaderPrefix + "Late"
+	// StrangerHeader comes with the refusal of a request that nobody is known to have signed. An agent does not time it.
+	StrangerHeader = HeaderPrefix + "Stranger"
 	// LinkedHeader says that a write was to a linked bucket, where none can be repeated.
 	LinkedHeader = HeaderPrefix + "Linked"
 	// ProofHeader holds the Proof of a status.

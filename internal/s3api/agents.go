@@ -320,7 +320,7 @@ func (c agentCall) checkTicketKMS(t *ticket.Ticket, v object.Version, wanted kms
 	case t.Linked == "":
 		return c.kms.CheckExcerpt(c.ctx, v, wanted)
 	case t.NamesKMS:
-		return c.kms.CheckLinkedExcerpt(c.ctx, c.links.Find(t.Origin.Bucket), t.Origin.Key, v.Content)
+		return c.kms.CheckLinkedExcerpt(c.ctx, c.links.Find(t.Origin.Bucket), t.Origin.Key, v.Content, t.KMSKey, running)
 	}
 	return nil
 }

@@ -322,3 +322,26 @@ func TestARenameReplacesNothingWithBytesOfADisabledKey(t *testing.T) {
 	later.rename("absent", "sound").is("404 NoSuchKey")
 	later.do("HEAD /bkt/sound", "").has("ETag: " + etagOf("sound"))
 }
+
+func TestALinkedTicketEndsOnceTheBucketCannotAnswerForItsKey(t *testing.T) {
+	t.Parallel()
+	c := newLinkRig(t)
+	var keyID atomic.Value
+	c.onRequest(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set(object.EncryptionHeader, "aws:kms")
+		w.Header().Set(object.EncryptionKeyHeader, keyID.Load().(string))
+		return false
+	})
+	withLinks := func(config *s3api.Config) { config.Linked = c.links }
+	for _, next := range []struct{ method, keyID, want string }{{"PUT", "old", "200"}, {"PUT", "new", denied}, {"DELETE", "old", denied}} {
+		keyID.Store("old")
+		path := "/refs/" + next.method + next.keyID
+		c.direct.do("PUT "+path, strings.Repeat("x", 100_000)).is("200")
+		text := c.site.gateway(withLinks, servesAgents).do("GET "+path, "", protocol.HolderHeader+": ada").is("200").header.Get(protocol.TicketHeader)
+		keyID.Store(next.keyID)
+		c.direct.do(next.method+" "+path, "another")
+		soon := func(config *s3api.Config) { config.Clock = backingtest.ClockAhead(t, 10*time.Second) }
+		c.site.gateway(withLinks, servesAgents, soon).do("POST "+protocol.RenewPath, text).is("200")
+		c.site.gateway(withLinks, servesAgents, minutesLater(t)).do("POST "+protocol.RenewPath, text).is(next.want)
+	}
+}

@@ -251,6 +251,7 @@ func (c *linkedHandler) relayBody(body io.Reader) error {
 			c.link.Pace(c.ctx, n)
 			n, err := c.w.Write(buffer[:n])
 			c.served.BytesOut += int64(n)
+			c.served.BytesPassed += int64(n)
 			if err := cmp.Or(err, c.body.Control.Flush()); err != nil {
 				return err
 			}

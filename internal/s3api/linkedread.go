@@ -89,12 +89,16 @@ func (c *linkedHandler) passObject(r route, onlyShort bool) error {
 		c.source.justFound = cmp.Or(lasting, found)
 		return errNotShort
 	}
+	if onlyShort && !found.Young && !c.admitsPass(answer.ContentLength) {
+		c.releasePlaces()
+		return errNotShort
+	}
 	if isLookup && c.header("X-Amz-Checksum-Mode") == "" {
 		dropChecksums(answer.Header)
 	}
 	v := found.Version
 	v.Headers = storedHeaders(found.Header)
-	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader)}) // for its ticket
+	v.Attributes = v.WithEncryption(object.Encryption{Algorithm: found.Header.Get(object.EncryptionHeader), KeyID: found.Header.Get(object.EncryptionKeyHeader)}) // for its ticket
 	part, done, err := c.selectPassed(v)
 	if done || err != nil {
 		return err

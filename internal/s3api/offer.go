@@ -70,7 +70,7 @@ func (c *call) offerTicket(from source, reading *store.Reading, part span) (defe
 		Origin: origin, Excerpt: excerpt, Intent: intent, OwnKey: ownKey,
 		Expires: now.Add(protocol.TicketLife(part.length)), Bound: now.Add(protocol.LongestDownload),
 		Grantor: c.caller.Grantor, Listed: c.caller.User.Buckets != nil, Grant: from.grantFor(reading),
-		NamesKMS: reading.Version.Encryption().UsesKMS(),
+		NamesKMS: reading.Version.Encryption().UsesKMS(), KMSKey: reading.Version.Encryption().KeyID,
 	}, holder)
 }
 

@@ -147,12 +147,14 @@ type Served struct {
 	Code         string // S3's error code, if any
 	BytesIn      int64
 	BytesOut     int64
-	BytesStored  int64         // the size of the object or part, if the request brought or rewrote one
-	BytesSpilled int64         // of an object, for which an agent was sent to the bucket
-	FirstByte    time.Duration // until the answer began
-	Duration     time.Duration
-	trace.Read                  // what a read spent its time on, and where its bytes came from
-	Timing       timing.Request // of the kind None unless this gateway faces the client
+	BytesStored  int64 // the size of the object or part, if the request brought or rewrote one
+	BytesSpilled int64 // of an object, for which an agent was sent to the bucket
+	// BytesPassed are those of BytesOut that came straight from a linked bucket.
+	BytesPassed int64
+	FirstByte   time.Duration // until the answer began
+	Duration    time.Duration
+	trace.Read                 // what a read spent its time on, and where its bytes came from
+	Timing      timing.Request // of the kind None unless this gateway faces the client
 	// Broken means that the answer's body failed half way through our fault,
 	// not because the client left.
 	Broken bool
@@ -291,6 +293,7 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	defer c.leave()
 	defer c.report()
 	if err := c.run(); err != nil {
+		c.markStranger()
 		c.fail(err)
 	}
 }

@@ -25,6 +25,8 @@ const SpillOperation = "SpillRead"
 type Spiller interface {
 	// IsFull reports whether a user's read, which has that slack, would be quicker at the bucket. It must answer from memory.
 	IsFull(user string, slack time.Duration) bool
+	// NotePass tells IsFull of a linked read that is being passed on.
+	NotePass(bytes int64)
 	// Presign is backing.PresignRange.
 	Presign(ctx context.Context, key, byteRange string, life time.Duration) (string, error)
 }
@@ -38,6 +40,17 @@ func (c *call) maySpill(length int64) bool {
 // spills reports whether a user's read of so many bytes should go to the bucket now.
 func (c *call) spills(user string, length int64, slack time.Duration) bool {
 	return c.maySpill(length) && c.config.Agents.Spiller.IsFull(user, slack)
+}
+
+// admitsPass reports whether to pass a linked key's first read on. Only the data path can send an agent to the bucket.
+func (c *call) admitsPass(length int64) bool {
+	if c.spills(c.caller.User.Name, length, 0) {
+		return false
+	}
+	if c.maySpill(length) {
+		c.config.Agents.Spiller.NotePass(length)
+	}
+	return true
 }
 
 // spill answers with signed addresses for the start of a range, whose offset is counted as the ticket's Offset is.

@@ -4,7 +4,6 @@ package s3api
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/versity/versitygw/s3err"
@@ -14,14 +13,21 @@ import (
 	"mayfly/internal/timing"
 )
 
-// timing is for a request that has been answered.
+// timing is for a request that has been answered. A stranger's counts only if it has succeeded, so a stranger adds no names.
 func (c *call) timing() timing.Request {
-	if c.isAgentCall || c.bucketName == "" || c.header(protocol.TimedHeader) != "" {
+	if c.isAgentCall || c.bucketName == "" || c.header(protocol.TimedHeader) != "" || c.caller.IsStranger() && c.served.Status/100 != 2 {
 		return timing.Request{}
 	}
 	t := timing.Of(c.r, c.query, c.bucketName+"/"+c.key).Ended(c.start, c.served.Status, c.served.BytesOut, c.served.BytesStored)
 	t.ClientTook = c.served.Waits[trace.Send] + c.body.ClientTook()
-	return t
+	return t.Named("")
+}
+
+// markStranger is for a request that fails. It tells an agent what timing finds out by itself.
+func (c *call) markStranger() {
+	if c.caller.IsStranger() && c.header(protocol.TimedHeader) != "" {
+		c.set(protocol.StrangerHeader, "1")
+	}
 }
 
 // A name is bytes, and may have been cut within a character.
@@ -39,13 +45,7 @@ func (c agentCall) takeTimings() error {
 		return s3err.GetAPIError(s3err.ErrInvalidRequest)
 	}
 	for _, t := range posted {
-		if bucket := bucketOfHost(t.Host, c.config.Domains); bucket != "" {
-			t.Name = bucket + "/" + strings.TrimPrefix(t.Name, "/")
-		}
-		if !strings.Contains(t.Name, "/") {
-			t.Name += "/"
-		}
-		t.Name = t.Name[:min(len(t.Name), timing.MaxName)]
+		t = t.Named(bucketOfHost(t.Host, c.config.Domains))
 		if t.Valid() && c.config.Agents.Timed != nil {
 			c.config.Agents.Timed(c.agentName(), t)
 		}

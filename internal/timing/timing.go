@@ -59,22 +59,21 @@ type Request struct {
 	Took, ClientTook time.Duration
 }
 
-// Of fills in what a request says of itself. Its name is BUCKET/KEY, or just a path.
+// Of fills in what a request says of itself. Its name is BUCKET/KEY, or just a path. Call Named once the bucket is known.
 func Of(r *http.Request, query url.Values, name string) Request {
 	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
 	t := Request{Kind: Change, Name: name, Port: remote.Port()}
-	_, key, _ := strings.Cut(name, "/")
 	isCopy := r.Header.Get("X-Amz-Copy-Source") != ""
 	switch {
 	case r.Method == http.MethodDelete:
 		t.Kind = Delete
 	case r.Method == http.MethodGet && (query.Has("list-type") || query.Has("prefix")):
 		t.Name = strings.TrimSuffix(name, "/") + "/" + query.Get("prefix")
-	case r.Method == http.MethodHead, r.Method == http.MethodGet && (key == "" || asksOfSettings(query)):
+	case r.Method == http.MethodHead, r.Method == http.MethodGet && asksOfSettings(query):
 		t.Kind = Look
 	case r.Method == http.MethodGet:
 		t.Kind = Read
-	case r.Method != http.MethodPut || key == "" || asksOfSettings(query):
+	case r.Method != http.MethodPut || asksOfSettings(query):
 	case isCopy:
 		t.Kind = Copy
 		first, last := rangeIn(r.Header.Get("X-Amz-Copy-Source-Range"))
@@ -88,13 +87,34 @@ func Of(r *http.Request, query url.Values, name string) Request {
 		first, _ := rangeIn(ranged)
 		t.Piece = first + 1
 	}
-	t.Name = t.Name[:min(len(t.Name), MaxName)]
+	t.Name = Cut(t.Name)
 	return t
 }
 
+// Cut returns as much of a name as is counted. It makes a copy, so that it keeps no longer text in memory.
+func Cut(name string) string { return strings.Clone(name[:min(len(name), MaxName)]) }
+
 // WithHost is for an agent, which does not know the gateways' domains.
 func (t Request) WithHost(host string) Request {
-	t.Host = host[:min(len(host), maxHost)]
+	t.Host = strings.Clone(host[:min(len(host), maxHost)])
+	return t
+}
+
+// Named completes a request whose path does not begin with its bucket, if hostBucket is set. Only then can a
+// request on an object be told from one on a bucket.
+func (t Request) Named(hostBucket string) Request {
+	if hostBucket != "" {
+		t.Name = hostBucket + "/" + strings.TrimPrefix(t.Name, "/")
+	}
+	bucket, key, _ := strings.Cut(t.Name, "/")
+	t.Name = Cut(bucket + "/" + key)
+	t.Host = ""
+	switch {
+	case key == "" && t.Kind == Read:
+		t.Kind, t.Bytes = Look, 0
+	case key == "" && (t.Kind == Write || t.Kind == Copy):
+		t.Kind, t.Bytes = Change, 0
+	}
 	return t
 }
 
@@ -111,7 +131,7 @@ func rangeIn(header string) (first, last int64) {
 }
 
 // Ended completes a request that has been answered. It takes the bytes that the client got and sent. One that was refused
-// for its key is not counted, so a stranger cannot add names.
+// for its key is not counted.
 func (t Request) Ended(start time.Time, status int, bytesOut, bytesIn int64) Request {
 	t.Start, t.Took = start.UnixMicro(), time.Since(start)
 	switch {

@@ -37,6 +37,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A backup that had been overtaken copied spoilt segments over the finished one's](overtaken-backup-spoils-the-next.md)
 - [A backup or an export held writes that the store never made](backup-holds-writes-that-never-happened.md)
 - [An export passed over an entry that had only its copy, and exited with 0](export-passes-over-a-lone-copy.md)
+- [Paused tasks, and a linked key's first read, kept reads at a full gateway](reads-that-could-not-spill.md)
 - [A copy that 505ead59 had refused puts its sound target in doubt at a rebuild](refused-copy-is-doubted-at-an-upgrade.md)
 - [Opening a backup could erase the only copy of its objects](opened-backup-expires-its-objects.md)
 - [Commands erased or overwrote files and objects that they had not made](commands-erase-what-they-did-not-make.md)
@@ -217,6 +218,8 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [A rename replaced a sound object with one under a disabled KMS key](rename-ignores-a-disabled-key.md)
 - [Renames took a full catalog past its limit](renames-pass-the-disk-limit.md)
 - [A repeated Complete in a link said that nothing was changed, although it had taken effect](repeated-linked-complete-denies-its-effect.md)
+- [The old bytes of a replaced linked object outlasted their KMS key](replaced-linked-object-outlasts-its-key.md)
+- [Reports and bills counted the wrong things, and kept strangers' names](reports-count-the-wrong-things.md)
 - [A gateway that was started just after a salvage became ready, and then answered 503](salvage-ends-before-the-members-notice.md)
 - [A bucket's clock that was behind when a gateway started had fresh objects expired](slow-bucket-clock-expires-fresh-objects.md)
 - [An agent shares nothing between slow readers](slow-readers-share-nothing.md)
@@ -396,6 +399,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Nodes of different versions worked together, and the older ones ignored what they did not know](mixed-versions.md)
 - [A model of the write gate fails by chance](model-forbids-the-gates-overdraft.md)
 - [`s3cmd cp`, `mv` and `sync` out of a linked bucket reported a failure](s3cmd-copy-from-a-link-fails.md)
+- [Slow uploads were dropped, and idle connections shut a gateway](slow-uploads-and-idle-connections.md)
 - [A test of linked writes failed by chance](stand-in-judges-a-links-dates.md)
 - [A modest writer gets SlowDown beside a flood](modest-writer-refused-beside-a-flood.md)
 - [After a move to a bucket that encrypts otherwise, objects claimed their old encryption](move-keeps-a-claim-of-encryption.md)
@@ -456,6 +460,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [The commit simulation missed a loss, and a seed did not replay](simulation-does-not-replay.md)
 - [The programs of `make peak` and `make crowd` no longer built](slow-motion-does-not-build.md)
 - [A call that boto3 had given up passed for one with a slow clock, and undid a later call](steady-lag-passes-for-a-slow-clock.md)
+- [Instances that were silent during an eviction brought the object back](strays-bring-an-evicted-object-back.md)
 - [A presigned URL for ten bytes gave the whole object](unsigned-header-lifts-a-signed-one.md)
 - [A sync never sent an edit that was made during its file's upload in parts](upload-is-dated-by-its-complete.md)
 - [A client could not tell two versions with equal bytes apart](versions-had-no-id.md)

@@ -84,7 +84,7 @@ func (e Entry) Work() (w Work) {
 	w.Chunks = math.Ceil(w.Bytes / chunkSize)
 	w.Bytes += w.Chunks * callSize
 	changes := func(verb string) bool { return strings.HasPrefix(e.Operation, verb) }
-	if e.Status/100 == 2 && slices.ContainsFunc([]string{"Put", "Upload", "Copy", "Create", "Complete", "Delete", "Abort"}, changes) {
+	if e.Status/100 == 2 && slices.ContainsFunc([]string{"Put", "Upload", "Copy", "Create", "Complete", "Delete", "Abort", "Rename"}, changes) {
 		w.Changes = 1
 	}
 	return w

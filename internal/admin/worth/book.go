@@ -50,8 +50,8 @@ type Note struct {
 	Client string
 	Timing timing.Request
 
-	// Bucket and Key say for what the gateway did the rest.
-	Bucket, Key   string
+	// Name is the BUCKET/KEY for which the gateway did the rest. It and Timing's must have passed timing.Cut.
+	Name          string
 	Sent          trace.Sources
 	CrossingBytes int64
 	Work          audit.Work
@@ -180,7 +180,7 @@ func (b *Book) settle() {
 	b.age(now)
 	hour, slot := b.hour(hourOf(now)), b.slot(slotOf(now))
 	count := func(name string, t *Tally) {
-		hour.add(Label{Name: name[:min(len(name), timing.MaxName)]}, t)
+		hour.add(Label{Name: name}, t)
 		slot.Tally.add(t)
 		if len(hour) >= mostNames {
 			hour.fold(keptNames)
@@ -195,7 +195,7 @@ func (b *Book) settle() {
 	for _, n := range notes {
 		t, r := n.tally(now), n.Timing
 		if r.Kind == timing.None {
-			count(n.Bucket+"/"+n.Key, &t)
+			count(n.Name, &t)
 			continue
 		}
 		if r.Piece == 0 || r.Kind > timing.Copy {

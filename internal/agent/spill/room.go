@@ -18,6 +18,8 @@ const (
 	mostOpen = 256
 	// longestTurn is several times what GETs take whose client keeps up.
 	longestTurn = 2 * time.Second
+	// A client that has taken nothing for longestPause loses its GETs, once half of the room for lingering is taken.
+	longestPause = time.Second
 	// lookEvery is how often a read in line looks whether it waits for slow clients.
 	lookEvery = 300 * time.Millisecond
 	// longestWait leaves time to use the addresses.
@@ -43,6 +45,9 @@ func newRoom() *room { return &room{turns: semaphore.NewWeighted(mostOpen)} }
 
 // isClogged reports whether no more GETs should be opened, because so many linger.
 func (r *room) isClogged() bool { return r.lingering.Load() >= mostOpen }
+
+// needsBack reports whether the GETs of paused clients should be closed, before they clog the room for everybody.
+func (r *room) needsBack() bool { return r.lingering.Load() >= mostOpen/2 }
 
 // enter waits until so many GETs may be opened. Call leave once, when they are closed.
 func (r *room) enter(ctx context.Context, gets int64) (leave func(), _ error) {

@@ -1,9 +1,11 @@
 package spill
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"mayfly/internal/protocol"
+	"mayfly/test/memnet"
 )
 
 func TestReadsBeyondTheRoomWaitForItUntilTheirAddressesWouldEnd(t *testing.T) {
@@ -82,4 +85,35 @@ func TestASmallReadDoesNotWaitBehindLargeOnes(t *testing.T) {
 	if _, err := b.Open(t.Context(), protocol.Spill{Length: smallRead - 1, Addresses: []protocol.Address{{URL: bucket.URL}}}); errors.Is(err, ErrBusy) {
 		t.Error("it did not reach the bucket")
 	}
+}
+
+func TestPausedClientsDoNotKeepOthersFromTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 4 * smallRead
+		bucket := memnet.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(size))
+			_ = http.NewResponseController(w).Flush()
+			_, _ = w.Write(make([]byte, 1))
+		}))
+		b := New(nil)
+		defer b.Close()
+		b.transport.DialContext = memnet.Dial
+		var paused []*Reader
+		for i := range 2 * mostOpen {
+			r, err := b.Open(t.Context(), protocol.Spill{Length: size, LastSource: i == 0, Addresses: []protocol.Address{{URL: bucket.URL, Length: size}}})
+			if err != nil {
+				t.Fatalf("beside %d paused clients: %v", i, err)
+			}
+			defer r.Close()
+			paused = append(paused, r)
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(2 * longestTurn)
+		if !b.HasRoom() {
+			t.Error("no read is offered the bucket")
+		}
+		if err := context.Cause(paused[0].ctx); err != nil {
+			t.Errorf("the last source of some bytes was given up: %v", err)
+		}
+	})
 }

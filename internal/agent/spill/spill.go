@@ -15,11 +15,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mayfly/internal/base/owntime"
+	"mayfly/internal/base/sleep"
 	"mayfly/internal/protocol"
 	"mayfly/internal/stripe"
 )
@@ -79,7 +82,8 @@ func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
 // Reader has the bytes of one Spill. It is for one goroutine at a time.
 type Reader struct {
 	bucket   *Bucket
-	leave    func() // the room
+	room     *room
+	leave    func() // the room; it may be called again
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	watchdog *owntime.Timer
@@ -88,6 +92,8 @@ type Reader struct {
 	bodies   []io.ReadCloser
 	frames   [][]byte
 	bytes    io.Reader
+
+	pausedAt atomic.Pointer[time.Time] // when the last Read returned; nil during one
 }
 
 // Open returns once every address has answered. s must be valid, and have addresses.
@@ -100,7 +106,7 @@ func (b *Bucket) Open(ctx context.Context, s protocol.Spill) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{bucket: b, leave: leave, credit: patience, last: s.LastSource, bodies: make([]io.ReadCloser, len(s.Addresses))}
+	r := &Reader{bucket: b, room: room, leave: sync.OnceFunc(leave), credit: patience, last: s.LastSource, bodies: make([]io.ReadCloser, len(s.Addresses))}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	r.watchdog = owntime.AfterFunc(patience, func() { r.cancel(errSlow) })
 	defer r.watchdog.Stop()
@@ -108,7 +114,22 @@ func (b *Bucket) Open(ctx context.Context, s protocol.Spill) (*Reader, error) {
 		r.Close()
 		return nil, err
 	}
+	r.pausedAt.Store(new(time.Now()))
+	if !r.last {
+		sleep.Every(r.ctx, lookEvery, r.keepsItsGETs) // until Close ends that context
+	}
 	return r, nil
+}
+
+// keepsItsGETs closes them if its client has paused and the room is needed. The next Read then fails with ErrClogged.
+func (r *Reader) keepsItsGETs() bool {
+	since := r.pausedAt.Load()
+	if since == nil || time.Since(*since) < longestPause || !r.room.needsBack() {
+		return true
+	}
+	r.cancel(ErrClogged)
+	r.leave()
+	return false
 }
 
 func (r *Reader) open(s protocol.Spill) (err error) {
@@ -220,6 +241,8 @@ func (r *Reader) Read(p []byte) (int, error) {
 		r.credit = lastPatience
 		p = p[:min(len(p), stripe.MaxCell)]
 	}
+	r.pausedAt.Store(nil)
+	defer func() { r.pausedAt.Store(new(time.Now())) }()
 	began := time.Now()
 	r.watchdog.Reset(r.credit)
 	n, err := io.ReadFull(r.bytes, p)

@@ -56,6 +56,7 @@ type Shedder struct {
 	reads, writes direction
 	prompt        func(user string) int64
 	spilling      overload.Spilling
+	passedBy      time.Time            // when the bytes of NotePass will have been sent, at the best rate
 	fullness      float64              // the share of the latest looks that found a line at the cores or the link
 	users         map[string]*userLoad // those whose work is waiting, or lately was
 }
@@ -138,7 +139,17 @@ func (s *Shedder) Spills(user string, large bool) bool {
 	if load := s.users[user]; load != nil && load.writes.IsBehind(s.isFull()) { // writes have nowhere else to go
 		return true
 	}
-	return s.spilling.Spills(s.reads.UnderWay(user), s.prompt(user), s.bestRate(), large)
+	passing := int64(max(0, time.Until(s.passedBy).Seconds()) * s.bestRate())
+	return s.spilling.Spills(s.reads.UnderWay(user)+passing, s.prompt(user)+passing, s.bestRate(), large)
+}
+
+// NotePass tells Spills of bytes that go from a linked bucket straight to a client, and so through no stream. They count
+// for as long as the gateway needs to send them, however slow that client is.
+func (s *Shedder) NotePass(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	takes := time.Duration(float64(min(bytes, UsualPart)) / s.bestRate() * float64(time.Second))
+	s.passedBy = time.Now().Add(max(0, time.Until(s.passedBy)) + takes)
 }
 
 // bestRate is about the most bytes a second that the gateway could send.

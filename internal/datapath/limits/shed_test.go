@@ -52,3 +52,15 @@ func TestAFirstRushThatWouldWaitForHalfAMinuteIsRefusedOnceSheddingBegins(t *tes
 		}
 	})
 }
+
+func TestPassedBytesFillAGatewayOnlyForAsLongAsItsLinkNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewShedder(&Shared{Cores: &turns.Line{Width: 1}, LinkRate: 1 << 20}, noTraffic{}, noTraffic{})
+		s.NotePass(4 << 20)
+		full := s.Spills("ada", false)
+		time.Sleep(4 * time.Second)
+		if !full || s.Spills("ada", false) {
+			t.Errorf("reads spill at first: %v, and once those bytes can have left: %v", full, s.Spills("ada", false))
+		}
+	})
+}

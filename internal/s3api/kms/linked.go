@@ -3,6 +3,7 @@ package kms
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"mayfly/internal/linked"
@@ -15,22 +16,44 @@ func (g *Guard) CheckLinked(ctx context.Context, link *linked.Bucket, v object.V
 	if !v.Encryption().UsesKMS() || v.Size == 0 {
 		return nil
 	}
-	return g.checkLinked(ctx, link, v.Key, v.Content, g.ageOf(v.Modified))
+	return g.checkLinked(ctx, link, v.Key, v.Content, g.ageOf(v.Modified), func(string) error { return nil })
 }
 
-// CheckLinkedExcerpt is for the bytes of a ticket, whose object named a KMS key.
-func (g *Guard) CheckLinkedExcerpt(ctx context.Context, link *linked.Bucket, key string, content stripe.ContentID) error {
-	return g.checkLinked(ctx, link, key, content, unknownAge)
+// errOtherKey leaves the bucket's last answer standing.
+var errOtherKey = errors.New("the bucket no longer has the object under that key")
+
+// CheckLinkedExcerpt is for the bytes of a ticket, whose object named a KMS key. running is how long ago it was issued.
+//
+// The object may have been replaced or deleted since. A successor under the same key can answer for it. Otherwise the bucket
+// can no longer say whether the key works, so the ticket ends with the consent that its GET had.
+func (g *Guard) CheckLinkedExcerpt(ctx context.Context, link *linked.Bucket, key string, content stripe.ContentID, keyID string, running time.Duration) error {
+	return g.checkLinked(ctx, link, key, content, unknownAge, func(found string) error {
+		switch {
+		case found != noObject && (keyID == "" || found == keyID):
+			return nil
+		case running < Bound/2:
+			return errOtherKey
+		}
+		return object.ErrKeyRefused
+	})
 }
 
-func (g *Guard) checkLinked(ctx context.Context, link *linked.Bucket, key string, content stripe.ContentID, age time.Duration) error {
+// noObject is no key's id.
+const noObject = "no object"
+
+// checkLinked gives judge the id of the KMS key that the bucket has now for that object.
+func (g *Guard) checkLinked(ctx context.Context, link *linked.Bucket, key string, content stripe.ContentID, age time.Duration, judge func(keyID string) error) error {
 	return g.checkerOf(link.Bucket).Check(ctx, content, age, func(ctx context.Context) error {
 		answer, err := link.Ask(ctx, linked.ProbeOf(key))
 		if err == nil {
-			return answer.Body.Close()
+			return errors.Join(answer.Body.Close(), judge(answer.Header.Get(object.EncryptionKeyHeader)))
+		}
+		refusal, _ := errors.AsType[linked.Refusal](err)
+		if slices.Contains([]string{"NoSuchKey", "NoSuchBucket", "InvalidRange"}, refusal.Code) { // an empty object has no range
+			return errors.Join(err, judge(noObject))
 		}
 		// The link keeps a denial's text to itself, so that may be for the key as well as for the object.
-		if refusal, _ := errors.AsType[linked.Refusal](err); refusal.Code == "AccessDenied" || object.RefusesKey(refusal.Code, refusal.Message) {
+		if refusal.Code == "AccessDenied" || object.RefusesKey(refusal.Code, refusal.Message) {
 			return object.ErrKeyRefused
 		}
 		return err

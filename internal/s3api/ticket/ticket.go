@@ -41,6 +41,8 @@ type Ticket struct {
 	OwnKey bool `cbor:",omitempty"`
 	// NamesKMS means that the version names a KMS key, as a linked one that has any does.
 	NamesKMS bool `cbor:",omitempty"`
+	// KMSKey is the id of that key, if the version has one.
+	KMSKey string `cbor:",omitempty"`
 	// Grant is set if the GET was allowed by the object's ACL alone.
 	Grant  *Grant `cbor:",omitempty"`
 	Origin Origin
