@@ -1,32 +1,37 @@
-package admin_test
+package admin
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
-
-	"mayfly/internal/admin/status"
-	"mayfly/internal/base/knownissue"
+	"testing/synctest"
+	"time"
 )
 
-func TestAStrangerGetsFewGuessesAtThePassword(t *testing.T) {
-	address := serve(t, "sesame", status.Cluster{})
-	failure := errors.New("300 wrong passwords in a row were all judged")
-	for guess := 0; guess < 300 && failure != nil; guess++ {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address+"/api/v1/status", nil)
-		if err != nil {
-			t.Fatal(err)
+func TestAStrangerGetsFewGuessesAtThePasswordAndLocksOutNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guarded := Config{Password: "sesame"}.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		expect := func(from, password string, want int) {
+			t.Helper()
+			request, answer := httptest.NewRequest(http.MethodGet, "/api/v1/status", nil), httptest.NewRecorder()
+			request.RemoteAddr = from
+			if password != "" {
+				request.SetBasicAuth(user, password)
+			}
+			guarded.ServeHTTP(answer, request)
+			if answer.Code != want {
+				t.Fatalf("%s with %q gets %d, want %d", from, password, answer.Code, want)
+			}
 		}
-		request.SetBasicAuth("admin", fmt.Sprint(guess))
-		answer, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
+		for range guessesAtOnce {
+			expect("[2001:db8::1]:1", "wrong", http.StatusUnauthorized)
+			expect("192.0.2.1:1", "", http.StatusUnauthorized) // a browser asks so first, which is no guess
+			expect("192.0.2.1:1", "sesame", http.StatusOK)
 		}
-		answer.Body.Close()
-		if answer.StatusCode == http.StatusTooManyRequests {
-			failure = nil
-		}
-	}
-	knownissue.Expect(t, "bugs/logins-are-not-rate-limited.md", failure)
+		expect("[2001:db8::2]:2", "wrong", http.StatusTooManyRequests)
+		expect("[2001:db8::2]:2", "sesame", http.StatusTooManyRequests)
+		expect("192.0.2.1:1", "sesame", http.StatusOK)
+		time.Sleep(guessEvery)
+		expect("[2001:db8::2]:2", "sesame", http.StatusOK)
+	})
 }

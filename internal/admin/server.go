@@ -150,13 +150,17 @@ func opensDashboard(r *http.Request) bool { return r.Method == http.MethodGet &&
 
 func (c Config) guard(next http.Handler) http.Handler {
 	want := sha256.Sum256([]byte(user + ":" + c.Password))
+	logins := newLogins()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name, password, _ := r.BasicAuth()
+		name, password, isLogin := r.BasicAuth()
 		got := sha256.Sum256([]byte(name + ":" + password))
+		isRight := subtle.ConstantTimeCompare(got[:], want[:]) == 1
 		switch {
 		case fromAnotherSite(r) && !opensDashboard(r):
 			http.Error(w, "this port does not answer other sites' pages", http.StatusForbidden)
-		case c.Password != "" && subtle.ConstantTimeCompare(got[:], want[:]) != 1:
+		case c.Password != "" && isLogin && !logins.mayJudge(r.RemoteAddr, isRight):
+			http.Error(w, "too many wrong passwords have come from your address: wait a few seconds", http.StatusTooManyRequests)
+		case c.Password != "" && !isRight:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Mayfly"`)
 			http.Error(w, "log in as admin, with the password in MAYFLY_ADMIN_PASSWORD", http.StatusUnauthorized)
 		case c.Password == "" && !network.IsLoopback(r.Host):

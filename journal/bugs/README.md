@@ -667,7 +667,7 @@ Each entry says what happened, how it was found, and what was tried. [The known 
 - [Two `mayfly expire` commands at once can lose or bring back a rule of one bucket](two-expire-commands-lose-a-rule.md)
 - [`mayfly expire` previews an upload in parts, or a renamed object, as due too early](expire-previews-too-early.md)
 - [Putting a removed entry back into the users file revives the expiring keys that it had issued](restored-user-revives-expiring-keys.md)
-- [The admin port does not limit guesses at its password](logins-are-not-rate-limited.md)
+- [The admin port did not limit guesses at its password](logins-are-not-rate-limited.md)
 - [A host can join a gateway under another host's id](host-joins-under-anothers-id.md)
 - [Crowds of copies in parts, of Completes that store copied parts, or of HEADs of an object with thousands of parts take a small gateway past its memory limit](requests-hold-more-than-their-price.md)
 - [On hosts, `mayfly evict` fails for 15 minutes after a gateway's restart](evict-fails-on-hosts-after-a-restart.md)
