@@ -179,6 +179,7 @@ Read these in order, and the rest when you need them.
 | --- | --- |
 | [agent](agent.md) | How do pipelines reach the gateways for nothing, and outlive one's death? |
 | [mount](mount.md) | How does a bucket become a folder that tools can trust? |
+| [mount-contest](mount-contest.md) | How are two mounts tested against a model, and what did their fixes cost? |
 | [agents-table](agents-table.md) | How do the downloads on one machine share their bytes? |
 | [agents-disk-cache](agents-disk-cache.md) | How does a reference cross a machine's link once, and never be stale? |
 | [lost-packets](lost-packets.md) | Why do small reads take 300 ms at p99, and what shortens that? |

@@ -2523,7 +2523,7 @@ These tests demanded that a steady lag or a pace be believed, which [lost data](
 | test | change | checked |
 | --- | --- | --- |
 | `lostAnswers` and `closeFails` in `test/mount` | Their spy lost an answer by handing it to a recorder, which takes [the agent's new interim answer](bugs/mount-repeats-a-change.md) for the final one, and then breaks the connection. It now discards both. The faults and the demands are the same | not yet |
-| the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id | not yet |
+| the planted bug "a mount that overwrites another's change" | It removes the same condition, which now names the version's id, and also the header that keeps properties, which names it too. For that second edit it has a test of its own, with the same trial and demand | not yet |
 
 ## An export's own objects, and the test of a sidecar
 

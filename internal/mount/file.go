@@ -99,7 +99,7 @@ func (f *file) standsFor(v remote.Version) bool {
 	switch {
 	case f.discarded, !v.Exists() && !f.changed(), isOpen && f.isStale() && !f.shows(v):
 		return false
-	case v.ID == f.published.ID, isOpen && made(f.doubts, v):
+	case v.ID == f.published.ID, f.published.IsSameWrite(v), isOpen && made(f.doubts, v):
 	case isOpen && f.writers == 0 && !f.changed() && made(f.abandoned, v):
 		f.published = v
 		f.revert()

@@ -16,6 +16,9 @@ import (
 	"mayfly/internal/mount/remote"
 )
 
+// mostCatchUps is how often a file is published anew because its version's tags or grants have changed meanwhile.
+const mostCatchUps = 3
+
 // publish returns once the file's present state is durable. The caller must be one of its users.
 func (f *file) publish(ctx context.Context) error {
 	f.changing.Lock()
@@ -33,8 +36,8 @@ func (f *file) publishLocked(ctx context.Context) error {
 		if remote.PartsLost(err) { // the scratch file still has them
 			err = f.tryToPublish(ctx)
 		}
-		if errors.Is(err, syscall.ESTALE) && len(f.doubts) > 0 {
-			if err = f.resolveDoubts(ctx); err == nil {
+		for i := 0; i < mostCatchUps && errors.Is(err, syscall.ESTALE) && !errors.Is(err, errReplaced); i++ {
+			if err = f.catchUp(ctx); err == nil {
 				err = f.tryToPublish(ctx)
 			}
 		}
@@ -49,9 +52,10 @@ func (f *file) publishLocked(ctx context.Context) error {
 	return err
 }
 
-// resolveDoubts goes on from the key's version if a write of this file's that seemed to fail has made it. What the
-// draft takes for published has not changed since before that write, and so is the same in that version.
-func (f *file) resolveDoubts(ctx context.Context) error {
+// catchUp goes on from the key's version if that is the published one with other tags or grants, or if a write of this
+// file's that seemed to fail has made it. What the draft takes for published has not changed since before that write,
+// and so is the same in that version.
+func (f *file) catchUp(ctx context.Context) error {
 	key, unlock := f.lockName()
 	defer unlock()
 	latest, err := f.tree.bucket.Head(ctx, key)
@@ -60,8 +64,7 @@ func (f *file) resolveDoubts(ctx context.Context) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	ours := made(f.doubts, latest)
-	f.doubts = nil
+	ours := made(f.doubts, latest) || f.published.IsSameWrite(latest)
 	if !ours {
 		return errReplaced
 	}
@@ -69,8 +72,8 @@ func (f *file) resolveDoubts(ctx context.Context) error {
 	return nil
 }
 
-// checkStillNew is for a new file that a failed write may have created. If somebody has deleted that since, the key is
-// absent again, and no condition would keep the next write from bringing the file back.
+// checkStillNew covers what no condition on a new file's key can. A failed write may have created the file, and somebody
+// may have deleted that since. Or another machine may have made a folder of its name, which the file would hide.
 func (f *file) checkStillNew(ctx context.Context) error {
 	if f.version().Exists() {
 		return nil
@@ -81,10 +84,18 @@ func (f *file) checkStillNew(ctx context.Context) error {
 			return err
 		}
 		if created {
-			return f.resolveDoubts(ctx)
+			return f.catchUp(ctx)
 		}
 	}
-	return nil
+	folder := f.name() + "/"
+	if len(folder) > longestKey {
+		return nil
+	}
+	first, err := f.tree.bucket.Entries(ctx, folder, 1)
+	if len(first) > 0 {
+		return errReplaced
+	}
+	return err
 }
 
 func (f *file) newWrite() remote.Write {

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -92,5 +93,20 @@ func TestARenameOntoItselfDoesNothing(t *testing.T) {
 	}
 	if err != nil || tree.named("status").isUnlinked() {
 		t.Error("the file has lost its name:", err)
+	}
+}
+
+func TestAServerThatNeitherEncodesKeysNorGivesETags(t *testing.T) {
+	tree := treeAt(t, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(protocol.VersionHeader, "mayfly-1"); r.Method == http.MethodGet {
+			_, _ = io.WriteString(w, "<ListBucketResult><Contents><Key>CD4+T.fq</Key></Contents><Contents><Key>top5%.tsv</Key></Contents></ListBucketResult>")
+		}
+	})
+	entries, err := tree.node(1).(*folder).list(t.Context())
+	if len(entries) != 4 || entries[2].name != "CD4+T.fq" || entries[3].name != "top5%.tsv" {
+		t.Errorf("the folder has %v (%v)", entries, err)
+	}
+	if f, err := tree.lookupFile(t.Context(), "CD4+T.fq"); f == nil {
+		t.Error("the file is not found:", err)
 	}
 }

@@ -2,7 +2,7 @@
 
 **State:** fixed. **Found by:** a tester.
 
-**How it showed.** A `truncate` that got EACCES still shortened the file for a program that had it open. After one failed `fsync`, an exclusive `flock` was given to a second program. Another tester got that without any fault, when a second machine created the same lock file.
+**How it showed.** A `truncate` that got EACCES still shortened the file for a program that had it open, whose next append then stored zeros in place of the old bytes. After one failed `fsync`, an exclusive `flock` was given to a second program. Another tester got that without any fault, when a second machine created the same lock file.
 
 **Cause.** The mount never took a change back. To hide a failed draft from later opens, it gave the name a new inode, and the kernel's locks go by inode.
 
@@ -17,4 +17,4 @@
 
 **Cost.** A file whose close has failed is not kept in the kernel's pages between opens, until it is replaced or forgotten.
 
-**Tests.** `refusedEdits`, `locksOutlastFailures` and `locksOutlastOthersUse` in `test/mount`.
+**Tests.** `refusedEdits`, `appendAfterFailedTruncate`, `locksOutlastFailures` and `locksOutlastOthersUse` in `test/mount`.

@@ -11,6 +11,6 @@ A lookup that finds equal bytes under another id keeps the inode, for the sake o
 
 **A design that lost.** A new inode for each id is simpler. But `9>lockfile` on a second machine would then give this machine's `flock` to a second program.
 
-**Cost.** A close that follows another machine's `chmod`, `touch`, or change of tags or grants gets ESTALE. A linked rename sends one more HEAD, for its target.
+**Cost.** A close that follows another machine's `chmod` or `touch` gets ESTALE. A linked rename sends one more HEAD, for its target.
 
-**Tests.** `equalBytes` and `crossingRenames` in `test/mount`.
+**Tests.** `equalBytes` in `test/mount`, and [the contest](../mount-contest.md).

@@ -17,4 +17,4 @@
 
 **Cost.** One interim answer on loopback for each change. In a link, or behind a proxy, a creation whose answer is lost can now fail with EIO where it used to succeed.
 
-**Tests.** `lostAnswersAndLaterChanges`, `failedSyncAndDelete` and `failedSyncAndEdit` in `test/mount`.
+**Tests.** `lostAnswersAndLaterChanges`, `failedSyncAndDelete` and `failedSyncAndEdit` in `test/mount`, and [the contest](../mount-contest.md).

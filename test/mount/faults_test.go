@@ -35,6 +35,10 @@ type spy struct {
 	held        atomic.Pointer[string] // the id of the latest hold
 	beforeRange atomic.Pointer[func()] // is called once, before a range is passed on
 	deniesGets  atomic.Bool
+	// passesForDirect has a mount believe that nothing lies between it and the agent. muted loses interim answers.
+	passesForDirect, muted atomic.Bool
+	// afterChange is called once, before the answer to a change that has taken effect is passed on.
+	afterChange atomic.Pointer[func() (lose bool)]
 	// The next request that would take effect gets this answer, after it has been passed on if it is to be.
 	next atomic.Pointer[mishap]
 }
@@ -64,6 +68,15 @@ func (a lostAnswer) WriteHeader(status int) {
 	}
 }
 
+// finalOnly loses interim answers.
+type finalOnly struct{ http.ResponseWriter }
+
+func (w finalOnly) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
 func (p *place) startSpy() *spy {
 	target, err := url.Parse(p.cluster.Agents[0])
 	p.must(err)
@@ -73,6 +86,15 @@ func (p *place) startSpy() *spy {
 	proxy.ModifyResponse = func(answer *http.Response) error {
 		if id := answer.Header.Get(protocol.HeldHeader); id != "" {
 			s.held.Store(&id)
+		}
+		if answer.Header.Get(protocol.HoldHeader) != "" && s.passesForDirect.Load() {
+			answer.Header.Set(protocol.HoldHeader, answer.Request.RemoteAddr)
+		}
+		if takesEffect(answer.Request) && answer.StatusCode/100 == 2 {
+			if call := s.afterChange.Swap(nil); call != nil && (*call)() {
+				answer.Body.Close()
+				panic(http.ErrAbortHandler)
+			}
 		}
 		return nil
 	}
@@ -100,6 +122,9 @@ func (p *place) startSpy() *spy {
 			m = s.next.Swap(nil)
 		}
 		if m == nil {
+			if s.muted.Load() {
+				w = finalOnly{w}
+			}
 			proxy.ServeHTTP(w, r)
 			if r.Method == http.MethodPut {
 				s.sent.Add(r.ContentLength)

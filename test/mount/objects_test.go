@@ -92,6 +92,38 @@ func keepsProperties(p *place) {
 	}
 }
 
+func taggedMeanwhile(p *place) {
+	m := p.mount(p.cluster.Agents[0])
+	for name, data := range map[string][]byte{"short": randomBytes(100), "long": randomBytes(2*part + 100)} {
+		p.must(os.WriteFile(m.path(name), data, 0o644))
+		f := p.open(m.path(name), os.O_WRONLY|os.O_APPEND)
+		for _, looksUp := range []bool{false, true} {
+			p.write(f, []byte("more"))
+			data = append(data, "more"...)
+			time.Sleep(releaseTime) // for the upload to begin
+			tags := &types.Tagging{TagSet: []types.Tag{{Key: new("scanned"), Value: new(fmt.Sprint(looksUp))}}}
+			_, err := p.s3().PutObjectTagging(p.Context(), &s3.PutObjectTaggingInput{Bucket: &p.bucket, Key: new(p.prefix + name), Tagging: tags})
+			p.must(err)
+			if looksUp {
+				p.stat(m.path(name))
+			}
+			p.must(f.Sync())
+			p.stored(name, data)
+			if got, _ := p.properties(name); !strings.Contains(got, fmt.Sprint("scanned=", looksUp)) {
+				p.Errorf("%s has lost its tag: %s", name, got)
+			}
+		}
+	}
+}
+
+func folderMadeMeanwhile(p *place) {
+	a, b := p.twoMounts()
+	f := p.open(a.path("out"), os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	p.must(errors.Join(os.Mkdir(b.path("out"), 0o755), os.WriteFile(b.path("out/result"), []byte("kept"), 0o644)))
+	p.fails(f.Close(), syscall.ESTALE)
+	p.reads(a.path("out/result"), []byte("kept"))
+}
+
 func fullMetadata(p *place) {
 	m := p.mount(p.cluster.Agents[0])
 	for name, size := range map[string]int{"nearly": 2000, "full": 2047} {

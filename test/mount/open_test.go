@@ -100,6 +100,19 @@ func refusedEdits(p *place) {
 	}
 }
 
+// The truncate takes effect although it fails, so the kernel goes on with the old size.
+func appendAfterFailedTruncate(p *place) {
+	s := p.startSpy()
+	m := p.mount(s.url)
+	p.must(p.put("log", []byte("the old lines")))
+	f := p.open(m.path("log"), os.O_WRONLY|os.O_APPEND)
+	s.next.Store(&mishap{passedOn: true, status: 400, code: "Unheard"})
+	p.fails(os.Truncate(m.path("log"), 0), syscall.EIO)
+	p.write(f, []byte("new"))
+	p.fails(f.Close(), syscall.ESTALE)
+	p.stored("log", []byte{})
+}
+
 func locksOutlastFailures(p *place) {
 	s := p.startSpy()
 	m := p.mount(s.url)
@@ -178,22 +191,22 @@ func holdFails(p *place) {
 
 // A read has begun before the file is cut, and then finds its version gone, and the new one shorter than its offset.
 func readsBesideTruncation(p *place) {
-	s, data := p.startSpy(), randomBytes(3*mib)
+	s, data := p.startSpy(), randomBytes(2*part)
 	m := p.mount(s.url)
 	p.must(p.put("f", data))
 	f := p.open(m.path("f"), os.O_RDWR|syscall.O_DIRECT) // or the cut would wait for the read's pages
 	cut := make(chan error, 1)
 	s.beforeRange.Store(new(func() {
-		cut <- errors.Join(f.Truncate(100), f.Sync())
-		s.forgets.Store(true)
+		s.failing.Store(s.held.Load())
+		cut <- errors.Join(f.Truncate(part), f.Sync())
 	}))
 	got := make([]byte, 4096)
-	n, err := f.ReadAt(got, 2*mib)
+	n, err := unix.Pread(int(f.Fd()), got, part+mib)
 	p.received(cut)
-	if err != nil && err != io.EOF || !bytes.Equal(got[:n], data[2*mib:][:n]) {
+	if err != nil || !bytes.Equal(got[:n], data[part+mib:][:n]) {
 		p.Errorf("the read gave %d bytes: %v", n, err)
 	}
-	p.reads(m.path("f"), data[:100])
+	p.reads(m.path("f"), data[:part])
 }
 
 func scratchMadeAnew(p *place) {

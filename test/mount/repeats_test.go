@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"os"
 	"syscall"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"golang.org/x/sync/errgroup"
 )
 
 func (p *place) put(name string, data []byte) error {
@@ -127,31 +125,5 @@ func equalBytes(p *place) {
 				p.Errorf("%s has the mode %v", name, mode)
 			}
 		}
-	}
-}
-
-// Two machines move one file back and forth, so exactly one name has it in the end.
-func crossingRenames(p *place) {
-	a, b := p.twoMounts()
-	p.must(os.WriteFile(a.path("todo"), []byte("the only copy"), 0o644))
-	var group errgroup.Group
-	var moved [2]int
-	for i, paths := range [][2]string{{a.path("todo"), a.path("doing")}, {b.path("doing"), b.path("todo")}} {
-		group.Go(func() error {
-			for deadline := time.Now().Add(patience); moved[i] < 10 && time.Now().Before(deadline); {
-				if err := syscall.Rename(paths[0], paths[1]); err == nil {
-					moved[i]++
-				} else if err != syscall.ENOENT && err != syscall.ESTALE {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	p.must(group.Wait())
-	names, err := list(a.dir)
-	p.must(err)
-	if len(names) != 1 || moved != [2]int{10, 10} {
-		p.Errorf("after %v renames the folder has %q", moved, names)
 	}
 }

@@ -330,8 +330,6 @@ func TestTheRecorderCatches(t *testing.T) {
 		{"a disk cache that takes one version for another", cachingByPath(), "relays.py", "cached", "P3, P4"},
 		{"a spilled read of a wrong version", spillingAWrongVersion(), "relays.py", "spilled", "P3, P4"},
 		{"an append that frees the bytes which it keeps", freeingWhatAnAppendKeeps(), "files.py", "mounts", "P230, P231"},
-		{"a mount that overwrites another's change", bug{"internal/mount/remote/write.go", "return &w.Over.ID, nil", "return nil, nil"},
-			"files.py", "mounts", "P230, P231"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

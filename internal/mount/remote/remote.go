@@ -14,6 +14,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"syscall"
 	"time"
 
@@ -122,21 +123,26 @@ func (b *Bucket) Entries(ctx context.Context, prefix string, few int32) (entries
 	if few > 0 {
 		input.MaxKeys = &few
 	}
-	add := func(encoded *string, size int64) {
-		if key, err := url.QueryUnescape(aws.ToString(encoded)); err == nil {
-			entries = append(entries, Entry{key, size})
-		}
-	}
 	for pages := s3.NewListObjectsV2Paginator(b.client, input); pages.HasMorePages() && (few == 0 || len(entries) < int(few)); {
 		page, err := insist(ctx, func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
 		if err != nil {
 			return nil, err
 		}
+		listed := make([]Entry, 0, len(page.Contents)+len(page.CommonPrefixes))
 		for _, o := range page.Contents {
-			add(o.Key, aws.ToInt64(o.Size))
+			listed = append(listed, Entry{aws.ToString(o.Key), aws.ToInt64(o.Size)})
 		}
 		for _, p := range page.CommonPrefixes {
-			add(p.Prefix, 0)
+			listed = append(listed, Entry{Key: aws.ToString(p.Prefix)})
+		}
+		for _, e := range listed {
+			if page.EncodingType == types.EncodingTypeUrl { // not every linked server encodes
+				e.Key, err = url.QueryUnescape(e.Key)
+			}
+			if err != nil || !strings.HasPrefix(e.Key, prefix) {
+				return nil, fmt.Errorf("%w: the listing of %q has a key that cannot be read", syscall.EIO, prefix)
+			}
+			entries = append(entries, e)
 		}
 	}
 	return entries, nil

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"mayfly/internal/object"
 	"mayfly/internal/protocol"
 )
 
@@ -48,7 +49,12 @@ type Version struct {
 }
 
 // Exists reports whether the key has an object.
-func (v Version) Exists() bool { return v.ETag != "" }
+func (v Version) Exists() bool { return v.ID != "" }
+
+// IsSameWrite reports whether a later version is this one, perhaps with other tags or grants.
+func (v Version) IsSameWrite(later Version) bool {
+	return object.SameWrite(v.ID, later.ID) && v.ETag == later.ETag && v.WriteID == later.WriteID
+}
 
 // Head returns a key's latest version.
 func (b *Bucket) Head(ctx context.Context, key string) (Version, error) {
@@ -85,8 +91,9 @@ func (b *Bucket) PartSizes(ctx context.Context, key string, v Version) (sizes []
 
 // versionOf reads the answer to a HEAD or a GET. An attribute that cannot be read has its default.
 func versionOf(key string, header http.Header, metadata map[string]string, size int64, stored time.Time) Version {
+	id, etag := header.Get(protocol.VersionHeader), header.Get("ETag") // some linked servers have objects without an ETag
 	v := Version{
-		ID: cmp.Or(header.Get(protocol.VersionHeader), header.Get("ETag")), ETag: header.Get("ETag"), Size: size,
+		ID: cmp.Or(id, etag), ETag: cmp.Or(etag, id), Size: size,
 		Attributes: Attributes{defaultMode, stored}, WriteID: metadata[protocol.WriteName], properties: propertiesOf(header, metadata),
 	}
 	if strings.HasSuffix(key, "/") {
